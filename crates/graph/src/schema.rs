@@ -1,0 +1,118 @@
+//! What an import fixes for the life of a graph.
+
+use serde::{Deserialize, Serialize};
+
+use crate::draw::mix;
+use crate::{GraphId, Handle, NodeId, PartitionId};
+
+/// The type of one feature. Shoal never computes with features, so only the width matters to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Dtype {
+    /// IEEE single precision.
+    Float32,
+    /// IEEE half precision.
+    Float16,
+    /// The upper half of a float32.
+    Bfloat16,
+}
+
+impl Dtype {
+    /// The width of one feature.
+    pub fn bytes(self) -> usize {
+        match self {
+            Self::Float32 => 4,
+            Self::Float16 | Self::Bfloat16 => 2,
+        }
+    }
+}
+
+/// What becomes of a second edge between the same two nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Repeats {
+    /// It is another entry in the list.
+    Keep,
+    /// It changes nothing.
+    Merge,
+}
+
+/// The shape of a graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// Which graph this is.
+    pub graph: GraphId,
+    /// From one to [`Schema::MAX_PARTITIONS`].
+    pub partitions: u32,
+    /// Features in a row.
+    pub dim: u32,
+    /// The type of each feature.
+    pub dtype: Dtype,
+    /// Whether an edge is listed at `dst` alone, rather than at both ends.
+    pub directed: bool,
+    /// What becomes of repeated edges.
+    pub repeats: Repeats,
+}
+
+impl Schema {
+    /// The most partitions that a graph may have.
+    pub const MAX_PARTITIONS: u32 = 4096;
+
+    /// The width of one row.
+    pub fn row_bytes(&self) -> usize {
+        self.dim as usize * self.dtype.bytes()
+    }
+
+    /// The arithmetic of handles in this graph.
+    pub fn owners(&self) -> Owners {
+        Owners::new(self.partitions)
+    }
+
+    /// See [`Owners::shard_of`].
+    pub fn shard_of(&self, id: NodeId) -> PartitionId {
+        self.owners().shard_of(id)
+    }
+}
+
+/// Turns handles into partitions and rows, and back, without dividing.
+#[derive(Clone, Copy, Debug)]
+pub struct Owners {
+    partitions: u32,
+    /// `u64::MAX / partitions`: multiplying `index + 1` by it divides any 32-bit index exactly.
+    reciprocal: u64,
+}
+
+impl Owners {
+    /// For a graph of this many partitions, at least one.
+    pub fn new(partitions: u32) -> Self {
+        Self { partitions, reciprocal: u64::MAX / u64::from(partitions) }
+    }
+
+    /// The partition that is asked where `id` lives, and that owns it if a write created it.
+    #[inline]
+    pub fn shard_of(self, id: NodeId) -> PartitionId {
+        PartitionId((((mix(id.0 as u64) >> 32) * u64::from(self.partitions)) >> 32) as u32)
+    }
+
+    /// The index of an imported node, unless the graph is too large for one.
+    #[inline]
+    pub fn index_of(self, partition: PartitionId, row: u32) -> Option<u32> {
+        Handle(u64::from(row) * u64::from(self.partitions) + u64::from(partition.0)).index()
+    }
+
+    /// The partition and row of an imported node.
+    #[inline]
+    pub fn split(self, index: u32) -> (PartitionId, u32) {
+        let row = (((u128::from(index) + 1) * u128::from(self.reciprocal)) >> 64) as u32;
+        (PartitionId(index - row * self.partitions), row)
+    }
+
+    /// The partition that owns a node.
+    #[inline]
+    pub fn of(self, node: Handle) -> PartitionId {
+        match node.written_id() {
+            Some(id) => self.shard_of(id),
+            None => self.split(node.0 as u32).0,
+        }
+    }
+}
