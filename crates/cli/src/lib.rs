@@ -1,0 +1,58 @@
+//! The `shoal` command.
+//!
+//! Each subcommand is one file, with its `Args` and a `run`. It reads arguments, calls the crate that
+//! does the work, and prints. Results go to standard output; logs and errors go to standard error.
+
+mod logging;
+
+use std::ffi::OsString;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A graph service for training GNNs on a graph that is being written.
+#[derive(Parser)]
+#[command(name = "shoal", bin_name = "shoal", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// How to write logs. SHOAL_LOG chooses which, as in `debug` or `info,openraft=debug`.
+    #[arg(long, global = true, env = "SHOAL_LOG_FORMAT", default_value = "text")]
+    log_format: logging::Format,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+impl Command {
+    fn run(self) -> anyhow::Result<()> {
+        match self {}
+    }
+}
+
+/// Runs a command line, whose first word is the program's name, and gives its exit status.
+///
+/// That is 0 for success, 1 for a failure, and 2 for a command line that makes no sense.
+pub fn run(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
+    ExitCode::from(exit_status(args))
+}
+
+/// As [`run`], for a caller that needs the status as a number.
+pub fn exit_status(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 {
+    let cli = match Cli::try_parse_from(args) {
+        Ok(cli) => cli,
+        Err(usage) => {
+            // Help that cannot be printed has no one to be reported to.
+            let _ = usage.print();
+            return if usage.use_stderr() { 2 } else { 0 };
+        }
+    };
+    logging::start(cli.log_format);
+    match cli.command.run() {
+        Ok(()) => 0,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            1
+        }
+    }
+}

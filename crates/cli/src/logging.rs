@@ -1,0 +1,31 @@
+//! Logs go to standard error, one event a line, as text for people or JSON for collectors.
+
+use std::io::{IsTerminal, stderr};
+
+use tracing_subscriber::EnvFilter;
+
+/// Shoal's own news, and nothing of the Raft library's, which reports every missed heartbeat.
+const DEFAULT_FILTER: &str = "info,openraft=off";
+
+/// How a line of the log is laid out.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Format {
+    /// For people.
+    Text,
+    /// One object a line.
+    Json,
+}
+
+/// Starts logging, unless the process that embeds this command already has.
+pub fn start(format: Format) {
+    let filter = EnvFilter::try_from_env("SHOAL_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
+    // A full disk under the log must not stop a server.
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(stderr)
+        .log_internal_errors(false);
+    let _ = match format {
+        Format::Text => logs.with_ansi(stderr().is_terminal()).try_init(),
+        Format::Json => logs.json().try_init(),
+    };
+}
