@@ -1,0 +1,53 @@
+//! What a group needs from its user: a state machine to drive and a way to reach its peers.
+//!
+//! Both deal in opaque bytes, so this crate knows neither what is replicated nor over what.
+
+use std::{fmt, io};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// The largest command that can be proposed.
+pub const MAX_COMMAND_BYTES: usize = 2 << 20;
+
+/// No request or response is larger than this. Snapshots travel in pieces.
+pub const MAX_MESSAGE_BYTES: usize = 3 << 20;
+
+/// The place of an entry in the group's log. The group's own entries take places too, so the
+/// indexes that a [`StateMachine`] sees rise but have gaps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LogIndex(pub u64);
+
+impl fmt::Display for LogIndex {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What the group replicates. It lives in memory: the group stores the log and the snapshots, and
+/// rebuilds it at every start.
+///
+/// It only ever sees committed commands, in order, but after a start it is behind until
+/// [`Standing::is_serving`](crate::Standing::is_serving). To read it, share its contents through a
+/// lock or a watch channel.
+pub trait StateMachine: Send + 'static {
+    /// Applies one command and returns the reply for whoever proposed it. It must be a pure
+    /// function of the state and the command, also for a command that does not decode.
+    fn apply(&mut self, index: LogIndex, command: &[u8]) -> Bytes;
+
+    /// The whole state, as of the last command applied.
+    fn snapshot(&self) -> Vec<u8>;
+
+    /// Replaces the state with a snapshot, which is never older than what was applied.
+    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()>;
+}
+
+/// Carries one request to the [`Group::handle`](crate::Group::handle) of the server at an address,
+/// and brings back what that returned.
+///
+/// It may lose, delay, repeat and reorder. It needs no timeouts or retries: the group drops the
+/// future when it has waited long enough.
+pub trait Transport: Send + Sync + 'static {
+    /// Makes one call.
+    fn call(&self, address: &str, request: Bytes) -> BoxFuture<'static, io::Result<Bytes>>;
+}

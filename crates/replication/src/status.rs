@@ -1,0 +1,92 @@
+//! What a server can say about its place in the group, and why it is waiting if it is.
+
+use crate::LogIndex;
+
+/// One server's view of the group. It may be out of date: only
+/// [`Group::read_index`](crate::Group::read_index) proves anything.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Status {
+    /// The part that this server plays.
+    pub standing: Standing,
+    /// The address of the member believed to lead.
+    pub leader: Option<String>,
+    /// Rises with every election, so two spells of leading never share one.
+    pub term: u64,
+    /// The voters and learners, by address.
+    pub seats: Vec<Seat>,
+    /// The last entry applied here.
+    pub applied: LogIndex,
+}
+
+/// A voter or a learner.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seat {
+    /// Where it is reached.
+    pub address: String,
+    /// Whether it counts towards majorities.
+    pub voter: bool,
+    /// Whether it answered lately and holds nearly all of the log. Only the leader knows.
+    pub keeping_up: Option<bool>,
+}
+
+/// The part that a server plays.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It leads.
+    Leader,
+    /// It votes, and follows a leader or looks for one.
+    Follower,
+    /// It receives the log but does not vote.
+    Learner,
+    /// It takes no part.
+    Waiting(Waiting),
+}
+
+impl Standing {
+    /// Whether this server has made up for whatever its disk may have forgotten, and takes part.
+    pub fn is_serving(&self) -> bool {
+        !matches!(self, Self::Waiting(_))
+    }
+}
+
+/// Why a server takes no part in the group. It displays as a sentence for an operator.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Waiting {
+    /// It has no seat, which is normal for a server that is neither a founder nor was added.
+    #[error("this server holds no seat in the group")]
+    NoSeat,
+    /// The group does not exist yet, as far as this founder can tell.
+    #[error(
+        "a new group is founded only when all founders are up, and {} cannot be heard: start them",
+        silent.join(", ")
+    )]
+    Founders {
+        /// The founders that do not answer.
+        silent: Vec<String>,
+    },
+    /// It has restarted, and cannot know that its disk is not an old copy.
+    #[error(
+        "this member has restarted and must hear from more of the others before it votes, in case \
+         its disk is old; {} cannot be heard or lost their disks: bring them back",
+        silent.join(", ")
+    )]
+    Witnesses {
+        /// The members whose word is missing.
+        silent: Vec<String>,
+    },
+    /// Its disk was empty or unreadable, so it is a new member and only a leader can seat it.
+    #[error(
+        "this server lost its disk and waits for a leader to seat it again, which needs a majority \
+         of the members with their disks"
+    )]
+    Reseating,
+    /// It is reading its disk or copying what it missed.
+    #[error("this member is catching up")]
+    CatchingUp,
+    /// A write failed. It starts again by itself when the disk works.
+    #[error("this member's disk failed ({0}): free some space or replace the disk")]
+    Disk(String),
+    /// It was shut down.
+    #[error("this member has been shut down")]
+    Stopped,
+}
