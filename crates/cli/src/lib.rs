@@ -3,7 +3,9 @@
 //! Each subcommand is one file, with its `Args` and a `run`. It reads arguments, calls the crate that
 //! does the work, and prints. Results go to standard output; logs and errors go to standard error.
 
+mod down;
 mod logging;
+mod up;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -22,11 +24,19 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Start a cluster on this machine, or start it again.
+    Up(up::Args),
+    /// Stop a cluster on this machine.
+    Down(down::Args),
+}
 
 impl Command {
     fn run(self) -> anyhow::Result<()> {
-        match self {}
+        match self {
+            Self::Up(args) => up::run(args),
+            Self::Down(args) => down::run(args),
+        }
     }
 }
 
@@ -34,25 +44,20 @@ impl Command {
 ///
 /// That is 0 for success, 1 for a failure, and 2 for a command line that makes no sense.
 pub fn run(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
-    ExitCode::from(exit_status(args))
-}
-
-/// As [`run`], for a caller that needs the status as a number.
-pub fn exit_status(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> u8 {
     let cli = match Cli::try_parse_from(args) {
         Ok(cli) => cli,
         Err(usage) => {
             // Help that cannot be printed has no one to be reported to.
             let _ = usage.print();
-            return if usage.use_stderr() { 2 } else { 0 };
+            return ExitCode::from(if usage.use_stderr() { 2 } else { 0 });
         }
     };
     logging::start(cli.log_format);
     match cli.command.run() {
-        Ok(()) => 0,
+        Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            1
+            ExitCode::FAILURE
         }
     }
 }

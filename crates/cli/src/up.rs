@@ -1,0 +1,42 @@
+//! `shoal up`: a cluster of real processes on this machine.
+
+use std::path::PathBuf;
+
+use clap::value_parser;
+use shoal_local::Up;
+
+/// The most servers that one machine is asked to run.
+const MAX_SERVERS: i64 = 256;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the servers keep their data and logs. A cluster that it holds is started again.
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many servers to run [default: 5].
+    #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_SERVERS))]
+    servers: Option<u16>,
+    /// The first server's port; the others take those after it [default: 7400].
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    port: Option<u16>,
+    /// How long an epoch stays readable after a newer one replaced it [default: 10m].
+    #[arg(long)]
+    retention: Option<humantime::Duration>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let asked = Up {
+        servers: args.servers.map(usize::from),
+        port: args.port,
+        retention: args.retention.map(|time| time.to_string()),
+    };
+    let layout = shoal_local::up(&std::env::current_exe()?, &args.dir, &asked)?;
+    match layout.servers.len() {
+        1 => println!("1 server is ready. Nothing is replicated: losing its disk loses the graph."),
+        2 => println!("2 servers are ready. Both must run: it takes 3 to survive the loss of one."),
+        servers => println!("{servers} servers are ready."),
+    }
+    println!("Address: {}", layout.address);
+    println!("Stop with: shoal down --dir {}", args.dir.display());
+    Ok(())
+}

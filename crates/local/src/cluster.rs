@@ -1,0 +1,174 @@
+//! A cluster that belongs to this process, which may do to its servers what the world does.
+
+use std::ffi::OsString;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ExitStatus};
+
+use rustix::process::Signal;
+
+use crate::{Error, Layout, Port, Server, process, ready};
+
+/// What [`Cluster::start`] starts.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The `shoal` binary.
+    pub program: PathBuf,
+    /// Where the servers' data and logs go. It is created, and left in place afterwards.
+    pub dir: PathBuf,
+    /// How many servers.
+    pub servers: usize,
+    /// More arguments for `shoal serve`, such as `--retention 2s`.
+    pub settings: Vec<String>,
+    /// An address for each server, if something stands in front of them; otherwise empty.
+    pub advertise: Vec<String>,
+    /// More environment variables, for each server that has an entry.
+    pub environment: Vec<Vec<(OsString, OsString)>>,
+}
+
+impl Plan {
+    /// Plain servers on free ports.
+    pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>, servers: usize) -> Self {
+        let (settings, advertise, environment) = Default::default();
+        Self { program: program.into(), dir: dir.into(), servers, settings, advertise, environment }
+    }
+}
+
+/// Running servers, named by id. They are killed when this is dropped or this process ends.
+#[derive(Debug)]
+pub struct Cluster {
+    plan: Plan,
+    layout: Layout,
+    /// By id. `None` for a server that was stopped from here.
+    children: Vec<Option<Child>>,
+    _ports: Vec<Port>,
+}
+
+impl Cluster {
+    /// Starts the servers, and returns when all are ready.
+    pub fn start(plan: Plan) -> Result<Self, Error> {
+        let mut cluster = Self::stopped(plan)?;
+        cluster.restart_all()?;
+        Ok(cluster)
+    }
+
+    /// Lays the cluster out and claims its ports, but starts nothing.
+    pub fn stopped(mut plan: Plan) -> Result<Self, Error> {
+        fs::create_dir_all(&plan.dir).map_err(Error::io("create", &plan.dir))?;
+        plan.dir = plan.dir.canonicalize().map_err(Error::io("find", &plan.dir))?;
+        let ports = Port::reserve(plan.servers)?;
+        let listen: Vec<_> = ports.iter().map(Port::address).collect();
+        let advertise = if plan.advertise.is_empty() { &listen } else { &plan.advertise };
+        let layout = Layout::new(&plan.program, &plan.dir, &listen, advertise, &plan.settings);
+        let children = layout.servers.iter().map(|_| None).collect();
+        Ok(Self { plan, layout, children, _ports: ports })
+    }
+
+    /// What clients connect to.
+    pub fn address(&self) -> &str {
+        &self.layout.address
+    }
+
+    /// The servers, by id.
+    pub fn servers(&self) -> &[Server] {
+        &self.layout.servers
+    }
+
+    /// The folder that holds it all.
+    pub fn dir(&self) -> &Path {
+        &self.plan.dir
+    }
+
+    /// A server's process, unless it was stopped from here.
+    pub fn pid(&self, id: usize) -> Option<u32> {
+        self.children[id].as_ref().map(Child::id)
+    }
+
+    /// How a server ended, if it ended by itself.
+    pub fn exit_status(&mut self, id: usize) -> Option<ExitStatus> {
+        self.children[id].as_mut()?.try_wait().ok().flatten()
+    }
+
+    /// Kills a server without warning, and returns when it is gone.
+    pub fn kill(&mut self, id: usize) {
+        self.end(id, Signal::KILL);
+    }
+
+    /// Kills every server at the same moment.
+    pub fn kill_all(&mut self) {
+        let ids = 0..self.children.len();
+        ids.clone().for_each(|id| self.signal(id, Signal::KILL));
+        ids.for_each(|id| self.kill(id));
+    }
+
+    /// Asks a server to stop, and returns how it ended.
+    pub fn terminate(&mut self, id: usize) -> Option<ExitStatus> {
+        self.end(id, Signal::TERM)
+    }
+
+    /// Freezes a server. Its sockets stay open.
+    pub fn pause(&mut self, id: usize) {
+        self.signal(id, Signal::STOP);
+    }
+
+    /// Wakes a paused server.
+    pub fn resume(&mut self, id: usize) {
+        self.signal(id, Signal::CONT);
+    }
+
+    /// Kills a server and deletes its data.
+    pub fn wipe(&mut self, id: usize) -> Result<(), Error> {
+        self.kill(id);
+        let data = &self.layout.servers[id].data;
+        match fs::remove_dir_all(data) {
+            Err(cause) if cause.kind() != ErrorKind::NotFound => {
+                Err(Error::io("delete", data)(cause))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Starts a server on the data that it has, after killing it if it runs. It is not yet ready.
+    pub fn restart(&mut self, id: usize) -> Result<(), Error> {
+        self.kill(id);
+        let mut command = process::command(&self.layout.servers[id])?;
+        command.envs(self.plan.environment.get(id).into_iter().flatten().cloned());
+        let child = process::spawn_owned(command)?;
+        self.layout.servers[id].pid = child.id();
+        self.children[id] = Some(child);
+        self.layout.write(&self.plan.dir)
+    }
+
+    /// Kills whatever runs, starts every server, and returns when all are ready.
+    pub fn restart_all(&mut self) -> Result<(), Error> {
+        self.kill_all();
+        (0..self.children.len()).try_for_each(|id| self.restart(id))?;
+        self.wait_until_ready()
+    }
+
+    /// Returns when every server is ready, but for those stopped from here.
+    pub fn wait_until_ready(&self) -> Result<(), Error> {
+        let started = |server: &&Server| self.children[server.id].is_some();
+        ready::wait(&self.layout.servers.iter().filter(started).collect::<Vec<_>>())
+    }
+
+    fn signal(&mut self, id: usize, signal: Signal) {
+        // Once a child has been waited for, its pid may be a stranger's.
+        if let (None, Some(pid)) = (self.exit_status(id), self.pid(id)) {
+            process::signal(pid, signal);
+        }
+    }
+
+    fn end(&mut self, id: usize, signal: Signal) -> Option<ExitStatus> {
+        self.signal(id, signal);
+        self.signal(id, Signal::CONT);
+        self.children[id].take()?.wait().ok()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill_all();
+    }
+}

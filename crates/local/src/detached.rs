@@ -1,0 +1,116 @@
+//! `shoal up` and `shoal down`: servers that keep running after the command has returned.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use crate::{Error, Layout, Server, ports, process, ready};
+
+const DEFAULT_SERVERS: usize = 5;
+const DEFAULT_PORT: u16 = 7400;
+
+/// How long servers get to stop cleanly, and then how long they get to die.
+const GRACE: Duration = Duration::from_secs(15);
+const POLL: Duration = Duration::from_millis(10);
+
+/// What was asked of [`up`]. What is left out is as the folder has it, or else the default.
+#[derive(Clone, Debug, Default)]
+pub struct Up {
+    /// How many servers.
+    pub servers: Option<usize>,
+    /// The first server's port; the others follow it.
+    pub port: Option<u16>,
+    /// How long a replaced epoch stays readable, as `shoal serve` takes it.
+    pub retention: Option<String>,
+}
+
+/// Starts whichever servers of the cluster in `dir` are not running, and returns when all are ready.
+///
+/// `program` is the `shoal` binary. If that fails, those that it started are stopped again.
+pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
+    let dir = &dir
+        .canonicalize()
+        .or_else(|_| std::path::absolute(dir))
+        .map_err(Error::io("find", dir))?;
+    let mut layout = lay_out(program, dir, asked)?;
+    let mut stopped = Vec::new();
+    for server in &mut layout.servers {
+        match process::find(server) {
+            Some(pid) => server.pid = pid,
+            None => {
+                let address = server.address.clone();
+                TcpListener::bind(&address).map_err(|cause| Error::PortInUse { address, cause })?;
+                stopped.push(server.id);
+            }
+        }
+    }
+    fs::create_dir_all(dir).map_err(Error::io("create", dir))?;
+    let mut children = Vec::new();
+    let mut start = || {
+        // Written first as well, so that `down` finds the servers even if this command is interrupted.
+        layout.write(dir)?;
+        for &id in &stopped {
+            let child = process::spawn_detached(process::command(&layout.servers[id])?)?;
+            layout.servers[id].pid = child.id();
+            children.push(child);
+        }
+        layout.write(dir)?;
+        ready::wait(&layout.servers.iter().collect::<Vec<_>>())
+    };
+    if let Err(error) = start() {
+        for mut child in children {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+        return Err(error);
+    }
+    Ok(layout)
+}
+
+/// The layout that `dir` holds, if any, reconciled with what was asked.
+fn lay_out(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
+    let held = Layout::read(dir)?;
+    let first = held.as_ref().and_then(|held| held.servers.first());
+    let settle = |flag, held: Option<usize>, asked: Option<usize>, default| match (held, asked) {
+        (Some(held), Some(asked)) if held != asked => {
+            Err(Error::Differs { dir: dir.to_owned(), flag, held, asked })
+        }
+        _ => Ok(held.or(asked).unwrap_or(default)),
+    };
+    let held_servers = held.as_ref().map(|held| held.servers.len());
+    let servers = settle("--servers", held_servers, asked.servers, DEFAULT_SERVERS)?;
+    let held_port = first.and_then(|server| server.address.rsplit(':').next()?.parse().ok());
+    let port =
+        settle("--port", held_port, asked.port.map(usize::from), DEFAULT_PORT.into())? as u16;
+    let addresses: Vec<_> = (port..=u16::MAX).take(servers).map(ports::address).collect();
+    if addresses.len() < servers {
+        return Err(Error::PortRange { port, servers });
+    }
+    let retention = asked.retention.as_deref().or_else(|| first?.setting("--retention"));
+    let settings: Vec<_> =
+        retention.into_iter().flat_map(|time| ["--retention", time]).map(String::from).collect();
+    Ok(Layout::new(program, dir, &addresses, &addresses, &settings))
+}
+
+/// Stops the servers of the cluster in `dir`, and returns how many were running. Their data stays.
+pub fn down(dir: &Path) -> Result<usize, Error> {
+    let layout = Layout::read(dir)?.ok_or_else(|| Error::NoCluster { dir: dir.to_owned() })?;
+    let with_pid = |server: &Server| Some((server.id, process::find(server)?));
+    let mut running: Vec<_> = layout.servers.iter().filter_map(with_pid).collect();
+    let count = running.len();
+    for signal in [Signal::TERM, Signal::KILL] {
+        for &(_, pid) in &running {
+            process::signal(pid, signal);
+            process::signal(pid, Signal::CONT);
+        }
+        let began = Instant::now();
+        while !running.is_empty() && began.elapsed() < GRACE {
+            std::thread::sleep(POLL);
+            running.retain(|&(_, pid)| !process::has_ended(pid));
+        }
+    }
+    running.first().map_or(Ok(count), |&(id, pid)| Err(Error::Unstoppable { id, pid }))
+}

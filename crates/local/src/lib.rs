@@ -1,0 +1,21 @@
+//! A cluster of real server processes on one machine, talking over loopback.
+//!
+//! There are two ways to hold one. [`up`] leaves its servers running after the caller has gone, until
+//! [`down`]: that is for users. A [`Cluster`] dies with its owner, and can kill, pause and wipe its
+//! servers: that is for tests, benchmarks and the checker. Both keep the same [`Layout`] in the same
+//! folder, and run the same `shoal serve` that runs on separate machines.
+
+mod cluster;
+mod detached;
+mod error;
+mod layout;
+mod ports;
+mod process;
+mod ready;
+
+pub use cluster::{Cluster, Plan};
+pub use detached::{Up, down, up};
+pub use error::Error;
+pub use layout::{Layout, Server};
+pub use ports::Port;
+pub use ready::http_get;

@@ -1,0 +1,53 @@
+//! Loopback ports that stay free while a server is down, however many clusters run at once.
+//!
+//! Asking the kernel for any port is not enough: between a server's kill and its restart, another
+//! cluster or an outgoing connection could take it. So ports come from below the range that the kernel
+//! hands out, and whoever holds a number's UDP port has the right to its TCP port.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::{Ipv4Addr, TcpStream, UdpSocket};
+use std::ops::Range;
+
+use crate::Error;
+
+const RANGE: Range<u16> = 16384..32768;
+
+/// The right to one TCP port on loopback, until this is dropped or the process ends.
+#[derive(Debug)]
+pub struct Port {
+    number: u16,
+    _claim: UdpSocket,
+}
+
+impl Port {
+    /// Claims `count` consecutive ports that nothing listens on.
+    pub fn reserve(count: usize) -> Result<Vec<Self>, Error> {
+        let start = RandomState::new().hash_one(()) as usize % RANGE.len();
+        let run_from = |first: u16| {
+            let run: Vec<_> = (first..RANGE.end).take(count).map_while(Self::claim).collect();
+            (run.len() == count).then_some(run)
+        };
+        RANGE.skip(start).chain(RANGE.take(start)).find_map(run_from).ok_or(Error::NoFreePort)
+    }
+
+    fn claim(number: u16) -> Option<Self> {
+        let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, number)).ok()?;
+        // Not tested by listening: a child that another thread is starting would share the listener.
+        let unused = TcpStream::connect((Ipv4Addr::LOCALHOST, number)).is_err();
+        unused.then_some(Self { number, _claim: claim })
+    }
+
+    /// Its number.
+    pub fn number(&self) -> u16 {
+        self.number
+    }
+
+    /// It as `host:port`.
+    pub fn address(&self) -> String {
+        address(self.number)
+    }
+}
+
+pub(crate) fn address(port: u16) -> String {
+    format!("{}:{port}", Ipv4Addr::LOCALHOST)
+}
