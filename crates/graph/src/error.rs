@@ -1,0 +1,117 @@
+//! What can go wrong, sorted by what the caller should do about it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::Epoch;
+
+/// A replica's file is not what was written. Copy the replica afresh from a peer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{} is damaged ({problem}): this replica must be copied afresh from a peer", .path.display())]
+pub struct Damage {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it.
+    pub problem: String,
+}
+
+impl Damage {
+    #[cold]
+    pub(crate) fn new(path: &Path, problem: impl ToString) -> Self {
+        Self { path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+/// Why bytes are not a [`Part`](crate::Part) or a [`Manifest`](crate::Manifest).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// They were cut short or changed, or never were one.
+    #[error("the bytes are cut short, changed, or of another kind")]
+    Malformed,
+    /// They are intact, but another release wrote them.
+    #[error(
+        "format version {found} is not this release's {expected}: run the release that wrote it"
+    )]
+    Version {
+        /// The version in the bytes.
+        found: u8,
+        /// The version that this release reads.
+        expected: u8,
+    },
+}
+
+/// Why a replica could not be opened or changed. It is as it was before the call.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The folder has no manifest, so it is not a replica.
+    #[error("{} holds no replica: import one, or copy one from a peer", .0.display())]
+    Absent(PathBuf),
+    /// A file is missing, cut short or changed.
+    #[error(transparent)]
+    Damaged(#[from] Damage),
+    /// Another release wrote the folder.
+    #[error("{}: {source}", .path.display())]
+    Incompatible {
+        /// The manifest.
+        path: PathBuf,
+        /// The two versions.
+        source: DecodeError,
+    },
+    /// The disk is full or failing. The call can be tried again.
+    #[error("{}: {source}: check the disk's space and health", .path.display())]
+    Io {
+        /// The file or folder.
+        path: PathBuf,
+        /// What the system said.
+        source: io::Error,
+    },
+    /// The epoch is not a later one, or a part does not fit this partition: a bug in the caller.
+    #[error("epoch {epoch} cannot be applied: {problem}")]
+    Refused {
+        /// The epoch that was to be applied.
+        epoch: Epoch,
+        /// What does not fit.
+        problem: String,
+    },
+}
+
+impl StoreError {
+    /// For `map_err`: says where an I/O error happened.
+    pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> Self + '_ {
+        move |source| Self::Io { path: path.to_owned(), source }
+    }
+}
+
+impl From<StoreError> for io::Error {
+    fn from(error: StoreError) -> Self {
+        match &error {
+            StoreError::Io { source, .. } => Self::new(source.kind(), error),
+            _ => Self::new(io::ErrorKind::InvalidData, error),
+        }
+    }
+}
+
+/// Why a replica has no view at an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ViewError {
+    /// It is later than the last one applied.
+    #[error("this replica has not reached that epoch yet: wait, or ask another")]
+    NotYet,
+    /// It is before the horizon and not pinned.
+    #[error("that epoch is past retention and not pinned")]
+    Expired,
+}
+
+/// Why a read has no answer. What it has appended to its outputs so far is to be thrown away.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The node at this place in the request is not in this partition at this epoch.
+    #[error("node {0} of the request is not in this partition at this epoch")]
+    Unknown(usize),
+    /// The answer would pass the caller's limit.
+    #[error("the answer is over the limit: ask for fewer nodes or a smaller fanout")]
+    TooLarge,
+    /// The answer would have come from damaged bytes.
+    #[error(transparent)]
+    Damaged(#[from] Damage),
+}
