@@ -1,0 +1,119 @@
+//! The errors that users see. Each kind tells the caller what to do next.
+
+use prost::Message;
+use shoal_graph::PartitionId;
+use tonic::{Code, Status};
+
+use crate::proto::Failure;
+use crate::proto::failure::Kind;
+
+/// So many ids are named in a message.
+const IDS_SHOWN: usize = 5;
+/// So many ids or partitions travel with a gRPC status, whose trailers are small.
+const ITEMS_SENT: usize = 256;
+
+/// Why a call failed. Messages say what happened and what to do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// No majority, no epoch new enough, overload, or the deadline passed. This call wrote nothing.
+    #[error("{message}")]
+    Unavailable {
+        /// The partitions that could not answer, if the fault lies with some.
+        partitions: Vec<PartitionId>,
+        /// What happened.
+        message: String,
+    },
+    /// The write may or may not have been committed.
+    #[error("the outcome of write {key:?} is not known ({cause}): send it again with the same key")]
+    WriteInDoubt {
+        /// The key with which to send it again.
+        key: String,
+        /// What happened.
+        cause: String,
+    },
+    /// The epoch does not hold these nodes.
+    #[error("the graph has no node {}: import it, or write its row first", some_of(ids))]
+    UnknownNode {
+        /// The nodes' ids.
+        ids: Vec<i64>,
+    },
+    /// The epoch is past retention and not pinned.
+    #[error("{0}")]
+    EpochExpired(String),
+    /// The request is wrong in itself, and will be wrong again.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// The token is missing, wrong, or lacks the right.
+    #[error("{0}")]
+    Unauthorized(String),
+    /// The caller asked for the call to stop. A write may have been committed all the same.
+    #[error("the call was interrupted")]
+    Interrupted,
+}
+
+fn some_of(ids: &[i64]) -> String {
+    let shown: Vec<_> = ids.iter().take(IDS_SHOWN).map(i64::to_string).collect();
+    match ids.len() - shown.len() {
+        0 => shown.join(", "),
+        more => format!("{} (and {more} more)", shown.join(", ")),
+    }
+}
+
+impl Error {
+    /// [`Error::Unavailable`], through no fault of any one partition.
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Self::Unavailable { partitions: Vec::new(), message: message.into() }
+    }
+
+    /// [`Error::EpochExpired`] for this epoch.
+    pub fn expired(epoch: shoal_graph::Epoch) -> Self {
+        Self::EpochExpired(format!(
+            "epoch {epoch} is past the retention time: read a newer one, and pin those you will need"
+        ))
+    }
+
+    /// The error that a server chose to send, or `None` if the call failed on the way.
+    pub fn from_status(status: &Status) -> Option<Self> {
+        let failure = Failure::decode(status.details()).ok()?;
+        let kind = failure.kind();
+        let Failure { message, partitions, ids, key, .. } = failure;
+        Some(match kind {
+            Kind::Unspecified => return None,
+            Kind::Unavailable => Self::Unavailable {
+                partitions: partitions.into_iter().map(PartitionId).collect(),
+                message,
+            },
+            Kind::WriteInDoubt => Self::WriteInDoubt { key, cause: message },
+            Kind::UnknownNode => Self::UnknownNode { ids },
+            Kind::EpochExpired => Self::EpochExpired(message),
+            Kind::InvalidArgument => Self::InvalidArgument(message),
+            Kind::Unauthorized => Self::Unauthorized(message),
+        })
+    }
+}
+
+impl From<Error> for Status {
+    fn from(error: Error) -> Self {
+        let mut failure = Failure { message: error.to_string(), ..Failure::default() };
+        let (code, kind) = match error {
+            Error::Unavailable { partitions, .. } => {
+                failure.partitions = partitions.iter().take(ITEMS_SENT).map(|p| p.0).collect();
+                (Code::Unavailable, Kind::Unavailable)
+            }
+            Error::WriteInDoubt { key, cause } => {
+                (failure.key, failure.message) = (key, cause);
+                (Code::Unknown, Kind::WriteInDoubt)
+            }
+            Error::UnknownNode { ids } => {
+                failure.ids = ids.into_iter().take(ITEMS_SENT).collect();
+                (Code::NotFound, Kind::UnknownNode)
+            }
+            Error::EpochExpired(_) => (Code::OutOfRange, Kind::EpochExpired),
+            Error::InvalidArgument(_) => (Code::InvalidArgument, Kind::InvalidArgument),
+            Error::Unauthorized(_) => (Code::Unauthenticated, Kind::Unauthorized),
+            Error::Interrupted => (Code::Cancelled, Kind::Unspecified),
+        };
+        (failure.code, failure.kind) = (code.into(), kind.into());
+        Status::with_details(code, failure.message.clone(), failure.encode_to_vec().into())
+    }
+}

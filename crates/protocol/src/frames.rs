@@ -1,0 +1,132 @@
+//! The framing under [`reads`](crate::reads).
+//!
+//! A connection opens with [`MAGIC`] and [`VERSION`] from the client. After that each side sends
+//! frames: two little-endian lengths, a small *head* in postcard, and a *body* of raw arrays, which
+//! is read where it lies and never parsed into objects.
+
+use std::io::{self, Read};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The first bytes from a reader, by which a server tells it from an HTTP client.
+pub const MAGIC: [u8; 7] = *b"SHOALRD";
+/// The byte after [`MAGIC`]. It changes whenever a head or a body does.
+pub const VERSION: u8 = 1;
+
+const PREFIX_BYTES: usize = 8;
+const MAX_HEAD_BYTES: usize = 4 << 20;
+/// An empty inbox reads at most this much, which is a frame or so, and fits a core's own cache.
+const READ_BYTES: usize = 64 << 10;
+
+/// Bytes that are not what the protocol allows. The connection that sent them is closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed frame: {0}")]
+pub struct Malformed(pub &'static str);
+
+impl From<Malformed> for io::Error {
+    fn from(malformed: Malformed) -> Self {
+        Self::new(io::ErrorKind::InvalidData, malformed)
+    }
+}
+
+/// Appends a frame to `out`, with whatever `body` appends as its body. If `body` fails, `out` is
+/// left as it was.
+pub fn try_put<E>(
+    out: &mut Vec<u8>,
+    head: &impl Serialize,
+    body: impl FnOnce(&mut Vec<u8>) -> Result<(), E>,
+) -> Result<(), E> {
+    let start = out.len();
+    out.extend([0; PREFIX_BYTES]);
+    postcard::to_io(head, &mut *out).expect("a head can always be written to memory");
+    let head_end = out.len();
+    body(out).inspect_err(|_| out.truncate(start))?;
+    let lengths = [head_end - start - PREFIX_BYTES, out.len() - head_end];
+    for (at, length) in [start, start + 4].into_iter().zip(lengths) {
+        let length = u32::try_from(length).expect("the limits keep a frame under 4 GiB");
+        out[at..at + 4].copy_from_slice(&length.to_le_bytes());
+    }
+    Ok(())
+}
+
+/// Appends a frame to `out`, with whatever `body` appends as its body.
+pub fn put(out: &mut Vec<u8>, head: &impl Serialize, body: impl FnOnce(&mut Vec<u8>)) {
+    let Ok(()) = try_put::<std::convert::Infallible>(out, head, |out| {
+        body(out);
+        Ok(())
+    });
+}
+
+/// Gathers bytes from a stream, blocking or not, into whole frames.
+///
+/// It grows only as bytes really arrive, so a length alone makes it allocate nothing.
+#[derive(Debug)]
+pub struct Inbox {
+    buffer: Vec<u8>,
+    /// The bytes received and not yet taken are `start..end`.
+    start: usize,
+    end: usize,
+    max_body_bytes: usize,
+}
+
+impl Inbox {
+    /// An inbox that refuses any longer body.
+    pub fn new(max_body_bytes: usize) -> Self {
+        Self { buffer: Vec::new(), start: 0, end: 0, max_body_bytes }
+    }
+
+    /// Reads once from `stream`, and says how much came. The end of the stream is an error.
+    pub fn fill(&mut self, stream: &mut impl Read) -> io::Result<usize> {
+        if self.start > 0 {
+            self.buffer.copy_within(self.start..self.end, 0);
+            (self.start, self.end) = (0, self.end - self.start);
+        }
+        // Reading little past the frame's end leaves little to move to the front next time.
+        let wanted = match self.lengths()? {
+            Some((head, body)) => (PREFIX_BYTES + head + body).max(self.end) + 512,
+            None => READ_BYTES,
+        };
+        let room = wanted.min(self.buffer.len().max(2 * self.end + READ_BYTES));
+        if self.buffer.len() < room {
+            self.buffer.resize(room, 0);
+        }
+        match stream.read(&mut self.buffer[self.end..room])? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            bytes => {
+                self.end += bytes;
+                Ok(bytes)
+            }
+        }
+    }
+
+    /// The next frame's head and body, if all of it has come.
+    pub fn take<H: DeserializeOwned>(&mut self) -> Result<Option<(H, &[u8])>, Malformed> {
+        let Some((head, body)) = self.lengths()? else { return Ok(None) };
+        let Some(frame) = self.buffer[self.start + PREFIX_BYTES..self.end].get(..head + body)
+        else {
+            return Ok(None);
+        };
+        self.start += PREFIX_BYTES + frame.len();
+        let (head, body) = frame.split_at(head);
+        Ok(Some((postcard::from_bytes(head).map_err(|_| Malformed("unreadable head"))?, body)))
+    }
+
+    /// Gives back the memory that an unusually large frame took.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        if self.start == self.end && self.buffer.len() > bytes {
+            *self = Self::new(self.max_body_bytes);
+        }
+    }
+
+    fn lengths(&self) -> Result<Option<(usize, usize)>, Malformed> {
+        let ([head, body, ..], _) = self.buffer[self.start..self.end].as_chunks() else {
+            return Ok(None);
+        };
+        let [head, body] = [head, body].map(|length| u32::from_le_bytes(*length) as usize);
+        if head > MAX_HEAD_BYTES || body > self.max_body_bytes {
+            return Err(Malformed("too long"));
+        }
+        Ok(Some((head, body)))
+    }
+}

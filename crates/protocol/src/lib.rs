@@ -1,0 +1,21 @@
+//! What Shoal's clients and servers say to each other.
+//!
+//! A server has one port and speaks two things on it. Writes, control and traffic between servers
+//! are gRPC ([`proto`]). Batches, which are nearly all of the bytes, travel as plain [`frames`].
+
+mod dial;
+mod error;
+pub mod frames;
+pub mod limits;
+mod map;
+pub mod reads;
+
+pub use dial::{Channel, Dialer};
+pub use error::Error;
+pub use map::{ClusterMap, ServerId, majority};
+
+/// The messages and services of `proto/`.
+#[allow(missing_docs, clippy::all, clippy::unwrap_used)]
+pub mod proto {
+    tonic::include_proto!("shoal.v1");
+}

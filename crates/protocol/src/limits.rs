@@ -1,0 +1,18 @@
+//! The most that one request may carry or ask for. Clients and servers both enforce these.
+
+/// Seeds in a batch, or ids in one call for rows or owners.
+pub const MAX_IDS: usize = 1 << 24;
+/// Hops in a batch.
+pub const MAX_HOPS: usize = 16;
+/// Nodes in a batch.
+pub const MAX_BATCH_NODES: usize = 1 << 24;
+/// Edges in a batch.
+pub const MAX_BATCH_EDGES: usize = 1 << 25;
+/// Bytes of rows in a batch.
+pub const MAX_BATCH_ROW_BYTES: usize = 8 << 30;
+/// Bytes of edges, ids and rows in one write.
+pub const MAX_WRITE_BYTES: usize = 64 << 20;
+/// Bytes in a write's key or a pin's name.
+pub const MAX_NAME_BYTES: usize = 256;
+/// Bytes in any gRPC message: the largest write, with room for what surrounds it.
+pub const MAX_MESSAGE_BYTES: usize = 4 * MAX_WRITE_BYTES;

@@ -1,0 +1,45 @@
+//! Where everything is, as far as a reader needs to know.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{PartitionId, Schema};
+
+/// A server's name in the roster.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ServerId(pub u32);
+
+impl fmt::Display for ServerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The roster and the placement. A stale map costs time, never an answer: a server speaks only for
+/// what it holds, and sends a newer map to whoever asks with an older one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Rises whenever anything below changes. Zero from a server that has not yet heard the catalog.
+    pub version: u64,
+    /// `None` until an import has committed.
+    pub schema: Option<Schema>,
+    /// The address of each server.
+    pub servers: BTreeMap<ServerId, String>,
+    /// For each partition, the replicas that count towards its majority: not those still being built.
+    pub placement: Vec<Vec<ServerId>>,
+}
+
+impl ClusterMap {
+    /// The servers that hold a partition.
+    pub fn replicas(&self, partition: PartitionId) -> &[ServerId] {
+        self.placement.get(partition.index()).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// How many of so many make a majority.
+pub fn majority(of: usize) -> usize {
+    of / 2 + 1
+}

@@ -1,0 +1,210 @@
+//! The calls that make a batch.
+//!
+//! A connection carries one call at a time. A call is one [`Request`] that asks for the same
+//! [`Work`] on a *piece* of each of several partitions. The server streams each piece back in
+//! [`Reply::Chunk`]s small enough to stay in a core's cache, and ends with a [`Report`] of what it
+//! holds. To cancel a call, close its connection.
+//!
+//! Chunks of one kind of work always cover the same number of nodes, so that one replica can take
+//! over a piece exactly where another stopped.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
+
+use crate::frames::Malformed;
+use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
+use crate::{ClusterMap, ServerId};
+
+/// The longest body of a request: a batch's nodes, all of them written ones.
+pub const MAX_REQUEST_BYTES: usize = 12 * MAX_BATCH_NODES;
+/// The longest body of a reply: a batch's edges, all of them to written nodes.
+pub const MAX_REPLY_BYTES: usize = 13 * MAX_BATCH_EDGES;
+
+const CHUNK_BYTES: usize = 256 << 10;
+const CHUNK_NODES: usize = 4096;
+/// Stands where an index would, for a node that has none.
+const WRITTEN: u32 = u32::MAX;
+
+/// What a client sends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by [`Reply::Map`] alone.
+    Map,
+    /// The body is each piece's nodes in turn, as [`put_handles`] writes them.
+    Read(Read),
+}
+
+/// One call.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    /// The graph that the client believes it is reading.
+    pub graph: GraphId,
+    /// The version of the client's map. A server with a newer one sends it first.
+    pub map_version: u64,
+    /// The epoch to read.
+    pub epoch: Epoch,
+    /// How long the client will go on waiting. The server drops the call after that.
+    pub patience: Duration,
+    /// What to do with the nodes.
+    pub work: Work,
+    /// A partition and a number of nodes. A piece of no nodes asks only whether the epoch is held.
+    pub pieces: Vec<(PartitionId, u32)>,
+}
+
+/// What a call asks for each node, and so what the body of a chunk is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Work {
+    /// Turns written handles, which are ids, into the handles that those nodes have if they exist.
+    /// The directory never changes, so this reads any epoch from the one asked for on.
+    Locate,
+    /// A draw from each list, as [`put_drawn`] writes them.
+    Draw {
+        /// The batch's seed.
+        seed: u64,
+        /// This hop's fanout.
+        fanout: Fanout,
+    },
+    /// Each node's id.
+    Ids,
+    /// Each node's id, followed by its row.
+    Rows,
+}
+
+impl Work {
+    /// The nodes in every chunk of a piece but the last.
+    pub fn chunk_nodes(self, row_bytes: usize) -> usize {
+        match self {
+            Self::Rows => (CHUNK_BYTES / (size_of::<NodeId>() + row_bytes)).clamp(1, CHUNK_NODES),
+            Self::Locate | Self::Draw { .. } | Self::Ids => CHUNK_NODES,
+        }
+    }
+}
+
+/// What a server sends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The server will not talk to this client, for this reason, and closes the connection. This
+    /// variant stays first in every version.
+    Rejected(String),
+    /// The newest map that the server has.
+    Map(ClusterMap),
+    /// The answer for the next nodes of a piece.
+    Chunk(PartitionId),
+    /// Nothing more will come for a piece.
+    Refused(PartitionId, Refusal),
+    /// The end of a call.
+    Done(Report),
+}
+
+/// Why a server did not finish a piece.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Another replica may do better.
+    #[error("is not serving that partition")]
+    NotServing,
+    /// Another replica, or this one in a moment, may do better.
+    #[error("has not reached the epoch")]
+    Behind,
+    /// Another replica may do better, or this one later.
+    #[error("is overloaded")]
+    Overloaded,
+    /// The cluster at this address is not the one that the client connected to.
+    #[error("holds another graph")]
+    OtherGraph,
+    /// No replica will do better.
+    #[error("no longer holds the epoch")]
+    Expired,
+    /// The epoch does not hold these nodes. No replica will do better.
+    #[error("does not know some nodes")]
+    Unknown(Vec<Handle>),
+    /// The answer would be over a limit. No replica will do better.
+    #[error("was asked for too much")]
+    TooLarge,
+}
+
+/// What a server holds as it ends a call. Promises 3 and 5 rest on these.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Who is speaking.
+    pub server: ServerId,
+    /// Each replica that is serving, with its newest epoch.
+    pub held: Vec<(PartitionId, Epoch)>,
+    /// No write acknowledged longer ago than this is missing from the epoch asked for.
+    pub lag: Option<Duration>,
+    /// The same, for the newest epoch that all of the call's partitions hold here.
+    pub own_lag: Option<Duration>,
+    /// Calls under way on this server, apart from this one.
+    pub busy: u32,
+}
+
+/// Appends handles: four bytes for each, then eight more for each written one.
+pub fn put_handles(out: &mut Vec<u8>, handles: &[Handle]) {
+    let start = out.len();
+    out.resize(start + 4 * handles.len(), 0);
+    let mut any_written = false;
+    for (bytes, handle) in out[start..].as_chunks_mut().0.iter_mut().zip(handles) {
+        let index = handle.index().unwrap_or(WRITTEN);
+        any_written |= index == WRITTEN;
+        *bytes = index.to_le_bytes();
+    }
+    if any_written {
+        for handle in handles.iter().filter(|handle| handle.index().is_none()) {
+            out.extend(handle.0.to_le_bytes());
+        }
+    }
+}
+
+/// Takes `count` handles from the front of `body`, and appends them to `out`.
+pub fn take_handles(
+    body: &mut &[u8],
+    count: usize,
+    out: &mut Vec<Handle>,
+) -> Result<(), Malformed> {
+    let start = out.len();
+    out.extend(take_array(body, count)?.iter().map(|i| Handle::imported(u32::from_le_bytes(*i))));
+    for handle in out[start..].iter_mut().filter(|handle| handle.index().is_none()) {
+        let id = u64::from_le_bytes(take_array(body, 1)?[0]);
+        *handle = Handle::written(NodeId(id as i64));
+    }
+    Ok(())
+}
+
+/// Appends the draws from a run of lists: how many from each, then all the neighbors.
+pub fn put_drawn(out: &mut Vec<u8>, fanout: Fanout, counts: &[u32], neighbors: &[Handle]) {
+    if u8::try_from(fanout.0).is_ok() {
+        out.extend(counts.iter().map(|&count| count as u8));
+    } else {
+        out.extend(counts.iter().flat_map(|count| count.to_le_bytes()));
+    }
+    put_handles(out, neighbors);
+}
+
+/// Reads what [`put_drawn`] wrote for so many lists, and appends it. After an error the vectors may
+/// end in part of it.
+pub fn take_drawn(
+    mut body: &[u8],
+    fanout: Fanout,
+    lists: usize,
+    counts: &mut Vec<u32>,
+    neighbors: &mut Vec<Handle>,
+) -> Result<(), Malformed> {
+    let start = counts.len();
+    if u8::try_from(fanout.0).is_ok() {
+        counts.extend(take_array(&mut body, lists)?.iter().map(|&[count]| u32::from(count)));
+    } else {
+        counts.extend(take_array(&mut body, lists)?.iter().map(|count| u32::from_le_bytes(*count)));
+    }
+    let total = counts[start..].iter().map(|&count| count as usize).sum();
+    take_handles(&mut body, total, neighbors)
+}
+
+/// Takes `count` items of `N` bytes from the front of `body`.
+pub fn take_array<'a, const N: usize>(
+    body: &mut &'a [u8],
+    count: usize,
+) -> Result<&'a [[u8; N]], Malformed> {
+    let bytes = count.checked_mul(N).and_then(|bytes| body.split_off(..bytes));
+    Ok(bytes.ok_or(Malformed("body too short"))?.as_chunks().0)
+}
