@@ -1,0 +1,236 @@
+//! What the catalog can be asked to do, and what it answers.
+//!
+//! A proposal can be lost, delayed or sent twice, so every command is safe to repeat: a repeat either
+//! gives the same answer or is refused and changes nothing.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{Epoch, GraphId, PartitionId, Position, Schema};
+use shoal_protocol::ServerId;
+
+use crate::{ClusterId, Digest, Graph, Incarnation, Move, PartitionSet, Standing, WriteId};
+
+/// One entry of the Raft log. All the writes that it commits make one epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// What the leader measured since its previous entry, or zero for its first.
+    pub elapsed: Duration,
+    /// How long a replaced epoch stays readable: the leader's setting.
+    pub retention: Duration,
+    /// Each is accepted or refused by itself.
+    pub commands: Vec<Command>,
+}
+
+/// One request to the catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Names the cluster and its first servers, whose ids are their places in the list.
+    Found {
+        /// The new cluster's identity.
+        cluster: ClusterId,
+        /// The founding list.
+        addresses: Vec<String>,
+    },
+    /// Puts an address on the roster, or lets a drained or removed one serve again. Gives
+    /// [`Outcome::Added`].
+    Add {
+        /// Where the server is reached.
+        address: String,
+    },
+    /// A process takes its server's next incarnation. Gives [`Outcome::Started`].
+    Start {
+        /// The server that starts.
+        server: ServerId,
+        /// The incarnation that it replaces, so that a dead process's late request changes nothing.
+        after: Incarnation,
+    },
+    /// The leader has stopped hearing from a server, or hears from it again.
+    SetSilent {
+        /// The server.
+        server: ServerId,
+        /// Whether it is silent.
+        silent: bool,
+    },
+    /// Gives a server up for lost, drains it or removes it.
+    SetStanding {
+        /// The server.
+        server: ServerId,
+        /// Its new standing.
+        standing: Standing,
+    },
+    /// Places the partitions of a graph that is about to be uploaded. Gives [`Outcome::Placed`].
+    ///
+    /// Sent again with the same fingerprint and shape, it gives the same graph, under its first id.
+    /// With others, it replaces an import that was never committed.
+    BeginImport {
+        /// The graph's shape, with a new id.
+        schema: Schema,
+        /// A hash of the input and of the options that shape the files.
+        fingerprint: u64,
+    },
+    /// Makes the uploaded graph epoch one.
+    CommitImport {
+        /// The import that was begun.
+        graph: GraphId,
+        /// Every partition, in order.
+        partitions: Vec<ImportedPartition>,
+        /// The edges imported.
+        edges: u64,
+    },
+    /// Forgets an import that was begun and not committed.
+    AbortImport(GraphId),
+    /// Makes a stored write part of the next epoch. Gives [`Outcome::Committed`].
+    Commit(Commit),
+    /// Keeps an epoch readable under a name.
+    Pin {
+        /// The name, which no other epoch may have.
+        name: String,
+        /// An epoch that is still readable.
+        epoch: Epoch,
+    },
+    /// Forgets a pin, if it exists.
+    Unpin {
+        /// The pin's name.
+        name: String,
+    },
+    /// Says from which epochs a server's replicas would restart, so that the log can be cut.
+    Checkpointed {
+        /// Who reports.
+        by: Receipt,
+        /// For each replica, the epoch of its durable checkpoint.
+        checkpoints: Vec<(PartitionId, Epoch)>,
+    },
+    /// Starts to build another replica of a partition.
+    BeginMove {
+        /// The partition.
+        partition: PartitionId,
+        /// The replica that the new one will replace, unless the partition has too few.
+        from: Option<ServerId>,
+        /// Where the new one is built.
+        to: ServerId,
+    },
+    /// Gives up a move, whose target cannot finish it.
+    CancelMove {
+        /// The partition.
+        partition: PartitionId,
+        /// The move that is meant.
+        moving: Move,
+    },
+    /// The target of a move can serve, and so takes the old replica's place.
+    FinishMove {
+        /// The target.
+        by: Receipt,
+        /// The partition.
+        partition: PartitionId,
+        /// Every write up to this epoch is on the target's disk, in segments or as synced parts. At
+        /// least [`Move::since`].
+        durable: Epoch,
+    },
+}
+
+/// A server's word that something is on its disk. It is void once that server has started again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The server.
+    pub server: ServerId,
+    /// The run of it that gave its word.
+    pub incarnation: Incarnation,
+}
+
+/// A write whose parts are stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The name under which the parts are stored.
+    pub write: WriteId,
+    /// The digest of the writer's key.
+    pub key: Digest,
+    /// The digest of what the writer sent.
+    pub contents: Digest,
+    /// The partitions that have a part.
+    pub partitions: PartitionSet,
+    /// The servers that have synced *all* the parts that are theirs by `layout`.
+    pub receipts: Vec<Receipt>,
+    /// The [`Layout::version`](crate::Layout::version) by which the parts were sent out. If one of
+    /// the partitions has gained a holder since, they must be stored again.
+    pub layout: u64,
+    /// The nodes that it creates, as far as the gateway can tell.
+    pub nodes: u64,
+    /// The edges in it.
+    pub edges: u64,
+}
+
+/// One uploaded partition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ImportedPartition {
+    /// The digest of its manifest.
+    pub manifest: Digest,
+    /// The servers that have installed it.
+    pub receipts: Vec<Receipt>,
+    /// The nodes that it owns.
+    pub nodes: u64,
+}
+
+/// Where a write appears.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    /// The first epoch that holds it.
+    pub epoch: Epoch,
+    /// Its place in the order of all writes.
+    pub position: Position,
+}
+
+/// The catalog's answer to one command.
+pub type Verdict = Result<Outcome, Refusal>;
+
+/// What an accepted command did.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// What was asked.
+    Done,
+    /// The address is on the roster under this id.
+    Added(ServerId),
+    /// The process has an incarnation.
+    Started {
+        /// What it signs its receipts with.
+        incarnation: Incarnation,
+        /// The newest epoch: its replicas answer nothing until they hold it.
+        epoch: Epoch,
+    },
+    /// Where each partition is to be uploaded.
+    Placed(Graph),
+    /// The write is committed, by this command or by an earlier one with the same key.
+    Committed(Ack),
+}
+
+/// Why a command changed nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Too few of the receipts still count: a server has restarted, or a replica has moved.
+    #[error("partitions {0:?} are not on a majority of their replicas; store them again")]
+    NotDurable(Vec<u32>),
+    /// The attempt began before the fence, so its parts may have been dropped.
+    #[error("the write took too long between storing and committing; store it again")]
+    Fenced,
+    /// The key is taken by a different write.
+    #[error("this key was already used for a write with other contents; use a new key")]
+    KeyReused,
+    /// The table of keys is at its limit.
+    #[error("too many writes in the last hour to remember their keys; send fewer, larger writes")]
+    TooManyKeys,
+    /// There is no committed import.
+    #[error("the cluster holds no graph yet; run `shoal import` first")]
+    NoGraph,
+    /// There is a committed import.
+    #[error("the cluster already holds a graph; import into a new cluster")]
+    AlreadyImported,
+    /// The epoch is past retention and not pinned.
+    #[error("epoch {0} is past retention and not pinned; use a newer one")]
+    Expired(Epoch),
+    /// The sender's incarnation has been replaced by this one.
+    #[error("the server has started again since")]
+    Superseded(Incarnation),
+    /// The command makes no sense, or no longer does.
+    #[error("{0}")]
+    Invalid(String),
+}

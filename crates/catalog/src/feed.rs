@@ -1,0 +1,114 @@
+//! How a mirror follows the catalog: it says what it has, and any member sends the difference.
+//!
+//! Updates describe states and not commands, so a mirror needs no keys, may change members between
+//! any two updates, and catches up from nothing in the same way as from a moment ago.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{Epoch, PartitionId};
+
+use crate::{EpochRecord, Layout, State, Time};
+
+/// An update ends with the epoch that brings it to this many writes.
+const MAX_WRITES: usize = 20_000;
+
+/// What a mirror has.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Its [`State::revision`].
+    pub revision: u64,
+    layout: u64,
+    base: Epoch,
+    newest: Epoch,
+}
+
+/// The difference between a mirror's state and a member's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Update {
+    revision: u64,
+    now: Time,
+    fence: Time,
+    horizon: Epoch,
+    nodes: u64,
+    edges: u64,
+    layout: Option<Arc<Layout>>,
+    base: Epoch,
+    last_cut: Option<Arc<BTreeMap<PartitionId, Epoch>>>,
+    records: Vec<Arc<EpochRecord>>,
+    newest: Epoch,
+}
+
+impl State {
+    /// What to ask a member with.
+    pub fn cursor(&self) -> Cursor {
+        Cursor {
+            revision: self.revision,
+            layout: self.layout.version,
+            base: self.log.base,
+            newest: self.newest(),
+        }
+    }
+
+    /// What a mirror at `cursor` lacks, or the first part of that. None if the mirror is ahead.
+    pub fn update_for(&self, cursor: Cursor) -> Option<Update> {
+        let mut writes = 0;
+        let fits = |record: &&Arc<EpochRecord>| {
+            let room = writes < MAX_WRITES;
+            writes += record.writes.len();
+            room
+        };
+        (cursor.revision <= self.revision).then(|| Update {
+            revision: self.revision,
+            now: self.now,
+            fence: self.fence,
+            horizon: self.horizon,
+            nodes: self.nodes,
+            edges: self.edges,
+            layout: (cursor.layout != self.layout.version).then(|| self.layout.clone()),
+            base: self.log.base,
+            last_cut: (cursor.base != self.log.base).then(|| self.log.last_cut.clone()),
+            records: self.log.after(cursor.newest).take_while(fits).cloned().collect(),
+            newest: self.newest(),
+        })
+    }
+
+    /// Takes in the answer to this state's own cursor, and says whether the state is now whole.
+    ///
+    /// One that is not must be shown to nobody, as its log ends before its fence: ask again.
+    #[must_use]
+    pub fn absorb(&mut self, update: Update) -> bool {
+        let Update {
+            revision,
+            now,
+            fence,
+            horizon,
+            nodes,
+            edges,
+            layout,
+            base,
+            last_cut,
+            records,
+            newest,
+        } = update;
+        (self.revision, self.now, self.fence, self.horizon) = (revision, now, fence, horizon);
+        (self.nodes, self.edges) = (nodes, edges);
+        if let Some(layout) = layout {
+            self.layout = layout;
+        }
+        if let Some(last_cut) = last_cut {
+            self.log.last_cut = last_cut;
+        }
+        while self.log.records.front().is_some_and(|record| record.epoch <= base) {
+            self.log.records.pop_front();
+        }
+        self.log.base = self.log.base.max(base);
+        for record in records {
+            if record.epoch == self.newest().next() {
+                self.log.records.push_back(record);
+            }
+        }
+        self.newest() == newest
+    }
+}

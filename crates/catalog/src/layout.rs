@@ -1,0 +1,111 @@
+//! Who is in the cluster and what each server holds.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{Epoch, PartitionId, Schema};
+use shoal_protocol::ServerId;
+
+use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Time};
+
+/// The part of the catalog that changes seldom.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// Rises with every change.
+    pub version: u64,
+    /// None until the cluster is founded.
+    pub cluster: Option<ClusterId>,
+    /// The roster. No server ever leaves it, so no id is used for two addresses.
+    pub servers: BTreeMap<ServerId, Server>,
+    /// The graph, from the moment that its import is begun.
+    pub graph: Option<Graph>,
+    /// The epochs that are kept by name.
+    pub pins: BTreeMap<String, Epoch>,
+}
+
+/// One server on the roster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Server {
+    /// Where it is reached.
+    pub address: String,
+    /// Its latest start, or zero before the first.
+    pub incarnation: Incarnation,
+    /// Whether it should hold anything.
+    pub standing: Standing,
+    /// Since when the leader has not heard from it.
+    pub silent_since: Option<Time>,
+}
+
+/// Whether a server should hold replicas and a seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Standing {
+    /// It takes its share.
+    Serving,
+    /// What it holds is rebuilt elsewhere. It serves again if it comes back.
+    Lost,
+    /// What it holds is moved elsewhere, and it gets nothing new.
+    Draining,
+    /// It holds nothing and may not start.
+    Removed,
+}
+
+/// The cluster's one graph.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Graph {
+    /// Its shape.
+    pub schema: Schema,
+    /// Tells an import that is resumed from a different one.
+    pub fingerprint: u64,
+    /// Where each partition is.
+    pub placements: Vec<Placement>,
+    /// The digest of each partition's imported manifest. None until the import is committed.
+    pub manifests: Option<Vec<Digest>>,
+}
+
+impl Server {
+    /// Whether it can be given a replica or a seat.
+    pub fn is_available(&self) -> bool {
+        self.standing == Standing::Serving && self.silent_since.is_none()
+    }
+}
+
+impl Layout {
+    /// Where a server is reached.
+    pub fn address(&self, server: ServerId) -> Option<&str> {
+        self.servers.get(&server).map(|server| server.address.as_str())
+    }
+
+    /// The server at an address.
+    pub fn server_at(&self, address: &str) -> Option<ServerId> {
+        self.servers.iter().find(|(_, server)| server.address == address).map(|(&id, _)| id)
+    }
+
+    /// The servers that have not been removed.
+    pub fn roster(&self) -> impl Iterator<Item = (ServerId, &Server)> {
+        self.servers
+            .iter()
+            .map(|(&id, server)| (id, server))
+            .filter(|(_, server)| server.standing != Standing::Removed)
+    }
+
+    /// Where each partition is; empty until an import is begun.
+    pub fn placements(&self) -> &[Placement] {
+        self.graph.as_ref().map_or(&[], |graph| &graph.placements)
+    }
+
+    /// The partitions of which a server has a replica, or is building one.
+    pub fn held_by(&self, server: ServerId) -> impl Iterator<Item = PartitionId> + '_ {
+        let placements = (0..).map(PartitionId).zip(self.placements());
+        placements
+            .filter(move |(_, placement)| placement.is_held_by(server))
+            .map(|(partition, _)| partition)
+    }
+
+    /// Whether a receipt is from its server's latest start.
+    pub fn is_current(&self, receipt: Receipt) -> bool {
+        self.servers
+            .get(&receipt.server)
+            .is_some_and(|server| server.incarnation == receipt.incarnation)
+    }
+}

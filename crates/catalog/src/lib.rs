@@ -1,0 +1,32 @@
+//! The catalog: everything that a cluster must agree on, and no graph data.
+//!
+//! [`Catalog`] is a plain state machine. It takes one [`Entry`] at a time, in the order that Raft
+//! gives, and answers each [`Command`] in it with an [`Outcome`] or a [`Refusal`]. It reads no clock
+//! and draws no random number, so every member computes the same thing and a test can drive any race.
+//!
+//! The part that every server needs is [`State`], which is cheap to clone and travels as an
+//! [`Update`]. Write keys and checkpoints stay with the members. [`repair`] decides what should move
+//! next; it only suggests commands, and the state machine checks them like any other.
+
+mod command;
+mod feed;
+mod ids;
+mod keys;
+mod layout;
+mod log;
+mod machine;
+mod placement;
+pub mod repair;
+mod retention;
+mod state;
+
+pub use command::{
+    Ack, Command, Commit, Entry, ImportedPartition, Outcome, Receipt, Refusal, Verdict,
+};
+pub use feed::{Cursor, Update};
+pub use ids::{ClusterId, Digest, Incarnation, Time, WriteId};
+pub use layout::{Graph, Layout, Server, Standing};
+pub use log::{EpochRecord, Log, PartitionSet, WriteRecord};
+pub use machine::Catalog;
+pub use placement::{Move, Placement};
+pub use state::State;

@@ -1,0 +1,118 @@
+//! The log of epochs: which writes each epoch holds, in order, and which partitions they touch.
+//!
+//! A replica is a pure function of this log and the parts that it names. The log is cut from the
+//! front once checkpoints have made it needless. It remembers the last cut epoch that touched each
+//! partition, so a quiet partition can follow on from an old checkpoint without ever making a new one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{Epoch, PartitionId, Position};
+
+use crate::{Time, WriteId};
+
+/// A set of partitions, a bit each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionSet(Vec<u8>);
+
+impl PartitionSet {
+    /// Whether the set holds this partition.
+    pub fn contains(&self, partition: PartitionId) -> bool {
+        self.0.get(partition.index() / 8).is_some_and(|byte| byte >> (partition.0 % 8) & 1 == 1)
+    }
+
+    /// The partitions, ascending.
+    pub fn iter(&self) -> impl Iterator<Item = PartitionId> + '_ {
+        (0..self.0.len() as u32 * 8).map(PartitionId).filter(|&partition| self.contains(partition))
+    }
+}
+
+impl FromIterator<PartitionId> for PartitionSet {
+    fn from_iter<I: IntoIterator<Item = PartitionId>>(partitions: I) -> Self {
+        let mut bytes = Vec::new();
+        for partition in partitions {
+            bytes.resize(bytes.len().max(partition.index() / 8 + 1), 0);
+            bytes[partition.index() / 8] |= 1 << (partition.0 % 8);
+        }
+        Self(bytes)
+    }
+}
+
+/// One committed write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteRecord {
+    /// The name of its parts.
+    pub write: WriteId,
+    /// Its place in the order of all writes.
+    pub position: Position,
+    /// The partitions that have a part.
+    pub partitions: PartitionSet,
+}
+
+/// One epoch after the import.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// When it was committed.
+    pub at: Time,
+    /// At least one, in commit order.
+    pub writes: Vec<WriteRecord>,
+}
+
+impl EpochRecord {
+    /// The writes that have a part for this partition, in commit order.
+    pub fn writes_to(&self, partition: PartitionId) -> impl Iterator<Item = WriteId> + '_ {
+        self.writes
+            .iter()
+            .filter(move |write| write.partitions.contains(partition))
+            .map(|write| write.write)
+    }
+
+    pub(crate) fn partitions(&self) -> impl Iterator<Item = PartitionId> + '_ {
+        self.writes.iter().flat_map(|write| write.partitions.iter())
+    }
+}
+
+/// The epochs after [`Log::base`], without a gap. A clone shares its records.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Log {
+    pub(crate) base: Epoch,
+    pub(crate) records: imbl::Vector<Arc<EpochRecord>>,
+    /// For each partition, the last epoch up to `base` in which a write touched it.
+    pub(crate) last_cut: Arc<BTreeMap<PartitionId, Epoch>>,
+}
+
+impl Log {
+    /// The last epoch that the log does not hold: the import, or the last that was cut.
+    pub fn base(&self) -> Epoch {
+        self.base
+    }
+
+    /// The newest epoch.
+    pub fn newest(&self) -> Epoch {
+        Epoch(self.base.0 + self.records.len() as u64)
+    }
+
+    /// Whether the log holds every write to `partition` after `applied`. If not, a replica at that
+    /// epoch must copy a peer's segments.
+    pub fn covers(&self, partition: PartitionId, applied: Epoch) -> bool {
+        self.last_cut.get(&partition).is_none_or(|&cut| cut <= applied)
+    }
+
+    /// The records after `epoch` that the log holds, in order. They begin later than the next epoch
+    /// if that was cut: ask [`Log::covers`] whether it matters.
+    pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<EpochRecord>> + '_ {
+        let skipped = epoch.0.saturating_sub(self.base.0).min(self.records.len() as u64);
+        (skipped as usize..self.records.len()).map(|index| &self.records[index])
+    }
+
+    /// Drops the oldest record.
+    pub(crate) fn cut(&mut self) {
+        let Some(record) = self.records.pop_front() else { return };
+        self.base = record.epoch;
+        Arc::make_mut(&mut self.last_cut)
+            .extend(record.partitions().map(|partition| (partition, record.epoch)));
+    }
+}

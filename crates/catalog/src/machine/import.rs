@@ -1,0 +1,101 @@
+//! The import, which stores first and commits afterwards just as a write does.
+
+use shoal_graph::{Epoch, GraphId, Schema};
+use shoal_protocol::ServerId;
+
+use super::{Catalog, invalid};
+use crate::placement::{REPLICAS, place};
+use crate::{Graph, ImportedPartition, Outcome, Refusal, Standing, Verdict};
+
+impl Catalog {
+    pub(super) fn begin_import(&mut self, schema: Schema, fingerprint: u64) -> Verdict {
+        let resumes = |graph: &Graph| {
+            graph.fingerprint == fingerprint
+                && Schema { graph: schema.graph, ..graph.schema } == schema
+        };
+        match &self.state.layout.graph {
+            Some(graph) if resumes(graph) => return Ok(Outcome::Placed(graph.clone())),
+            Some(graph) if graph.manifests.is_some() => return Err(Refusal::AlreadyImported),
+            _ => {}
+        }
+        if !(1..=Schema::MAX_PARTITIONS).contains(&schema.partitions) {
+            return invalid(format!("a graph has from 1 to {} partitions", Schema::MAX_PARTITIONS));
+        }
+        // Lost servers are left out only if that costs no replica, so a graph never begins with fewer
+        // than the cluster could give it.
+        let standing_in = |standings: &[Standing]| -> Vec<ServerId> {
+            let roster = self.state.layout.roster();
+            roster
+                .filter(|(_, server)| standings.contains(&server.standing))
+                .map(|(id, _)| id)
+                .collect()
+        };
+        let mut servers = standing_in(&[Standing::Serving]);
+        if servers.len() < REPLICAS {
+            servers = standing_in(&[Standing::Serving, Standing::Lost]);
+        }
+        if servers.is_empty() {
+            return invalid("no server is serving; start or add one first");
+        }
+        let layout = self.edit();
+        let placements = place(schema.partitions, &servers, layout.version);
+        let graph = Graph { schema, fingerprint, placements, manifests: None };
+        layout.graph = Some(graph.clone());
+        Ok(Outcome::Placed(graph))
+    }
+
+    pub(super) fn commit_import(
+        &mut self,
+        id: GraphId,
+        partitions: &[ImportedPartition],
+        edges: u64,
+    ) -> Verdict {
+        let Some(graph) = self.state.layout.graph.as_ref().filter(|graph| graph.schema.graph == id)
+        else {
+            return invalid(format!(
+                "the import of graph {id} was aborted or never begun; run it again"
+            ));
+        };
+        let manifests: Vec<_> = partitions.iter().map(|partition| partition.manifest).collect();
+        match &graph.manifests {
+            Some(committed) if *committed == manifests => return Ok(Outcome::Done),
+            Some(_) => return Err(Refusal::AlreadyImported),
+            None if partitions.len() != graph.placements.len() => {
+                return invalid(format!(
+                    "the import has {} partitions, not {}",
+                    graph.placements.len(),
+                    manifests.len()
+                ));
+            }
+            None => {}
+        }
+        let weak =
+            (0..).zip(partitions).zip(&graph.placements).filter(|((_, partition), placement)| {
+                let stored = self.current(&partition.receipts);
+                !placement.is_durable(|server| stored.contains(&server))
+            });
+        let weak: Vec<u32> = weak.map(|((index, _), _)| index).collect();
+        if !weak.is_empty() {
+            return Err(Refusal::NotDurable(weak));
+        }
+
+        if let Some(graph) = &mut self.edit().graph {
+            graph.manifests = Some(manifests);
+        }
+        self.state.nodes =
+            partitions.iter().fold(0, |nodes, partition| partition.nodes.saturating_add(nodes));
+        self.state.edges = edges;
+        self.state.log.base = Epoch::IMPORT;
+        self.state.horizon = Epoch::IMPORT;
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn abort_import(&mut self, id: GraphId) -> Verdict {
+        match self.state.layout.graph.as_ref().filter(|graph| graph.schema.graph == id) {
+            Some(graph) if graph.manifests.is_some() => return Err(Refusal::AlreadyImported),
+            Some(_) => self.edit().graph = None,
+            None => {}
+        }
+        Ok(Outcome::Done)
+    }
+}

@@ -1,0 +1,191 @@
+//! Applying entries.
+//!
+//! An entry first advances catalog time, and with it the fence, the horizon and the expiry of keys.
+//! Its other commands follow, and its commits come last, so that they meet every restart and move that
+//! the same entry brings. The commits that are accepted are the next epoch; if none is, there is none.
+
+mod import;
+mod moves;
+mod roster;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{Epoch, Position};
+use shoal_protocol::ServerId;
+use shoal_protocol::limits::MAX_NAME_BYTES;
+
+use crate::keys::Keys;
+use crate::retention::{Ages, Checkpoints};
+use crate::{
+    Ack, Command, Commit, Entry, EpochRecord, Layout, Outcome, Receipt, Refusal, State, Verdict,
+    WriteRecord,
+};
+
+/// How long a write may take from its first stored part to its commit.
+const COMMIT_WINDOW: Duration = Duration::from_secs(60);
+
+/// The most that one entry advances time, so that a leader's pause expires nothing.
+const MAX_STEP: Duration = Duration::from_secs(2);
+
+const MAX_PINS: usize = 1_000;
+
+/// The whole catalog, as a member holds it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    state: State,
+    /// That of the last write committed.
+    position: Position,
+    keys: Keys,
+    ages: Ages,
+    checkpoints: Checkpoints,
+}
+
+impl Catalog {
+    /// The part that servers mirror.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Applies the next entry, and answers its commands in their order.
+    pub fn apply(&mut self, entry: &Entry) -> Vec<Verdict> {
+        self.state.revision += 1;
+        self.state.now = self.state.now.after(entry.elapsed.min(MAX_STEP));
+        self.state.fence = self.state.now.before(COMMIT_WINDOW);
+        self.ages.advance(&mut self.state, entry.retention);
+        self.keys.expire(self.state.now);
+
+        let mut verdicts: Vec<Verdict> =
+            entry.commands.iter().map(|command| self.execute(command)).collect();
+        let mut record = EpochRecord {
+            epoch: self.state.newest().next(),
+            at: self.state.now,
+            writes: Vec::new(),
+        };
+        for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
+            if let Command::Commit(commit) = command {
+                *verdict = self.commit(commit, &mut record).map(Outcome::Committed);
+            }
+        }
+        if !record.writes.is_empty() {
+            self.state.log.records.push_back(Arc::new(record));
+        }
+        self.checkpoints.cut(&mut self.state);
+        verdicts
+    }
+
+    /// Carries out any command but a commit.
+    fn execute(&mut self, command: &Command) -> Verdict {
+        match command {
+            Command::Found { cluster, addresses } => self.found(*cluster, addresses),
+            Command::Add { address } => self.add(address),
+            Command::Start { server, after } => self.start(*server, *after),
+            Command::SetSilent { server, silent } => self.set_silent(*server, *silent),
+            Command::SetStanding { server, standing } => self.set_standing(*server, *standing),
+            Command::BeginImport { schema, fingerprint } => {
+                self.begin_import(*schema, *fingerprint)
+            }
+            Command::CommitImport { graph, partitions, edges } => {
+                self.commit_import(*graph, partitions, *edges)
+            }
+            Command::AbortImport(graph) => self.abort_import(*graph),
+            Command::Pin { name, epoch } => self.pin(name, *epoch),
+            Command::Unpin { name } => self.unpin(name),
+            Command::Checkpointed { by, checkpoints } => self.checkpointed(*by, checkpoints),
+            Command::BeginMove { partition, from, to } => self.begin_move(*partition, *from, *to),
+            Command::CancelMove { partition, moving } => self.cancel_move(*partition, *moving),
+            Command::FinishMove { by, partition, durable } => {
+                self.finish_move(*by, *partition, *durable)
+            }
+            Command::Commit(_) => Ok(Outcome::Done),
+        }
+    }
+
+    fn commit(&mut self, commit: &Commit, record: &mut EpochRecord) -> Result<Ack, Refusal> {
+        self.require_graph()?;
+        if let Some(ack) = self.keys.recall(commit.key, commit.contents)? {
+            return Ok(ack);
+        }
+        if commit.write.begun < self.state.fence {
+            return Err(Refusal::Fenced);
+        }
+        let stored = self.current(&commit.receipts);
+        let weak = commit.partitions.iter().filter(|&partition| {
+            let Some(placement) = self.state.placement(partition) else { return true };
+            placement.placed > commit.layout
+                || !placement.is_durable(|server| stored.contains(&server))
+        });
+        let weak: Vec<u32> = weak.map(|partition| partition.0).collect();
+        if !weak.is_empty() {
+            return Err(Refusal::NotDurable(weak));
+        }
+
+        self.position.0 += 1;
+        let ack = Ack { epoch: record.epoch, position: self.position };
+        self.keys.remember(commit.key, commit.contents, ack, self.state.now);
+        self.state.nodes = self.state.nodes.saturating_add(commit.nodes);
+        self.state.edges = self.state.edges.saturating_add(commit.edges);
+        let partitions = commit.partitions.clone();
+        record.writes.push(WriteRecord { write: commit.write, position: ack.position, partitions });
+        Ok(ack)
+    }
+
+    fn pin(&mut self, name: &str, epoch: Epoch) -> Verdict {
+        self.require_graph()?;
+        let (pins, newest) = (&self.state.layout.pins, self.state.newest());
+        match pins.get(name) {
+            Some(&pinned) if pinned == epoch => return Ok(Outcome::Done),
+            Some(pinned) => {
+                return invalid(format!("{name:?} already pins epoch {pinned}; unpin it first"));
+            }
+            None => {}
+        }
+        if name.is_empty() || name.len() > MAX_NAME_BYTES {
+            return invalid(format!("a pin's name must have from 1 to {MAX_NAME_BYTES} bytes"));
+        }
+        if pins.len() >= MAX_PINS {
+            return invalid(format!("there are already {MAX_PINS} pins; unpin one first"));
+        }
+        if epoch < Epoch::IMPORT || epoch > newest {
+            return invalid(format!("epoch {epoch} does not exist; the newest is {newest}"));
+        }
+        if self.state.is_expired(epoch) {
+            return Err(Refusal::Expired(epoch));
+        }
+        self.edit().pins.insert(name.to_owned(), epoch);
+        Ok(Outcome::Done)
+    }
+
+    fn unpin(&mut self, name: &str) -> Verdict {
+        if self.state.layout.pins.contains_key(name) {
+            self.edit().pins.remove(name);
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// The layout, to be changed. Call it only once the command is known to be accepted.
+    fn edit(&mut self) -> &mut Layout {
+        let layout = Arc::make_mut(&mut self.state.layout);
+        layout.version += 1;
+        layout
+    }
+
+    /// The servers whose receipts still count.
+    fn current(&self, receipts: &[Receipt]) -> BTreeSet<ServerId> {
+        receipts
+            .iter()
+            .filter(|&&receipt| self.state.layout.is_current(receipt))
+            .map(|receipt| receipt.server)
+            .collect()
+    }
+
+    fn require_graph(&self) -> Result<(), Refusal> {
+        if self.state.newest() < Epoch::IMPORT { Err(Refusal::NoGraph) } else { Ok(()) }
+    }
+}
+
+fn invalid<T>(message: impl Into<String>) -> Result<T, Refusal> {
+    Err(Refusal::Invalid(message.into()))
+}

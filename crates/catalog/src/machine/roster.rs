@@ -1,0 +1,147 @@
+//! Servers joining, starting, falling silent and leaving.
+
+use shoal_protocol::ServerId;
+
+use super::{Catalog, MAX_NAME_BYTES, invalid};
+use crate::placement::REPLICAS;
+use crate::{ClusterId, Incarnation, Outcome, Receipt, Refusal, Server, Standing, Verdict};
+
+const MAX_SERVERS: usize = 4_096;
+
+impl Catalog {
+    pub(super) fn found(&mut self, cluster: ClusterId, addresses: &[String]) -> Verdict {
+        if self.state.layout.cluster.is_none() {
+            let layout = self.edit();
+            layout.cluster = Some(cluster);
+            layout.servers = (0..)
+                .map(ServerId)
+                .zip(addresses.iter().map(|address| newcomer(address)))
+                .collect();
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn add(&mut self, address: &str) -> Verdict {
+        let layout = &self.state.layout;
+        if let Some(server) = layout.server_at(address) {
+            self.set_standing(server, Standing::Serving)?;
+            return Ok(Outcome::Added(server));
+        }
+        if layout.cluster.is_none() {
+            return invalid("the cluster is not founded yet; start its founding servers first");
+        }
+        if layout.servers.len() >= MAX_SERVERS || address.len() > MAX_NAME_BYTES {
+            return invalid(format!(
+                "the roster takes {MAX_SERVERS} addresses, of {MAX_NAME_BYTES} bytes at most"
+            ));
+        }
+        let server = ServerId(layout.servers.len() as _);
+        // Silent until it starts, so that nothing is moved to a mistyped address.
+        let silent_since = Some(self.state.now);
+        self.edit().servers.insert(server, Server { silent_since, ..newcomer(address) });
+        Ok(Outcome::Added(server))
+    }
+
+    pub(super) fn start(&mut self, id: ServerId, after: Incarnation) -> Verdict {
+        let server = self.server(id)?;
+        if server.standing == Standing::Removed {
+            let address = &server.address;
+            return invalid(format!(
+                "server {id} was removed; run `shoal server add {address}` to let it in again"
+            ));
+        }
+        self.require_current(Receipt { server: id, incarnation: after })?;
+        let incarnation = Incarnation(after.0 + 1);
+        self.edit_server(id, |server| {
+            server.incarnation = incarnation;
+            hear(server);
+        });
+        // Its disk may be an old one, or empty.
+        self.state.layout.held_by(id).for_each(|partition| self.checkpoints.forget(partition, id));
+        Ok(Outcome::Started { incarnation, epoch: self.state.newest() })
+    }
+
+    pub(super) fn set_silent(&mut self, id: ServerId, silent: bool) -> Verdict {
+        let now = self.state.now;
+        match (self.server(id)?.silent_since, silent) {
+            (None, true) => self.edit_server(id, |server| server.silent_since = Some(now)),
+            (Some(_), false) => self.edit_server(id, hear),
+            _ => {}
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn set_standing(&mut self, id: ServerId, standing: Standing) -> Verdict {
+        let (server, layout) = (self.server(id)?, &self.state.layout);
+        let others = layout
+            .roster()
+            .filter(|(other, server)| *other != id && server.standing == Standing::Serving);
+        let others = others.count();
+        let needed = layout
+            .placements()
+            .iter()
+            .map(|placement| placement.future().count())
+            .max()
+            .unwrap_or(1);
+        let held = layout.held_by(id).count();
+        match standing {
+            _ if server.standing == standing => return Ok(Outcome::Done),
+            Standing::Lost | Standing::Draining if server.standing == Standing::Removed => {
+                return Ok(Outcome::Done);
+            }
+            Standing::Lost if server.standing == Standing::Draining => return Ok(Outcome::Done),
+            Standing::Lost if server.silent_since.is_none() => {
+                return invalid(format!("server {id} still answers; stop it first, or drain it"));
+            }
+            Standing::Draining | Standing::Removed
+                if others < needed.min(REPLICAS) && (held > 0 || others == 0) =>
+            {
+                return invalid(format!(
+                    "without server {id}, {others} would be serving, and {needed} are needed; add a server first"
+                ));
+            }
+            Standing::Removed if held > 0 => {
+                return invalid(format!("server {id} still holds {held} replicas; drain it first"));
+            }
+            _ => {}
+        }
+        self.edit_server(id, |server| server.standing = standing);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn server(&self, id: ServerId) -> Result<&Server, Refusal> {
+        let server = self.state.layout.servers.get(&id);
+        server.ok_or_else(|| {
+            Refusal::Invalid(format!("there is no server {id}; `shoal status` lists them"))
+        })
+    }
+
+    pub(super) fn require_current(&self, receipt: Receipt) -> Result<(), Refusal> {
+        let incarnation = self.server(receipt.server)?.incarnation;
+        if incarnation == receipt.incarnation {
+            Ok(())
+        } else {
+            Err(Refusal::Superseded(incarnation))
+        }
+    }
+
+    fn edit_server(&mut self, id: ServerId, change: impl FnOnce(&mut Server)) {
+        self.edit().servers.entry(id).and_modify(change);
+    }
+}
+
+fn newcomer(address: &str) -> Server {
+    Server {
+        address: address.to_owned(),
+        incarnation: Incarnation(0),
+        standing: Standing::Serving,
+        silent_since: None,
+    }
+}
+
+fn hear(server: &mut Server) {
+    server.silent_since = None;
+    if server.standing == Standing::Lost {
+        server.standing = Standing::Serving;
+    }
+}

@@ -1,0 +1,82 @@
+//! What may be forgotten: old epochs by their age, and the log of epochs by replicas' checkpoints.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{Epoch, PartitionId};
+use shoal_protocol::ServerId;
+
+use crate::{State, Time};
+
+/// An epoch expires up to this much later than it might.
+const GRAIN: Duration = Duration::from_millis(500);
+
+/// How long the log waits for a replica that a majority has left behind. After that, the replica
+/// copies a peer's segments instead.
+const PATIENCE: Duration = Duration::from_secs(20 * 60);
+
+/// Cutting is spread over entries, so that none of them takes long.
+const MAX_CUT: usize = 1_000;
+
+/// When epochs were replaced.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Ages {
+    /// By each of these times, that epoch had replaced all before it.
+    marks: VecDeque<(Time, Epoch)>,
+}
+
+impl Ages {
+    /// Raises the horizon. To be called before an entry's commits, which may be visible only much
+    /// later than the time that the entry carries.
+    pub(crate) fn advance(&mut self, state: &mut State, retention: Duration) {
+        let (now, newest) = (state.now, state.newest());
+        if self
+            .marks
+            .back()
+            .map_or(newest > state.horizon, |&(at, last)| newest > last && now.since(at) >= GRAIN)
+        {
+            self.marks.push_back((now, newest));
+        }
+        while let Some(&(_, epoch)) =
+            self.marks.front().filter(|(at, _)| now.since(*at) >= retention)
+        {
+            state.horizon = epoch;
+            self.marks.pop_front();
+        }
+    }
+}
+
+/// The epoch from which each replica would restart, as its server's latest start reported it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Checkpoints(BTreeMap<(PartitionId, ServerId), Epoch>);
+
+impl Checkpoints {
+    pub(crate) fn report(&mut self, partition: PartitionId, server: ServerId, epoch: Epoch) {
+        let known = self.0.entry((partition, server)).or_default();
+        *known = epoch.max(*known);
+    }
+
+    pub(crate) fn forget(&mut self, partition: PartitionId, server: ServerId) {
+        self.0.remove(&(partition, server));
+    }
+
+    /// Cuts the epochs that no replica needs, or that only a long-lagging minority does.
+    pub(crate) fn cut(&self, state: &mut State) {
+        for _ in 0..MAX_CUT {
+            let Some(record) = state.log.records.front() else { return };
+            let overdue = state.now.since(record.at) > PATIENCE;
+            let needless = record.partitions().all(|partition| {
+                let holds = |server| {
+                    self.0.get(&(partition, server)).is_some_and(|&epoch| epoch >= record.epoch)
+                };
+                let placement = &state.layout.placements()[partition.index()];
+                placement.holders().all(holds) || (overdue && placement.is_durable(holds))
+            });
+            if !needless {
+                return;
+            }
+            state.log.cut();
+        }
+    }
+}

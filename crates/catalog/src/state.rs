@@ -1,0 +1,62 @@
+//! The part of the catalog that every server mirrors.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{Epoch, PartitionId, Schema};
+
+use crate::{Layout, Log, Placement, Time};
+
+/// The catalog as of one entry. All its fields are of the same moment, and a clone is cheap.
+///
+/// One rule tells when a stored part may be dropped: its write began before `fence`, and is not in
+/// `log`. It then either never committed and never can, or is in a majority's checkpoints.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    /// How many entries have been applied. Of two states, the one with more is the later.
+    pub revision: u64,
+    /// Catalog time.
+    pub now: Time,
+    /// No write that began before this can commit any more.
+    pub fence: Time,
+    /// The oldest epoch that is readable without a pin.
+    pub horizon: Epoch,
+    /// Nodes imported and written. Two writes that create the same node at once count it twice.
+    pub nodes: u64,
+    /// Edges imported and written, counting those that were merged away since.
+    pub edges: u64,
+    /// The roster, placement and pins, which change seldom.
+    pub layout: Arc<Layout>,
+    /// The writes of recent epochs.
+    pub log: Log,
+}
+
+impl State {
+    /// The newest epoch, which is zero until the import is committed.
+    pub fn newest(&self) -> Epoch {
+        self.log.newest()
+    }
+
+    /// The graph's schema, from the moment that its import is begun.
+    pub fn schema(&self) -> Option<&Schema> {
+        self.layout.graph.as_ref().map(|graph| &graph.schema)
+    }
+
+    /// Where a partition's replicas are.
+    pub fn placement(&self, partition: PartitionId) -> Option<&Placement> {
+        self.layout.placements().get(partition.index())
+    }
+
+    /// Whether an epoch is past retention and not pinned.
+    pub fn is_expired(&self, epoch: Epoch) -> bool {
+        epoch < self.horizon && !self.layout.pins.values().any(|&pinned| pinned == epoch)
+    }
+
+    /// The pinned epochs, ascending and each once.
+    pub fn pinned(&self) -> Vec<Epoch> {
+        let mut epochs: Vec<Epoch> = self.layout.pins.values().copied().collect();
+        epochs.sort_unstable();
+        epochs.dedup();
+        epochs
+    }
+}
