@@ -1,0 +1,113 @@
+//! Eight bytes that stand for a batch: every byte of it, and where that byte is.
+//!
+//! Trainers compute it while they are being timed, so it must cost little more than reading the batch.
+//! Each row is hashed by NH, the hash inside UMAC: a sum of products of keyed 32-bit halves, which
+//! vectorises well and gives two different rows the same value once in 2^32 keys. The digest is the sum
+//! of those hashes, each scrambled together with its position. So the oracle can keep one hash for each
+//! row, and never makes a matrix. The other arrays are cut into blocks and treated as rows.
+//!
+//! The keys are fixed: this finds accidents, and would not stop someone who meant to deceive it.
+
+use multiversion::multiversion;
+use shoal_workload::random::{Random, derive};
+use zerocopy::IntoBytes;
+
+/// Arrays other than `x` are hashed in blocks of this many bytes.
+const BLOCK_BYTES: usize = 1024;
+
+/// Stands for one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Digest(pub u64);
+
+/// Stands for the bytes of one row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RowHash(pub u64);
+
+/// A batch as its receiver holds it.
+#[derive(Clone, Copy, Debug)]
+pub struct Parts<'a> {
+    /// The nodes' ids.
+    pub n_id: &'a [i64],
+    /// All neighbors' positions, and then those of the nodes that drew them.
+    pub edge_index: &'a [i64],
+    /// One row for each of `n_id`, or nothing if features were not asked for.
+    pub x: &'a [u8],
+    /// The number of seeds, and of the nodes first reached at each hop.
+    pub num_sampled_nodes: &'a [usize],
+    /// The number of edges drawn at each hop.
+    pub num_sampled_edges: &'a [usize],
+}
+
+/// The digest of a batch.
+pub fn digest(parts: &Parts) -> Digest {
+    let mut rows = Sum::default();
+    let row_bytes = parts.x.len() / parts.n_id.len().max(1);
+    hash_rows(parts.x, row_bytes.max(1), |hash| rows.add(hash));
+    combine(parts, rows)
+}
+
+/// The digest that a batch would have if its `x` held rows with these hashes.
+pub(crate) fn digest_with(parts: &Parts, hashes: &[RowHash]) -> Digest {
+    let mut rows = Sum::default();
+    hashes.iter().for_each(|&hash| rows.add(hash));
+    combine(parts, rows)
+}
+
+/// The hash of each row in `x`. `row_bytes` is not zero.
+pub fn row_hashes(x: &[u8], row_bytes: usize) -> Vec<RowHash> {
+    let mut hashes = Vec::with_capacity(x.len() / row_bytes);
+    hash_rows(x, row_bytes, |hash| hashes.push(hash));
+    hashes
+}
+
+fn combine(parts: &Parts, rows: Sum) -> Digest {
+    let arrays = [
+        parts.n_id.as_bytes(),
+        parts.edge_index.as_bytes(),
+        parts.num_sampled_nodes.as_bytes(),
+        parts.num_sampled_edges.as_bytes(),
+    ];
+    Digest(arrays.into_iter().fold(derive(rows.total, rows.count), |digest, array| {
+        let mut blocks = Sum::default();
+        hash_rows(array, BLOCK_BYTES, |hash| blocks.add(hash));
+        derive(digest, blocks.total)
+    }))
+}
+
+#[derive(Default)]
+struct Sum {
+    total: u64,
+    count: u64,
+}
+
+impl Sum {
+    #[inline]
+    fn add(&mut self, hash: RowHash) {
+        self.total = self.total.wrapping_add(derive(self.count, hash.0));
+        self.count += 1;
+    }
+}
+
+/// Hashes each row, of which the last may be short. Compiled once for each width of vector.
+#[multiversion(targets("x86_64+avx2+avx512f+avx512dq", "x86_64+avx2"))]
+fn hash_rows(bytes: &[u8], row_bytes: usize, mut each: impl FnMut(RowHash)) {
+    let mut random = Random::new(0, 0);
+    let keys: Vec<u64> = (0..=row_bytes.min(bytes.len()) / 8).map(|_| random.bits()).collect();
+    let product = |word: [u8; 8], key: u64| {
+        let keyed = u64::from_le_bytes(word) ^ key;
+        (keyed & 0xffff_ffff) * (keyed >> 32)
+    };
+    for row in bytes.chunks(row_bytes) {
+        let (words, rest) = row.as_chunks::<8>();
+        let mut hash = row.len() as u64;
+        for (&word, &key) in words.iter().zip(&keys) {
+            hash = hash.wrapping_add(product(word, key));
+        }
+        if !rest.is_empty() {
+            let mut padded = [0; 8];
+            padded[..rest.len()].copy_from_slice(rest);
+            hash = hash.wrapping_add(product(padded, keys[words.len()]));
+        }
+        each(RowHash(hash));
+    }
+}

@@ -1,0 +1,25 @@
+//! The draw `floyd-mix-1`, as `docs/draw.md` states it.
+
+use std::num::Wrapping;
+
+const GOLDEN: Wrapping<u64> = Wrapping(0x9E37_79B9_7F4A_7C15);
+
+fn mix(x: Wrapping<u64>) -> Wrapping<u64> {
+    let x = (x ^ x >> 30) * Wrapping(0xBF58_476D_1CE4_E5B9);
+    let x = (x ^ x >> 27) * Wrapping(0x94D0_49BB_1331_11EB);
+    x ^ x >> 31
+}
+
+/// Replaces the contents of `drawn` by the positions taken from a list. A fanout of -1 takes all.
+pub fn positions(seed: u64, node: i64, degree: u64, fanout: i32, drawn: &mut Vec<u64>) {
+    drawn.clear();
+    let Some(fanout) = u64::try_from(fanout).ok().filter(|&fanout| fanout < degree) else {
+        return drawn.extend(0..degree);
+    };
+    let mut state = mix(mix(Wrapping(seed) + GOLDEN) ^ Wrapping(node as u64));
+    for last in degree - fanout..degree {
+        state += GOLDEN;
+        let pick = ((u128::from(mix(state).0) * (u128::from(last) + 1)) >> 64) as u64;
+        drawn.push(if drawn.contains(&pick) { last } else { pick });
+    }
+}

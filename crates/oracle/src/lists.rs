@@ -1,0 +1,110 @@
+//! A list of numbers for each node, in one array, made by a parallel counting sort.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+
+use rayon::prelude::*;
+
+/// Items that one thread turns into entries at a time.
+const CHUNK: u64 = 4096;
+/// Up to this many entries, one thread sorts a run of lists.
+const SORT_ALONE: usize = 1 << 16;
+
+/// One number in one node's list.
+pub(crate) struct Entry {
+    pub(crate) node: u32,
+    pub(crate) value: u32,
+}
+
+pub(crate) struct Lists {
+    /// Node `n` has `values[bounds[n]..bounds[n + 1]]`.
+    bounds: Vec<usize>,
+    values: Vec<u32>,
+}
+
+impl Lists {
+    /// The lists of the entries that `items` give, each ascending by `key`. Every item is asked twice,
+    /// so that the entries are never held in any other form.
+    pub(crate) fn new(
+        nodes: usize,
+        items: u64,
+        entries_of: impl Fn(u64, &mut Vec<Entry>) + Sync,
+        key: impl Fn(u32) -> i64 + Sync,
+    ) -> Self {
+        let each_chunk = |visit: &(dyn Fn(&[Entry]) + Sync)| {
+            (0..items.div_ceil(CHUNK)).into_par_iter().for_each_init(Vec::new, |entries, chunk| {
+                entries.clear();
+                (chunk * CHUNK..items.min((chunk + 1) * CHUNK))
+                    .for_each(|item| entries_of(item, entries));
+                visit(entries);
+            });
+        };
+
+        // A node's cursor is first its count, then its list's start, and at last its list's end.
+        let mut cursors: Vec<AtomicUsize> = (0..=nodes).map(|_| AtomicUsize::new(0)).collect();
+        each_chunk(&|entries| {
+            for entry in entries {
+                cursors[entry.node as usize + 1].fetch_add(1, Relaxed);
+            }
+        });
+        let mut total = 0;
+        for cursor in &mut cursors {
+            total += std::mem::replace(cursor.get_mut(), total);
+        }
+        let values: Vec<AtomicU32> =
+            (0..total).into_par_iter().map(|_| AtomicU32::new(0)).collect();
+        each_chunk(&|entries| {
+            // Two loops, because an atomic addition would wait for the store before it to miss the cache.
+            let places: Vec<usize> = entries
+                .iter()
+                .map(|entry| cursors[entry.node as usize + 1].fetch_add(1, Relaxed))
+                .collect();
+            for (entry, place) in entries.iter().zip(places) {
+                values[place].store(entry.value, Relaxed);
+            }
+        });
+
+        let bounds: Vec<usize> = cursors.into_iter().map(AtomicUsize::into_inner).collect();
+        let mut values: Vec<u32> = values.into_iter().map(AtomicU32::into_inner).collect();
+        sort_each(&bounds, &mut values, &key);
+        Self { bounds, values }
+    }
+
+    /// Where a node's list is, for [`Lists::values`].
+    #[inline]
+    pub(crate) fn span(&self, node: u32) -> Range<usize> {
+        self.bounds[node as usize]..self.bounds[node as usize + 1]
+    }
+
+    /// The part of `span` that is below `limit`, in lists that ascend by value.
+    #[inline]
+    pub(crate) fn below(&self, span: Range<usize>, limit: u32) -> Range<usize> {
+        span.start..span.start + self.values[span].partition_point(|&value| value < limit)
+    }
+
+    #[inline]
+    pub(crate) fn values(&self) -> &[u32] {
+        &self.values
+    }
+}
+
+fn sort_each(bounds: &[usize], values: &mut [u32], key: &(impl Fn(u32) -> i64 + Sync)) {
+    let first = bounds[0];
+    if values.len() > SORT_ALONE && bounds.len() > 2 {
+        let middle = bounds.len() / 2;
+        let (left, right) = values.split_at_mut(bounds[middle] - first);
+        rayon::join(
+            || sort_each(&bounds[..=middle], left, key),
+            || sort_each(&bounds[middle..], right, key),
+        );
+        return;
+    }
+    let mut keyed: Vec<(i64, u32)> = values.iter().map(|&value| (key(value), value)).collect();
+    for ends in bounds.windows(2) {
+        keyed[ends[0] - first..ends[1] - first].sort_unstable_by_key(|&(key, _)| key);
+    }
+    for (value, (_, sorted)) in values.iter_mut().zip(keyed) {
+        *value = sorted;
+    }
+}
