@@ -1,16 +1,16 @@
 //! Eight bytes that stand for a batch: every byte of it, and where that byte is.
 //!
 //! Trainers compute it while they are being timed, so it must cost little more than reading the batch.
-//! Each row is hashed by NH, the hash inside UMAC: a sum of products of keyed 32-bit halves, which
-//! vectorises well and gives two different rows the same value once in 2^32 keys. The digest is the sum
-//! of those hashes, each scrambled together with its position. So the oracle can keep one hash for each
-//! row, and never makes a matrix. The other arrays are cut into blocks and treated as rows.
+//! It is the sum of the rows' hashes, each scrambled together with its position. So the oracle can keep
+//! one hash for each row, and never makes a matrix. The other arrays are cut into blocks and treated as
+//! rows.
 //!
 //! The keys are fixed: this finds accidents, and would not stop someone who meant to deceive it.
 
-use multiversion::multiversion;
-use shoal_workload::random::{Random, derive};
+use shoal_workload::random::derive;
 use zerocopy::IntoBytes;
+
+use crate::row_hash::{RowHash, hash_rows};
 
 /// Arrays other than `x` are hashed in blocks of this many bytes.
 const BLOCK_BYTES: usize = 1024;
@@ -18,10 +18,6 @@ const BLOCK_BYTES: usize = 1024;
 /// Stands for one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Digest(pub u64);
-
-/// Stands for the bytes of one row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct RowHash(pub u64);
 
 /// A batch as its receiver holds it.
 #[derive(Clone, Copy, Debug)]
@@ -53,13 +49,6 @@ pub(crate) fn digest_with(parts: &Parts, hashes: &[RowHash]) -> Digest {
     combine(parts, rows)
 }
 
-/// The hash of each row in `x`. `row_bytes` is not zero.
-pub fn row_hashes(x: &[u8], row_bytes: usize) -> Vec<RowHash> {
-    let mut hashes = Vec::with_capacity(x.len() / row_bytes);
-    hash_rows(x, row_bytes, |hash| hashes.push(hash));
-    hashes
-}
-
 fn combine(parts: &Parts, rows: Sum) -> Digest {
     let arrays = [
         parts.n_id.as_bytes(),
@@ -85,29 +74,5 @@ impl Sum {
     fn add(&mut self, hash: RowHash) {
         self.total = self.total.wrapping_add(derive(self.count, hash.0));
         self.count += 1;
-    }
-}
-
-/// Hashes each row, of which the last may be short. Compiled once for each width of vector.
-#[multiversion(targets("x86_64+avx2+avx512f+avx512dq", "x86_64+avx2"))]
-fn hash_rows(bytes: &[u8], row_bytes: usize, mut each: impl FnMut(RowHash)) {
-    let mut random = Random::new(0, 0);
-    let keys: Vec<u64> = (0..=row_bytes.min(bytes.len()) / 8).map(|_| random.bits()).collect();
-    let product = |word: [u8; 8], key: u64| {
-        let keyed = u64::from_le_bytes(word) ^ key;
-        (keyed & 0xffff_ffff) * (keyed >> 32)
-    };
-    for row in bytes.chunks(row_bytes) {
-        let (words, rest) = row.as_chunks::<8>();
-        let mut hash = row.len() as u64;
-        for (&word, &key) in words.iter().zip(&keys) {
-            hash = hash.wrapping_add(product(word, key));
-        }
-        if !rest.is_empty() {
-            let mut padded = [0; 8];
-            padded[..rest.len()].copy_from_slice(rest);
-            hash = hash.wrapping_add(product(padded, keys[words.len()]));
-        }
-        each(RowHash(hash));
     }
 }

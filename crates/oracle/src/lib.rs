@@ -12,9 +12,11 @@ mod digest;
 mod draw;
 mod history;
 mod lists;
+mod row_hash;
 mod sample;
 
-pub use digest::{Digest, Parts, RowHash, digest, row_hashes};
+pub use digest::{Digest, Parts, digest};
 pub use draw::positions;
 pub use history::{History, Rules, UnknownNode, Write};
+pub use row_hash::{RowHash, row_hashes};
 pub use sample::{Batch, Oracle};
