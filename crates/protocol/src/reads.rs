@@ -133,8 +133,10 @@ pub struct Report {
     pub held: Vec<(PartitionId, Epoch)>,
     /// No write acknowledged longer ago than this is missing from the epoch asked for.
     pub lag: Option<Duration>,
-    /// The same, for the newest epoch that all of the call's partitions hold here.
-    pub own_lag: Option<Duration>,
+    /// The newest epoch that all of the call's partitions hold here, if any of them is serving.
+    pub newest: Option<Epoch>,
+    /// As `lag`, for `newest`.
+    pub newest_lag: Option<Duration>,
     /// Calls under way on this server, apart from this one.
     pub busy: u32,
 }

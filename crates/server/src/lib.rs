@@ -1,0 +1,3 @@
+//! One Shoal server.
+
+pub mod reads;

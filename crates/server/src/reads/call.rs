@@ -1,0 +1,194 @@
+//! One call: each piece in chunks, then a report.
+
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use shoal_graph::{Handle, NodeId, PartitionId, ReadError, Schema, View};
+use shoal_protocol::frames::{self, Malformed};
+use shoal_protocol::limits::MAX_BATCH_EDGES;
+use shoal_protocol::reads::{self, Read, Refusal, Reply, Report, Work};
+
+use super::connection::KEPT_BYTES;
+use super::{At, Reads};
+
+/// A replica that is further behind than this says so, and the client tries another.
+const EPOCH_WAIT: Duration = Duration::from_millis(250);
+/// Chunks are gathered until there is this much to write.
+const FLUSH_BYTES: usize = 128 << 10;
+/// The most unknown nodes that one refusal names.
+const MAX_UNKNOWN: usize = 1 << 16;
+
+/// A connection's working memory, so that a call allocates nothing.
+#[derive(Default)]
+pub struct Scratch {
+    nodes: Vec<Handle>,
+    out: Vec<u8>,
+    answer: Answer,
+}
+
+/// One chunk's answer, before it is encoded.
+#[derive(Default)]
+struct Answer {
+    ids: Vec<NodeId>,
+    located: Vec<Option<Handle>>,
+    counts: Vec<u32>,
+    handles: Vec<Handle>,
+}
+
+impl Scratch {
+    pub fn shrink(&mut self) {
+        if self.out.capacity().max(size_of::<Handle>() * self.nodes.capacity()) > KEPT_BYTES {
+            *self = Self::default();
+        }
+    }
+}
+
+pub struct Call<'a> {
+    reads: &'a Reads,
+    read: &'a Read,
+    scratch: &'a mut Scratch,
+    began: Instant,
+}
+
+impl<'a> Call<'a> {
+    pub fn new(reads: &'a Reads, read: &'a Read, scratch: &'a mut Scratch) -> Self {
+        Self { reads, read, scratch, began: Instant::now() }
+    }
+
+    pub fn answer(mut self, mut body: &[u8], stream: &mut impl Write) -> io::Result<()> {
+        if self.read.pieces.len() > Schema::MAX_PARTITIONS as usize {
+            return Err(Malformed("too many pieces").into());
+        }
+        let counted = self.reads.calls.enter();
+        let map = self.reads.holdings.map();
+        if map.version > self.read.map_version {
+            frames::put(&mut self.scratch.out, &Reply::Map((*map).clone()), |_| ());
+        }
+        for &(partition, count) in &self.read.pieces {
+            self.scratch.nodes.clear();
+            reads::take_handles(&mut body, count as usize, &mut self.scratch.nodes)?;
+            let refusal = match map.schema {
+                Some(schema) if schema.graph == self.read.graph => {
+                    self.piece(partition, schema.row_bytes(), stream)?.err()
+                }
+                Some(_) => Some(Refusal::OtherGraph),
+                None => Some(Refusal::NotServing),
+            };
+            if let Some(refusal) = refusal {
+                frames::put(&mut self.scratch.out, &Reply::Refused(partition, refusal), |_| ());
+            }
+        }
+        let ours = map.schema.is_some_and(|schema| schema.graph == self.read.graph);
+        let report = self.report(ours, counted.others);
+        frames::put(&mut self.scratch.out, &Reply::Done(report), |_| ());
+        flush(&mut self.scratch.out, stream)
+    }
+
+    fn piece(
+        &mut self,
+        partition: PartitionId,
+        row_bytes: usize,
+        stream: &mut impl Write,
+    ) -> io::Result<Result<(), Refusal>> {
+        let Read { work, epoch, patience, .. } = *self.read;
+        let at = if work == Work::Locate { At::AtLeast(epoch) } else { At::Exactly(epoch) };
+        let holdings = &self.reads.holdings;
+        let view = match holdings.view(partition, at, self.began + patience.min(EPOCH_WAIT)) {
+            Ok(view) => view,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let Scratch { nodes, out, answer } = &mut *self.scratch;
+        for chunk in nodes.chunks(work.chunk_nodes(row_bytes)) {
+            // Flushing before a chunk, not after, lets the last one travel with the report.
+            if out.len() >= FLUSH_BYTES {
+                flush(out, stream)?;
+            }
+            if self.began.elapsed() > patience {
+                return Ok(Err(Refusal::Overloaded));
+            }
+            let head = Reply::Chunk(partition);
+            match frames::try_put(out, &head, |out| answer.put(&view, work, chunk, out)) {
+                Ok(()) => {}
+                Err(ReadError::Unknown(_)) => return Ok(Err(unknown(&view, nodes))),
+                Err(ReadError::TooLarge) => return Ok(Err(Refusal::TooLarge)),
+                Err(ReadError::Damaged(damage)) => {
+                    holdings.damaged(partition, &damage.to_string());
+                    return Ok(Err(Refusal::NotServing));
+                }
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Says nothing of its replicas to a client that is reading another graph.
+    fn report(&self, ours: bool, busy: u32) -> Report {
+        let holdings = &self.reads.holdings;
+        let held = if ours { holdings.held() } else { Vec::new() };
+        let asked = |partition| self.read.pieces.iter().any(|piece| piece.0 == partition);
+        let newest = held.iter().filter(|held| asked(held.0)).map(|held| held.1).min();
+        let lag = |epoch| Some(holdings.confirmed(epoch).filter(|_| ours)?.elapsed());
+        Report {
+            server: holdings.server(),
+            lag: lag(self.read.epoch),
+            newest_lag: newest.and_then(lag),
+            newest,
+            held,
+            busy,
+        }
+    }
+}
+
+impl Answer {
+    /// Appends the body of the chunk for these nodes.
+    fn put(
+        &mut self,
+        view: &View,
+        work: Work,
+        nodes: &[Handle],
+        out: &mut Vec<u8>,
+    ) -> Result<(), ReadError> {
+        let Self { ids, located, counts, handles } = self;
+        ids.clear();
+        handles.clear();
+        match work {
+            Work::Locate => {
+                located.clear();
+                ids.extend(nodes.iter().map(|node| node.written_id().unwrap_or_default()));
+                view.locate(ids, located)?;
+                // Whether a written node exists depends on the epoch, which is not yet chosen.
+                handles.extend(located.iter().zip(nodes).map(|(found, id)| found.unwrap_or(*id)));
+                reads::put_handles(out, handles);
+            }
+            Work::Draw { seed, fanout } => {
+                counts.clear();
+                view.draw(nodes, seed, fanout, MAX_BATCH_EDGES, counts, handles)?;
+                reads::put_drawn(out, fanout, counts, handles);
+            }
+            Work::Ids => {
+                view.ids(nodes, ids)?;
+                out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
+            }
+            Work::Rows => view.rows(nodes, |_, id, row| {
+                out.extend_from_slice(&id.0.to_le_bytes());
+                out.extend_from_slice(row);
+            })?,
+        }
+        Ok(())
+    }
+}
+
+/// Names every unknown node of a piece, so that the user can mend them all at once.
+fn unknown(view: &View, nodes: &[Handle]) -> Refusal {
+    let mut ids = Vec::new();
+    let unknown = nodes.iter().copied().filter(|&node| {
+        ids.clear();
+        matches!(view.ids(&[node], &mut ids), Err(ReadError::Unknown(_)))
+    });
+    Refusal::Unknown(unknown.take(MAX_UNKNOWN).collect())
+}
+
+fn flush(out: &mut Vec<u8>, stream: &mut impl Write) -> io::Result<()> {
+    stream.write_all(out)?;
+    out.clear();
+    Ok(())
+}
