@@ -1,0 +1,106 @@
+//! What a read asks for, and what it returns.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use shoal_graph::Epoch;
+use shoal_protocol::ServerId;
+
+use crate::Buffer;
+
+/// A batch to sample.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample<'a> {
+    /// The nodes to start from, each once.
+    pub seeds: &'a [i64],
+    /// For each hop, how many entries of each list to draw; `-1` for all.
+    pub fanouts: &'a [i32],
+    /// Fixes the draws.
+    pub seed: u64,
+    /// Whether to fetch the nodes' rows.
+    pub features: bool,
+}
+
+/// A sampled subgraph, exact at one epoch.
+#[derive(Debug)]
+pub struct Batch {
+    /// The seeds as given, then the other nodes in order of first appearance.
+    pub n_id: Buffer<i64>,
+    /// Two rows of positions in `n_id`: each edge's neighbor, then the node that drew it.
+    pub edge_index: Buffer<i64>,
+    /// One row for each of `n_id`, end to end.
+    pub x: Option<Buffer<u8>>,
+    /// The seeds, then the nodes that each hop reached first.
+    pub num_sampled_nodes: Vec<usize>,
+    /// The edges of each hop.
+    pub num_sampled_edges: Vec<usize>,
+    /// The epoch that held all of this.
+    pub epoch: Epoch,
+    /// The seed of the draws.
+    pub seed: u64,
+    /// How far behind the writes `epoch` is.
+    pub lag: Lag,
+    /// What it cost.
+    pub stats: Stats,
+}
+
+impl Batch {
+    /// See [`Lag::now`].
+    pub fn lag(&self) -> Duration {
+        self.lag.now()
+    }
+}
+
+/// Rows, exact at one epoch.
+#[derive(Debug)]
+pub struct Rows {
+    /// One row for each id asked for, end to end.
+    pub x: Buffer<u8>,
+    /// The epoch that held them.
+    pub epoch: Epoch,
+    /// How far behind the writes `epoch` is.
+    pub lag: Lag,
+    /// What they cost.
+    pub stats: Stats,
+}
+
+impl Rows {
+    /// See [`Lag::now`].
+    pub fn lag(&self) -> Duration {
+        self.lag.now()
+    }
+}
+
+/// How far behind the writes an epoch may be. It grows while a result waits to be used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lag(Option<(Instant, Duration)>);
+
+impl Lag {
+    /// From a server's answer to a question sent at `asked`. The server measured later than that,
+    /// so counting from the question can only overstate the lag.
+    pub(crate) fn reported(asked: Instant, lag: Option<Duration>) -> Self {
+        Self(lag.map(|lag| (asked, lag)))
+    }
+
+    /// No write acknowledged longer ago than this is missing. [`Duration::MAX`] if no server knew.
+    pub fn now(self) -> Duration {
+        self.0.map_or(Duration::MAX, |(asked, lag)| lag.saturating_add(asked.elapsed()))
+    }
+}
+
+/// What a read cost.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Calls to servers, hedges included.
+    pub calls: u64,
+    /// Bytes sent over sockets.
+    pub bytes_sent: u64,
+    /// Bytes received over sockets.
+    pub bytes_received: u64,
+    /// Rows that no server had to send.
+    pub rows_from_cache: u64,
+    /// Calls that repeated a slow or failed one's work on another replica.
+    pub hedges: u64,
+    /// The bytes that each server supplied.
+    pub bytes_by_server: BTreeMap<ServerId, u64>,
+}

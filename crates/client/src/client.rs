@@ -1,0 +1,130 @@
+//! The client, and the floor that keeps its reads from going back.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+use shoal_graph::{Epoch, PartitionId, Schema};
+use shoal_protocol::{ClusterMap, Dialer, Error};
+
+use crate::options::Deadline;
+use crate::process::PerProcess;
+use crate::read::{self, Reader, Wanted};
+use crate::{Batch, Call, Lag, Options, Rows, Sample};
+
+/// A connection to a cluster. Clones are the same client.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) cluster: Arc<Cluster>,
+    /// The newest epoch that this client has seen or written to.
+    floor: Arc<AtomicU64>,
+}
+
+/// What the clients of one connection share.
+pub(crate) struct Cluster {
+    pub options: Options,
+    pub schema: Schema,
+    pub dialer: Dialer,
+    pub map: ArcSwap<ClusterMap>,
+    pub process: PerProcess,
+}
+
+impl Cluster {
+    /// Takes a map, if it is a newer one of the same graph.
+    pub fn offer_map(&self, offered: ClusterMap) {
+        if offered.schema == Some(self.schema) {
+            let offered = Arc::new(offered);
+            self.map
+                .rcu(|map| Arc::clone(if offered.version > map.version { &offered } else { map }));
+        }
+    }
+}
+
+impl Client {
+    /// Connects through any one live server of a list such as `graph1:7400,graph2:7400`.
+    pub fn connect(addresses: &str, options: Options) -> Result<Self, Error> {
+        Self::connect_with(addresses, options, &Call::default())
+    }
+
+    /// [`Client::connect`], with a deadline of its own or a way to interrupt it.
+    pub fn connect_with(addresses: &str, options: Options, call: &Call) -> Result<Self, Error> {
+        if options.token.is_some() || options.tls_ca.is_some() {
+            return Err(Error::InvalidArgument("this release has no tokens or TLS".into()));
+        }
+        let (schema, map) = read::discover(addresses, Deadline::new(call, &options))?;
+        let floor = options.min_epoch.unwrap_or_default().max(Epoch::IMPORT);
+        let cluster = Cluster {
+            options,
+            schema,
+            dialer: Dialer::default(),
+            map: ArcSwap::from_pointee(map),
+            process: PerProcess::default(),
+        };
+        Ok(Self { cluster: Arc::new(cluster), floor: Arc::new(floor.0.into()) })
+    }
+
+    /// A client of its own, which starts from what this one has seen and shares its connections.
+    #[must_use]
+    pub fn detached(&self) -> Self {
+        Self { cluster: Arc::clone(&self.cluster), floor: Arc::new(self.seen().0.into()) }
+    }
+
+    /// The shape of the graph.
+    pub fn schema(&self) -> Schema {
+        self.cluster.schema
+    }
+
+    /// What this client was made with.
+    pub fn options(&self) -> &Options {
+        &self.cluster.options
+    }
+
+    /// The newest epoch that this client has seen or written to. No later read is older.
+    pub fn seen(&self) -> Epoch {
+        Epoch(self.floor.load(Ordering::SeqCst))
+    }
+
+    /// Makes every later read at least as new as `epoch`.
+    pub fn advance_to(&self, epoch: Epoch) {
+        self.floor.fetch_max(epoch.0, Ordering::SeqCst);
+    }
+
+    /// Samples a batch from the newest epoch.
+    pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
+        let batch = self.reader(call).sample(sample, Wanted::Newest(self.seen()))?;
+        self.hand_over(batch.epoch, batch.lag).map(|()| batch)
+    }
+
+    /// Fetches rows from the newest epoch. An id may be given more than once.
+    pub fn features(&self, ids: &[i64], call: &Call) -> Result<Rows, Error> {
+        let rows = self.reader(call).features(ids, Wanted::Newest(self.seen()))?;
+        self.hand_over(rows.epoch, rows.lag).map(|()| rows)
+    }
+
+    /// The partition that owns each node.
+    pub fn owner(&self, ids: &[i64], call: &Call) -> Result<Vec<PartitionId>, Error> {
+        let (epoch, owners) = self.reader(call).owners(ids, Wanted::Newest(self.seen()))?;
+        self.advance_to(epoch);
+        Ok(owners)
+    }
+
+    pub(crate) fn deadline<'a>(&self, call: &Call<'a>) -> Deadline<'a> {
+        Deadline::new(call, self.options())
+    }
+
+    pub(crate) fn reader<'a>(&'a self, call: &Call<'a>) -> Reader<'a> {
+        Reader::new(&self.cluster, self.deadline(call))
+    }
+
+    fn hand_over(&self, epoch: Epoch, lag: Lag) -> Result<(), Error> {
+        let lag = lag.now();
+        if let Some(max_lag) = self.options().max_lag.filter(|&max_lag| lag > max_lag) {
+            return Err(Error::unavailable(format!(
+                "epoch {epoch}, the newest that can be read, may lag the writes by {lag:.1?}, which \
+                 is over max_lag ({max_lag:?}): run `shoal status` to see why"
+            )));
+        }
+        self.advance_to(epoch);
+        Ok(())
+    }
+}

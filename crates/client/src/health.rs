@@ -1,0 +1,85 @@
+//! What a client has learnt about the servers: whom to ask, and how long to wait before asking another.
+//!
+//! All of it is hints. Every replica gives the same bytes, so a wrong hint costs only time.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use shoal_protocol::ServerId;
+
+/// A server is avoided for this long after one failure, and twice as long after each further one.
+const FIRST_AVOIDANCE: Duration = Duration::from_millis(20);
+const MAX_STRIKES: f32 = 8.0;
+/// So many good calls forgive one failure, which makes a server's return gentle.
+const CALLS_TO_FORGIVE: f32 = 4.0;
+
+/// A call is hedged after a silence of this many times the usual longest.
+const SILENCE_FACTOR: f32 = 2.0;
+/// The share of calls whose longest silence is more than "the usual longest".
+const UNUSUAL_SHARE: f32 = 0.05;
+/// How far one unusual silence moves that estimate.
+const SILENCE_STEP: f32 = 0.1;
+const HEDGE_DELAYS: (f32, f32) = (0.003, 0.4);
+
+/// The standing of every server.
+pub struct Health {
+    servers: HashMap<ServerId, Standing>,
+    /// The 95th percentile of a call's longest silence, in seconds.
+    usual_silence: f32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Standing {
+    strikes: f32,
+    avoided_until: Option<Instant>,
+    /// A moving average of the calls that it said were under way.
+    busy: f32,
+}
+
+impl Default for Health {
+    fn default() -> Self {
+        Self { servers: HashMap::default(), usual_silence: 0.05 }
+    }
+}
+
+impl Health {
+    /// How long a call may be silent before another replica is asked.
+    pub fn hedge_delay(&self) -> Duration {
+        Duration::from_secs_f32(SILENCE_FACTOR * self.usual_silence)
+    }
+
+    /// Whether a server should be asked only when no other will do.
+    pub fn avoids(&self, server: ServerId, now: Instant) -> bool {
+        self.servers.get(&server).and_then(|s| s.avoided_until).is_some_and(|until| now < until)
+    }
+
+    /// The calls that one sent to this server now would be likely to find there.
+    pub fn busy(&self, server: ServerId) -> f32 {
+        self.servers.get(&server).map_or(0.0, |standing| standing.busy)
+    }
+
+    /// A server answered in good time.
+    pub fn answered(&mut self, server: ServerId, busy: u32) {
+        let standing = self.servers.entry(server).or_default();
+        standing.strikes = (standing.strikes - 1.0 / CALLS_TO_FORGIVE).max(0.0);
+        standing.busy += (busy as f32 - standing.busy) / 2.0;
+    }
+
+    /// A server was unreachable, slow or behind.
+    pub fn strike(&mut self, server: ServerId, now: Instant) {
+        // Calls that were already under way when it failed tell nothing new.
+        if !self.avoids(server, now) {
+            let standing = self.servers.entry(server).or_default();
+            standing.avoided_until = Some(now + FIRST_AVOIDANCE.mul_f32(standing.strikes.exp2()));
+            standing.strikes = (standing.strikes + 1.0).min(MAX_STRIKES);
+        }
+    }
+
+    /// A call's longest silence was at least this.
+    pub fn observe_silence(&mut self, silence: Duration) {
+        let unusual = f32::from(silence.as_secs_f32() > self.usual_silence);
+        let moved = self.usual_silence * (SILENCE_STEP * (unusual - UNUSUAL_SHARE)).exp();
+        let (least, most) = HEDGE_DELAYS;
+        self.usual_silence = moved.clamp(least / SILENCE_FACTOR, most / SILENCE_FACTOR);
+    }
+}

@@ -1,0 +1,34 @@
+//! Shoal's client: exact batches, rows, writes and pins.
+//!
+//! Every call blocks, and runs on the thread that made it: two batches in flight are two threads.
+//! A [`Client`] can be cloned, shared between threads, and used on both sides of a `fork`.
+//!
+//! ```no_run
+//! use shoal_client::{Call, Client, Options, Sample};
+//!
+//! let client = Client::connect("graph1:7400,graph2:7400", Options::default())?;
+//! let sample = Sample { seeds: &[17, 42], fanouts: &[15, 10, 5], seed: 7, features: true };
+//! let batch = client.sample(&sample, &Call::default())?;
+//! println!("{} nodes at epoch {}", batch.n_id.len(), batch.epoch);
+//! # Ok::<(), shoal_client::Error>(())
+//! ```
+
+mod batch;
+mod buffer;
+mod client;
+mod control;
+mod health;
+mod options;
+mod process;
+mod read;
+mod snapshot;
+mod write;
+
+pub use batch::{Batch, Lag, Rows, Sample, Stats};
+pub use buffer::Buffer;
+pub use client::Client;
+pub use options::{Call, Options};
+pub use shoal_graph::{Dtype, Epoch, PartitionId, Position, Schema};
+pub use shoal_protocol::{Error, ServerId};
+pub use snapshot::{At, Snapshot};
+pub use write::{Ack, Write};

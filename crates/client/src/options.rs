@@ -1,0 +1,91 @@
+//! What a user can set, for a client and for one call.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use shoal_graph::Epoch;
+use shoal_protocol::Error;
+
+/// How a client behaves.
+#[derive(Clone)]
+pub struct Options {
+    /// The deadline of every call that sets none of its own.
+    pub timeout: Duration,
+    /// Memory for hot rows.
+    pub cache_bytes: Option<usize>,
+    /// No read is older than this: what an earlier run of the same program had seen.
+    pub min_epoch: Option<Epoch>,
+    /// A read of the newest epoch fails rather than lag by more.
+    pub max_lag: Option<Duration>,
+    /// The secret that gives this client its rights.
+    pub token: Option<String>,
+    /// The certificate that the servers' own are checked against.
+    pub tls_ca: Option<PathBuf>,
+    /// Whether a server on this host is read through shared memory.
+    pub same_host: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(5),
+            cache_bytes: None,
+            min_epoch: None,
+            max_lag: None,
+            token: None,
+            tls_ca: None,
+            same_host: true,
+        }
+    }
+}
+
+/// How one call behaves.
+#[derive(Clone, Copy, Default)]
+pub struct Call<'a> {
+    /// In place of the client's.
+    pub timeout: Option<Duration>,
+    /// Asked every few hundredths of a second. If it says yes, the call stops.
+    pub interrupted: Option<&'a dyn Fn() -> bool>,
+}
+
+/// When a call under way must stop.
+#[derive(Clone, Copy)]
+pub(crate) struct Deadline<'a> {
+    pub timeout: Duration,
+    /// A little before the timeout is up, so that the error reaches the caller within it.
+    pub at: Instant,
+    interrupted: Option<&'a dyn Fn() -> bool>,
+}
+
+impl<'a> Deadline<'a> {
+    /// How often a waiting call looks for an interruption.
+    pub const TICK: Duration = Duration::from_millis(50);
+    const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
+    const MARGIN: Duration = Duration::from_millis(100);
+
+    pub fn new(call: &Call<'a>, options: &Options) -> Self {
+        let timeout = call.timeout.unwrap_or(options.timeout).min(Self::LONGEST);
+        let at = Instant::now() + timeout - (timeout / 20).min(Self::MARGIN);
+        Self { timeout, at, interrupted: call.interrupted }
+    }
+
+    pub fn left(&self) -> Duration {
+        self.at.saturating_duration_since(Instant::now())
+    }
+
+    pub fn passed(&self) -> bool {
+        self.left().is_zero()
+    }
+
+    /// The same, but no more than `span` from now.
+    pub fn within(self, span: Duration) -> Self {
+        Self { at: self.at.min(Instant::now() + span), ..self }
+    }
+
+    pub fn check_interrupted(&self) -> Result<(), Error> {
+        match self.interrupted {
+            Some(interrupted) if interrupted() => Err(Error::Interrupted),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The first contact with a cluster: asking the user's addresses for a map.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use shoal_graph::Schema;
+use shoal_protocol::frames::Malformed;
+use shoal_protocol::reads::{Reply, Request};
+use shoal_protocol::{ClusterMap, Error};
+
+use super::link::{self, Link};
+use crate::options::Deadline;
+
+/// How long the addresses already asked have before one more is.
+const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(50);
+
+/// Asks one address after another, without waiting long for any, until one has a graph.
+pub fn discover(addresses: &str, deadline: Deadline) -> Result<(Schema, ClusterMap), Error> {
+    let mut addresses = parse(addresses)?;
+    fastrand::shuffle(&mut addresses);
+    let mut problems = vec!["did not answer".to_owned(); addresses.len()];
+    let mut asking: Vec<(usize, Link)> = Vec::new();
+    let (mut turn, mut next_at) = (0, Instant::now());
+    while !deadline.passed() {
+        deadline.check_interrupted()?;
+        if Instant::now() >= next_at || (asking.is_empty() && turn < addresses.len()) {
+            let at = turn % addresses.len();
+            (turn, next_at) = (turn + 1, Instant::now() + NEXT_ADDRESS_AFTER);
+            if asking.iter().all(|asked| asked.0 != at) {
+                match Link::open(addresses[at]) {
+                    Ok(mut link) => {
+                        link.queue(&Request::Map, |_| ());
+                        asking.push((at, link));
+                    }
+                    Err(error) => problems[at] = error.to_string(),
+                }
+            }
+            continue;
+        }
+        let timeout = next_at.min(deadline.at).saturating_duration_since(Instant::now());
+        let ready = link::wait(asking.iter().map(|asked| &asked.1), timeout);
+        for place in (0..asking.len()).rev().filter(|&place| ready[place]) {
+            let (at, link) = &mut asking[place];
+            problems[*at] = match reply(link) {
+                Ok(None) => continue,
+                Ok(Some(Reply::Map(map))) => match map.schema {
+                    Some(schema) if is_sound(&schema) => return Ok((schema, map)),
+                    _ if map.version == 0 => "is still starting".to_owned(),
+                    _ => "has no graph yet: run `shoal import`".to_owned(),
+                },
+                Ok(Some(Reply::Rejected(why))) => return Err(Error::unavailable(why)),
+                Ok(Some(_)) => Malformed("not a map").to_string(),
+                Err(error) => error.to_string(),
+            };
+            asking.swap_remove(place);
+        }
+    }
+    let each = addresses.iter().zip(problems).map(|(address, why)| format!("{address}: {why}"));
+    Err(Error::unavailable(format!(
+        "no graph was found within {:?} ({}): check the addresses, and that the servers are running",
+        deadline.timeout,
+        each.take(8).collect::<Vec<_>>().join("; ")
+    )))
+}
+
+fn parse(addresses: &str) -> Result<Vec<&str>, Error> {
+    let checked = |address| match str::rsplit_once(address, ':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(address),
+        _ => Err(Error::InvalidArgument(format!(
+            "{address:?} is not an address: write host:port, with commas between several"
+        ))),
+    };
+    addresses.split(',').map(str::trim).map(checked).collect()
+}
+
+fn reply(link: &mut Link) -> io::Result<Option<Reply>> {
+    link.flush()?;
+    link.receive()?;
+    Ok(link.inbox.take()?.map(|(reply, _)| reply))
+}
+
+fn is_sound(schema: &Schema) -> bool {
+    (1..=Schema::MAX_PARTITIONS).contains(&schema.partitions)
+}

@@ -1,0 +1,122 @@
+//! What the servers have told one request: which epoch to read, who holds it, and how fresh it is.
+
+use std::time::{Duration, Instant};
+
+use shoal_graph::{Epoch, PartitionId};
+use shoal_protocol::reads::Report;
+use shoal_protocol::{ClusterMap, ServerId, majority};
+
+use crate::Lag;
+
+/// A server this much staler than another is left out of the choice of an epoch.
+const STRAGGLING: Duration = Duration::from_millis(500);
+
+/// Only answers to calls that this request sent count, which is what "while it ran" means in
+/// promise 5.
+#[derive(Default)]
+pub struct Evidence {
+    partitions: Vec<Heard>,
+    /// The newest epoch that each answer offered.
+    offers: Vec<Offer>,
+    /// Of the epoch being read.
+    pub lag: Lag,
+}
+
+#[derive(Clone, Default)]
+struct Heard {
+    touched: bool,
+    /// The newest epoch that each server has said that it holds.
+    holders: Vec<(ServerId, Epoch)>,
+}
+
+struct Offer {
+    server: ServerId,
+    epoch: Epoch,
+    lag: Lag,
+}
+
+impl Evidence {
+    pub fn reset(&mut self, partitions: usize) {
+        self.partitions.resize_with(partitions, Heard::default);
+        for heard in &mut self.partitions {
+            heard.touched = false;
+            heard.holders.clear();
+        }
+        self.offers.clear();
+        self.lag = Lag::default();
+    }
+
+    pub fn touch(&mut self, partition: PartitionId) {
+        self.partitions[partition.index()].touched = true;
+    }
+
+    /// Takes the report that ended a call sent at `asked`.
+    pub fn note(&mut self, asked: Instant, report: &Report) {
+        for &(partition, epoch) in &report.held {
+            if let Some(heard) = self.partitions.get_mut(partition.index()) {
+                heard.holders.retain(|holder| holder.0 != report.server);
+                heard.holders.push((report.server, epoch));
+            }
+        }
+        if let Some(epoch) = report.newest {
+            let lag = Lag::reported(asked, report.newest_lag);
+            self.offers.push(Offer { server: report.server, epoch, lag });
+        }
+        let lag = Lag::reported(asked, report.lag);
+        if lag.now() < self.lag.now() {
+            self.lag = lag;
+        }
+    }
+
+    /// The newest epoch that `server` has said its replica of `partition` holds.
+    pub fn held(&self, partition: PartitionId, server: ServerId) -> Option<Epoch> {
+        let holders = &self.partitions[partition.index()].holders;
+        holders.iter().find(|holder| holder.0 == server).map(|holder| holder.1)
+    }
+
+    /// How many more of a partition's replicas must say that they hold `epoch`.
+    pub fn witnesses_missing(
+        &self,
+        map: &ClusterMap,
+        partition: PartitionId,
+        epoch: Epoch,
+    ) -> usize {
+        if !self.partitions[partition.index()].touched {
+            return 0;
+        }
+        let replicas = map.replicas(partition);
+        let holding =
+            replicas.iter().filter(|&&server| self.held(partition, server) >= Some(epoch));
+        majority(replicas.len()).saturating_sub(holding.count())
+    }
+
+    /// Whether every server that has answered might be a straggler.
+    pub fn all_stale(&self) -> bool {
+        self.least_lag() > 2 * STRAGGLING
+    }
+
+    /// The newest epoch that all who answered hold, so that nobody is waited for. Those far behind
+    /// the rest are passed to `straggling`, and left out.
+    pub fn widely_held(&self, mut straggling: impl FnMut(ServerId)) -> Option<Epoch> {
+        let limit = self.least_lag().saturating_add(STRAGGLING);
+        let newest = self.offers.iter().map(|offer| offer.epoch).max();
+        let keeping_up = self.offers.iter().filter(|offer| {
+            let keeps_up = offer.lag.now() <= limit || Some(offer.epoch) == newest;
+            if !keeps_up {
+                straggling(offer.server);
+            }
+            keeps_up
+        });
+        keeping_up.map(|offer| offer.epoch).min()
+    }
+
+    /// Starts on another epoch. What is known of an earlier one's lag holds for a later one too.
+    pub fn choose(&mut self, epoch: Epoch) {
+        let earlier = self.offers.iter().filter(|offer| offer.epoch <= epoch);
+        self.lag = earlier.map(|offer| offer.lag).min_by_key(|lag| lag.now()).unwrap_or_default();
+    }
+
+    fn least_lag(&self) -> Duration {
+        self.offers.iter().map(|offer| offer.lag.now()).min().unwrap_or(Duration::MAX)
+    }
+}

@@ -1,0 +1,168 @@
+//! A batch's pipeline: the client steers, and the owners compute.
+//!
+//! 1. **Locate** the seeds in the directory. The answers also say which epoch is widely held.
+//! 2. For each hop, have the owners **draw** from the nodes first reached in the last one.
+//! 3. **Fetch** each node's id and row, once, straight into the arrays that the caller gets, and
+//!    hear from a majority of every partition touched.
+//!
+//! Each step is one [round](round) of calls. The calling thread does all of it, on a [`Lane`] of its
+//! own, so nothing is handed between threads and nothing is locked but hints.
+
+mod discover;
+mod evidence;
+mod flight;
+mod labels;
+mod link;
+mod pieces;
+mod plan;
+mod round;
+mod session;
+mod steps;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shoal_graph::{Epoch, Fanout, PartitionId};
+use shoal_protocol::Error;
+use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES, MAX_HOPS};
+
+pub use self::discover::discover;
+use self::evidence::Evidence;
+use self::session::{Links, Session, Stop};
+use self::steps::{Scratch, Steps};
+use crate::client::Cluster;
+use crate::options::Deadline;
+use crate::process::{Process, lock};
+use crate::{Batch, Rows, Sample, Stats};
+
+/// The most idle lanes that a client keeps.
+const MAX_IDLE_LANES: usize = 64;
+/// How long a question that any partition can answer waits for one before it tries the next.
+const PROBE_PATIENCE: Duration = Duration::from_millis(500);
+
+/// The connections and working memory of one request at a time.
+#[derive(Default)]
+pub struct Lane {
+    links: Links,
+    evidence: Evidence,
+    scratch: Scratch,
+}
+
+/// Which epoch a request reads.
+#[derive(Clone, Copy)]
+pub enum Wanted {
+    /// The newest that is widely held, and no older than this.
+    Newest(Epoch),
+    Exactly(Epoch),
+}
+
+/// One request.
+pub struct Reader<'a> {
+    cluster: &'a Cluster,
+    process: Arc<Process>,
+    deadline: Deadline<'a>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(cluster: &'a Cluster, deadline: Deadline<'a>) -> Self {
+        Self { cluster, process: cluster.process.get(), deadline }
+    }
+
+    pub fn sample(self, sample: &Sample, wanted: Wanted) -> Result<Batch, Error> {
+        let fanouts = checked_fanouts(sample.fanouts)?;
+        check_distinct(sample.seeds)?;
+        self.read(sample.seeds, wanted, |steps| {
+            steps.sample(&fanouts, sample.seed, sample.features)
+        })
+    }
+
+    pub fn features(self, ids: &[i64], wanted: Wanted) -> Result<Rows, Error> {
+        self.read(ids, wanted, |steps| steps.rows())
+    }
+
+    pub fn owners(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<PartitionId>), Error> {
+        self.read(ids, wanted, |steps| steps.owners())
+    }
+
+    /// The epoch that a request would read now, if it can be read.
+    pub fn probe(self, wanted: Wanted) -> Result<Epoch, Error> {
+        self.read(&[], wanted, |steps| Ok(steps.session.epoch))
+    }
+
+    /// Locates `ids`, chooses the epoch, and runs the `rest` at it: again at an older one, if the
+    /// first turns out not to be held widely enough.
+    fn read<T>(
+        self,
+        ids: &[i64],
+        wanted: Wanted,
+        rest: impl Fn(&mut Steps) -> Result<T, Stop>,
+    ) -> Result<T, Error> {
+        let mut lane = lock(&self.process.lanes).pop().unwrap_or_default();
+        lane.evidence.reset(self.cluster.schema.partitions as usize);
+        let (Wanted::Newest(floor) | Wanted::Exactly(floor)) = wanted;
+        let session = Session {
+            cluster: self.cluster,
+            process: &self.process,
+            deadline: self.deadline,
+            links: &mut lane.links,
+            evidence: &mut lane.evidence,
+            epoch: floor,
+            floor,
+            stats: Stats::default(),
+            last_interruption_check: Instant::now(),
+        };
+        let mut steps = Steps { session, scratch: &mut lane.scratch };
+        let mut outcome = steps.begin(ids, wanted).and_then(|()| rest(&mut steps));
+        let result = loop {
+            match outcome {
+                Ok(result) => break Ok(result),
+                Err(Stop::Failed(error)) => break Err(error),
+                Err(Stop::SettleFor(epoch)) => {
+                    steps.choose(epoch);
+                    outcome = rest(&mut steps);
+                }
+            }
+        };
+        let mut idle = lock(&self.process.lanes);
+        if idle.len() < MAX_IDLE_LANES {
+            idle.push(lane);
+        }
+        result
+    }
+}
+
+fn checked_fanouts(fanouts: &[i32]) -> Result<Vec<Fanout>, Error> {
+    if fanouts.len() > MAX_HOPS {
+        let hops = fanouts.len();
+        return Err(Error::InvalidArgument(format!(
+            "{hops} hops are over the limit of {MAX_HOPS}"
+        )));
+    }
+    let checked = |&fanout| match u32::try_from(fanout) {
+        Ok(count) => Ok(Fanout(count)),
+        Err(_) if fanout == -1 => Ok(Fanout::ALL),
+        Err(_) => Err(Error::InvalidArgument(format!(
+            "{fanout} is not a fanout: give a count, or -1 for every neighbor"
+        ))),
+    };
+    fanouts.iter().map(checked).collect()
+}
+
+fn check_distinct(seeds: &[i64]) -> Result<(), Error> {
+    let mut sorted = seeds.to_vec();
+    sorted.sort_unstable();
+    match sorted.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => Err(Error::InvalidArgument(format!(
+            "node {} is among the seeds more than once: give each once",
+            pair[0]
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn too_large() -> Error {
+    Error::InvalidArgument(format!(
+        "the answer would be over a limit ({MAX_BATCH_NODES} nodes, {MAX_BATCH_EDGES} edges, \
+         {MAX_BATCH_ROW_BYTES} bytes of rows): ask for fewer nodes or smaller fanouts"
+    ))
+}

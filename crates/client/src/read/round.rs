@@ -1,0 +1,498 @@
+//! One round: the same work on a piece of each partition, from whichever replicas answer first.
+//!
+//! With no faults a round is one call to each server that it needs. When a call fails, is refused or
+//! is overdue, what is left of its pieces goes to other replicas. Chunks are taken in order from
+//! whoever has the next one, and a call that can no longer win is cancelled.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use shoal_graph::{Handle, PartitionId};
+use shoal_protocol::frames::Malformed;
+use shoal_protocol::reads::{self, Read, Refusal, Reply, Report, Request, Work};
+use shoal_protocol::{ClusterMap, Error, ServerId};
+
+use super::flight::{Ask, Flight};
+use super::link::{self, Link};
+use super::plan::{Candidate, Plan, Planned};
+use super::session::{Session, Stop};
+use crate::options::Deadline;
+use crate::process::lock;
+
+/// A replica that failed or refused is asked again after this long, doubling up to the second.
+const RETRY_AFTER: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(320));
+/// A round held up this long by a replica that is behind settles for the epoch which that one has.
+const SETTLE_AFTER: Duration = Duration::from_millis(600);
+/// How often a round that is stuck asks some other server whether the map has changed.
+const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
+/// A link is read this many times in a row, while its inbox is in the core's cache.
+const READS_A_TURN: usize = 16;
+
+/// Takes the body of the chunk that answers for these nodes of a partition's piece.
+pub type Sink<'a> = dyn FnMut(PartitionId, Range<usize>, &[u8]) -> Result<(), Malformed> + 'a;
+
+/// What a round is to do.
+pub struct Task<'a> {
+    pub work: Work,
+    /// For each partition, its nodes.
+    pub pieces: &'a [Vec<Handle>],
+    /// Whether it also waits until a majority of every touched partition has vouched for the epoch.
+    pub confirm: bool,
+    /// A partition that is asked even though its piece is empty.
+    pub probe: Option<PartitionId>,
+}
+
+/// Why a replica is being left alone for a while.
+struct Setback {
+    why: String,
+    pause: Duration,
+    until: Instant,
+}
+
+pub struct Round<'r, 's> {
+    session: &'r mut Session<'s>,
+    task: Task<'r>,
+    sink: &'r mut Sink<'r>,
+    map: Arc<ClusterMap>,
+    /// For each partition, how many of its nodes have been answered for.
+    done: Vec<usize>,
+    flights: Vec<Flight>,
+    calls_finished: usize,
+    setbacks: HashMap<(PartitionId, ServerId), Setback>,
+    unknown: Vec<Handle>,
+    began: Instant,
+    next_map_check: Instant,
+    /// When there may next be something to send.
+    next_dispatch: Instant,
+    /// How long the round has spent with nothing to do but wait.
+    idle: Duration,
+}
+
+impl<'r, 's> Round<'r, 's> {
+    pub fn new(session: &'r mut Session<'s>, task: Task<'r>, sink: &'r mut Sink<'r>) -> Self {
+        let began = Instant::now();
+        Self {
+            map: session.cluster.map.load_full(),
+            done: vec![0; task.pieces.len()],
+            flights: Vec::new(),
+            calls_finished: 0,
+            setbacks: HashMap::default(),
+            unknown: Vec::new(),
+            began,
+            next_map_check: began + MAP_CHECK_EVERY,
+            next_dispatch: began,
+            idle: Duration::ZERO,
+            session,
+            task,
+            sink,
+        }
+    }
+
+    pub fn run(mut self) -> Result<(), Stop> {
+        let hedge_delay = lock(&self.session.process.health).hedge_delay();
+        while !self.is_over() {
+            self.session.check_interrupted()?;
+            if self.session.deadline.passed() {
+                if self.lacking().next().is_none() {
+                    break;
+                }
+                return Err(self.unavailable().into());
+            }
+            if Instant::now() >= self.next_dispatch {
+                self.dispatch();
+            }
+            let ready = self.wait(hedge_delay);
+            for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
+                self.attend(at)?;
+            }
+            self.judge(hedge_delay);
+        }
+        if self.unknown.is_empty() {
+            return Ok(());
+        }
+        let ids = self.unknown.iter().filter_map(|node| Some(node.written_id()?.0)).collect();
+        Err(Error::UnknownNode { ids }.into())
+    }
+
+    /// A call that has sent all its chunks is about to send its report, and is worth waiting for.
+    fn is_over(&self) -> bool {
+        let ending = |flight: &Flight| {
+            !flight.overdue
+                && flight.received_bytes > 0
+                && !flight.asks.iter().any(Ask::expects_chunks)
+        };
+        self.lacking().next().is_none() && !self.flights.iter().any(ending)
+    }
+
+    fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        (0..self.done.len() as u32).map(PartitionId)
+    }
+
+    fn lacking(&self) -> impl Iterator<Item = PartitionId> {
+        self.partitions().filter(|&p| self.lacks_answer(p) || self.witnesses_missing(p) > 0)
+    }
+
+    fn left(&self, partition: PartitionId) -> Range<usize> {
+        self.done[partition.index()]..self.task.pieces[partition.index()].len()
+    }
+
+    fn lacks_answer(&self, partition: PartitionId) -> bool {
+        !self.left(partition).is_empty() || self.task.probe == Some(partition)
+    }
+
+    fn witnesses_missing(&self, partition: PartitionId) -> usize {
+        // There will be no result to vouch for.
+        if !self.task.confirm || !self.unknown.is_empty() {
+            return 0;
+        }
+        self.session.evidence.witnesses_missing(&self.map, partition, self.session.epoch)
+    }
+
+    fn is_witness(&self, partition: PartitionId, server: ServerId) -> bool {
+        self.session.evidence.held(partition, server) >= Some(self.session.epoch)
+    }
+
+    /// Sends whatever is lacking and that no call in good standing will bring.
+    fn dispatch(&mut self) {
+        let now = Instant::now();
+        self.next_dispatch = now + RETRY_AFTER.0;
+        let mut lacking: Vec<_> = self.lacking().collect();
+        fastrand::shuffle(&mut lacking);
+        let mut plan = Plan::default();
+        let mut asked = vec![None; lacking.len()];
+        for (&partition, asked) in lacking.iter().zip(&mut asked) {
+            let on_its_way = |ask: &Ask| ask.end == self.left(partition).end;
+            if self.lacks_answer(partition) && !self.asks(partition).any(|(_, ask)| on_its_way(ask))
+            {
+                let bytes = self.left(partition).len() * self.session.answer_bytes(self.task.work);
+                *asked = plan.assign(partition, bytes, &self.candidates(partition, now, |_| true));
+            }
+        }
+        for (&partition, asked) in lacking.iter().zip(asked) {
+            let coming = self.asks(partition).map(|(server, _)| server).chain(asked);
+            let mut coming: Vec<_> = coming.filter(|&s| !self.is_witness(partition, s)).collect();
+            while coming.len() < self.witnesses_missing(partition) {
+                let new = |server| !coming.contains(&server) && !self.is_witness(partition, server);
+                let Some(server) = plan.vouch(partition, &self.candidates(partition, now, new))
+                else {
+                    break;
+                };
+                coming.push(server);
+            }
+        }
+        let hedging = self.calls_finished + self.flights.len() + self.setbacks.len() > 0;
+        for planned in plan.calls {
+            self.session.stats.hedges += u64::from(hedging && !planned.pieces.is_empty());
+            self.send(&planned);
+        }
+        if now >= self.next_map_check && self.flights.iter().all(|flight| flight.overdue) {
+            self.next_map_check = now + MAP_CHECK_EVERY;
+            let free = self.map.servers.keys().filter(|&&server| self.flight(server).is_none());
+            if let Some(&server) = fastrand::choice(free.collect::<Vec<_>>()) {
+                self.send(&Planned::empty(server));
+            }
+        }
+    }
+
+    fn flight(&self, server: ServerId) -> Option<&Flight> {
+        self.flights.iter().find(|flight| flight.server == server)
+    }
+
+    /// What calls in good standing are asking of a partition.
+    fn asks(&self, partition: PartitionId) -> impl Iterator<Item = (ServerId, &Ask)> {
+        let trusted = self.flights.iter().filter(|flight| !flight.overdue);
+        trusted.filter_map(move |flight| Some((flight.server, flight.ask(partition)?)))
+    }
+
+    /// The replicas to choose from now. An avoided one is not among them while a better one is
+    /// merely busy with another call of this round.
+    fn candidates(
+        &self,
+        partition: PartitionId,
+        now: Instant,
+        wanted: impl Fn(ServerId) -> bool,
+    ) -> Vec<Candidate> {
+        let health = lock(&self.session.process.health);
+        let usable = self.map.replicas(partition).iter().copied().filter(|&server| {
+            wanted(server)
+                && self
+                    .setbacks
+                    .get(&(partition, server))
+                    .is_none_or(|setback| now >= setback.until)
+                && self.flight(server).is_none_or(|flight| !flight.overdue)
+        });
+        let (avoided, good): (Vec<_>, Vec<_>) = usable.partition(|&s| health.avoids(s, now));
+        let best = if good.is_empty() { avoided } else { good };
+        let free = best.into_iter().filter(|&server| self.flight(server).is_none());
+        free.map(|server| Candidate {
+            server,
+            busy: health.busy(server),
+            witness: self.is_witness(partition, server),
+        })
+        .collect()
+    }
+
+    fn send(&mut self, planned: &Planned) {
+        let ask = |partition, Range { start, end }| Ask {
+            partition,
+            first: start,
+            next: start,
+            end,
+            refused: false,
+        };
+        let pieces = planned.pieces.iter().map(|&partition| ask(partition, self.left(partition)));
+        let vouches = planned.vouches.iter().map(|&partition| ask(partition, 0..0));
+        let asks: Vec<_> = pieces.chain(vouches).collect();
+        let (mut link, reused) = match self.session.link(&self.map, planned.server) {
+            Ok(link) => link,
+            Err(error) => return self.unreachable(planned.server, &asks, &error),
+        };
+        let read = Read {
+            graph: self.session.cluster.schema.graph,
+            map_version: self.map.version,
+            epoch: self.session.epoch,
+            patience: self.session.deadline.left(),
+            work: self.task.work,
+            pieces: asks.iter().map(|ask| (ask.partition, (ask.end - ask.first) as u32)).collect(),
+        };
+        let bytes = link.queue(&Request::Read(read), |body| {
+            for ask in &asks {
+                reads::put_handles(
+                    body,
+                    &self.task.pieces[ask.partition.index()][ask.first..ask.end],
+                );
+            }
+        });
+        self.session.stats.calls += 1;
+        self.session.stats.bytes_sent += bytes as u64;
+        let mut flight = Flight::new(planned.server, link, reused, asks, self.idle);
+        match flight.link.flush() {
+            Ok(()) => self.flights.push(flight),
+            Err(error) => self.broken(&flight, &error),
+        }
+    }
+
+    /// Waits until a link is ready, a call falls due or there may be something to send.
+    fn wait(&mut self, hedge_delay: Duration) -> Vec<bool> {
+        let before = Instant::now();
+        let trusted = self.flights.iter().filter(|flight| !flight.overdue);
+        let timeout = trusted
+            .map(|flight| hedge_delay.saturating_sub(flight.silence(self.idle)))
+            .fold(self.next_dispatch.saturating_duration_since(before), Duration::min)
+            .min(self.session.deadline.left())
+            .min(Deadline::TICK);
+        let ready = link::wait(self.flights.iter().map(|flight| &flight.link), timeout);
+        // Beyond the timeout, it was this process that was not running.
+        self.idle += before.elapsed().min(timeout);
+        ready
+    }
+
+    /// Moves a ready call along, and takes it out of the air if it has ended.
+    fn attend(&mut self, at: usize) -> Result<(), Stop> {
+        let mut flight = self.flights.swap_remove(at);
+        match self.receive(&mut flight) {
+            Ok(None) => self.flights.push(flight),
+            Ok(Some(report)) => self.finish(flight, &report)?,
+            Err(Trouble::Link(error)) => self.broken(&flight, &error),
+            Err(Trouble::Final(error)) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self, flight: &mut Flight) -> Result<Option<Report>, Trouble> {
+        flight.link.flush()?;
+        for _ in 0..READS_A_TURN {
+            let Some(bytes) = flight.link.receive()? else { break };
+            flight.heard(bytes, self.idle);
+            self.session.stats.bytes_received += bytes as u64;
+            *self.session.stats.bytes_by_server.entry(flight.server).or_default() += bytes as u64;
+            let Flight { server, link: Link { inbox, .. }, asks, .. } = flight;
+            while let Some((reply, body)) = inbox.take()? {
+                match reply {
+                    Reply::Chunk(partition) => self.chunk(find(asks, partition)?, body)?,
+                    Reply::Refused(partition, why) => {
+                        self.refused(*server, find(asks, partition)?, why)?;
+                    }
+                    Reply::Map(map) => {
+                        self.session.cluster.offer_map(map);
+                        self.map = self.session.cluster.map.load_full();
+                    }
+                    Reply::Rejected(why) => return Err(io::Error::other(why).into()),
+                    Reply::Done(report) if report.server != *server => {
+                        return Err(io::Error::other("another server has that address").into());
+                    }
+                    Reply::Done(_) if asks.iter().any(Ask::expects_chunks) => {
+                        return Err(Malformed("the call ended early").into());
+                    }
+                    Reply::Done(report) => return Ok(Some(report)),
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn chunk(&mut self, ask: &mut Ask, body: &[u8]) -> Result<(), Malformed> {
+        if !ask.expects_chunks() {
+            return Err(Malformed("a chunk too many"));
+        }
+        let chunk_nodes = self.task.work.chunk_nodes(self.session.cluster.schema.row_bytes());
+        let nodes = ask.next..ask.end.min(ask.next + chunk_nodes);
+        ask.next = nodes.end;
+        let done = &mut self.done[ask.partition.index()];
+        // Otherwise another replica has been quicker.
+        if nodes.start == *done {
+            (self.sink)(ask.partition, nodes.clone(), body)?;
+            *done = nodes.end;
+        }
+        Ok(())
+    }
+
+    fn refused(&mut self, server: ServerId, ask: &mut Ask, why: Refusal) -> Result<(), Trouble> {
+        ask.refused = true;
+        match why {
+            Refusal::Expired => return Err(Trouble::Final(Error::expired(self.session.epoch))),
+            Refusal::TooLarge => return Err(Trouble::Final(super::too_large())),
+            // An imported node is in every epoch, so a replica that lacks one is at fault.
+            Refusal::Unknown(nodes) if nodes.first().is_some_and(|n| n.written_id().is_some()) => {
+                if !self.left(ask.partition).is_empty() {
+                    self.done[ask.partition.index()] = self.left(ask.partition).end;
+                    self.unknown.extend(nodes);
+                }
+            }
+            why => {
+                if why == Refusal::Behind {
+                    lock(&self.session.process.health).strike(server, Instant::now());
+                }
+                self.set_back(ask.partition, server, why.to_string());
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, flight: Flight, report: &Report) -> Result<(), Stop> {
+        self.session.evidence.note(flight.sent, report);
+        if !flight.overdue && flight.asks.iter().all(|ask| !ask.refused) {
+            let mut health = lock(&self.session.process.health);
+            health.answered(flight.server, report.busy);
+            health.observe_silence(flight.longest_silence(self.idle));
+        }
+        self.task.probe.take_if(|probe| flight.ask(*probe).is_some());
+        self.calls_finished += 1;
+        self.next_dispatch = Instant::now();
+        self.session.keep(flight.server, flight.link);
+        for ask in flight.asks.iter().filter(|ask| ask.refused) {
+            let held = self.session.evidence.held(ask.partition, flight.server);
+            let held = held.filter(|held| (self.session.floor..self.session.epoch).contains(held));
+            if let Some(epoch) = held
+                && self.began.elapsed() > SETTLE_AFTER
+                && self.lacking().any(|partition| partition == ask.partition)
+            {
+                return Err(Stop::SettleFor(epoch));
+            }
+        }
+        Ok(())
+    }
+
+    fn broken(&mut self, flight: &Flight, error: &io::Error) {
+        self.next_dispatch = Instant::now();
+        if !flight.reused || flight.received_bytes > 0 {
+            self.unreachable(flight.server, &flight.asks, error);
+        }
+    }
+
+    fn unreachable(&mut self, server: ServerId, asks: &[Ask], error: &io::Error) {
+        lock(&self.session.process.health).strike(server, Instant::now());
+        for ask in asks {
+            self.set_back(ask.partition, server, format!("cannot be reached: {error}"));
+        }
+    }
+
+    fn set_back(&mut self, partition: PartitionId, server: ServerId, why: String) {
+        let last = self.setbacks.get(&(partition, server));
+        let pause = last.map_or(RETRY_AFTER.0, |last| (2 * last.pause).min(RETRY_AFTER.1));
+        self.next_dispatch = Instant::now();
+        let until = self.next_dispatch + pause;
+        self.setbacks.insert((partition, server), Setback { why, pause, until });
+    }
+
+    /// Stops counting on calls that are late, and cancels those that others have overtaken.
+    fn judge(&mut self, hedge_delay: Duration) {
+        let mostly_done = self.calls_finished >= self.flights.len();
+        for flight in self.flights.iter_mut().filter(|flight| !flight.overdue) {
+            if flight.silence(self.idle) >= hedge_delay
+                || (mostly_done && flight.crawls(self.idle, hedge_delay))
+            {
+                flight.overdue = true;
+                self.next_dispatch = Instant::now();
+                let mut health = lock(&self.session.process.health);
+                health.strike(flight.server, self.next_dispatch);
+                health.observe_silence(flight.longest_silence(self.idle));
+            }
+        }
+        let before = self.flights.len();
+        self.flights.retain(|flight| !flight.has_lost(&self.done));
+        if self.flights.len() < before {
+            self.next_dispatch = Instant::now();
+        }
+    }
+
+    fn unavailable(&self) -> Error {
+        // A partition that was merely still arriving is not at fault, if another was stuck.
+        let stuck = |&partition: &PartitionId| {
+            self.asks(partition).all(|(server, _)| self.setbacks.contains_key(&(partition, server)))
+        };
+        let mut partitions: Vec<_> = self.lacking().filter(stuck).collect();
+        if partitions.is_empty() {
+            partitions = self.lacking().collect();
+        }
+        let first = partitions[0];
+        let replicas = self.map.replicas(first).iter().map(|&server| {
+            let address = self.map.servers.get(&server).map_or("no address", String::as_str);
+            let why = match self.setbacks.get(&(first, server)) {
+                Some(setback) => &setback.why,
+                None if self.flight(server).is_some() => "did not finish answering",
+                None if self.is_witness(first, server) => "is well",
+                None => "was not asked",
+            };
+            format!("server {server} at {address} {why}")
+        });
+        let named: Vec<_> = partitions.iter().take(16).map(PartitionId::to_string).collect();
+        let message = format!(
+            "no majority of partition {} answered for epoch {} within {:?} (of partition {first}: \
+             {}): run `shoal status` to see what is wrong, then try again",
+            named.join(", "),
+            self.session.epoch,
+            self.session.deadline.timeout,
+            replicas.collect::<Vec<_>>().join("; "),
+        );
+        Error::Unavailable { partitions, message }
+    }
+}
+
+/// What can end a call early.
+enum Trouble {
+    /// Another replica may do better.
+    Link(io::Error),
+    /// None will.
+    Final(Error),
+}
+
+impl From<io::Error> for Trouble {
+    fn from(error: io::Error) -> Self {
+        Self::Link(error)
+    }
+}
+
+impl From<Malformed> for Trouble {
+    fn from(malformed: Malformed) -> Self {
+        Self::Link(malformed.into())
+    }
+}
+
+fn find(asks: &mut [Ask], partition: PartitionId) -> Result<&mut Ask, Malformed> {
+    let ask = asks.iter_mut().find(|ask| ask.partition == partition);
+    ask.ok_or(Malformed("an answer for a partition that was not asked about"))
+}

@@ -1,0 +1,88 @@
+//! What the rounds of one request share.
+
+use std::io;
+use std::time::Instant;
+
+use foldhash::HashMap;
+use shoal_graph::{Epoch, Handle, NodeId, PartitionId};
+use shoal_protocol::reads::Work;
+use shoal_protocol::{ClusterMap, Error, ServerId};
+
+use super::evidence::Evidence;
+use super::link::Link;
+use super::round::{Round, Sink, Task};
+use crate::Stats;
+use crate::client::Cluster;
+use crate::options::Deadline;
+use crate::process::Process;
+
+/// Links on which no call is under way.
+pub type Links = HashMap<ServerId, Link>;
+
+/// Why a request cannot go on as it was.
+pub enum Stop {
+    Failed(Error),
+    /// The epoch chosen is not held widely enough, and this older one may be.
+    SettleFor(Epoch),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+pub struct Session<'a> {
+    pub cluster: &'a Cluster,
+    pub process: &'a Process,
+    pub deadline: Deadline<'a>,
+    pub links: &'a mut Links,
+    pub evidence: &'a mut Evidence,
+    /// The epoch being read.
+    pub epoch: Epoch,
+    /// The oldest that the request may settle for.
+    pub floor: Epoch,
+    pub stats: Stats,
+    pub last_interruption_check: Instant,
+}
+
+impl Session<'_> {
+    pub fn round(&mut self, task: Task, sink: &mut Sink) -> Result<(), Stop> {
+        for (partition, _) in (0..).zip(task.pieces).filter(|(_, piece)| !piece.is_empty()) {
+            self.evidence.touch(PartitionId(partition));
+        }
+        Round::new(self, task, &mut |partition, nodes, body| sink(partition, nodes, body)).run()
+    }
+
+    /// Asking may mean taking Python's lock, so it is done only now and then.
+    pub fn check_interrupted(&mut self) -> Result<(), Error> {
+        if self.last_interruption_check.elapsed() < Deadline::TICK {
+            return Ok(());
+        }
+        self.last_interruption_check = Instant::now();
+        self.deadline.check_interrupted()
+    }
+
+    /// A link to a server, and whether it has been used before.
+    pub fn link(&mut self, map: &ClusterMap, server: ServerId) -> io::Result<(Link, bool)> {
+        match (self.links.remove(&server), map.servers.get(&server)) {
+            (Some(link), _) => Ok((link, true)),
+            (None, Some(address)) => Ok((Link::open(address)?, false)),
+            (None, None) => Err(io::Error::other("it has left the cluster")),
+        }
+    }
+
+    /// Keeps a link whose call has ended, for the next.
+    pub fn keep(&mut self, server: ServerId, link: Link) {
+        self.links.insert(server, link);
+    }
+
+    /// About what one node's answer costs its server, in bytes sent or their worth in cache misses.
+    pub fn answer_bytes(&self, work: Work) -> usize {
+        match work {
+            Work::Locate | Work::Ids => size_of::<Handle>(),
+            Work::Draw { fanout, .. } => size_of::<Handle>() * fanout.0.min(64) as usize,
+            Work::Rows => size_of::<NodeId>() + self.cluster.schema.row_bytes(),
+        }
+    }
+}

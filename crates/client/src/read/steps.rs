@@ -1,0 +1,234 @@
+//! The steps of a request, each a round of calls.
+
+use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId};
+use shoal_protocol::Error;
+use shoal_protocol::frames::Malformed;
+use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES, MAX_IDS};
+use shoal_protocol::reads::{self, Work};
+
+use super::labels::Labels;
+use super::pieces::{Drawn, Draws, Pieces};
+use super::round::Task;
+use super::session::{Session, Stop};
+use super::{PROBE_PATIENCE, Wanted, too_large};
+use crate::process::lock;
+use crate::{Batch, Buffer, Rows};
+
+/// Working memory that is kept from one request to the next.
+#[derive(Default)]
+pub struct Scratch {
+    /// The handles of the ids that the caller gave.
+    given: Vec<Handle>,
+    pieces: Pieces,
+    draws: Draws,
+    labels: Labels,
+    /// One hop's neighbors, in the batch's order.
+    neighbors: Vec<Handle>,
+    /// The two rows of `edge_index`.
+    edges: [Vec<u32>; 2],
+}
+
+pub struct Steps<'a> {
+    pub session: Session<'a>,
+    pub scratch: &'a mut Scratch,
+}
+
+impl Steps<'_> {
+    /// Locates the caller's ids and chooses the epoch.
+    pub fn begin(&mut self, ids: &[i64], wanted: Wanted) -> Result<(), Stop> {
+        self.locate(ids)?;
+        if ids.is_empty() {
+            self.probe(wanted)?;
+        }
+        if let Wanted::Newest(floor) = wanted {
+            if self.session.evidence.all_stale() {
+                self.second_opinion()?;
+            }
+            let mut health = lock(&self.session.process.health);
+            let now = std::time::Instant::now();
+            let newest = self.session.evidence.widely_held(|server| health.strike(server, now));
+            drop(health);
+            self.choose(newest.unwrap_or(floor).max(floor));
+        }
+        Ok(())
+    }
+
+    pub fn choose(&mut self, epoch: Epoch) {
+        self.session.epoch = epoch;
+        self.session.evidence.choose(epoch);
+    }
+
+    pub fn sample(&mut self, fanouts: &[Fanout], seed: u64, features: bool) -> Result<Batch, Stop> {
+        let Scratch { given, labels, edges, .. } = &mut *self.scratch;
+        labels.clear();
+        labels.label(given, &mut edges[0]);
+        edges.iter_mut().for_each(Vec::clear);
+        let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![given.len()], Vec::new());
+        let mut first = 0;
+        for &fanout in fanouts {
+            let reached = self.scratch.labels.nodes().len();
+            num_sampled_edges.push(self.hop(first, seed, fanout)?);
+            num_sampled_nodes.push(self.scratch.labels.nodes().len() - reached);
+            first = reached;
+        }
+
+        let Scratch { labels, pieces, edges, .. } = &mut *self.scratch;
+        let (n_id, x) = fetch(&mut self.session, pieces, labels.nodes(), features)?;
+        let mut edge_index = self.session.process.buffers.take(2 * edges[0].len())?;
+        let (neighbors, drawn_by) = edge_index.split_at_mut(edges[0].len());
+        for (wide, narrow) in [neighbors, drawn_by].into_iter().zip(edges) {
+            wide.iter_mut().zip(&*narrow).for_each(|(wide, &label)| *wide = i64::from(label));
+        }
+        Ok(Batch {
+            n_id,
+            edge_index,
+            x: features.then_some(x),
+            num_sampled_nodes,
+            num_sampled_edges,
+            epoch: self.session.epoch,
+            seed,
+            lag: self.session.evidence.lag,
+            stats: std::mem::take(&mut self.session.stats),
+        })
+    }
+
+    pub fn rows(&mut self) -> Result<Rows, Stop> {
+        let Scratch { given, pieces, .. } = &mut *self.scratch;
+        let (_, x) = fetch(&mut self.session, pieces, given, true)?;
+        let stats = std::mem::take(&mut self.session.stats);
+        Ok(Rows { x, epoch: self.session.epoch, lag: self.session.evidence.lag, stats })
+    }
+
+    pub fn owners(&mut self) -> Result<(Epoch, Vec<PartitionId>), Stop> {
+        let Scratch { given, pieces, .. } = &mut *self.scratch;
+        // Only its owner can say that a node exists.
+        fetch(&mut self.session, pieces, given, false)?;
+        let owners = self.session.cluster.schema.owners();
+        Ok((self.session.epoch, given.iter().map(|&node| owners.of(node)).collect()))
+    }
+
+    fn locate(&mut self, ids: &[i64]) -> Result<(), Stop> {
+        if ids.len() > MAX_IDS {
+            let problem = format!("{} ids are over the limit of {MAX_IDS}: split them", ids.len());
+            return Err(Error::InvalidArgument(problem).into());
+        }
+        if let Some(id) = ids.iter().find(|&&id| id < 0) {
+            let problem = format!("{id} is not a node's id: ids are never negative");
+            return Err(Error::InvalidArgument(problem).into());
+        }
+        let Scratch { given, pieces, neighbors: located, .. } = &mut *self.scratch;
+        given.clear();
+        given.extend(ids.iter().map(|&id| Handle::written(NodeId(id))));
+        pieces.deal(self.session.cluster.schema.partitions, (0..).zip(given.iter().copied()));
+        let task = Task { work: Work::Locate, pieces: &pieces.nodes, confirm: false, probe: None };
+        self.session.round(task, &mut |partition, nodes, mut body| {
+            located.clear();
+            reads::take_handles(&mut body, nodes.len(), located)?;
+            for (&place, &node) in pieces.places[partition.index()][nodes].iter().zip(&*located) {
+                given[place as usize] = node;
+            }
+            Ok(())
+        })
+    }
+
+    /// With no ids to locate, asks any partition at all about the epoch.
+    fn probe(&mut self, wanted: Wanted) -> Result<(), Stop> {
+        let work = if matches!(wanted, Wanted::Newest(_)) { Work::Locate } else { Work::Ids };
+        let (deadline, partitions) =
+            (self.session.deadline, self.session.cluster.schema.partitions);
+        let mut partition = PartitionId(fastrand::u32(..partitions));
+        loop {
+            let pieces = &self.scratch.pieces.nodes;
+            let task = Task { work, pieces, confirm: false, probe: Some(partition) };
+            self.session.deadline = deadline.within(PROBE_PATIENCE);
+            let outcome = self.session.round(task, &mut |_, _, _| Ok(()));
+            self.session.deadline = deadline;
+            match outcome {
+                Err(Stop::Failed(Error::Unavailable { .. })) if !deadline.passed() => {
+                    partition = PartitionId((partition.0 + 1) % partitions);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The few servers asked so far may be cut off from the catalog, so a majority of the touched
+    /// partitions is heard before an epoch is chosen. It would have been in the end anyway.
+    fn second_opinion(&mut self) -> Result<(), Stop> {
+        let Scratch { pieces, .. } = &mut *self.scratch;
+        pieces.deal(self.session.cluster.schema.partitions, []);
+        let task = Task { work: Work::Locate, pieces: &pieces.nodes, confirm: true, probe: None };
+        self.session.round(task, &mut |_, _, _| Ok(()))
+    }
+
+    /// Expands the nodes from label `first` on, and says how many edges that made.
+    fn hop(&mut self, first: usize, seed: u64, fanout: Fanout) -> Result<usize, Stop> {
+        let Scratch { pieces, draws, labels, neighbors, edges, .. } = &mut *self.scratch;
+        let partitions = self.session.cluster.schema.partitions;
+        let frontier = &labels.nodes()[first..];
+        pieces.deal(partitions, (0..).zip(frontier.iter().copied()));
+        draws.reset(partitions);
+        let work = Work::Draw { seed, fanout };
+        let task = Task { work, pieces: &pieces.nodes, confirm: false, probe: None };
+        let room = MAX_BATCH_EDGES - edges[0].len();
+        let mut total = 0;
+        self.session.round(task, &mut |partition, nodes, body| {
+            // Past the limit the rest is thrown away as it comes.
+            if total > room {
+                return Ok(());
+            }
+            let Drawn { counts, neighbors } = draws.of(partition);
+            let before = neighbors.len();
+            reads::take_drawn(body, fanout, nodes.len(), counts, neighbors).inspect_err(|_| {
+                counts.truncate(nodes.start);
+                neighbors.truncate(before);
+            })?;
+            total += neighbors.len() - before;
+            Ok(())
+        })?;
+        if total > room {
+            return Err(too_large().into());
+        }
+        neighbors.clear();
+        draws.merge(frontier, first as u32, neighbors, &mut edges[1]);
+        labels.label(neighbors, &mut edges[0]);
+        if labels.nodes().len() > MAX_BATCH_NODES {
+            return Err(too_large().into());
+        }
+        Ok(total)
+    }
+}
+
+/// The last round of a request: the ids of `nodes`, and their rows if `features`.
+fn fetch(
+    session: &mut Session,
+    pieces: &mut Pieces,
+    nodes: &[Handle],
+    features: bool,
+) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
+    let schema = session.cluster.schema;
+    let (work, row_bytes) =
+        if features { (Work::Rows, schema.row_bytes()) } else { (Work::Ids, 0) };
+    if nodes.len().saturating_mul(row_bytes) > MAX_BATCH_ROW_BYTES {
+        return Err(too_large().into());
+    }
+    let mut n_id = session.process.buffers.take(nodes.len())?;
+    let mut x = session.process.buffers.take(nodes.len() * row_bytes)?;
+    let (ids, rows) = (&mut *n_id, &mut *x);
+    pieces.deal(schema.partitions, (0..).zip(nodes.iter().copied()));
+    let task = Task { work, pieces: &pieces.nodes, confirm: true, probe: None };
+    session.round(task, &mut |partition, nodes, body| {
+        let record_bytes = size_of::<NodeId>() + row_bytes;
+        if body.len() != nodes.len() * record_bytes {
+            return Err(Malformed("rows of another width"));
+        }
+        let places = &pieces.places[partition.index()][nodes];
+        for (&place, record) in places.iter().zip(body.chunks_exact(record_bytes)) {
+            let (id, row) = record.split_first_chunk().expect("a record starts with an id");
+            ids[place as usize] = i64::from_le_bytes(*id);
+            rows[place as usize * row_bytes..][..row_bytes].copy_from_slice(row);
+        }
+        Ok(())
+    })?;
+    Ok((n_id, x))
+}

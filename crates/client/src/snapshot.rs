@@ -1,0 +1,112 @@
+//! Looking back: snapshots and pins.
+
+use shoal_graph::Epoch;
+use shoal_protocol::limits::MAX_NAME_BYTES;
+use shoal_protocol::{Error, proto};
+
+use crate::options::Deadline;
+use crate::read::{Reader, Wanted};
+use crate::{Batch, Call, Client, Rows, Sample};
+
+/// Which epoch a snapshot reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum At<'a> {
+    /// The newest.
+    Newest,
+    /// This one, which must exist and not have expired.
+    Epoch(Epoch),
+    /// The one pinned under this name.
+    Pin(&'a str),
+}
+
+/// The graph as one epoch held it.
+#[derive(Clone)]
+pub struct Snapshot {
+    client: Client,
+    epoch: Epoch,
+}
+
+impl Client {
+    /// A snapshot. It does not keep its epoch from expiring: [`Snapshot::pin`] does.
+    pub fn snapshot(&self, at: At, call: &Call) -> Result<Snapshot, Error> {
+        let deadline = self.deadline(call);
+        let probe = |wanted| Reader::new(&self.cluster, deadline).probe(wanted);
+        let epoch = match at {
+            At::Newest => probe(Wanted::Newest(self.seen()))?,
+            At::Pin(name) => self.resolve(Some(checked_name("a pin's name", name)?), deadline)?,
+            At::Epoch(epoch) => {
+                // Only the catalog can say that an epoch does not exist, but it is not needed to
+                // say that one does.
+                let mut newest = probe(Wanted::Newest(Epoch::IMPORT))?;
+                if epoch > newest {
+                    newest = self.resolve(None, deadline)?;
+                }
+                if !(Epoch::IMPORT..=newest).contains(&epoch) {
+                    return Err(Error::InvalidArgument(format!(
+                        "there is no epoch {epoch}: they run from {} to {newest} so far",
+                        Epoch::IMPORT
+                    )));
+                }
+                probe(Wanted::Exactly(epoch))?
+            }
+        };
+        self.advance_to(epoch);
+        Ok(Snapshot { client: self.clone(), epoch })
+    }
+
+    /// Lets go of a pin, if there is one of this name.
+    pub fn unpin(&self, name: &str, call: &Call) -> Result<(), Error> {
+        let request = proto::UnpinRequest { name: checked_name("a pin's name", name)? };
+        self.ask(self.deadline(call), request, async |mut graph, request| {
+            graph.unpin(request).await
+        })
+        .map(|proto::UnpinReply {}| ())
+    }
+
+    fn resolve(&self, pin: Option<String>, deadline: Deadline) -> Result<Epoch, Error> {
+        let request = proto::ResolveRequest { pin };
+        self.ask(deadline, request, async |mut graph, request| graph.resolve(request).await)
+            .map(|reply| Epoch(reply.epoch))
+    }
+}
+
+impl Snapshot {
+    /// The epoch that this reads.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The client that made it.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Samples a batch from this epoch.
+    pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
+        self.client.reader(call).sample(sample, Wanted::Exactly(self.epoch))
+    }
+
+    /// Fetches rows from this epoch.
+    pub fn features(&self, ids: &[i64], call: &Call) -> Result<Rows, Error> {
+        self.client.reader(call).features(ids, Wanted::Exactly(self.epoch))
+    }
+
+    /// Keeps this epoch readable, across restarts, until the name is unpinned.
+    pub fn pin(&self, name: &str, call: &Call) -> Result<(), Error> {
+        let name = checked_name("a pin's name", name)?;
+        let request = proto::PinRequest { name, epoch: self.epoch.0 };
+        let deadline = self.client.deadline(call);
+        self.client
+            .ask(deadline, request, async |mut graph, request| graph.pin(request).await)
+            .map(|proto::PinReply {}| ())
+    }
+}
+
+pub(crate) fn checked_name(what: &str, name: &str) -> Result<String, Error> {
+    if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+        let bytes = name.len();
+        let problem = format!("{what} must have from 1 to {MAX_NAME_BYTES} bytes, not {bytes}");
+        return Err(Error::InvalidArgument(problem));
+    }
+    Ok(name.to_owned())
+}

@@ -1,0 +1,80 @@
+//! Writes.
+
+use bytes::Bytes;
+use shoal_graph::{Epoch, Position};
+use shoal_protocol::limits::MAX_WRITE_BYTES;
+use shoal_protocol::{Error, proto};
+
+use crate::control::{Failed, Hedging};
+use crate::snapshot::checked_name;
+use crate::{Call, Client};
+
+/// Edges and rows that appear together or not at all. Any part may be empty.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Write<'a> {
+    /// Where each edge starts.
+    pub src: &'a [i64],
+    /// Where each edge ends.
+    pub dst: &'a [i64],
+    /// Nodes to create, or whose rows to replace.
+    pub ids: &'a [i64],
+    /// One row for each of `ids`, end to end.
+    pub x: &'a [u8],
+    /// Makes it safe to send again. One is made up if none is given.
+    pub key: Option<&'a str>,
+}
+
+/// A write is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ack {
+    /// The first epoch that holds it.
+    pub epoch: Epoch,
+    /// Its place in the order of all writes.
+    pub position: Position,
+}
+
+impl Client {
+    /// Writes edges and rows. Every later read through this client holds them.
+    pub fn write(&self, write: &Write, call: &Call) -> Result<Ack, Error> {
+        let bytes = size_of_val(write.src) + size_of_val(write.dst) + size_of_val(write.ids);
+        let bytes = bytes + write.x.len();
+        if bytes > MAX_WRITE_BYTES {
+            return Err(Error::InvalidArgument(format!(
+                "a write of {bytes} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
+            )));
+        }
+        let key = write.key.map_or_else(made_up_key, |key| checked_name("a key", key))?;
+        let request = proto::WriteRequest {
+            key: key.clone(),
+            src: write.src.to_vec(),
+            dst: write.dst.to_vec(),
+            ids: write.ids.to_vec(),
+            x: Bytes::copy_from_slice(write.x),
+        };
+        // The key makes it safe to send the write through a second server while the first has it.
+        let hedging = Hedging::for_bytes(bytes);
+        let reply = self
+            .call(self.deadline(call), hedging, request, async |mut graph, request| {
+                graph.write(request).await
+            })
+            .map_err(|Failed { error, in_doubt }| match error {
+                Error::WriteInDoubt { .. } | Error::Interrupted => error,
+                // This copy changed nothing, but another may yet be committed.
+                Error::Unavailable { .. } | Error::UnknownNode { .. } if in_doubt => {
+                    Error::WriteInDoubt { key, cause: error.to_string() }
+                }
+                _ => error,
+            })?;
+        self.advance_to(Epoch(reply.epoch));
+        Ok(Ack { epoch: Epoch(reply.epoch), position: Position(reply.position) })
+    }
+}
+
+/// From the system, since a generator in memory would repeat itself on both sides of a fork.
+fn made_up_key() -> Result<String, Error> {
+    let mut bytes = [0; 16];
+    getrandom::fill(&mut bytes).map_err(|error| {
+        Error::unavailable(format!("no key could be made up ({error}): give the write one"))
+    })?;
+    Ok(format!("{:032x}", u128::from_le_bytes(bytes)))
+}
