@@ -152,7 +152,7 @@ pub struct Commit {
     /// The servers that have synced *all* the parts that are theirs by `layout`.
     pub receipts: Vec<Receipt>,
     /// The [`Layout::version`](crate::Layout::version) by which the parts were sent out. If one of
-    /// the partitions has gained a holder since, they must be stored again.
+    /// the partitions has been placed otherwise since, they must be stored again: so a refusal is final.
     pub layout: u64,
     /// The nodes that it creates, as far as the gateway can tell.
     pub nodes: u64,

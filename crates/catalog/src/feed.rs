@@ -12,16 +12,17 @@ use shoal_graph::{Epoch, PartitionId};
 use crate::{EpochRecord, Layout, State, Time};
 
 /// An update ends with the epoch that brings it to this many writes.
-const MAX_WRITES: usize = 20_000;
+const MAX_WRITES: usize = 5_000;
 
 /// What a mirror has.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Cursor {
     /// Its [`State::revision`].
     pub revision: u64,
+    /// The end of its log.
+    pub newest: Epoch,
     layout: u64,
     base: Epoch,
-    newest: Epoch,
 }
 
 /// The difference between a mirror's state and a member's.

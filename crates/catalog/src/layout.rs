@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shoal_graph::{Epoch, PartitionId, Schema};
 use shoal_protocol::ServerId;
 
-use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Time};
+use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Standing, Time};
 
 /// The part of the catalog that changes seldom.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,20 +34,6 @@ pub struct Server {
     pub standing: Standing,
     /// Since when the leader has not heard from it.
     pub silent_since: Option<Time>,
-}
-
-/// Whether a server should hold replicas and a seat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Standing {
-    /// It takes its share.
-    Serving,
-    /// What it holds is rebuilt elsewhere. It serves again if it comes back.
-    Lost,
-    /// What it holds is moved elsewhere, and it gets nothing new.
-    Draining,
-    /// It holds nothing and may not start.
-    Removed,
 }
 
 /// The cluster's one graph.

@@ -25,8 +25,9 @@ pub use command::{
 };
 pub use feed::{Cursor, Update};
 pub use ids::{ClusterId, Digest, Incarnation, Time, WriteId};
-pub use layout::{Graph, Layout, Server, Standing};
+pub use layout::{Graph, Layout, Server};
 pub use log::{EpochRecord, Log, PartitionSet, WriteRecord};
 pub use machine::Catalog;
 pub use placement::{Move, Placement};
+pub use shoal_protocol::status::Standing;
 pub use state::State;

@@ -21,7 +21,7 @@ pub struct Placement {
     pub replicas: Vec<ServerId>,
     /// A replica that is being built.
     pub moving: Option<Move>,
-    /// The version of the layout in which a server last became a holder.
+    /// The version of the layout in which this last changed.
     pub(crate) placed: u64,
 }
 

@@ -68,9 +68,10 @@ pub fn seats(layout: &Layout, members: &BTreeSet<ServerId>) -> BTreeSet<ServerId
     let spare = spare.next().map(|(id, _)| id);
     let leaving = members.iter().find(|id| match standing(id) {
         Standing::Serving => false,
-        Standing::Lost => spare.is_some(),
+        Standing::Lost => spare.is_some() || members.len() > SEATS,
         Standing::Draining | Standing::Removed => spare.is_some() || members.len() > 1,
     });
+    let leaving = leaving.or(members.iter().nth(SEATS));
     let mut seats: BTreeSet<ServerId> =
         members.iter().copied().filter(|id| Some(id) != leaving).collect();
     if seats.len() < SEATS {

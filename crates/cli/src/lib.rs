@@ -5,6 +5,7 @@
 
 mod down;
 mod logging;
+mod serve;
 mod up;
 
 use std::ffi::OsString;
@@ -29,6 +30,8 @@ enum Command {
     Up(up::Args),
     /// Stop a cluster on this machine.
     Down(down::Args),
+    /// Run one server.
+    Serve(serve::Args),
 }
 
 impl Command {
@@ -36,6 +39,7 @@ impl Command {
         match self {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
+            Self::Serve(args) => serve::run(args),
         }
     }
 }

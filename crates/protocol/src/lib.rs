@@ -9,6 +9,7 @@ pub mod frames;
 pub mod limits;
 mod map;
 pub mod reads;
+pub mod status;
 
 pub use dial::{Channel, Dialer};
 pub use error::Error;

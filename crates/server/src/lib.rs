@@ -1,3 +1,21 @@
 //! One Shoal server.
+//!
+//! Every server is alike. It listens on one port (`listener`, `routes`), takes part in the catalog
+//! (`catalog`), and once that has let it start (`joining`) it holds replicas, takes writes and
+//! answers reads (`serving`). [`serve`] is the whole of its life.
 
+mod admin;
+mod catalog;
+mod config;
+mod error;
+mod folder;
+mod joining;
+mod listener;
 pub mod reads;
+mod routes;
+mod server;
+mod serving;
+
+pub use config::Config;
+pub use error::StartError;
+pub use server::serve;

@@ -43,15 +43,13 @@ impl Catalog {
             return invalid(format!("partition {partition} cannot move to server {to} now"));
         }
         let moving = Some(Move { from, to, since: self.state.newest() });
-        self.edit_placement(partition, |placement, version| {
-            (placement.moving, placement.placed) = (moving, version)
-        });
+        self.edit_placement(partition, |placement| placement.moving = moving);
         Ok(Outcome::Done)
     }
 
     pub(super) fn cancel_move(&mut self, partition: PartitionId, moving: Move) -> Verdict {
         if self.placement(partition)?.moving == Some(moving) {
-            self.edit_placement(partition, |placement, _| placement.moving = None);
+            self.edit_placement(partition, |placement| placement.moving = None);
             self.checkpoints.forget(partition, moving.to);
         }
         Ok(Outcome::Done)
@@ -76,7 +74,7 @@ impl Catalog {
                 by.server
             ));
         };
-        self.edit_placement(partition, |placement, _| {
+        self.edit_placement(partition, |placement| {
             placement.replicas = placement.future().collect();
             placement.moving = None;
         });
@@ -93,11 +91,12 @@ impl Catalog {
             .ok_or_else(|| Refusal::Invalid(format!("there is no partition {partition}")))
     }
 
-    /// `change` is also given the layout's new version.
-    fn edit_placement(&mut self, partition: PartitionId, change: impl FnOnce(&mut Placement, u64)) {
+    fn edit_placement(&mut self, partition: PartitionId, change: impl FnOnce(&mut Placement)) {
         let layout = self.edit();
         if let Some(graph) = &mut layout.graph {
-            change(&mut graph.placements[partition.index()], layout.version);
+            let placement = &mut graph.placements[partition.index()];
+            change(placement);
+            placement.placed = layout.version;
         }
     }
 }

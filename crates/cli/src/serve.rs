@@ -1,0 +1,86 @@
+//! `shoal serve`: one server, in the foreground.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The host:port to listen on.
+    #[arg(long, value_name = "ADDR")]
+    listen: String,
+    /// Where others reach this server, if neither --listen nor the cluster's list tells.
+    #[arg(long, value_name = "ADDR")]
+    advertise: Option<String>,
+    /// The folder for all of this server's state. It is created if need be.
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The founding servers, separated by commas: the same list on every machine. A server that is
+    /// not among them joins them.
+    #[arg(long, value_name = "ADDRS", required_unless_present = "cluster_file")]
+    cluster: Option<String>,
+    /// A file with the same list, one address a line. `#` starts a comment.
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
+    cluster_file: Option<PathBuf>,
+    /// How long an epoch stays readable after a newer one replaced it.
+    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    retention: Duration,
+    /// How long a server may be silent before what it holds is rebuilt elsewhere.
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    replace_after: Duration,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Args { listen, advertise, data, cluster, cluster_file, retention, replace_after } = args;
+    let list = match cluster_file {
+        Some(file) => std::fs::read_to_string(&file)
+            .with_context(|| format!("cannot read {}", file.display()))?,
+        None => cluster.unwrap_or_default(),
+    };
+    let config = shoal_server::Config {
+        listen,
+        advertise,
+        data,
+        cluster: addresses(&list),
+        retention,
+        replace_after,
+    };
+
+    // Every trainer has connections to every server, which the usual soft limit does not allow for.
+    let mut files = getrlimit(Resource::Nofile);
+    files.current = files.maximum;
+    setrlimit(Resource::Nofile, files).ok();
+
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(workers())
+        .enable_all()
+        .build()?;
+    let ending = runtime.block_on(async {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let stop = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+        };
+        anyhow::Ok(shoal_server::serve(config, stop).await?)
+    });
+    // Whatever is still being written was never acknowledged.
+    runtime.shutdown_timeout(Duration::from_secs(1));
+    ending
+}
+
+/// Reads and disks have threads of their own, so a few are enough, and one would be too few.
+fn workers() -> usize {
+    std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8)
+}
+
+fn addresses(list: &str) -> Vec<String> {
+    let lines = list.lines().map(|line| line.split_once('#').map_or(line, |(kept, _)| kept));
+    let words = lines.flat_map(|line| line.split(',')).flat_map(str::split_whitespace);
+    words.map(str::to_owned).collect()
+}

@@ -1,0 +1,135 @@
+//! How a cluster is doing, as `shoal status --json` prints it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{Epoch, PartitionId, Schema};
+
+use crate::ServerId;
+
+/// The whole cluster, as one server sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The newest epoch, or zero before the import.
+    pub epoch: Epoch,
+    /// The nodes in the graph.
+    pub nodes: u64,
+    /// The edges in the graph.
+    pub edges: u64,
+    /// Whether every replica and catalog member is up and keeping up.
+    pub healthy: bool,
+    /// What is wrong or under way, and what to do about it.
+    pub problems: Vec<String>,
+    /// Seconds: no write acknowledged longer ago is missing from `epoch`. None if that is not known.
+    pub lag: Option<f64>,
+    /// The oldest epoch that is readable without a pin.
+    pub horizon: Epoch,
+    /// The epochs that are kept by name.
+    pub pins: BTreeMap<String, Epoch>,
+    /// The graph's shape, once it is imported.
+    pub schema: Option<Schema>,
+    /// The catalog's members.
+    pub catalog: CatalogStatus,
+    /// Every server that has not been removed.
+    pub servers: Vec<ServerStatus>,
+    /// Every partition, in order.
+    pub partitions: Vec<PartitionStatus>,
+}
+
+/// Who decides.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CatalogStatus {
+    /// None without a majority.
+    pub leader: Option<ServerId>,
+    /// The servers that have a seat.
+    pub members: Vec<ServerId>,
+    /// Whether a majority answered just now. If not, the rest is as of `lag` ago.
+    pub majority: bool,
+}
+
+/// One server.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServerStatus {
+    /// Its name in the roster.
+    pub id: ServerId,
+    /// Where it is reached.
+    pub address: String,
+    /// Whether it answers.
+    pub state: ServerState,
+    /// Whether it should hold replicas and a seat.
+    pub standing: Standing,
+    /// The replicas that it has or is building.
+    pub replicas: usize,
+    /// What its replicas hold in memory, apart from mapped files.
+    pub memory_bytes: u64,
+    /// What its replicas hold on disk.
+    pub disk_bytes: u64,
+    /// What is left on its disk.
+    pub free_bytes: u64,
+}
+
+/// Whether a server answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ServerState {
+    /// It does, and the catalog has let it start.
+    Up,
+    /// It does, but waits for the catalog.
+    Starting,
+    /// It does not.
+    Down,
+}
+
+/// Whether a server should hold replicas and a seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Standing {
+    /// It takes its share.
+    Serving,
+    /// What it holds is rebuilt elsewhere. It serves again if it comes back.
+    Lost,
+    /// What it holds is moved elsewhere, and it gets nothing new.
+    Draining,
+    /// It holds nothing and may not start.
+    Removed,
+}
+
+/// One partition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartitionStatus {
+    /// Its number.
+    pub id: PartitionId,
+    /// The nodes that it owns, by its most advanced replica. Zero if none answers.
+    pub nodes: u64,
+    /// The entries in their lists, likewise.
+    pub entries: u64,
+    /// Its replicas, and last the one being built, if any.
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// One replica.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// Where it is.
+    pub server: ServerId,
+    /// How it is doing.
+    pub state: ReplicaState,
+    /// The newest epoch that it holds, or zero.
+    pub epoch: Epoch,
+}
+
+/// How a replica is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ReplicaState {
+    /// It answers, and keeps up.
+    Serving,
+    /// It answers, but at epochs that are seconds old.
+    Behind,
+    /// It answers nothing until it has made up for a restart, a lost disk or damage.
+    CatchingUp,
+    /// It is new on this server, and does not count yet.
+    Building,
+    /// Its server does not answer.
+    Down,
+}

@@ -1,0 +1,99 @@
+//! What is wrong with a cluster, worst first, and what its operator should do.
+
+use shoal_catalog::Standing;
+use shoal_protocol::majority;
+use shoal_protocol::status::{
+    ClusterStatus, PartitionStatus, ReplicaState, ServerState, ServerStatus,
+};
+
+use super::survey::Survey;
+
+pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
+    let mut problems = Vec::new();
+    if !status.catalog.majority {
+        problems.push(format!(
+            "the catalog has no majority, so writes fail, reads stay at the last epoch, and this status may be \
+             out of date: bring back {} of its members ({})",
+            majority(status.catalog.members.len()),
+            listed(&status.catalog.members),
+        ));
+    }
+    let stopped: Vec<_> = status
+        .partitions
+        .iter()
+        .filter(|partition| !has_majority(partition))
+        .map(|p| p.id)
+        .collect();
+    if !stopped.is_empty() {
+        problems.push(format!(
+            "these partitions have no majority, so whatever touches them fails: {}. Bring back one of their servers",
+            listed(&stopped)
+        ));
+    }
+    problems.extend(status.servers.iter().filter_map(|server| of_server(server, status)));
+
+    let seats = survey.seats();
+    for (id, report) in &survey.reports {
+        match (seats.get(id), &report.waiting) {
+            (Some(_), Some(why)) => problems.push(format!("server {id}: {why}")),
+            (Some(false), None) if report.started => {
+                problems.push(format!("server {id} is behind in the catalog"))
+            }
+            _ => {}
+        }
+        let troubles = report
+            .replicas
+            .iter()
+            .filter_map(|replica| Some((replica.partition, replica.trouble.as_ref()?)));
+        problems.extend(
+            troubles.map(|(partition, trouble)| {
+                format!("server {id}, partition {partition}: {trouble}")
+            }),
+        );
+    }
+    for (state, doing) in [
+        (ReplicaState::Behind, "seconds behind; their servers may be overloaded or cut off"),
+        (ReplicaState::CatchingUp, "catching up; wait for them before stopping another server"),
+        (ReplicaState::Building, "being built on other servers"),
+    ] {
+        let replicas = status.partitions.iter().flat_map(|partition| &partition.replicas);
+        let count = replicas.filter(|replica| replica.state == state).count();
+        problems.extend((count > 0).then(|| format!("{count} of the replicas are {doing}")));
+    }
+    problems
+}
+
+fn of_server(server: &ServerStatus, status: &ClusterStatus) -> Option<String> {
+    let ServerStatus { id, address, .. } = server;
+    let empty = server.replicas == 0 && !status.catalog.members.contains(id);
+    let advice = match (server.state, server.standing) {
+        (_, Standing::Draining) if empty => {
+            format!("is drained: `shoal server remove {id}` takes it off the roster")
+        }
+        (_, Standing::Draining) => "is being drained".to_owned(),
+        (_, Standing::Lost) if empty => {
+            format!("is lost, and has been replaced: start it, or `shoal server remove {id}`")
+        }
+        (_, Standing::Lost) => {
+            "is lost; what it holds is rebuilt as far as other servers can take it".to_owned()
+        }
+        (ServerState::Down, _) => format!(
+            "does not answer: start it, or `shoal server replace {id}` rebuilds it elsewhere now"
+        ),
+        (ServerState::Starting, _) => "is starting, and waits for the catalog".to_owned(),
+        (ServerState::Up, _) => return None,
+    };
+    Some(format!("server {id} ({address}) {advice}"))
+}
+
+fn has_majority(partition: &PartitionStatus) -> bool {
+    let count = |states: &[ReplicaState]| {
+        partition.replicas.iter().filter(|replica| states.contains(&replica.state)).count()
+    };
+    let replicas = (partition.replicas.len() - count(&[ReplicaState::Building])).min(3);
+    count(&[ReplicaState::Serving, ReplicaState::Behind]) >= majority(replicas)
+}
+
+fn listed(items: &[impl ToString]) -> String {
+    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}

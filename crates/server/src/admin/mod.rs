@@ -1,0 +1,85 @@
+//! What an operator asks: how the cluster is doing, and to add, drain, replace or remove a server.
+//!
+//! A status is put together by the server that is asked, from its mirror and from a [`Report`] by
+//! every server that answers. It needs no catalog, since that is when it is most wanted.
+
+mod advice;
+mod report;
+mod survey;
+
+pub(crate) use report::{ReplicaReport, Report};
+use shoal_catalog::{Command, Outcome, Standing};
+use shoal_protocol::proto::admin_server::Admin;
+use shoal_protocol::proto::change_request::Change;
+use shoal_protocol::proto::{ChangeReply, ChangeRequest, StatusReply, StatusRequest};
+use shoal_protocol::{Error, ServerId};
+use tokio::time::Instant;
+use tonic::{Request, Response, Status};
+
+use crate::config::port_of;
+use crate::routes::deadline;
+use crate::server::Server;
+
+#[tonic::async_trait]
+impl Admin for Server {
+    async fn status(&self, _: Request<StatusRequest>) -> Result<Response<StatusReply>, Status> {
+        let json = serde_json::to_string(&self.survey().await.status());
+        Ok(Response::new(StatusReply {
+            json: json.map_err(|cause| Status::internal(cause.to_string()))?,
+        }))
+    }
+
+    async fn change(
+        &self,
+        request: Request<ChangeRequest>,
+    ) -> Result<Response<ChangeReply>, Status> {
+        let deadline = deadline(&request);
+        let server = match request.into_inner().change {
+            Some(Change::Add(address)) => self.add(address, deadline).await,
+            Some(Change::Drain(id)) => {
+                self.set_standing(ServerId(id), Standing::Draining, deadline).await
+            }
+            Some(Change::Replace(id)) => {
+                self.set_standing(ServerId(id), Standing::Lost, deadline).await
+            }
+            Some(Change::Remove(id)) => {
+                self.set_standing(ServerId(id), Standing::Removed, deadline).await
+            }
+            None => Err(Error::InvalidArgument("name a change to make".into())),
+        };
+        Ok(Response::new(ChangeReply { server: server?.0 }))
+    }
+}
+
+impl Server {
+    async fn add(&self, address: String, deadline: Instant) -> Result<ServerId, Error> {
+        if port_of(&address).is_none() {
+            return Err(Error::InvalidArgument(format!(
+                "{address:?} is not an address: write it as host:port"
+            )));
+        }
+        match self.proposer.propose(Command::Add { address }, deadline).await? {
+            Outcome::Added(server) => Ok(server),
+            other => Err(Error::unavailable(format!("the catalog answered {other:?}; try again"))),
+        }
+    }
+
+    async fn set_standing(
+        &self,
+        server: ServerId,
+        standing: Standing,
+        deadline: Instant,
+    ) -> Result<ServerId, Error> {
+        // A removed server stops, and must not take a vote with it.
+        let state = self.proposer.newest_state(deadline).await?;
+        let seated =
+            |address| self.mirror.seats().borrow().members.iter().any(|member| member == address);
+        if standing == Standing::Removed && state.layout.address(server).is_some_and(seated) {
+            return Err(Error::InvalidArgument(format!(
+                "server {server} still has a seat in the catalog; drain it first"
+            )));
+        }
+        self.proposer.propose(Command::SetStanding { server, standing }, deadline).await?;
+        Ok(server)
+    }
+}

@@ -1,0 +1,96 @@
+//! What one server says of itself.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::{Epoch, PartitionId};
+use shoal_replication::{Standing, Waiting};
+use tokio::time::{Instant, sleep};
+
+use crate::server::Server;
+
+/// How long a report waits for replicas to apply an epoch, so that a status counts the last write.
+const SETTLE: Duration = Duration::from_millis(200);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Whether the catalog has given it an incarnation.
+    pub started: bool,
+    /// Why its member takes no part, if it should and does not.
+    pub waiting: Option<String>,
+    /// From the leader: each seat's address, and whether it votes and keeps up.
+    pub seats: Option<Vec<(String, bool)>>,
+    pub replicas: Vec<ReplicaReport>,
+    pub free_bytes: u64,
+}
+
+/// One replica, or one that is being built.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicaReport {
+    pub partition: PartitionId,
+    /// Whether it answers reads.
+    pub serving: bool,
+    /// What keeps it from working, as a sentence for an operator.
+    pub trouble: Option<String>,
+    pub applied: Epoch,
+    pub nodes: u64,
+    pub entries: u64,
+    /// Summed over all partitions, twice the graph's edges.
+    pub edge_ends: u64,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl Server {
+    pub(crate) fn report(&self) -> Report {
+        let status = self.member.group().status();
+        let waiting = match &status.standing {
+            Standing::Waiting(why) if *why != Waiting::NoSeat => Some(why.to_string()),
+            _ => None,
+        };
+        let seats = status
+            .seats
+            .into_iter()
+            .map(|seat| (seat.address, seat.voter && seat.keeping_up != Some(false)));
+        Report {
+            started: self.serving.get().is_some(),
+            waiting,
+            seats: (status.standing == Standing::Leader).then(|| seats.collect()),
+            replicas: self.serving.get().map(|serving| serving.replicas()).unwrap_or_default(),
+            free_bytes: self.folder.free_bytes(),
+        }
+    }
+
+    pub(crate) async fn report_at(&self, epoch: Epoch) -> Report {
+        let deadline = Instant::now() + SETTLE;
+        loop {
+            let report = self.report();
+            let settled =
+                report.replicas.iter().all(|replica| !replica.serving || replica.applied >= epoch);
+            if settled || Instant::now() >= deadline {
+                return report;
+            }
+            sleep(SETTLE / 10).await;
+        }
+    }
+
+    /// Why it is too early to count on this server, and so to restart the next one.
+    pub(crate) fn unreadiness(&self) -> Option<String> {
+        let (state, report) = (self.mirror.state(), self.report());
+        let seated = self.mirror.seats().borrow().members.contains(&self.address);
+        if let Some(why) = report.waiting.filter(|_| seated) {
+            return Some(why);
+        }
+        let Some(me) = state.layout.server_at(&self.address).filter(|_| report.started) else {
+            return Some("waiting for the catalog".into());
+        };
+        let serves = |partition| {
+            report.replicas.iter().any(|replica| replica.partition == partition && replica.serving)
+        };
+        let map = self.mirror.map();
+        let mut own =
+            state.layout.held_by(me).filter(|&partition| map.replicas(partition).contains(&me));
+        own.find(|&partition| !serves(partition))
+            .map(|partition| format!("partition {partition} is catching up"))
+    }
+}

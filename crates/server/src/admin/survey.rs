@@ -1,0 +1,193 @@
+//! Asking every server how it is, and making one status of the answers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use shoal_catalog::{Placement, Standing, State};
+use shoal_graph::{Epoch, PartitionId};
+use shoal_protocol::ServerId;
+use shoal_protocol::status::{
+    CatalogStatus, ClusterStatus, PartitionStatus, ReplicaState, ReplicaStatus, ServerState,
+    ServerStatus,
+};
+use tokio::time::{Instant, timeout};
+
+use super::{ReplicaReport, Report, advice};
+use crate::catalog::wire::Request;
+use crate::server::Server;
+
+/// How long the catalog has to answer, and then each server.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// A replica that lacks an epoch of this age is not keeping up.
+const BEHIND: Duration = Duration::from_secs(3);
+
+/// All that a status is made from.
+pub(super) struct Survey {
+    pub state: Arc<State>,
+    majority: bool,
+    lag: Option<Duration>,
+    /// The roster, or the founding list if this server has never heard the catalog.
+    servers: BTreeMap<ServerId, String>,
+    /// The seats as the mirror knows them, in case no leader answers.
+    members: Vec<String>,
+    leader: Option<String>,
+    pub reports: BTreeMap<ServerId, Report>,
+}
+
+impl Server {
+    pub(super) async fn survey(&self) -> Survey {
+        let confirmed = self.proposer.newest_state(Instant::now() + PATIENCE).await;
+        let (majority, state) =
+            (confirmed.is_ok(), confirmed.unwrap_or_else(|_| self.mirror.state()));
+        let lag = self.mirror.confirmed(state.newest()).map(|asked| asked.elapsed());
+        let seats = self.mirror.seats().borrow().clone();
+        let mut servers = self.mirror.map().servers.clone();
+        if servers.is_empty() {
+            let founders = self.peers.charter().map_or(&seats.members, |charter| &charter.founders);
+            servers = (0..).map(ServerId).zip(founders.iter().cloned()).collect();
+        }
+        let request = Request::Report(state.newest());
+        let reports = servers.iter().map(|(&id, address)| {
+            let report = timeout(PATIENCE, self.peers.ask::<Report>(address, &request));
+            async move { Some((id, report.await.ok()?.ok()?)) }
+        });
+        let reports = join_all(reports).await.into_iter().flatten().collect();
+        let leader = seats.leader.filter(|_| majority);
+        Survey { state, majority, lag, servers, members: seats.members, leader, reports }
+    }
+}
+
+impl Survey {
+    pub fn status(&self) -> ClusterStatus {
+        let state = &self.state;
+        let placements =
+            state.layout.placements().iter().filter(|_| state.newest() >= Epoch::IMPORT);
+        let partitions: Vec<_> = (0..)
+            .map(PartitionId)
+            .zip(placements)
+            .map(|(id, placed)| self.partition(id, placed))
+            .collect();
+        let (nodes, edges) = self.counts(&partitions).unwrap_or((state.nodes, state.edges));
+        let seats = self.seats();
+        let serves = |replica: &ReplicaStatus| replica.state == ReplicaState::Serving;
+        let replicas_well = partitions.iter().flat_map(|partition| &partition.replicas).all(serves);
+        let mut status = ClusterStatus {
+            epoch: state.newest(),
+            nodes,
+            edges,
+            healthy: self.majority && replicas_well && seats.values().all(|&well| well),
+            problems: Vec::new(),
+            lag: self.lag.map(|lag| lag.as_secs_f64()),
+            horizon: state.horizon,
+            pins: state.layout.pins.clone(),
+            schema: state.schema().copied().filter(|_| !partitions.is_empty()),
+            catalog: CatalogStatus {
+                leader: self.leader.as_deref().and_then(|leader| self.server_at(leader)),
+                members: seats.keys().copied().collect(),
+                majority: self.majority,
+            },
+            servers: self.servers.iter().map(|(&id, address)| self.server(id, address)).collect(),
+            partitions,
+        };
+        status.problems = advice::problems(&status, self);
+        status
+    }
+
+    /// The members, and whether each is up, votes and keeps up.
+    pub fn seats(&self) -> BTreeMap<ServerId, bool> {
+        let leader =
+            self.leader.as_deref().and_then(|leader| self.reports.get(&self.server_at(leader)?));
+        let unknown =
+            || self.members.iter().map(|address| (address.clone(), !self.majority)).collect();
+        let seats = leader.and_then(|leader| leader.seats.clone()).unwrap_or_else(unknown);
+        let takes_part = |id| {
+            self.reports.get(&id).is_some_and(|report| report.started && report.waiting.is_none())
+        };
+        let seats = seats
+            .iter()
+            .filter_map(|(address, keeps_up)| Some((self.server_at(address)?, *keeps_up)));
+        seats.map(|(id, keeps_up)| (id, keeps_up && takes_part(id))).collect()
+    }
+
+    fn server_at(&self, address: &str) -> Option<ServerId> {
+        self.servers.iter().find(|(_, known)| *known == address).map(|(&id, _)| id)
+    }
+
+    fn server(&self, id: ServerId, address: &str) -> ServerStatus {
+        let report = self.reports.get(&id);
+        let sum = |of: fn(&ReplicaReport) -> u64| {
+            report.map_or(0, |report| report.replicas.iter().map(of).sum())
+        };
+        ServerStatus {
+            id,
+            address: address.to_owned(),
+            state: match report {
+                Some(report) if report.started => ServerState::Up,
+                Some(_) => ServerState::Starting,
+                None => ServerState::Down,
+            },
+            standing: self
+                .state
+                .layout
+                .servers
+                .get(&id)
+                .map_or(Standing::Serving, |server| server.standing),
+            replicas: self.state.layout.held_by(id).count(),
+            memory_bytes: sum(|replica| replica.memory_bytes),
+            disk_bytes: sum(|replica| replica.disk_bytes),
+            free_bytes: report.map_or(0, |report| report.free_bytes),
+        }
+    }
+
+    fn partition(&self, id: PartitionId, placement: &Placement) -> PartitionStatus {
+        let replica = |server| {
+            let report = self.replica(server, id);
+            let state = match report {
+                _ if !self.reports.contains_key(&server) => ReplicaState::Down,
+                _ if !placement.replicas.contains(&server) => ReplicaState::Building,
+                Some(report) if report.serving && self.keeps_up(report) => ReplicaState::Serving,
+                Some(report) if report.serving => ReplicaState::Behind,
+                _ => ReplicaState::CatchingUp,
+            };
+            ReplicaStatus { server, state, epoch: report.map_or(Epoch(0), |report| report.applied) }
+        };
+        let (nodes, entries) =
+            self.foremost(id).map_or((0, 0), |report| (report.nodes, report.entries));
+        PartitionStatus { id, nodes, entries, replicas: placement.holders().map(replica).collect() }
+    }
+
+    /// The nodes and edges as replicas count them, which unlike the catalog know of repeats.
+    fn counts(&self, partitions: &[PartitionStatus]) -> Option<(u64, u64)> {
+        let (mut nodes, mut edge_ends) = (0, 0);
+        for partition in partitions {
+            let report = self.foremost(partition.id).filter(|report| self.keeps_up(report))?;
+            (nodes, edge_ends) = (nodes + report.nodes, edge_ends + report.edge_ends);
+        }
+        Some((nodes, edge_ends / 2))
+    }
+
+    fn keeps_up(&self, replica: &ReplicaReport) -> bool {
+        let log = &self.state.log;
+        let recent = log
+            .after(replica.applied)
+            .next()
+            .is_none_or(|next| self.state.now.since(next.at) < BEHIND);
+        recent && log.covers(replica.partition, replica.applied)
+    }
+
+    /// A partition's most advanced serving replica.
+    fn foremost(&self, partition: PartitionId) -> Option<&ReplicaReport> {
+        let reports = self
+            .state
+            .placement(partition)?
+            .holders()
+            .filter_map(|server| self.replica(server, partition));
+        reports.filter(|report| report.serving).max_by_key(|report| report.applied)
+    }
+
+    fn replica(&self, server: ServerId, partition: PartitionId) -> Option<&ReplicaReport> {
+        self.reports.get(&server)?.replicas.iter().find(|replica| replica.partition == partition)
+    }
+}

@@ -1,0 +1,98 @@
+//! Group commit: the leader gathers the commands that are waiting into one entry.
+//!
+//! One entry is in flight at a time. A command that finds the leader idle goes at once. Under load,
+//! entries are spaced out, because every server pays for each epoch whatever it holds. With no
+//! commands at all an empty entry goes now and then, to carry catalog time forward.
+
+use std::time::Duration;
+
+use shoal_catalog::{Command, Entry, Refusal, Verdict};
+use shoal_replication::{Group, MAX_COMMAND_BYTES, Standing};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::wire::{self, Led, Undecided};
+
+/// The least time from one entry to the next: 40 epochs a second at most.
+const SPACING: Duration = Duration::from_millis(25);
+/// The most time from one entry to the next.
+const TICK: Duration = Duration::from_millis(500);
+const MAX_WAITING: usize = 8_192;
+/// An entry takes commands until it is this long, and no command is longer. Twice this fits the log.
+const FULL_BYTES: usize = MAX_COMMAND_BYTES / 4;
+
+struct Waiting {
+    command: Command,
+    bytes: usize,
+    answer: oneshot::Sender<Led<Verdict>>,
+}
+
+/// The way into the leader's next entry.
+#[derive(Clone)]
+pub(super) struct Committer(mpsc::Sender<Waiting>);
+
+impl Committer {
+    /// The committer, and the loop that does its work.
+    pub fn new(group: Group, retention: Duration) -> (Self, impl Future<Output = ()> + use<>) {
+        let (queue, waiting) = mpsc::channel(MAX_WAITING);
+        (Self(queue), run(group, retention, waiting))
+    }
+
+    pub async fn propose(&self, command: Command) -> Led<Verdict> {
+        let bytes = wire::encode(&command).len();
+        if bytes > FULL_BYTES {
+            return Ok(Err(Refusal::Invalid(format!(
+                "a command to the catalog may have {FULL_BYTES} bytes at most"
+            ))));
+        }
+        let (answer, answered) = oneshot::channel();
+        if self.0.try_send(Waiting { command, bytes, answer }).is_err() {
+            return Err(Undecided::Declined("the catalog is overloaded".into()));
+        }
+        answered.await.unwrap_or_else(|_| Err(Undecided::InDoubt("the leader stopped".into())))
+    }
+}
+
+async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waiting>) {
+    // The term and the moment of this leader's last entry.
+    let mut previous: Option<(u64, Instant)> = None;
+    while let Some(batch) = gather(&mut queue).await {
+        let (status, now) = (group.status(), Instant::now());
+        if batch.is_empty() && status.standing != Standing::Leader {
+            continue;
+        }
+        let since = previous.replace((status.term, now)).filter(|&(term, _)| term == status.term);
+        let elapsed = since.map_or(Duration::ZERO, |(_, at)| now - at);
+        let (commands, answers): (Vec<_>, Vec<_>) =
+            batch.into_iter().map(|one| (one.command, one.answer)).unzip();
+
+        let applied = group.propose(wire::encode(&Entry { elapsed, retention, commands })).await;
+        let mut verdicts = applied.map(|applied| {
+            wire::decode::<Vec<Verdict>>(&applied.reply).unwrap_or_default().into_iter()
+        });
+        for answer in answers {
+            let verdict = match &mut verdicts {
+                Ok(verdicts) => verdicts
+                    .next()
+                    .ok_or_else(|| Undecided::InDoubt("the entry was not understood".into())),
+                Err(error) => Err(error.clone().into()),
+            };
+            answer.send(verdict).ok();
+        }
+        sleep_until(now + SPACING).await;
+    }
+}
+
+/// The commands for the next entry, of which there may be none. None once the server stops.
+async fn gather(queue: &mut mpsc::Receiver<Waiting>) -> Option<Vec<Waiting>> {
+    let Ok(first) = timeout(TICK, queue.recv()).await else { return Some(Vec::new()) };
+    let (mut batch, mut bytes, mut next) = (Vec::new(), 0, Some(first?));
+    while let Some(waiting) = next {
+        if !waiting.answer.is_closed() {
+            bytes += waiting.bytes;
+            batch.push(waiting);
+        }
+        next = (bytes < FULL_BYTES).then(|| queue.try_recv().ok()).flatten();
+    }
+    Some(batch)
+}

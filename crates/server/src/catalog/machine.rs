@@ -1,0 +1,47 @@
+//! The catalog as the state machine of a Raft group.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_catalog::{Catalog, State};
+use shoal_replication::{LogIndex, StateMachine};
+use tokio::sync::watch;
+
+use super::wire;
+
+/// Applies entries, and shows each new state to the rest of the member.
+pub(super) struct Machine {
+    catalog: Catalog,
+    shown: watch::Sender<Arc<State>>,
+}
+
+impl Machine {
+    pub fn new() -> (Self, watch::Receiver<Arc<State>>) {
+        let (shown, state) = watch::channel(Arc::default());
+        (Self { catalog: Catalog::default(), shown }, state)
+    }
+
+    fn show(&self) {
+        self.shown.send_replace(Arc::new(self.catalog.state().clone()));
+    }
+}
+
+impl StateMachine for Machine {
+    fn apply(&mut self, _: LogIndex, command: &[u8]) -> Bytes {
+        let verdicts =
+            wire::decode(command).map(|entry| self.catalog.apply(&entry)).unwrap_or_default();
+        self.show();
+        wire::encode(&verdicts)
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        wire::encode(&self.catalog).into()
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
+        self.catalog = wire::decode(snapshot)?;
+        self.show();
+        Ok(())
+    }
+}

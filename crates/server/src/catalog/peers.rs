@@ -1,0 +1,132 @@
+//! Calls to other servers' ends of the catalog, each signed with this cluster's identity.
+
+use std::collections::HashMap;
+use std::error::Error;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use shoal_catalog::ClusterId;
+use shoal_protocol::proto::Envelope;
+use shoal_protocol::proto::catalog_client::CatalogClient;
+use shoal_protocol::{Channel, Dialer};
+use tonic::Status;
+
+use super::wire::{self, Request};
+use crate::folder::Charter;
+
+/// Connections to other servers, apart from those that carry graph data. Clones share them.
+#[derive(Clone)]
+pub(crate) struct Peers {
+    dialer: Dialer,
+    charter: Arc<OnceLock<Charter>>,
+    channels: Arc<Mutex<HashMap<String, Channel>>>,
+}
+
+/// Why a call brought no answer.
+#[derive(Debug, thiserror::Error)]
+#[error("{address}: {cause}")]
+pub(crate) struct Unanswered {
+    address: String,
+    cause: String,
+    /// False only if the request surely never left.
+    pub maybe_sent: bool,
+}
+
+impl Peers {
+    pub fn new(dialer: Dialer) -> Self {
+        Self { dialer, charter: Arc::default(), channels: Arc::default() }
+    }
+
+    /// The same peers, over connections of their own.
+    pub fn apart(&self) -> Self {
+        Self { channels: Arc::default(), ..self.clone() }
+    }
+
+    /// This server's cluster, once it knows.
+    pub fn charter(&self) -> Option<&Charter> {
+        self.charter.get()
+    }
+
+    /// Makes this the server's cluster, unless it has one.
+    pub fn adopt(&self, charter: Charter) -> &Charter {
+        self.charter.get_or_init(|| charter)
+    }
+
+    /// Makes one call, for as long as the caller will wait. `T` is the answer that [`Request`] names.
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+    ) -> Result<T, Unanswered> {
+        let mut envelope = self.seal(wire::encode(request));
+        if matches!(request, Request::Hello) {
+            envelope.cluster = None;
+        }
+        let answer = async {
+            let reply = self.client(address)?.ask(envelope).await?.into_inner();
+            Ok(wire::decode(&self.unseal(reply, matches!(request, Request::Hello))?)?)
+        };
+        answer.await.map_err(|status: Status| {
+            let mut causes = std::iter::successors(status.source(), |&cause| cause.source());
+            let maybe_sent = !causes.any(|cause| cause.is::<tonic::ConnectError>());
+            Unanswered {
+                address: address.to_owned(),
+                cause: status.message().to_owned(),
+                maybe_sent,
+            }
+        })
+    }
+
+    pub fn seal(&self, body: Bytes) -> Envelope {
+        Envelope {
+            version: wire::VERSION,
+            cluster: self.charter().map(|charter| charter.cluster.0),
+            body,
+        }
+    }
+
+    /// The body, unless it is of another version, or from another cluster and not a `greeting`.
+    pub fn unseal(&self, envelope: Envelope, greeting: bool) -> Result<Bytes, Status> {
+        let Envelope { version, cluster, body } = envelope;
+        if version != wire::VERSION {
+            let message = format!(
+                "version {version} met version {}; run the same Shoal everywhere",
+                wire::VERSION
+            );
+            return Err(Status::failed_precondition(message));
+        }
+        match (cluster.map(ClusterId), self.charter()) {
+            (Some(theirs), Some(own)) if theirs != own.cluster && !greeting => {
+                Err(Status::failed_precondition(format!(
+                    "a server of cluster {theirs} met one of cluster {}; check their lists and data folders",
+                    own.cluster
+                )))
+            }
+            _ => Ok(body),
+        }
+    }
+
+    fn client(&self, address: &str) -> Result<CatalogClient<Channel>, Status> {
+        let mut channels = self.channels.lock();
+        if !channels.contains_key(address) {
+            channels.insert(address.to_owned(), self.dialer.channel(address)?);
+        }
+        Ok(CatalogClient::new(channels[address].clone()).max_decoding_message_size(wire::MAX_BYTES))
+    }
+}
+
+impl shoal_replication::Transport for Peers {
+    fn call(&self, address: &str, request: Bytes) -> BoxFuture<'static, io::Result<Bytes>> {
+        let (peers, client) = (self.clone(), self.client(address));
+        let call = async move {
+            peers.unseal(client?.raft(peers.seal(request)).await?.into_inner(), false)
+        };
+        Box::pin(async {
+            call.await.map_err(|status| io::Error::other(status.message().to_owned()))
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! Getting a command or a question to whoever leads the catalog.
+//!
+//! A request goes to the leader that the mirror knows, and goes again the moment that the mirror hears
+//! of another, so a paused leader costs one election and no timeout. Every command is safe to repeat.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use shoal_catalog::{Command, Outcome, Refusal, State, Verdict};
+use shoal_graph::Epoch;
+use shoal_protocol::Error;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::wire::{Led, Newest, Request, Undecided};
+use super::{Mirror, Peers};
+
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// Without word from a majority for this long, a command is held back. Its caller then learns that
+/// nothing was written, which is more use than a doubt.
+const LEADERLESS: Duration = Duration::from_secs(3);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Proposer {
+    mirror: Mirror,
+    peers: Peers,
+}
+
+/// Why a command gave no outcome.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum ProposeError {
+    /// The catalog refused it. For a commit that is final: no copy of it can be accepted later.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// Nothing was proposed.
+    #[error(
+        "the catalog did not answer in time ({0}); `shoal status` shows which members are down"
+    )]
+    Unavailable(String),
+    /// It may yet take effect.
+    #[error("the catalog did not confirm it in time ({0})")]
+    InDoubt(String),
+}
+
+/// For a command that is no write, which a user can simply repeat.
+impl From<ProposeError> for Error {
+    fn from(error: ProposeError) -> Self {
+        match error {
+            ProposeError::Refused(Refusal::Expired(epoch)) => Self::expired(epoch),
+            ProposeError::Refused(
+                Refusal::Invalid(_) | Refusal::KeyReused | Refusal::AlreadyImported,
+            ) => Self::InvalidArgument(error.to_string()),
+            ProposeError::Refused(_) | ProposeError::Unavailable(_) => {
+                Self::unavailable(error.to_string())
+            }
+            ProposeError::InDoubt(_) => {
+                Self::unavailable(format!("{error}; it is safe to try again"))
+            }
+        }
+    }
+}
+
+impl Proposer {
+    pub fn new(mirror: Mirror, peers: Peers) -> Self {
+        Self { mirror, peers }
+    }
+
+    /// Has the catalog decide a command. The mirror may show the result only a moment later.
+    pub async fn propose(
+        &self,
+        command: Command,
+        deadline: Instant,
+    ) -> Result<Outcome, ProposeError> {
+        let mut doubt = false;
+        match self.ask_leader::<Verdict>(&Request::Propose(command), deadline, &mut doubt).await {
+            // The one refusal of a commit that an earlier copy, still on its way, might escape.
+            Ok(Err(refusal @ Refusal::TooManyKeys)) if doubt => {
+                Err(ProposeError::InDoubt(refusal.to_string()))
+            }
+            Ok(verdict) => verdict.map_err(ProposeError::Refused),
+            Err(cause) if doubt => Err(ProposeError::InDoubt(cause)),
+            Err(cause) => Err(ProposeError::Unavailable(cause)),
+        }
+    }
+
+    /// An epoch that holds every write acknowledged before this call.
+    pub async fn newest_epoch(&self, deadline: Instant) -> Result<Epoch, Error> {
+        Ok(self.confirm(deadline).await?.epoch)
+    }
+
+    /// The mirror's state, once it shows everything that was decided before this call.
+    pub async fn newest_state(&self, deadline: Instant) -> Result<Arc<State>, Error> {
+        let newest = self.confirm(deadline).await?;
+        let state =
+            timeout_at(deadline, self.mirror.wait_for(|state| state.revision >= newest.revision))
+                .await;
+        state.map_err(|_| Error::unavailable("this server is behind the catalog; try another"))
+    }
+
+    async fn confirm(&self, deadline: Instant) -> Result<Newest, Error> {
+        let asked = Instant::now();
+        let newest = self.ask_leader::<Newest>(&Request::Confirm, deadline, &mut false).await;
+        let newest = newest.map_err(ProposeError::Unavailable)?;
+        self.mirror.confirm(newest.epoch, asked.into_std());
+        Ok(newest)
+    }
+
+    /// Asks until a leader answers, or gives the last reason why none did. Sets `doubt` if a request
+    /// may have been taken up although it was not answered.
+    async fn ask_leader<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        deadline: Instant,
+        doubt: &mut bool,
+    ) -> Result<T, String> {
+        let mut seats = self.mirror.seats();
+        let mut cause = "it has no majority".to_owned();
+        while Instant::now() < deadline {
+            let leader = seats.borrow().leader.clone();
+            if let Some(leader) =
+                leader.filter(|_| matches!(request, Request::Confirm) || self.has_majority())
+            {
+                let replaced =
+                    seats.wait_for(|seats| seats.leader.as_ref().is_some_and(|new| *new != leader));
+                let answer = tokio::select! {
+                    answer = timeout_at(deadline, self.peers.ask::<Led<T>>(&leader, request)) => answer.ok(),
+                    _ = replaced => None,
+                };
+                let maybe_taken;
+                (cause, maybe_taken) = match answer {
+                    Some(Ok(Ok(answer))) => return Ok(answer),
+                    Some(Ok(Err(Undecided::Declined(cause)))) => (cause, false),
+                    Some(Ok(Err(Undecided::InDoubt(cause)))) => (cause, true),
+                    Some(Err(unanswered)) => (unanswered.to_string(), unanswered.maybe_sent),
+                    None => (format!("its leader, {leader}, is silent"), true),
+                };
+                *doubt |= maybe_taken;
+            }
+            sleep_until(deadline.min(Instant::now() + RETRY_AFTER)).await;
+        }
+        Err(cause)
+    }
+
+    fn has_majority(&self) -> bool {
+        self.mirror.confirmed(Epoch(u64::MAX)).is_some_and(|asked| asked.elapsed() < LEADERLESS)
+    }
+}

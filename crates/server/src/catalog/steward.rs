@@ -1,0 +1,153 @@
+//! What the leader does unasked: founding the cluster, noticing silent servers, and moving replicas
+//! and seats.
+//!
+//! Silence is written into the catalog, so a server's time runs on under the next leader. All that a
+//! steward decides is a suggestion which the catalog checks, so a deposed one does no harm.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use shoal_catalog::{ClusterId, Command, Layout, State, repair};
+use shoal_protocol::ServerId;
+use shoal_replication::{Error, Seat, Standing};
+use tokio::time::{sleep, timeout};
+
+use super::wire::{Greeting, Request};
+use super::{Member, Peers};
+
+const ROUND: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A server is silent once it has missed this many probes in a row. Counting probes and not seconds
+/// keeps a leader that was itself paused from blaming everyone else.
+const MISSES: u32 = 3;
+
+pub(crate) struct Steward {
+    pub member: Member,
+    pub peers: Peers,
+    /// The founding list, in case the cluster is not founded yet.
+    pub founders: Vec<String>,
+    pub replace_after: Duration,
+}
+
+impl Steward {
+    /// Works whenever this server leads, for ever.
+    pub async fn run(self) {
+        tokio::join!(self.tend_servers(), self.tend_seats());
+    }
+
+    async fn tend_servers(&self) {
+        let (mut misses, mut term) = (BTreeMap::new(), 0);
+        loop {
+            let (leading, state) = self.lead().await;
+            if std::mem::replace(&mut term, leading) != leading {
+                misses.clear();
+            }
+            if state.layout.cluster.is_none() {
+                self.found().await;
+            } else {
+                self.decide(self.probe(&state.layout, &mut misses).await).await;
+                self.decide(repair::plan(&self.member.state(), self.replace_after)).await;
+            }
+            sleep(ROUND).await;
+        }
+    }
+
+    async fn tend_seats(&self) {
+        loop {
+            let (_, state) = self.lead().await;
+            if let Err(error) = self.move_seat(&state.layout).await {
+                tracing::warn!(%error, "cannot move a seat of the catalog yet");
+            }
+            sleep(ROUND).await;
+        }
+    }
+
+    /// Waits until a majority confirms that this server leads, and gives the term and the state.
+    async fn lead(&self) -> (u64, Arc<State>) {
+        loop {
+            let status = self.member.group().status();
+            if status.standing == Standing::Leader && self.member.confirm().await.is_ok() {
+                return (status.term, self.member.state());
+            }
+            sleep(ROUND / 5).await;
+        }
+    }
+
+    async fn found(&self) {
+        if let Some(charter) = self.peers.charter() {
+            let remedy = "restore a majority of the members' folders, or empty every folder and import again";
+            return tracing::error!(cluster = %charter.cluster, "the catalog of this cluster is lost; {remedy}");
+        }
+        let addresses = self.founders.clone();
+        self.decide(vec![Command::Found { cluster: ClusterId(rand::random()), addresses }]).await;
+    }
+
+    /// Greets every server, and gives the commands that tell the catalog what has changed.
+    async fn probe(&self, layout: &Layout, misses: &mut BTreeMap<ServerId, u32>) -> Vec<Command> {
+        let greetings = layout.roster().map(async |(id, server)| {
+            let greeting = timeout(
+                PROBE_TIMEOUT,
+                self.peers.ask::<Greeting>(&server.address, &Request::Hello),
+            )
+            .await;
+            let ours = |greeting: Greeting| {
+                greeting.started
+                    && greeting.charter.map(|charter| charter.cluster) == layout.cluster
+            };
+            (
+                id,
+                server.silent_since.is_some(),
+                greeting.is_ok_and(|greeting| greeting.is_ok_and(ours)),
+            )
+        });
+        let mut commands = Vec::new();
+        for (server, was_silent, heard) in join_all(greetings).await {
+            let missed = misses.entry(server).or_default();
+            *missed = if heard { 0 } else { missed.saturating_add(1) };
+            let changed = if was_silent { heard } else { *missed >= MISSES };
+            if changed {
+                commands.push(Command::SetSilent { server, silent: !heard });
+            }
+        }
+        commands
+    }
+
+    async fn decide(&self, commands: Vec<Command>) {
+        let proposals = commands.into_iter().map(async |command| {
+            match self.member.propose(command.clone()).await {
+                Ok(Ok(_)) => tracing::info!(?command, "the catalog decided"),
+                failure => tracing::debug!(?command, ?failure, "the catalog did not decide"),
+            }
+        });
+        join_all(proposals).await;
+    }
+
+    /// Takes one step towards the seats that there should be.
+    async fn move_seat(&self, layout: &Layout) -> Result<(), Error> {
+        let (group, seats) = (self.member.group(), self.member.group().status().seats);
+        let ids = seats
+            .iter()
+            .map(|seat| layout.server_at(&seat.address))
+            .collect::<Option<BTreeSet<_>>>();
+        let Some(members) = ids else { return Ok(()) };
+        let can_vote = |seat: &&Seat| {
+            layout.server_at(&seat.address).is_some_and(|id| layout.servers[&id].is_available())
+        };
+        if let Some(learner) = seats.iter().filter(|seat| !seat.voter).find(can_vote) {
+            return group.promote(&learner.address).await;
+        }
+        let wanted = repair::seats(layout, &members);
+        let old = members.difference(&wanted).find_map(|&id| layout.address(id));
+        let new = wanted.difference(&members).find_map(|&id| layout.address(id));
+        match (old, new) {
+            (None, None) => return Ok(()),
+            (None, Some(new)) => group.add_learner(new).await?,
+            (Some(old), None) => group.remove(old).await?,
+            (Some(old), Some(new)) => group.replace(old, new).await?,
+        }
+        tracing::info!(old, new, "moved a seat of the catalog");
+        Ok(())
+    }
+}

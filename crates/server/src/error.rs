@@ -1,0 +1,42 @@
+//! Why a server does not start, or stops unasked.
+
+use std::io;
+use std::path::PathBuf;
+
+use shoal_catalog::{ClusterId, Refusal};
+
+/// Each names the place and the remedy.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say what the variants and their fields are")]
+pub enum StartError {
+    #[error("{0}")]
+    Config(String),
+    #[error(
+        "cannot listen on {address}: {cause}; stop what uses that port, or choose another address"
+    )]
+    Listen { address: String, cause: io::Error },
+    #[error("cannot use the data folder {}: {cause}; make it writable, or choose another", path.display())]
+    Folder { path: PathBuf, cause: io::Error },
+    #[error("the data folder {} is in use by another server; stop that one, or choose another folder", path.display())]
+    FolderInUse { path: PathBuf },
+    #[error("the data folder {} has format {found}, and this program reads {known}; run the version of Shoal that wrote it", path.display())]
+    FolderVersion { path: PathBuf, found: u32, known: u32 },
+    #[error(
+        "the data folder {} belongs to another server, the one at {owner} in cluster {cluster}; \
+         give this server its own folder, or an empty one",
+        path.display()
+    )]
+    FolderOfAnotherServer { path: PathBuf, owner: String, cluster: ClusterId },
+    #[error(
+        "the data folder {} belongs to another cluster ({own}) than {peer} does ({other}); \
+         give this server its own folder, or an empty one",
+        path.display()
+    )]
+    FolderOfAnotherCluster { path: PathBuf, own: ClusterId, peer: String, other: ClusterId },
+    #[error("the catalog refused this server: {0}")]
+    Refused(#[from] Refusal),
+    #[error("another process has started as the server at {0}; run only one for each address")]
+    Superseded(String),
+    #[error("a part of this server has failed: {0}; start it again")]
+    Failed(String),
+}

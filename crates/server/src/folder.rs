@@ -1,0 +1,119 @@
+//! The data folder: one server's whole state, used by one process at a time.
+//!
+//! The file `identity` says whose folder it is. It is written once, when the server learns that. It
+//! only guards against an operator's mistake, so a damaged one is treated as missing and made again.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use shoal_catalog::ClusterId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::StartError;
+
+/// Changes with the layout of the folder, or the format of the catalog's entries and snapshots.
+const VERSION: u32 = 1;
+const IDENTITY: &str = "identity";
+
+/// What never changes about a cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Charter {
+    pub cluster: ClusterId,
+    /// The founding list.
+    pub founders: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    address: String,
+    charter: Charter,
+}
+
+#[derive(Deserialize)]
+struct Versioned {
+    version: u32,
+}
+
+/// A folder that this process has locked.
+pub(crate) struct DataFolder {
+    path: PathBuf,
+    /// The folder itself. The lock ends with the process, however that ends.
+    locked: File,
+}
+
+impl DataFolder {
+    /// Creates the folder if needed, private to its user, and locks it.
+    pub fn open(path: &Path) -> Result<Self, StartError> {
+        let failed = |cause| StartError::Folder { path: path.to_owned(), cause };
+        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
+        let path = path.canonicalize().map_err(failed)?;
+        let locked = File::open(&path).map_err(failed)?;
+        match locked.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(StartError::FolderInUse { path }),
+            Err(TryLockError::Error(cause)) => return Err(failed(cause)),
+        }
+        if let Some(parent) = path.parent().and_then(|parent| File::open(parent).ok()) {
+            parent.sync_all().map_err(failed)?;
+        }
+        Ok(Self { path, locked })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The cluster that the folder belongs to, if it says, and if it is that of the server at `address`.
+    pub fn charter(&self, address: &str) -> Result<Option<Charter>, StartError> {
+        let path = self.path.clone();
+        let contents = match fs::read(path.join(IDENTITY)) {
+            Ok(contents) => contents,
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(cause) => return Err(StartError::Folder { path, cause }),
+        };
+        let json = unseal(&contents).unwrap_or_default();
+        if let Ok(Versioned { version: found }) = serde_json::from_str(json)
+            && found != VERSION
+        {
+            return Err(StartError::FolderVersion { path, found, known: VERSION });
+        }
+        match serde_json::from_str(json) {
+            Ok(Identity { address: owner, charter }) if owner == address => Ok(Some(charter)),
+            Ok(Identity { address: owner, charter }) => {
+                Err(StartError::FolderOfAnotherServer { path, owner, cluster: charter.cluster })
+            }
+            Err(_) => {
+                tracing::warn!(folder = %path.display(), "the folder's identity is damaged, and will be written again");
+                Ok(None)
+            }
+        }
+    }
+
+    /// Durably makes the folder that of the server at `address`.
+    pub fn claim(&self, address: &str, charter: &Charter) -> io::Result<()> {
+        let json =
+            serde_json::json!({ "version": VERSION, "address": address, "charter": charter })
+                .to_string();
+        let draft = self.path.join(IDENTITY).with_extension("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join(IDENTITY))?;
+        self.locked.sync_all()
+    }
+
+    /// What is left on the folder's disk, or zero if that cannot be told.
+    pub fn free_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.locked)
+            .map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+}
+
+/// The first line, if the second is its checksum.
+fn unseal(contents: &[u8]) -> Option<&str> {
+    let (json, checksum) = std::str::from_utf8(contents).ok()?.trim_end().split_once('\n')?;
+    (u64::from_str_radix(checksum, 16).ok()? == xxh3_64(json.as_bytes())).then_some(json)
+}

@@ -1,0 +1,141 @@
+//! From a process that listens to a server of the cluster.
+//!
+//! Founding, restarting, coming back with an empty folder and joining are one procedure, so that one
+//! command serves for all: learn which cluster this is, find this address on its roster or add it, and
+//! take the next incarnation. That voids every receipt of the process before, whose disk this may not be.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shoal_catalog::{Command, Outcome, Receipt, Refusal, Standing};
+use shoal_graph::Epoch;
+use shoal_replication::Waiting;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::StartError;
+use crate::catalog::wire::{Greeting, Request};
+use crate::catalog::{Peers, ProposeError};
+use crate::folder::{Charter, DataFolder};
+use crate::server::Server;
+
+const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
+const ATTEMPT: Duration = Duration::from_secs(5);
+
+/// Asks the listed servers which cluster they are. A folder that belongs to none takes theirs, and one
+/// that belongs to another is refused.
+///
+/// Only a server that the catalog has let start is believed against the folder, and only if none
+/// agrees with it. So the stranger stops, and not those whom it meets.
+pub(crate) async fn greet(
+    peers: &Peers,
+    folder: &DataFolder,
+    own: &str,
+    list: &[String],
+) -> Result<(), StartError> {
+    let greet = async |peer| {
+        (peer, timeout(GREETING_TIMEOUT, peers.ask::<Greeting>(peer, &Request::Hello)).await)
+    };
+    let others = list.iter().map(String::as_str).filter(|&peer| peer != own);
+    let mut greetings: FuturesUnordered<_> = others.map(greet).collect();
+    let mut verdict = Ok(());
+    while let Some((peer, greeting)) = greetings.next().await {
+        let Ok(Ok(Greeting { charter: Some(charter), started: true })) = greeting else { continue };
+        let other = charter.cluster;
+        let own = peers.adopt(charter).cluster;
+        if own == other {
+            return Ok(());
+        }
+        verdict = Err(StartError::FolderOfAnotherCluster {
+            path: folder.path().to_owned(),
+            own,
+            peer: peer.to_owned(),
+            other,
+        });
+    }
+    verdict
+}
+
+impl Server {
+    /// Returns once this process has an incarnation, with the epoch that was then the newest.
+    pub(crate) async fn join(
+        &self,
+        founders: &[String],
+        list: &[String],
+    ) -> Result<(Receipt, Epoch), StartError> {
+        loop {
+            let attempt = Instant::now() + ATTEMPT;
+            if let Some(joined) = self.try_to_join(founders, attempt).await? {
+                return Ok(joined);
+            }
+            if Instant::now() >= attempt {
+                match self.member.group().status().standing {
+                    shoal_replication::Standing::Waiting(why) if why != Waiting::NoSeat => {
+                        tracing::warn!("waiting: {why}")
+                    }
+                    _ => tracing::warn!("waiting for a majority of the catalog's members"),
+                }
+                if self.peers.charter().is_some() {
+                    greet(&self.peers, &self.folder, &self.address, list).await?;
+                }
+            }
+        }
+    }
+
+    async fn try_to_join(
+        &self,
+        founders: &[String],
+        deadline: Instant,
+    ) -> Result<Option<(Receipt, Epoch)>, StartError> {
+        let Ok(state) = self.proposer.newest_state(deadline).await else { return Ok(None) };
+        let Some(cluster) = state.layout.cluster else {
+            sleep(Duration::from_millis(50)).await;
+            return Ok(None);
+        };
+        let charter = self.peers.adopt(Charter { cluster, founders: founders.to_vec() });
+        if self.folder.charter(&self.address)?.is_none() {
+            let failed = |cause| StartError::Folder { path: self.folder.path().to_owned(), cause };
+            self.folder.claim(&self.address, charter).map_err(failed)?;
+        }
+        let server = state.layout.server_at(&self.address);
+        let command = match server {
+            Some(server) => {
+                Command::Start { server, after: state.layout.servers[&server].incarnation }
+            }
+            None => Command::Add { address: self.address.clone() },
+        };
+        match (server, self.proposer.propose(command, deadline).await) {
+            (Some(server), Ok(Outcome::Started { incarnation, epoch })) => {
+                let me = Receipt { server, incarnation };
+                self.mirror
+                    .wait_for(|state| {
+                        state
+                            .layout
+                            .servers
+                            .get(&server)
+                            .is_some_and(|own| own.incarnation >= incarnation)
+                    })
+                    .await;
+                Ok(Some((me, epoch)))
+            }
+            (_, Err(ProposeError::Refused(refusal @ Refusal::Invalid(_)))) => Err(refusal.into()),
+            _ => Ok(None),
+        }
+    }
+
+    /// Returns when this process is no longer a server of the cluster.
+    pub(crate) async fn dismissal(&self, me: Receipt) -> Result<(), StartError> {
+        let removed = |layout: &shoal_catalog::Layout| {
+            layout.servers[&me.server].standing == Standing::Removed
+        };
+        let state = self
+            .mirror
+            .wait_for(|state| removed(&state.layout) || !state.layout.is_current(me))
+            .await;
+        if !removed(&state.layout) {
+            return Err(StartError::Superseded(self.address.clone()));
+        }
+        tracing::info!("this server has been removed from the cluster; its folder can be deleted");
+        Ok(())
+    }
+}

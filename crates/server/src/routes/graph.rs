@@ -1,0 +1,77 @@
+//! The public calls: writes, which go to the gateway, and pins, which go to the catalog.
+
+use shoal_catalog::{Command, Refusal};
+use shoal_graph::Epoch;
+use shoal_protocol::Error;
+use shoal_protocol::limits::MAX_NAME_BYTES;
+use shoal_protocol::proto::graph_server::Graph;
+use shoal_protocol::proto::{
+    PinReply, PinRequest, ResolveReply, ResolveRequest, UnpinReply, UnpinRequest, WriteReply,
+    WriteRequest,
+};
+use tonic::{Request, Response, Status};
+
+use super::deadline;
+use crate::server::Server;
+
+#[tonic::async_trait]
+impl Graph for Server {
+    async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
+        let deadline = deadline(&request);
+        Ok(Response::new(self.started()?.write(request.into_inner(), deadline).await?))
+    }
+
+    async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
+        let (deadline, PinRequest { name, epoch }) = (deadline(&request), request.into_inner());
+        let command = Command::Pin { name: checked(name)?, epoch: Epoch(epoch) };
+        self.proposer.propose(command, deadline).await.map_err(Error::from)?;
+        Ok(Response::new(PinReply {}))
+    }
+
+    async fn unpin(&self, request: Request<UnpinRequest>) -> Result<Response<UnpinReply>, Status> {
+        let (deadline, UnpinRequest { name }) = (deadline(&request), request.into_inner());
+        self.proposer
+            .propose(Command::Unpin { name: checked(name)? }, deadline)
+            .await
+            .map_err(Error::from)?;
+        Ok(Response::new(UnpinReply {}))
+    }
+
+    async fn resolve(
+        &self,
+        request: Request<ResolveRequest>,
+    ) -> Result<Response<ResolveReply>, Status> {
+        let (deadline, ResolveRequest { pin }) = (deadline(&request), request.into_inner());
+        let epoch = match pin.map(checked).transpose()? {
+            None => self.proposer.newest_epoch(deadline).await?,
+            Some(name) => {
+                let missing = || {
+                    Error::InvalidArgument(format!(
+                        "no pin is named {name:?}; `shoal status` lists the pins"
+                    ))
+                };
+                *self
+                    .proposer
+                    .newest_state(deadline)
+                    .await?
+                    .layout
+                    .pins
+                    .get(&name)
+                    .ok_or_else(missing)?
+            }
+        };
+        if epoch < Epoch::IMPORT {
+            return Err(Error::unavailable(Refusal::NoGraph.to_string()).into());
+        }
+        Ok(Response::new(ResolveReply { epoch: epoch.0 }))
+    }
+}
+
+fn checked(name: String) -> Result<String, Error> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES {
+        return Err(Error::InvalidArgument(format!(
+            "a pin's name must have from 1 to {MAX_NAME_BYTES} bytes"
+        )));
+    }
+    Ok(name)
+}

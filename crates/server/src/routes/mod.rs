@@ -1,0 +1,92 @@
+//! Everything that a server answers over HTTP.
+//!
+//! The catalog, `shoal status` and the monitoring pages answer from the first moment, since a server
+//! needs the first to start and its operator needs the others when it does not. The calls that touch
+//! replicas answer "unavailable" until it has.
+
+mod catalog;
+mod graph;
+mod pages;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::response::Response;
+use axum::routing::get;
+use shoal_protocol::Error;
+use shoal_protocol::limits::MAX_MESSAGE_BYTES;
+use shoal_protocol::proto::admin_server::AdminServer;
+use shoal_protocol::proto::catalog_server::CatalogServer;
+use shoal_protocol::proto::graph_server::GraphServer;
+use tokio::time::Instant;
+use tonic::Status;
+use tonic::service::Routes;
+use tower::ServiceExt;
+
+use crate::catalog::wire;
+use crate::server::Server;
+use crate::serving::Serving;
+
+/// For a caller that names no deadline, and the longest for one that does.
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
+const MAX_PATIENCE: Duration = Duration::from_secs(600);
+
+pub(crate) fn of(server: &Arc<Server>) -> Routes {
+    let pages = axum::Router::new()
+        .route("/health", get(pages::health))
+        .route("/ready", get(pages::ready))
+        .route("/metrics", get(pages::metrics))
+        .fallback(once_started)
+        .with_state(server.clone());
+    Routes::from(pages)
+        .add_service(
+            CatalogServer::from_arc(server.clone()).max_decoding_message_size(wire::MAX_BYTES),
+        )
+        .add_service(
+            GraphServer::from_arc(server.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
+        )
+        .add_service(AdminServer::from_arc(server.clone()))
+}
+
+async fn once_started(State(server): State<Arc<Server>>, request: Request) -> Response {
+    match server.started() {
+        Ok(serving) => {
+            serving.routes().oneshot(request).await.unwrap_or_else(|never| match never {})
+        }
+        Err(error) => Status::from(error).into_http(),
+    }
+}
+
+impl Server {
+    fn started(&self) -> Result<&Serving, Error> {
+        let waiting = || {
+            Error::unavailable(format!(
+                "{} is starting, and waits for the catalog; try another",
+                self.address
+            ))
+        };
+        self.serving.get().ok_or_else(waiting)
+    }
+}
+
+/// When to give a call up: a little before its caller does, so that the reason still reaches it.
+pub(crate) fn deadline<T>(request: &tonic::Request<T>) -> Instant {
+    let header = request.metadata().get("grpc-timeout").and_then(|value| value.to_str().ok());
+    let patience = header.and_then(parse_timeout).unwrap_or(DEFAULT_PATIENCE).min(MAX_PATIENCE);
+    Instant::now() + patience - (patience / 10).min(Duration::from_millis(200))
+}
+
+fn parse_timeout(header: &str) -> Option<Duration> {
+    let (amount, unit) = header.split_at_checked(header.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(amount.parse().ok()?)
+}

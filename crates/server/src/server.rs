@@ -1,0 +1,131 @@
+//! A server's life: listen, take part in the catalog, join, serve, stop.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use shoal_catalog::repair::SEATS;
+use shoal_protocol::Dialer;
+use shoal_replication::Folder;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::catalog::steward::Steward;
+use crate::catalog::{self, Member, Mirror, Peers, Proposer};
+use crate::folder::DataFolder;
+use crate::serving::{Context, Serving};
+use crate::{Config, StartError, joining, listener};
+
+/// How long a stop waits for the parts of a server. Nothing is lost if they take longer.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What every call to this process can reach.
+pub(crate) struct Server {
+    /// Its name on the roster.
+    pub address: String,
+    pub folder: DataFolder,
+    pub peers: Peers,
+    pub member: Member,
+    pub mirror: Mirror,
+    pub proposer: Proposer,
+    /// Set once the catalog has let this process start.
+    pub serving: OnceLock<Serving>,
+}
+
+/// Runs a server until `stop` comes or the server is removed from its cluster.
+pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(), StartError> {
+    let address = config.address()?;
+    let no_port = |cause| StartError::Listen { address: config.listen.clone(), cause };
+    let port = listener::bind(&config.listen).await.map_err(no_port)?;
+    let folder = DataFolder::open(&config.data)?;
+    let dialer = Dialer::default();
+    let peers = Peers::new(dialer.clone());
+    if let Some(charter) = folder.charter(&address)? {
+        peers.adopt(charter);
+    }
+    // Before listening, so that a folder of another cluster is refused with nothing changed.
+    joining::greet(&peers, &folder, &address, &config.cluster).await?;
+    let founders = peers.charter().map_or(&config.cluster, |charter| &charter.founders).clone();
+
+    let listening = port.listen(listener::BACKLOG).map_err(no_port)?;
+    let mut tasks = JoinSet::new();
+    let server = Server::start(&config, address, folder, peers, &founders, &mut tasks)?;
+    tasks.spawn(listener::serve(listening, server.clone()));
+    tracing::info!(listen = config.listen, address = server.address, "listening");
+
+    let stopping = CancellationToken::new();
+    let life = async {
+        let (me, floor) = server.join(&founders, &config.cluster).await?;
+        let (data, mirror, proposer) =
+            (server.folder.path().to_owned(), server.mirror.clone(), server.proposer.clone());
+        let context = Context {
+            me,
+            floor,
+            data: data.clone(),
+            mirror,
+            proposer,
+            dialer,
+            stop: stopping.clone(),
+        };
+        let serving = Serving::start(context)
+            .await
+            .map_err(|cause| StartError::Folder { path: data, cause })?;
+        server.serving.get_or_init(|| serving);
+        tracing::info!(server = %me.server, incarnation = me.incarnation.0, epoch = %floor, "started");
+        server.dismissal(me).await
+    };
+    let ending = tokio::select! {
+        ending = life => ending,
+        () = stop => Ok(()),
+        Some(task) = tasks.join_next() => {
+            Err(StartError::Failed(task.err().map_or("a task ended".into(), |panic| panic.to_string())))
+        }
+    };
+
+    tracing::info!("stopping");
+    stopping.cancel();
+    tokio::time::timeout(STOP_TIMEOUT, server.member.group().shutdown()).await.ok();
+    tasks.shutdown().await;
+    ending
+}
+
+impl Server {
+    /// Starts this server's part in the catalog, as `tasks` that never end.
+    fn start(
+        config: &Config,
+        address: String,
+        folder: DataFolder,
+        peers: Peers,
+        founders: &[String],
+        tasks: &mut JoinSet<()>,
+    ) -> Result<Arc<Self>, StartError> {
+        let seats: Vec<String> = founders.iter().take(SEATS).cloned().collect();
+        let path = folder.path().join("catalog");
+        let disk = Folder::open(&path).map_err(|cause| StartError::Folder { path, cause })?;
+        let group = shoal_replication::Config::new(&address, seats.clone());
+        let (member, working) = Member::start(group, disk, config.retention, &peers);
+        tasks.spawn(working);
+
+        let mirror = Mirror::new(seats);
+        tasks.spawn(catalog::follow(
+            mirror.clone(),
+            peers.clone(),
+            address.clone(),
+            config.cluster.clone(),
+        ));
+        let (founders, replace_after) = (founders.to_vec(), config.replace_after);
+        tasks.spawn(
+            Steward { member: member.clone(), peers: peers.clone(), founders, replace_after }.run(),
+        );
+
+        let proposer = Proposer::new(mirror.clone(), peers.clone());
+        Ok(Arc::new(Self {
+            address,
+            folder,
+            peers,
+            member,
+            mirror,
+            proposer,
+            serving: OnceLock::new(),
+        }))
+    }
+}
