@@ -1,0 +1,146 @@
+//! Neighbor lists on disk, end to end, at a little over four bytes an entry.
+//!
+//! An imported neighbor is its 32-bit index. A written one needs 64 bits, so it leaves a mark in the
+//! list and lies in a second, *wide* table; each line says how many marks came before it, so either
+//! kind is found in constant time.
+
+use std::io;
+use std::ops::Range;
+
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use super::folder::{FileEntry, FileWriter, MappedFile};
+use super::table::{Table, TableWriter};
+use crate::{Damage, Handle, StoreError};
+
+const LINE_ENTRIES: usize = 14;
+const WIDE: u32 = Handle::MAX_INDEX + 1;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Line {
+    entries: [u32; LINE_ENTRIES],
+    wide_before: u32,
+}
+
+pub(crate) struct Lists {
+    lines: Table<Line>,
+    wide: Table<Handle>,
+}
+
+impl Lists {
+    pub fn new(lines: MappedFile, wide: MappedFile) -> Self {
+        Self { lines: Table::new(lines), wide: Table::new(wide) }
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, position: u64) {
+        self.lines.prefetch(position / LINE_ENTRIES as u64);
+    }
+
+    #[inline(always)]
+    pub fn get(&self, position: u64) -> Result<Handle, Damage> {
+        let line = self.lines.get(position / LINE_ENTRIES as u64)?;
+        self.entry(&line, (position % LINE_ENTRIES as u64) as usize)
+    }
+
+    /// Appends a stretch of entries.
+    pub fn read(&self, mut positions: Range<u64>, out: &mut Vec<Handle>) -> Result<(), Damage> {
+        while !positions.is_empty() {
+            let line = self.lines.get(positions.start / LINE_ENTRIES as u64)?;
+            let first = (positions.start % LINE_ENTRIES as u64) as usize;
+            let count = (positions.end - positions.start).min((LINE_ENTRIES - first) as u64);
+            let entries = &line.entries[first..first + count as usize];
+            if entries.contains(&WIDE) {
+                for at in first..first + count as usize {
+                    out.push(self.entry(&line, at)?);
+                }
+            } else {
+                out.extend(entries.iter().map(|&index| Handle::imported(index)));
+            }
+            positions.start += count;
+        }
+        Ok(())
+    }
+
+    /// Whether a stretch of ascending entries holds `wanted`.
+    pub fn search(&self, mut positions: Range<u64>, wanted: Handle) -> Result<bool, Damage> {
+        while !positions.is_empty() {
+            let middle = positions.start + (positions.end - positions.start) / 2;
+            match self.get(middle)?.cmp(&wanted) {
+                std::cmp::Ordering::Less => positions.start = middle + 1,
+                std::cmp::Ordering::Equal => return Ok(true),
+                std::cmp::Ordering::Greater => positions.end = middle,
+            }
+        }
+        Ok(false)
+    }
+
+    #[inline(always)]
+    fn entry(&self, line: &Line, at: usize) -> Result<Handle, Damage> {
+        match line.entries[at] {
+            WIDE => self.wide_entry(line, at),
+            index => Ok(Handle::imported(index)),
+        }
+    }
+
+    #[inline(never)]
+    fn wide_entry(&self, line: &Line, at: usize) -> Result<Handle, Damage> {
+        let in_line = line.entries[..at].iter().filter(|&&entry| entry == WIDE).count();
+        self.wide.get(u64::from(line.wide_before) + in_line as u64)
+    }
+}
+
+pub(crate) struct ListsWriter {
+    lines: TableWriter<Line>,
+    wide: TableWriter<Handle>,
+    line: Line,
+    filled: usize,
+}
+
+impl ListsWriter {
+    pub fn new(lines: FileWriter, wide: FileWriter) -> Self {
+        let (lines, wide) = (TableWriter::new(lines), TableWriter::new(wide));
+        Self { lines, wide, line: Line::new_zeroed(), filled: 0 }
+    }
+
+    /// How many entries have been pushed.
+    pub fn count(&self) -> u64 {
+        self.lines.count() * LINE_ENTRIES as u64 + self.filled as u64
+    }
+
+    #[inline]
+    pub fn extend(&mut self, entries: impl IntoIterator<Item = Handle>) -> Result<(), StoreError> {
+        for entry in entries {
+            self.line.entries[self.filled] = match entry.index() {
+                Some(index) => index,
+                None => self.wide.push(entry).map(|()| WIDE)?,
+            };
+            self.filled += 1;
+            if self.filled == LINE_ENTRIES {
+                self.end_line()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self, files: &mut Vec<FileEntry>) -> Result<(), StoreError> {
+        if self.filled > 0 {
+            self.end_line()?;
+        }
+        self.lines.finish(files)?;
+        self.wide.finish(files)
+    }
+
+    fn end_line(&mut self) -> Result<(), StoreError> {
+        self.lines.push(std::mem::replace(&mut self.line, Line::new_zeroed()))?;
+        self.filled = 0;
+        self.line.wide_before = self.wide.count().try_into().map_err(|_| StoreError::Io {
+            path: self.wide.path().to_owned(),
+            source: io::Error::other(
+                "over 2^32 entries name written nodes: export and import again",
+            ),
+        })?;
+        Ok(())
+    }
+}

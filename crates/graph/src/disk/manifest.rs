@@ -1,0 +1,156 @@
+//! The list of a replica's files, and the one point at which its folder changes.
+//!
+//! New files are written and fsynced first, then the manifest is replaced by a rename. A crash at any
+//! step leaves the old replica or the new one, and at worst some files that nothing names.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::folder::{FileEntry, Kind};
+use super::rows::{Cell, Version};
+use crate::envelope::Envelope;
+use crate::retention::{Retention, TICK_LIMIT};
+use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
+
+/// Its version stands for the format of every file that it names.
+const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 1 };
+
+const NAME: &str = "manifest";
+const DRAFT_NAME: &str = "manifest.new";
+const MAX_BYTES: u64 = 16 << 20;
+const MAX_FILE_BYTES: u64 = 1 << 44;
+const MAX_ROW_BYTES: usize = 64 << 20;
+
+/// The most nodes, or versions, in a partition. It leaves room to count past them in 32 bits.
+pub(crate) const MAX_COUNT: u32 = u32::MAX - (1 << 16);
+
+/// How much a partition holds at some epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub nodes: u32,
+    /// The last version.
+    pub versions: Version,
+    pub entries: u64,
+    pub self_loops: u64,
+}
+
+/// What the base's files hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub epoch: Epoch,
+    /// The epochs that can be read from the base and the changes after it.
+    pub kept: Retention,
+    /// The slots below this one hold imported nodes.
+    pub imported: u32,
+    pub tally: Tally,
+}
+
+/// The files that make up one partition at one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The graph's.
+    pub schema: Schema,
+    /// Which partition this is.
+    pub partition: PartitionId,
+    /// The epoch at which a replica made of these files opens.
+    pub epoch: Epoch,
+    /// Every file but the manifest itself.
+    pub files: Vec<FileEntry>,
+    pub(crate) layout: Layout,
+    /// No file's serial is greater.
+    pub(crate) serial: u64,
+}
+
+impl Manifest {
+    /// The bytes that are sent and stored, with a version and a checksum.
+    pub fn encode(&self) -> Vec<u8> {
+        ENVELOPE.seal(self)
+    }
+
+    /// The inverse of [`Manifest::encode`]. The files' names are then safe to join to a folder.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let manifest: Self = ENVELOPE.open(bytes)?;
+        if manifest.is_sound() { Ok(manifest) } else { Err(DecodeError::Malformed) }
+    }
+
+    /// The manifest of the replica in `dir`.
+    pub fn read(dir: &Path) -> Result<Self, StoreError> {
+        let (path, mut bytes) = (dir.join(NAME), Vec::new());
+        match File::open(&path) {
+            Ok(file) => {
+                file.take(MAX_BYTES).read_to_end(&mut bytes).map_err(|e| Damage::new(&path, e))?
+            }
+            Err(e) if e.kind() == io::ErrorKind::NotFound => {
+                return Err(StoreError::Absent(dir.into()));
+            }
+            Err(source) => return Err(StoreError::Io { path, source }),
+        };
+        Self::decode(&bytes).map_err(|source| match source {
+            DecodeError::Malformed => Damage::new(&path, source).into(),
+            DecodeError::Version { .. } => StoreError::Incompatible { path, source },
+        })
+    }
+
+    /// Verifies and fsyncs the files in `dir`, then makes it a replica, atomically.
+    pub fn install(&self, dir: &Path) -> Result<(), StoreError> {
+        for file in &self.files {
+            file.verify(dir)?;
+            file.open(dir)?.sync_all().map_err(StoreError::at(&dir.join(&file.name)))?;
+        }
+        self.draft(dir)?;
+        Self::commit(dir)
+    }
+
+    /// The length of all the files.
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.bytes).sum()
+    }
+
+    pub(crate) fn files_of(&self, kind: Kind) -> impl DoubleEndedIterator<Item = &FileEntry> {
+        self.files.iter().filter(move |file| file.is(kind))
+    }
+
+    /// The first step of replacing the manifest, which changes nothing yet. The files are fsynced.
+    pub(crate) fn draft(&self, dir: &Path) -> Result<(), StoreError> {
+        let path = dir.join(DRAFT_NAME);
+        let written = File::create(&path).and_then(|mut file| {
+            file.write_all(&self.encode())?;
+            file.sync_all()?;
+            File::open(dir)?.sync_all()
+        });
+        written.map_err(StoreError::at(&path))
+    }
+
+    /// The second step. If it fails, either manifest may be the one that survives a crash.
+    pub(crate) fn commit(dir: &Path) -> Result<(), StoreError> {
+        let renamed = fs::rename(dir.join(DRAFT_NAME), dir.join(NAME));
+        renamed.and_then(|()| File::open(dir)?.sync_all()).map_err(StoreError::at(dir))
+    }
+
+    /// Whether the numbers agree well enough that nothing computed from them overflows.
+    pub(crate) fn is_sound(&self) -> bool {
+        let Self { schema, layout, .. } = self;
+        let mut names = HashSet::new();
+        let is_plain = |file: &FileEntry| {
+            Kind::of(&file.name).is_some() && (1..=MAX_FILE_BYTES).contains(&file.bytes)
+        };
+        let cell_bytes = Cell::bytes_for(schema) as u64;
+        let cells = |kind| self.files_of(kind).map(|file| file.bytes / cell_bytes).sum::<u64>();
+        (1..=Schema::MAX_PARTITIONS).contains(&schema.partitions)
+            && self.partition.0 < schema.partitions
+            && schema.row_bytes() <= MAX_ROW_BYTES
+            && self.files.len() <= 1 << 16
+            && self.files.iter().all(|file| is_plain(file) && names.insert(&file.name))
+            && layout.kept.is_sound()
+            && (layout.kept.horizon()..=self.epoch).contains(&layout.epoch)
+            && layout.kept.tick(self.epoch) < TICK_LIMIT
+            && (layout.imported..=MAX_COUNT).contains(&layout.tally.nodes)
+            && cells(Kind::Rows) == u64::from(layout.imported)
+            && (layout.tally.versions.into()..=MAX_COUNT.into()).contains(&cells(Kind::Versions))
+            && layout.tally.entries.max(layout.tally.self_loops).max(self.serial) < 1 << 60
+    }
+}

@@ -1,0 +1,169 @@
+//! When to compact, and what the two kinds of compaction share.
+//!
+//! A *checkpoint* appends what was applied since the last one to the folder, at a cost that follows what
+//! was written. A *fold* rewrites the lists with the delta in them, and forgets what has expired. It costs
+//! as much as the base is large, so it waits until the delta is a fixed share of that: each byte written
+//! then pays for a constant number of bytes rewritten. Imported rows are never rewritten at all.
+
+use std::collections::HashSet;
+use std::sync::{Arc, Weak};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Replica;
+use crate::disk::folder::FileSet;
+use crate::disk::rows::Cell;
+use crate::retention::TICK_LIMIT;
+use crate::state::State;
+use crate::{Epoch, Manifest, StoreError};
+
+/// A checkpoint is wanted once this much is in memory only.
+const UNSAVED_BYTES: u64 = 16 << 20;
+
+/// No fold is worth its fsyncs for less than this.
+const LEAST_FOLD_BYTES: u64 = 8 << 20;
+
+/// A fold is due when the delta is this many hundredths of the base. Each folder takes its own value in
+/// the range, so that replicas written to alike do not all fold at once.
+const FOLD_PERCENT: std::ops::Range<u64> = 35..55;
+
+/// Written rows wait for a fold on disk, not in memory, so they count for this many times less.
+const ROW_DISCOUNT: u64 = 4;
+
+/// `pace` is called about this often.
+const PACE_BYTES: u64 = 1 << 20;
+
+/// A file below this size is joined to its neighbors when the chance comes.
+pub(super) const SMALL_FILE_BYTES: u64 = 4 << 20;
+
+/// What only the compacting thread needs.
+pub(super) struct Compactor {
+    /// The last serial used.
+    serial: u64,
+    /// Manifests that a crash might bring back, because replacing the old one failed halfway.
+    in_doubt: Vec<Manifest>,
+}
+
+impl Compactor {
+    pub fn new(manifest: &Manifest) -> Self {
+        Self { serial: manifest.serial, in_doubt: Vec::new() }
+    }
+}
+
+/// What compaction has replaced and others may still be using.
+#[derive(Default)]
+pub(super) struct Leftovers {
+    /// Held here so that no reader is the last to let go of it, and has to unmap it.
+    memory: Vec<Arc<dyn Send + Sync>>,
+    /// The files of those that a `Checkpoint` holds must stay.
+    manifests: Vec<Weak<Manifest>>,
+}
+
+/// Gathers small amounts of work into calls of the caller's `pace`.
+pub(super) struct Pacer<'a> {
+    pace: &'a mut dyn FnMut(u64),
+    untold: u64,
+}
+
+impl Pacer<'_> {
+    #[inline]
+    pub fn add(&mut self, bytes: usize) {
+        self.untold += bytes as u64;
+        if self.untold >= PACE_BYTES {
+            (self.pace)(std::mem::take(&mut self.untold));
+        }
+    }
+}
+
+impl Replica {
+    /// Whether [`Replica::compact`] would free a useful amount of memory or disk.
+    pub fn wants_compaction(&self) -> bool {
+        let state = self.state.load();
+        let leftovers = self.leftovers.lock();
+        state.unsaved_bytes + state.fresh.len() as u64 >= UNSAVED_BYTES
+            || self.is_fold_due(&state)
+            || leftovers.memory.iter().any(|memory| Arc::strong_count(memory) == 1)
+            || leftovers.manifests.iter().any(|manifest| manifest.strong_count() == 0)
+    }
+
+    /// Makes all that has been applied durable, and folds if that is due. It runs beside applying and
+    /// reading. `pace` is told each amount of work done, in bytes, and may sleep.
+    ///
+    /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
+    pub fn compact(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
+        self.compact_if(pace, |state| self.is_fold_due(state))
+    }
+
+    /// Compacts with a fold, due or not, which leaves nothing of expired epochs in the lists.
+    pub fn compact_fully(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
+        self.compact_if(pace, |_| true)
+    }
+
+    fn compact_if(
+        &self,
+        pace: &mut dyn FnMut(u64),
+        folds: impl Fn(&State) -> bool,
+    ) -> Result<(), StoreError> {
+        let (mut compactor, mut pacer) = (self.compactor.lock(), Pacer { pace, untold: 0 });
+        let compacted = self.save(&mut compactor, &mut pacer).and_then(|saved| {
+            if folds(&saved) { self.fold(&mut compactor, &saved, &mut pacer) } else { Ok(()) }
+        });
+        let swept = self.sweep(&compactor);
+        compacted.and(swept)
+    }
+
+    fn is_fold_due(&self, state: &State) -> bool {
+        let (base, spread) = (&*state.base, FOLD_PERCENT.end - FOLD_PERCENT.start);
+        let percent =
+            FOLD_PERCENT.start + xxh3_64(self.folder.dir.as_os_str().as_encoded_bytes()) % spread;
+        let versions = u64::from(state.tally.versions - base.layout.tally.versions);
+        let written =
+            state.delta_bytes + versions * Cell::bytes_for(&self.schema) as u64 / ROW_DISCOUNT;
+        written >= LEAST_FOLD_BYTES.max(base.bytes / 100 * percent)
+            || state.applied.0 - base.layout.epoch.0 > u64::from(TICK_LIMIT / 4)
+    }
+
+    pub(super) fn next_files(&self, compactor: &mut Compactor, epoch: Epoch) -> FileSet {
+        compactor.serial += 1;
+        FileSet { folder: self.folder.clone(), epoch, serial: compactor.serial, durable: true }
+    }
+
+    /// Makes `manifest` the folder's. Nothing after this may fail, up to publishing the state that fits it.
+    pub(super) fn commit(
+        &self,
+        compactor: &mut Compactor,
+        manifest: Manifest,
+    ) -> Result<(), StoreError> {
+        manifest.draft(&self.folder.dir)?;
+        if let Err(error) = Manifest::commit(&self.folder.dir) {
+            compactor.in_doubt.push(manifest);
+            return Err(error);
+        }
+        compactor.in_doubt.clear();
+        let replaced = self.manifest.swap(Arc::new(manifest));
+        self.leftovers.lock().manifests.push(Arc::downgrade(&replaced));
+        Ok(())
+    }
+
+    /// Keeps something that compaction has replaced until its readers are done with it.
+    pub(super) fn leave(&self, memory: Arc<dyn Send + Sync>) {
+        self.leftovers.lock().memory.push(memory);
+    }
+
+    /// Frees the files and the memory that nobody needs any more.
+    pub(super) fn sweep(&self, compactor: &Compactor) -> Result<(), StoreError> {
+        let mut held = vec![self.manifest.load_full()];
+        self.leftovers
+            .lock()
+            .manifests
+            .retain(|manifest| manifest.upgrade().map(|it| held.push(it)).is_some());
+        let manifests = held.iter().map(|manifest| &**manifest).chain(&compactor.in_doubt);
+        let needed: HashSet<&str> =
+            manifests.flat_map(|it| &it.files).map(|file| &*file.name).collect();
+        let swept = self.folder.sweep(|name| needed.contains(name));
+        let unused: Vec<_> =
+            self.leftovers.lock().memory.extract_if(.., |it| Arc::strong_count(it) == 1).collect();
+        drop(unused);
+        swept
+    }
+}

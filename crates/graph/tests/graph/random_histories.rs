@@ -1,0 +1,141 @@
+//! Any order of writes, compactions, expiries, restarts and copies leaves every readable epoch exact.
+
+use proptest::prelude::*;
+use shoal_graph::*;
+
+use crate::model::{Pair, copy, schema};
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// One epoch of some parts, after some epochs that change nothing here.
+    Write {
+        skipped: u64,
+        parts: usize,
+        created: usize,
+        rows: usize,
+        entries: usize,
+    },
+    Checkpoint,
+    Fold,
+    /// Moves the horizon on. It may pass what has been applied, as when a replica is behind.
+    Expire(u64),
+    Pin(u64),
+    Unpin(usize),
+    HoldView,
+    Restart,
+    Copy,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let entries = prop_oneof![3 => 0..20_usize, 1 => 0..600_usize];
+    prop_oneof![
+        12 => (0..4_u64, 0..3_usize, 0..4_usize, 0..8_usize, entries).prop_map(
+            |(skipped, parts, created, rows, entries)| Step::Write { skipped: skipped / 3, parts, created, rows, entries }
+        ),
+        2 => Just(Step::Checkpoint),
+        3 => Just(Step::Fold),
+        2 => (0..8_u64).prop_map(Step::Expire),
+        2 => (0..6_u64).prop_map(Step::Pin),
+        1 => (0..4_usize).prop_map(Step::Unpin),
+        1 => Just(Step::HoldView),
+        1 => Just(Step::Restart),
+        1 => Just(Step::Copy),
+    ]
+}
+
+struct Run {
+    pair: Pair,
+    log: Vec<(Epoch, Vec<Part>)>,
+    horizon: Epoch,
+    pins: Vec<Epoch>,
+    held: Vec<View>,
+    opened_at: Epoch,
+}
+
+impl Run {
+    fn take(&mut self, step: Step) {
+        let Pair { replica, model, random, dir } = &mut self.pair;
+        let applied = replica.applied();
+        match step {
+            Step::Write { skipped, parts, created, rows, entries } => {
+                let epoch = Epoch(applied.0 + 1 + skipped);
+                let mut part = |_| {
+                    let part = model.part(random, created, rows, entries);
+                    model.apply(epoch, &part);
+                    Part::decode(&part.encode()).unwrap()
+                };
+                let parts: Vec<_> = (0..parts).map(&mut part).collect();
+                replica.apply(epoch, &parts).unwrap();
+                self.log.push((epoch, parts));
+            }
+            Step::Checkpoint => replica.compact(&mut |_| ()).unwrap(),
+            Step::Fold => replica.compact_fully(&mut |_| ()).unwrap(),
+            Step::Expire(epochs) => self.horizon.0 = (self.horizon.0 + epochs).min(applied.0 + 2),
+            Step::Pin(after) => self.pins.push(Epoch(self.horizon.0 + after)),
+            Step::Unpin(at) if at < self.pins.len() => drop(self.pins.remove(at)),
+            Step::Unpin(_) => (),
+            Step::HoldView => self.held.extend(replica.view(applied)),
+            Step::Restart => self.reopen(),
+            Step::Copy => {
+                *dir = copy(&replica.checkpoint());
+                self.reopen();
+            }
+        }
+        self.pair.replica.retain(self.horizon, &self.pins);
+    }
+
+    fn reopen(&mut self) {
+        let replica = Replica::open(self.pair.dir.path()).unwrap();
+        assert_eq!(replica.applied(), self.pair.replica.checkpointed());
+        self.opened_at = replica.applied();
+        for (epoch, parts) in self.log.iter().filter(|(epoch, _)| *epoch > self.opened_at) {
+            replica.apply(*epoch, parts).unwrap();
+        }
+        self.pair.replica = replica;
+    }
+
+    fn check(&self) {
+        let Pair { replica, model, .. } = &self.pair;
+        let applied = replica.applied();
+        assert_eq!(replica.view(applied.next()).err(), Some(ViewError::NotYet));
+        for epoch in (1..=applied.0).map(Epoch) {
+            if epoch < self.horizon && !self.pins.contains(&epoch) {
+                assert_eq!(replica.view(epoch).err(), Some(ViewError::Expired));
+                continue;
+            }
+            self.pair.check(epoch);
+            let (since, mut changed) = (Epoch(epoch.0.saturating_sub(3)), Vec::new());
+            let known = replica.view(epoch).unwrap().changed_since(since, usize::MAX, &mut changed);
+            assert_eq!(known, since >= self.opened_at);
+            assert_eq!(changed, if known { model.writings(since, epoch) } else { Vec::new() });
+        }
+        self.held.iter().for_each(|view| model.check(view).unwrap());
+        model.check_stats(replica.stats());
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(150, |cases| cases.parse().unwrap())))]
+
+    #[test]
+    fn a_replica_matches_the_model(
+        dim in prop::sample::select(vec![0, 1, 2, 3, 7, 64, 601]),
+        repeats in prop::sample::select(vec![Repeats::Keep, Repeats::Merge]),
+        degrees in prop_oneof![Just(vec![]), prop::collection::vec(0..120_usize, 0..6), prop::collection::vec(0..30_usize, 0..150)],
+        seed: u64,
+        steps in prop::collection::vec(step(), 0..70),
+    ) {
+        let pair = Pair::new(schema(dim, repeats), &degrees, seed);
+        let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
+        let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };
+        for step in steps {
+            let checks = matches!(step, Step::Fold | Step::Restart | Step::Copy);
+            run.take(step);
+            if checks {
+                run.check();
+            }
+        }
+        run.check();
+        run.pair.replica.scrub(&mut |_| ()).unwrap();
+    }
+}
