@@ -7,7 +7,6 @@ use shoal_catalog::repair::SEATS;
 use shoal_protocol::Dialer;
 use shoal_replication::Folder;
 use tokio::task::JoinSet;
-use tokio_util::sync::CancellationToken;
 
 use crate::catalog::steward::Steward;
 use crate::catalog::{self, Member, Mirror, Peers, Proposer};
@@ -52,26 +51,20 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     tasks.spawn(listener::serve(listening, server.clone()));
     tracing::info!(listen = config.listen, address = server.address, "listening");
 
-    let stopping = CancellationToken::new();
     let life = async {
         let (me, floor) = server.join(&founders, &config.cluster).await?;
         let (data, mirror, proposer) =
             (server.folder.path().to_owned(), server.mirror.clone(), server.proposer.clone());
-        let context = Context {
-            me,
-            floor,
-            data: data.clone(),
-            mirror,
-            proposer,
-            dialer,
-            stop: stopping.clone(),
-        };
-        let serving = Serving::start(context)
+        let context = Context { me, floor, data: data.clone(), mirror, proposer, dialer };
+        let (serving, working) = Serving::start(context)
             .await
             .map_err(|cause| StartError::Folder { path: data, cause })?;
         server.serving.get_or_init(|| serving);
         tracing::info!(server = %me.server, incarnation = me.incarnation.0, epoch = %floor, "started");
-        server.dismissal(me).await
+        tokio::select! {
+            ending = server.dismissal(me) => ending,
+            () = working => Err(StartError::Failed("the replicas' work ended".into())),
+        }
     };
     let ending = tokio::select! {
         ending = life => ending,
@@ -82,7 +75,6 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     };
 
     tracing::info!("stopping");
-    stopping.cancel();
     tokio::time::timeout(STOP_TIMEOUT, server.member.group().shutdown()).await.ok();
     tasks.shutdown().await;
     ending

@@ -3,20 +3,27 @@
 use std::io;
 use std::net::TcpStream;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use shoal_catalog::{Receipt, Refusal};
+use shoal_catalog::Receipt;
 use shoal_graph::Epoch;
+use shoal_protocol::limits::MAX_MESSAGE_BYTES;
+use shoal_protocol::proto::import_server::ImportServer;
+use shoal_protocol::proto::replicas_server::ReplicasServer;
 use shoal_protocol::proto::{WriteReply, WriteRequest};
 use shoal_protocol::{Dialer, Error};
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
 use crate::admin::ReplicaReport;
 use crate::catalog::{Mirror, Proposer};
+use crate::gateway::Gateway;
+use crate::reads::Reads;
+use crate::replicas::holdings::Held;
+use crate::replicas::live::Network;
+use crate::replicas::{Ports, Replicas, Threads};
 
 /// What those parts are given.
-#[derive(Clone)]
 pub(crate) struct Context {
     /// This server and this run of it.
     pub me: Receipt,
@@ -28,17 +35,37 @@ pub(crate) struct Context {
     pub mirror: Mirror,
     pub proposer: Proposer,
     pub dialer: Dialer,
-    /// Cancelled when the server stops.
-    pub stop: CancellationToken,
 }
 
 pub(crate) struct Serving {
+    replicas: Arc<Replicas>,
+    gateway: Gateway,
+    reads: Reads,
     routes: axum::Router,
 }
 
 impl Serving {
-    pub async fn start(_context: Context) -> io::Result<Self> {
-        Ok(Self { routes: Routes::default().prepare().into_axum_router() })
+    /// The parts, and their work, which goes on until it is dropped.
+    pub async fn start(context: Context) -> io::Result<(Self, impl Future<Output = ()>)> {
+        let Context { me, floor, data, mirror, proposer, dialer } = context;
+        let ports = Ports {
+            me,
+            state: mirror.watch(),
+            leader: Arc::new(proposer),
+            peers: Arc::new(Network::new(mirror.clone(), dialer)),
+            disk: Arc::new(Threads),
+        };
+        let (replicas, working) = Replicas::open(&data, floor, ports).await?;
+        let peers = ReplicasServer::from_arc(replicas.clone());
+        let routes = Routes::new(peers.max_decoding_message_size(MAX_MESSAGE_BYTES))
+            .add_service(ImportServer::from_arc(replicas.clone()));
+        let serving = Self {
+            gateway: Gateway::new(replicas.clone()),
+            reads: Reads::new(Arc::new(Held { replicas: replicas.clone(), mirror })),
+            routes: routes.prepare().into_axum_router(),
+            replicas,
+        };
+        Ok((serving, working))
     }
 
     /// The gRPC services of replicas and of the import.
@@ -47,18 +74,17 @@ impl Serving {
     }
 
     /// Takes over a reader's connection.
-    pub fn read(&self, _stream: TcpStream) {}
+    pub fn read(&self, stream: TcpStream) {
+        self.reads.serve(stream);
+    }
 
-    pub async fn write(
-        &self,
-        _write: WriteRequest,
-        _deadline: Instant,
-    ) -> Result<WriteReply, Error> {
-        Err(Error::unavailable(Refusal::NoGraph.to_string()))
+    pub async fn write(&self, write: WriteRequest, deadline: Instant) -> Result<WriteReply, Error> {
+        let ack = self.gateway.write(write, deadline).await?;
+        Ok(WriteReply { epoch: ack.epoch.0, position: ack.position.0 })
     }
 
     /// Every replica that this server has or is building. It does not block.
     pub fn replicas(&self) -> Vec<ReplicaReport> {
-        Vec::new()
+        self.replicas.reports()
     }
 }

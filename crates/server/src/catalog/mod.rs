@@ -21,4 +21,5 @@ pub(crate) use feed::follow;
 pub(crate) use member::Member;
 pub(crate) use mirror::Mirror;
 pub(crate) use peers::Peers;
-pub(crate) use proposer::{ProposeError, Proposer};
+pub use proposer::ProposeError;
+pub(crate) use proposer::Proposer;

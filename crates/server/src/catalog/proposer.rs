@@ -29,7 +29,7 @@ pub(crate) struct Proposer {
 
 /// Why a command gave no outcome.
 #[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum ProposeError {
+pub enum ProposeError {
     /// The catalog refused it. For a commit that is final: no copy of it can be accepted later.
     #[error(transparent)]
     Refused(Refusal),

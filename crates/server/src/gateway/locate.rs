@@ -1,0 +1,198 @@
+//! Asking the directory where a write's nodes live.
+//!
+//! Any one replica of a shard can answer, so the shards are covered with as few servers as will do:
+//! about a third of them. If some stay silent for several times the usual wait, their shards are asked
+//! of other replicas too, and those servers are passed over for a while.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use shoal_catalog::State;
+use shoal_graph::{Epoch, Handle, NodeId, PartitionId, Schema};
+use shoal_protocol::{Error, ServerId};
+use tokio::time::{Instant, timeout_at};
+
+use super::no_majority;
+use crate::replicas::Replicas;
+use crate::replicas::messages::{Locate, Located};
+
+/// A hedge is sent after so many times the usual wait, within these bounds.
+const HEDGE_FACTOR: u32 = 4;
+const MIN_HEDGE: Duration = Duration::from_millis(15);
+const MAX_HEDGE: Duration = Duration::from_millis(500);
+/// How long a server that failed or was hedged past is asked only if no other can be.
+const SHUNNED: Duration = Duration::from_secs(1);
+
+/// A gateway's way to the directory, and what it has learnt about who answers.
+pub(super) struct Directory {
+    replicas: Arc<Replicas>,
+    usual_wait: Mutex<Duration>,
+    shunned_until: Mutex<BTreeMap<ServerId, Instant>>,
+}
+
+/// A shard that has not answered yet.
+#[derive(Default)]
+struct Open {
+    /// Where its ids are in the request.
+    places: Vec<usize>,
+    /// The servers that have the question now.
+    asking: Vec<ServerId>,
+    /// Those that could not answer it since the last hedge.
+    declined: Vec<ServerId>,
+}
+
+impl Directory {
+    pub fn new(replicas: Arc<Replicas>) -> Self {
+        Self { replicas, usual_wait: Mutex::default(), shunned_until: Mutex::default() }
+    }
+
+    /// The handle of each id, or `None` if it is in no epoch up to `at_least`.
+    pub async fn locate(
+        &self,
+        schema: &Schema,
+        ids: &[NodeId],
+        at_least: Epoch,
+        deadline: Instant,
+    ) -> Result<Vec<Option<Handle>>, Error> {
+        let mut open = by_shard(schema, ids);
+        let mut handles = vec![None; ids.len()];
+        let mut calls = FuturesUnordered::new();
+        let mut patience = (*self.usual_wait.lock() * HEDGE_FACTOR).clamp(MIN_HEDGE, MAX_HEDGE);
+        let (mut hedge_at, mut problem) = (Instant::now() + patience, None);
+        let mut due: Vec<PartitionId> = open.keys().copied().collect();
+        while !open.is_empty() {
+            for (server, shards) in self.cover(&mut open, std::mem::take(&mut due)) {
+                let ids_of = |shard| open[&shard].places.iter().map(|&place| ids[place]).collect();
+                let question = Locate { shards: shards.iter().map(|&s| (s, ids_of(s))).collect() };
+                calls.push(async move {
+                    let sent = Instant::now();
+                    (server, shards, sent, self.replicas.ask(schema.graph, server, question).await)
+                });
+            }
+            let next = async {
+                match calls.next().await {
+                    Some(call) => call,
+                    None => std::future::pending().await,
+                }
+            };
+            let Ok((server, shards, sent, answer)) = timeout_at(hedge_at.min(deadline), next).await
+            else {
+                if Instant::now() >= deadline {
+                    return Err(no_majority(open.into_keys().collect(), problem));
+                }
+                for (&shard, waiting) in &mut open {
+                    waiting.asking.iter().for_each(|&server| self.shun(server));
+                    waiting.declined.clear();
+                    due.push(shard);
+                }
+                patience = (patience * 2).min(MAX_HEDGE);
+                hedge_at = Instant::now() + patience;
+                continue;
+            };
+            let mut answers = match answer {
+                Ok(answers) => {
+                    self.note_wait(sent.elapsed());
+                    answers.into_iter()
+                }
+                Err(why) => {
+                    self.shun(server);
+                    problem = Some(why);
+                    Vec::new().into_iter()
+                }
+            };
+            for shard in shards {
+                let answer = answers.next().flatten();
+                let Some(waiting) = open.get_mut(&shard) else { continue };
+                if let Some(answer) =
+                    answer.filter(|answer| waiting.is_settled_by(answer, at_least))
+                {
+                    waiting.places.iter().zip(answer.handles).for_each(|(&at, h)| handles[at] = h);
+                    open.remove(&shard);
+                } else {
+                    waiting.asking.retain(|&asked| asked != server);
+                    waiting.declined.push(server);
+                    due.push(shard);
+                }
+            }
+        }
+        Ok(handles)
+    }
+
+    /// Chooses a further server for each of the `due` shards that has one left, greedily.
+    fn cover(
+        &self,
+        open: &mut BTreeMap<PartitionId, Open>,
+        due: Vec<PartitionId>,
+    ) -> Vec<(ServerId, Vec<PartitionId>)> {
+        let (state, me) = (self.replicas.ports().state(), self.replicas.ports().me.server);
+        let mut able: BTreeMap<ServerId, Vec<PartitionId>> = BTreeMap::new();
+        for shard in due {
+            let (Some(waiting), Some(placement)) = (open.get(&shard), state.placement(shard))
+            else {
+                continue;
+            };
+            for server in &placement.replicas {
+                if !waiting.asking.contains(server) && !waiting.declined.contains(server) {
+                    able.entry(*server).or_default().push(shard);
+                }
+            }
+        }
+        let mut able: Vec<_> = able
+            .into_iter()
+            .map(|(at, shards)| (self.is_shunned(&state, at), at, shards))
+            .collect();
+        let mut chosen = Vec::new();
+        // Among equals, each gateway begins with itself, which spreads the calls.
+        while let Some(best) = (0..able.len()).min_by_key(|&index| {
+            let (is_shunned, server, shards) = &able[index];
+            (*is_shunned, Reverse(shards.len()), server.0.wrapping_sub(me.0))
+        }) {
+            let (_, server, shards) = able.swap_remove(best);
+            able.retain_mut(|(_, _, others)| {
+                others.retain(|shard| shards.binary_search(shard).is_err());
+                !others.is_empty()
+            });
+            for shard in &shards {
+                open.entry(*shard).and_modify(|waiting| waiting.asking.push(server));
+            }
+            chosen.push((server, shards));
+        }
+        chosen
+    }
+
+    fn note_wait(&self, wait: Duration) {
+        let mut usual = self.usual_wait.lock();
+        *usual = (*usual * 31 + wait.min(MAX_HEDGE)) / 32;
+    }
+
+    fn shun(&self, server: ServerId) {
+        self.shunned_until.lock().insert(server, Instant::now() + SHUNNED);
+    }
+
+    fn is_shunned(&self, state: &State, server: ServerId) -> bool {
+        state.layout.servers.get(&server).is_none_or(|server| server.silent_since.is_some())
+            || self.shunned_until.lock().get(&server).is_some_and(|&until| Instant::now() < until)
+    }
+}
+
+impl Open {
+    fn is_settled_by(&self, answer: &Located, at_least: Epoch) -> bool {
+        answer.handles.len() == self.places.len()
+            && (answer.epoch >= at_least || answer.handles.iter().all(Option::is_some))
+    }
+}
+
+fn by_shard(schema: &Schema, ids: &[NodeId]) -> BTreeMap<PartitionId, Open> {
+    let owners = schema.owners();
+    let mut places = vec![Vec::new(); schema.partitions as usize];
+    for (place, &id) in ids.iter().enumerate() {
+        places[owners.shard_of(id).index()].push(place);
+    }
+    let asked = (0..).map(PartitionId).zip(places).filter(|(_, places)| !places.is_empty());
+    asked.map(|(shard, places)| (shard, Open { places, ..Open::default() })).collect()
+}

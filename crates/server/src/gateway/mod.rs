@@ -1,0 +1,231 @@
+//! The gateway: any server takes a write, and sees it through to its acknowledgement.
+//!
+//! 1. [`request`] checks it.
+//! 2. [`locate`] asks the directory where its nodes live, and [`split`] makes a part for each partition.
+//! 3. [`store`] sends the parts out, until a majority of each partition's replicas has synced them.
+//! 4. The catalog commits it, which is the only point of decision. If a replica has restarted or moved
+//!    since it gave its receipt, the catalog refuses, and the parts are stored again under a new name.
+//!
+//! A gateway keeps nothing, so losing one loses nothing. It is honest about failure: `Unavailable`
+//! means that no commit of this call can ever be accepted, and `WriteInDoubt` that one was sent and
+//! not answered. The write's key makes sending it again safe.
+
+mod locate;
+mod request;
+mod split;
+mod store;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use shoal_catalog::{Ack, Command, Commit, Outcome, Refusal, State, WriteId};
+use shoal_graph::{Epoch, GraphId, Handle, NodeId, PartitionId, Schema};
+use shoal_protocol::Error;
+use shoal_protocol::limits::MAX_WRITE_BYTES;
+use shoal_protocol::proto::WriteRequest;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use self::locate::Directory;
+use self::request::Write;
+use self::split::Split;
+use crate::catalog::ProposeError;
+use crate::replicas::{Ports, Replicas};
+
+/// The writes in flight may add up to this, with each counted as at least [`SMALLEST_BYTES`].
+const IN_FLIGHT_BYTES: usize = MAX_WRITE_BYTES;
+const SMALLEST_BYTES: usize = 64 << 10;
+/// How long a write may wait for room.
+const ADMISSION: Duration = Duration::from_millis(250);
+/// Work on a larger write would hold up the other tasks of its thread.
+const INLINE_BYTES: usize = 256 << 10;
+/// Well within the catalog's fence, and no caller keeps its room for longer.
+const MAX_PATIENCE: Duration = Duration::from_secs(30);
+const RETRY: Duration = Duration::from_millis(10);
+
+/// Takes writes.
+pub struct Gateway {
+    replicas: Arc<Replicas>,
+    directory: Directory,
+    room: Semaphore,
+    attempts: AtomicU32,
+}
+
+impl Gateway {
+    /// A gateway that reaches the cluster through this server's replicas and their ports.
+    pub fn new(replicas: Arc<Replicas>) -> Self {
+        let directory = Directory::new(replicas.clone());
+        Self { replicas, directory, room: Semaphore::new(IN_FLIGHT_BYTES), attempts: 0.into() }
+    }
+
+    /// Makes a write durable and part of an epoch, or says by the deadline why not.
+    pub async fn write(&self, request: WriteRequest, deadline: Instant) -> Result<Ack, Error> {
+        let deadline = deadline.min(Instant::now() + MAX_PATIENCE);
+        let bytes = request::check_size(&request)?;
+        let charge = self.room.acquire_many(bytes.max(SMALLEST_BYTES) as u32);
+        let Ok(_room) = timeout_at(deadline.min(Instant::now() + ADMISSION), charge).await else {
+            return Err(Error::unavailable(
+                "this server is overloaded with writes: send this one again later, or to another",
+            ));
+        };
+        let schema = self.schema(deadline).await?;
+        let write = self.compute(bytes, move || Write::check(request, &schema)).await?;
+        let (handles, created) = self.resolve(&schema, &write, deadline).await?;
+        let work = move || (Split::new(&schema, &write, &handles), write.name());
+        let (split, name) = self.compute(bytes, work).await;
+        self.commit(schema.graph, &split, name, created, deadline).await
+    }
+
+    fn ports(&self) -> &Ports {
+        self.replicas.ports()
+    }
+
+    async fn compute<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes <= INLINE_BYTES { work() } else { self.ports().disk.run(work).await }
+    }
+
+    async fn schema(&self, deadline: Instant) -> Result<Schema, Error> {
+        let mut state = self.ports().state();
+        if state.newest() < Epoch::IMPORT {
+            let newest = self.ports().leader.newest_epoch(deadline).await?;
+            let heard = self.ports().state_where(deadline, |state| state.newest() >= newest).await;
+            state = heard.ok_or_else(out_of_touch)?;
+        }
+        let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
+        schema.copied().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
+    }
+
+    /// A handle for each of the write's ids, and how many nodes it creates.
+    async fn resolve(
+        &self,
+        schema: &Schema,
+        write: &Write,
+        deadline: Instant,
+    ) -> Result<(Vec<Handle>, u64), Error> {
+        // Nodes are never removed and the import never changes. So an answer from any epoch settles
+        // an id that was found, and an id that gets its row here.
+        let mut found = self.directory.locate(schema, write.ids(), Epoch(0), deadline).await?;
+        let created = found[write.rows()].iter().filter(|handle| handle.is_none()).count();
+        let mut absent = Vec::new();
+        for (place, (handle, &id)) in found.iter_mut().zip(write.ids()).enumerate() {
+            match handle {
+                None if write.has_row(id) => *handle = Some(Handle::written(id)),
+                None => absent.push(place),
+                Some(_) => {}
+            }
+        }
+        if !absent.is_empty() {
+            let ids: Vec<NodeId> = absent.iter().map(|&place| write.ids()[place]).collect();
+            let handles = self.confirm(schema, &ids, deadline).await?;
+            absent.into_iter().zip(handles).for_each(|(place, handle)| found[place] = Some(handle));
+        }
+        Ok((found.into_iter().flatten().collect(), created as u64))
+    }
+
+    /// Looks again for ids that a replica did not know, since an acknowledged write may have made them.
+    async fn confirm(
+        &self,
+        schema: &Schema,
+        ids: &[NodeId],
+        deadline: Instant,
+    ) -> Result<Vec<Handle>, Error> {
+        let newest = self.ports().leader.newest_epoch(deadline).await?;
+        let found = self.directory.locate(schema, ids, newest, deadline).await?;
+        let unknown = ids.iter().zip(&found).filter(|(_, handle)| handle.is_none());
+        let mut unknown: Vec<NodeId> = unknown.map(|(&id, _)| id).collect();
+        if unknown.is_empty() {
+            return Ok(found.into_iter().flatten().collect());
+        }
+        // Not even this is said on the word of a partition that has no majority.
+        let asked = Split::touching(unknown.iter().map(|&id| schema.shard_of(id)));
+        let state = self.ports().state();
+        store::store(&self.replicas, &state, schema.graph, self.name(&state), &asked, deadline)
+            .await?;
+        unknown.sort_unstable();
+        unknown.dedup();
+        Err(Error::UnknownNode { ids: unknown.into_iter().map(|id| id.0).collect() })
+    }
+
+    /// Stores and commits, again and again if refused.
+    async fn commit(
+        &self,
+        graph: GraphId,
+        split: &Split,
+        name: request::Name,
+        nodes: u64,
+        deadline: Instant,
+    ) -> Result<Ack, Error> {
+        loop {
+            let state = self.ports().state();
+            let write = self.name(&state);
+            let receipts =
+                store::store(&self.replicas, &state, graph, write, split, deadline).await?;
+            let commit = Commit {
+                write,
+                key: name.key_digest(),
+                contents: name.contents,
+                partitions: split.parts.keys().copied().collect(),
+                receipts,
+                layout: state.layout.version,
+                nodes,
+                edges: split.edges,
+            };
+            let refusal = match self.ports().leader.propose(Command::Commit(commit), deadline).await
+            {
+                Ok(Outcome::Committed(ack)) => return Ok(ack),
+                Ok(other) => unreachable!("a commit was answered with {other:?}"),
+                Err(ProposeError::Refused(refusal)) => refusal,
+                Err(ProposeError::InDoubt(cause)) => {
+                    return Err(Error::WriteInDoubt { key: name.key, cause });
+                }
+                Err(error) => {
+                    return Err(Error::unavailable(format!("nothing was written: {error}")));
+                }
+            };
+            let partitions = match &refusal {
+                Refusal::KeyReused => return Err(Error::InvalidArgument(refusal.to_string())),
+                Refusal::Fenced => Vec::new(),
+                Refusal::NotDurable(weak) => weak.iter().copied().map(PartitionId).collect(),
+                _ => return Err(Error::unavailable(refusal.to_string())),
+            };
+            // The catalog knew something that `state` did not.
+            let newer =
+                self.ports().state_where(deadline, |new| new.revision > state.revision).await;
+            if newer.is_none() || Instant::now() + RETRY >= deadline {
+                return Err(Error::Unavailable { partitions, message: refusal.to_string() });
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// A name for one attempt's parts, which no other attempt of any gateway has.
+    fn name(&self, state: &State) -> WriteId {
+        let me = self.ports().me;
+        let run = u64::from(me.server.0) << 20 | me.incarnation.0 & 0xf_ffff;
+        let attempt = self.attempts.fetch_add(1, Ordering::Relaxed);
+        WriteId { begun: state.now, nonce: run << 32 | u64::from(attempt) }
+    }
+}
+
+fn out_of_touch() -> Error {
+    Error::unavailable("this server has not heard from the catalog: try another")
+}
+
+/// The error for partitions that did not answer, with the last thing that went wrong.
+fn no_majority(partitions: Vec<PartitionId>, problem: Option<String>) -> Error {
+    const NAMED: usize = 16;
+    let mut names: Vec<String> = partitions.iter().take(NAMED).map(ToString::to_string).collect();
+    names.extend((partitions.len() > NAMED).then(|| "...".to_owned()));
+    let problem = problem.unwrap_or_else(|| "no answer came before the deadline".to_owned());
+    let message = format!(
+        "nothing was written: partition {} has no majority of replicas that answer and keep up \
+         ({problem}): send the write again later, and see `shoal status`",
+        names.join(", ")
+    );
+    Error::Unavailable { partitions, message }
+}

@@ -1,0 +1,114 @@
+//! What a write must be like, before anybody else is troubled with it.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use shoal_catalog::Digest;
+use shoal_graph::{NodeId, Schema};
+use shoal_protocol::Error;
+use shoal_protocol::limits::{MAX_NAME_BYTES, MAX_WRITE_BYTES};
+use shoal_protocol::proto::WriteRequest;
+use xxhash_rust::xxh3::Xxh3;
+use zerocopy::IntoBytes;
+
+/// A write that is well formed.
+pub(super) struct Write {
+    key: String,
+    /// The edges' `src`, then their `dst`, then the ids of the rows.
+    ids: Vec<NodeId>,
+    edges: usize,
+    sorted_rows: Vec<NodeId>,
+    pub x: Bytes,
+}
+
+/// What the catalog knows a write by.
+pub(super) struct Name {
+    pub key: String,
+    pub contents: Digest,
+}
+
+impl Name {
+    pub fn key_digest(&self) -> Digest {
+        Digest::of(self.key.as_bytes())
+    }
+}
+
+/// The size of a write that is within the limit.
+pub(super) fn check_size(request: &WriteRequest) -> Result<usize, Error> {
+    let ids = request.src.len() + request.dst.len() + request.ids.len();
+    let bytes = ids * size_of::<NodeId>() + request.x.len();
+    if bytes > MAX_WRITE_BYTES {
+        return invalid(format!(
+            "a write of {bytes} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
+        ));
+    }
+    Ok(bytes)
+}
+
+impl Write {
+    pub fn check(request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
+        let WriteRequest { key, src, dst, ids: rows, x } = request;
+        if key.is_empty() || key.len() > MAX_NAME_BYTES {
+            return invalid(format!("a write's key must have from 1 to {MAX_NAME_BYTES} bytes"));
+        }
+        if src.len() != dst.len() {
+            let (src, dst) = (src.len(), dst.len());
+            return invalid(format!(
+                "src has {src} ids and dst {dst}: give both ends of each edge"
+            ));
+        }
+        if rows.len().checked_mul(schema.row_bytes()) != Some(x.len()) {
+            return invalid(format!(
+                "x has {} bytes for {} ids: give each a row of {} {:?} features",
+                x.len(),
+                rows.len(),
+                schema.dim,
+                schema.dtype
+            ));
+        }
+        let ids: Vec<NodeId> =
+            [&src, &dst, &rows].into_iter().flatten().map(|&id| NodeId(id)).collect();
+        if let Some(id) = ids.iter().find(|id| id.0 < 0) {
+            return invalid(format!("{id} is not a node's id: ids are never negative"));
+        }
+        let mut sorted_rows = ids[2 * src.len()..].to_vec();
+        sorted_rows.sort_unstable();
+        if let Some(pair) = sorted_rows.windows(2).find(|pair| pair[0] == pair[1]) {
+            return invalid(format!("node {} has two rows in one write: keep the later", pair[0]));
+        }
+        Ok(Self { key, ids, edges: src.len(), sorted_rows, x })
+    }
+
+    pub fn ids(&self) -> &[NodeId] {
+        &self.ids
+    }
+
+    /// Where in [`Write::ids`] the edges' `src` are.
+    pub fn src(&self) -> Range<usize> {
+        0..self.edges
+    }
+
+    pub fn dst(&self) -> Range<usize> {
+        self.edges..2 * self.edges
+    }
+
+    pub fn rows(&self) -> Range<usize> {
+        2 * self.edges..self.ids.len()
+    }
+
+    pub fn has_row(&self, id: NodeId) -> bool {
+        self.sorted_rows.binary_search(&id).is_ok()
+    }
+
+    pub fn name(self) -> Name {
+        let mut hasher = Xxh3::new();
+        hasher.update([self.edges as u64, self.ids.len() as u64].as_bytes());
+        hasher.update(self.ids.as_bytes());
+        hasher.update(&self.x);
+        Name { key: self.key, contents: hasher.digest128().into() }
+    }
+}
+
+fn invalid<T>(message: String) -> Result<T, Error> {
+    Err(Error::InvalidArgument(message))
+}

@@ -1,0 +1,162 @@
+//! Asking other servers about their replicas, and answering them about ours.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_catalog::Digest;
+use shoal_graph::{GraphId, Manifest, NodeId, PartitionId, Replica};
+use shoal_protocol::ServerId;
+
+use super::Replicas;
+use super::messages::{
+    Addressed, Fetch, Fetched, Lend, Locate, Located, Question, ReadFile, Request, Store, Stored,
+    Surveyed, Upload, decode, encode,
+};
+use super::parts::PartName;
+use super::slot::Slot;
+
+/// A replica that is more epochs behind than this, two or three seconds' worth under load, no longer
+/// counts towards a write's majority. That is how slow appliers push back on writers.
+const MAX_EPOCHS_BEHIND: u64 = 80;
+/// No further part is added to an answer of this size.
+const FETCH_BYTES: usize = 4 << 20;
+/// How much of a file is sent at a time.
+const PIECE_BYTES: u64 = 2 << 20;
+
+impl Replicas {
+    /// Asks any server, this one included. It may never return: callers set their own limits.
+    pub(crate) async fn ask<Q: Question>(
+        &self,
+        graph: GraphId,
+        to: ServerId,
+        question: Q,
+    ) -> Result<Q::Answer, String> {
+        let question = Addressed { graph, to, request: question.into() };
+        let answer = if to == self.ports.me.server {
+            self.dispatch(question).await
+        } else {
+            let message = question.encode();
+            drop(question);
+            self.ports.peers.call(to, Q::LANE, message).await
+        };
+        answer.and_then(|bytes| decode(&bytes)).map_err(|why| format!("server {to}: {why}"))
+    }
+
+    /// Answers a message that another server gave to [`Peers::call`](super::Peers::call).
+    pub async fn answer(&self, message: Bytes) -> Result<Bytes, String> {
+        let question = Addressed::decode(&message)?;
+        drop(message);
+        self.dispatch(question).await
+    }
+
+    async fn dispatch(&self, Addressed { graph, to, request }: Addressed) -> Result<Bytes, String> {
+        if to != self.ports.me.server {
+            return Err(format!("its address is answered by server {}", self.ports.me.server));
+        }
+        if self.ports.state().schema().is_none_or(|schema| schema.graph != graph) {
+            return Err("it has not heard of this graph".to_owned());
+        }
+        Ok(match request {
+            Request::Locate(question) => encode(&self.locate(question).await),
+            Request::Store(question) => encode(&self.store(question).await?),
+            Request::Fetch(question) => encode(&self.fetch(question).await),
+            Request::Lend(question) => encode(&self.lend(&question)?),
+            Request::ReadFile(question) => encode(&self.read_file(question).await?),
+            Request::Survey(_) => encode(&self.survey(graph).await),
+        })
+    }
+
+    async fn locate(&self, Locate { shards }: Locate) -> Vec<Option<Located>> {
+        let slots: Vec<_> = shards.iter().map(|(shard, _)| self.slot(*shard)).collect();
+        // The directory is a mapped file, so a look-up may wait for the disk.
+        let job = move || {
+            let shards = slots.into_iter().zip(shards);
+            shards.map(|(slot, (_, ids))| locate_in(&*slot?, &ids)).collect()
+        };
+        self.ports.disk.run(job).await
+    }
+
+    async fn store(&self, Store { write, parts }: Store) -> Result<Stored, String> {
+        let named =
+            parts.into_iter().map(|(partition, part)| (PartName { write, partition }, part));
+        self.parts.put(named.collect()).await?;
+        let slots = self.slots();
+        let keeping_up = slots.iter().filter(|slot| self.is_keeping_up(slot));
+        Ok(Stored { receipt: self.ports.me, keeping_up: keeping_up.map(|s| s.partition).collect() })
+    }
+
+    pub(super) fn is_keeping_up(&self, slot: &Slot) -> bool {
+        let newest = self.ports.state().newest();
+        slot.serving().is_some_and(|replica| replica.applied().0 + MAX_EPOCHS_BEHIND >= newest.0)
+    }
+
+    async fn fetch(&self, Fetch { partition, writes }: Fetch) -> Fetched {
+        let store = self.parts.clone();
+        let job = move || {
+            let (mut parts, mut bytes) = (Vec::new(), 0);
+            for write in writes {
+                if bytes < FETCH_BYTES
+                    && let Some(part) = store.get(PartName { write, partition })
+                {
+                    bytes += part.bytes().len();
+                    parts.push((write, part));
+                }
+            }
+            parts
+        };
+        let parts = self.ports.disk.run(job).await;
+        let replica = self.slot(partition).and_then(|slot| slot.replica());
+        Fetched { parts, checkpoint: replica.map(|replica| replica.checkpointed()) }
+    }
+
+    fn lend(&self, question: &Lend) -> Result<Bytes, String> {
+        let checkpoint = self.slot(question.partition).and_then(|slot| slot.lend());
+        Ok(checkpoint.ok_or("it has no replica of the partition")?.manifest().encode().into())
+    }
+
+    async fn read_file(&self, question: ReadFile) -> Result<Bytes, String> {
+        let ReadFile { partition, file, offset } = question;
+        let checkpoint = self.slot(partition).and_then(|slot| slot.lent(&file));
+        let checkpoint = checkpoint.ok_or("it no longer has that checkpoint")?;
+        let job = move || {
+            let path = checkpoint.path(&file);
+            let mut piece = vec![0; file.bytes.saturating_sub(offset).min(PIECE_BYTES) as usize];
+            match File::open(&path).and_then(|file| file.read_exact_at(&mut piece, offset)) {
+                Ok(()) => Ok(piece.into()),
+                Err(error) => Err(format!("cannot read {}: {error}", path.display())),
+            }
+        };
+        self.ports.disk.run(job).await
+    }
+
+    async fn survey(&self, graph: GraphId) -> Surveyed {
+        let state = self.ports.state();
+        let held = state.layout.held_by(self.ports.me.server);
+        let dirs: Vec<(PartitionId, _)> =
+            held.map(|partition| (partition, self.home(graph, partition).uploaded())).collect();
+        let describe = |(partition, dir): (PartitionId, std::path::PathBuf)| {
+            let manifest = Digest::of(&Manifest::read(&dir).ok()?.encode());
+            let stats = Replica::open(&dir).ok()?.stats();
+            Some(Upload { partition, manifest, nodes: stats.nodes, edge_ends: stats.edge_ends })
+        };
+        let job = move || dirs.into_iter().filter_map(describe).collect();
+        Surveyed { receipt: self.ports.me, uploads: self.ports.disk.run(job).await }
+    }
+}
+
+fn locate_in(slot: &Slot, ids: &[NodeId]) -> Option<Located> {
+    let replica: Arc<Replica> = slot.serving()?;
+    let view = replica.view(replica.applied()).ok()?;
+    let mut handles = Vec::with_capacity(ids.len());
+    match view.locate(ids, &mut handles) {
+        Ok(()) => Some(Located { epoch: view.epoch(), handles }),
+        Err(error) => {
+            if let shoal_graph::ReadError::Damaged(damage) = error {
+                slot.condemn(&replica, &damage);
+            }
+            None
+        }
+    }
+}

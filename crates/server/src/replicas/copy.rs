@@ -1,0 +1,198 @@
+//! Filling a slot: from this server's disk if that will do, or else with a peer's checkpoint.
+//!
+//! An empty disk, an old one, a damaged file, a log that has moved on and a new placement all end
+//! here, and are all treated alike. Whatever is copied is checked against its manifest, so it does not
+//! matter which peer sent it, or whether that peer is itself behind.
+
+use std::cmp::Reverse;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shoal_catalog::Digest;
+use shoal_graph::{Epoch, Manifest, Replica, StoreError};
+use shoal_protocol::ServerId;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use super::Replicas;
+use super::follow::Follower;
+use super::messages::{Lend, ReadFile};
+use super::slot::Slot;
+use super::staging::Staging;
+
+/// All the copies into one server share this rate.
+const COPY_BYTES_PER_S: f64 = (100 << 20) as f64;
+/// How long peers have to offer a checkpoint, and how much longer once one has.
+const LEND_TIMEOUT: Duration = Duration::from_secs(3);
+const LEND_GRACE: Duration = Duration::from_millis(200);
+const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_millis(250);
+/// With no peer to copy from, this server's own files are checked again after so many attempts.
+const ATTEMPTS_PER_RECHECK: u32 = 40;
+
+/// Keeps a slot filled with a replica that follows the log, for as long as it is polled.
+pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
+    let mut copier = Copier { replicas: &replicas, slot: &slot, failed: Vec::new() };
+    let home = slot.home.clone();
+    if let Some(dir) = replicas.ports.disk.run(move || home.newest()).await
+        && let Err(error) = copier.open(dir).await
+    {
+        slot.note(Some(format!("cannot open the replica: {error}")));
+        if matches!(error, StoreError::Incompatible { .. }) {
+            return;
+        }
+    }
+    let mut attempts = 0;
+    loop {
+        let vacated = slot.vacated.notified();
+        let at_least = match slot.replica() {
+            None => Epoch::IMPORT,
+            Some(replica) => tokio::select! {
+                biased;
+                () = vacated => continue,
+                epoch = Follower::new(&replicas, &slot, replica).run() => epoch,
+            },
+        };
+        let Err(problem) = copier.copy(at_least).await else {
+            attempts = 0;
+            continue;
+        };
+        slot.note(Some(format!("cannot copy the replica yet: {problem}")));
+        if attempts % ATTEMPTS_PER_RECHECK == 0 && slot.replica().is_none() {
+            copier.recheck().await;
+        }
+        attempts += 1;
+        sleep(RETRY).await;
+    }
+}
+
+struct Copier<'a> {
+    replicas: &'a Replicas,
+    slot: &'a Arc<Slot>,
+    /// The peers whose copies broke off or proved damaged, latest last. They are tried in that order.
+    failed: Vec<ServerId>,
+}
+
+impl Copier<'_> {
+    /// Puts the replica in `dir` into the slot, and deletes those before it.
+    async fn open(&self, dir: PathBuf) -> Result<(), StoreError> {
+        let (slot, ports) = (self.slot.clone(), &self.replicas.ports);
+        let state = ports.state();
+        let floor = state.newest().max(self.replicas.floor);
+        let manifests = state.layout.graph.as_ref().and_then(|graph| graph.manifests.as_ref());
+        let imported = manifests.and_then(|digests| digests.get(slot.partition.index())).copied();
+        let job = move || {
+            let manifest = Manifest::read(&dir)?;
+            let is_committed =
+                manifest.epoch > Epoch::IMPORT || Some(Digest::of(&manifest.encode())) == imported;
+            let is_ours =
+                (manifest.schema.graph, manifest.partition) == (slot.graph, slot.partition);
+            if !(is_ours && is_committed) {
+                return Err(StoreError::Absent(dir));
+            }
+            slot.fill(Replica::open(&dir)?, floor);
+            Ok(dir)
+        };
+        let (home, dir) = (self.slot.home.clone(), ports.disk.run(job).await?);
+        ports.disk.run(move || home.keep_only(&dir)).await;
+        Ok(())
+    }
+
+    /// Makes one attempt to copy a checkpoint of at least this epoch.
+    async fn copy(&mut self, at_least: Epoch) -> Result<(), String> {
+        let (peer, manifest) = self.choose(at_least).await.ok_or("no peer has one to copy")?;
+        self.failed.retain(|&failed| failed != peer);
+        self.failed.push(peer);
+        let (partition, epoch, bytes) = (self.slot.partition, manifest.epoch, manifest.bytes());
+        tracing::info!(%partition, %peer, %epoch, bytes, "copying a replica");
+        let staging = self.stage(manifest).await?;
+        self.transfer(peer, &staging).await?;
+        self.install(staging).await?;
+        self.failed.clear();
+        Ok(())
+    }
+
+    /// Copies the replica from itself, which succeeds if every file matches its checksum.
+    async fn recheck(&self) -> Option<()> {
+        let home = self.slot.home.clone();
+        let whole = move || {
+            let dir = home.newest()?;
+            let manifest = Manifest::read(&dir).ok()?;
+            manifest.files.iter().all(|file| file.verify(&dir).is_ok()).then_some(manifest)
+        };
+        let manifest = self.replicas.ports.disk.run(whole).await?;
+        self.install(self.stage(manifest).await.ok()?).await.ok()
+    }
+
+    async fn choose(&self, at_least: Epoch) -> Option<(ServerId, Manifest)> {
+        let (graph, partition) = (self.slot.graph, self.slot.partition);
+        let state = self.replicas.ports.state();
+        let ask = |peer| async move {
+            let manifest = self.replicas.ask(graph, peer, Lend { partition }).await.ok()?;
+            Some((peer, Manifest::decode(&manifest).ok()?))
+        };
+        let peers = self.replicas.peers_of(&state, partition);
+        let mut answers: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
+        let (mut offers, mut deadline) = (Vec::new(), Instant::now() + LEND_TIMEOUT);
+        while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
+            offers.extend(answer.filter(|(_, manifest)| {
+                manifest.epoch >= at_least && state.log.covers(partition, manifest.epoch)
+            }));
+            if !offers.is_empty() {
+                deadline = deadline.min(Instant::now() + LEND_GRACE);
+            }
+        }
+        offers.into_iter().min_by_key(|(peer, manifest)| {
+            (self.failed.iter().position(|failed| failed == peer), Reverse(manifest.epoch))
+        })
+    }
+
+    async fn stage(&self, manifest: Manifest) -> Result<Arc<Staging>, String> {
+        let home = self.slot.home.clone();
+        let job = move || Staging::begin(home.copy(), manifest, home.newest().as_deref());
+        self.replicas.ports.disk.run(job).await.map(Arc::new).map_err(|error| error.to_string())
+    }
+
+    async fn transfer(&self, peer: ServerId, staging: &Arc<Staging>) -> Result<(), String> {
+        let (graph, partition) = (self.slot.graph, self.slot.partition);
+        let disk = &self.replicas.ports.disk;
+        for file in &staging.manifest.files {
+            let (into, entry) = (staging.clone(), file.clone());
+            let mut offset = disk.run(move || into.held(&entry)).await;
+            while offset < file.bytes {
+                let question = ReadFile { partition, file: file.clone(), offset };
+                let piece = timeout(PIECE_TIMEOUT, self.replicas.ask(graph, peer, question)).await;
+                let piece = piece.map_err(|_| format!("server {peer} fell silent"))??;
+                let bytes = piece.len() as u64;
+                if bytes == 0 {
+                    return Err(format!("server {peer} sent too little of {}", file.name));
+                }
+                let (into, entry) = (staging.clone(), file.clone());
+                let written = disk.run(move || into.write(&entry, offset, &piece)).await;
+                written.map_err(|error| format!("cannot write {}: {error}", file.name))?;
+                offset += bytes;
+                sleep_until(self.book(bytes)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts bytes against the server's rate, and says when the next may be asked for.
+    fn book(&self, bytes: u64) -> Instant {
+        let cost = Duration::from_secs_f64(bytes as f64 / COPY_BYTES_PER_S);
+        let mut booked = self.replicas.copies_booked.lock();
+        *booked = Instant::now().max(*booked + cost);
+        *booked
+    }
+
+    async fn install(&self, staging: Arc<Staging>) -> Result<(), String> {
+        let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
+        let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
+        let job = move || staging.install(&dir).map(|()| dir);
+        let dir = self.replicas.ports.disk.run(job).await.map_err(|error| error.to_string())?;
+        self.open(dir).await.map_err(|error| error.to_string())
+    }
+}

@@ -1,0 +1,211 @@
+//! Keeping one replica at the newest epoch.
+//!
+//! A follower applies the parts that the log of epochs names, in order, and never skips one. A part
+//! that is not in this server's store it fetches from a peer, and stores, so that there are three
+//! copies again. If nobody has it, the follower waits for as long as that takes: being late is allowed,
+//! being wrong is not. Each partition has its own follower, so one that waits delays no other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shoal_catalog::{State, WriteId};
+use shoal_graph::{Epoch, Part, Replica, StoreError};
+use shoal_protocol::ServerId;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Replicas;
+use super::messages::Fetch;
+use super::parts::{PartName, PartStore, SealedPart};
+use super::slot::Slot;
+
+/// No further epoch joins a step of this many parts.
+const STEP_PARTS: usize = 1024;
+/// A commit needs two stores, so the third is often just behind it.
+const THIRD_STORE: Duration = Duration::from_millis(25);
+/// How long one peer may be silent before the next is asked too.
+const FETCH_HEDGE: Duration = Duration::from_millis(100);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_millis(100);
+
+/// The next epochs that have parts for a partition, and then the epoch to stop at.
+type Step = Vec<(Epoch, Vec<WriteId>)>;
+
+pub(super) struct Follower<'a> {
+    replicas: &'a Replicas,
+    slot: &'a Arc<Slot>,
+    replica: Arc<Replica>,
+    /// Parts that the store would not take. Reads go on even when the disk is full.
+    unsaved: BTreeMap<WriteId, SealedPart>,
+    /// The peer that last had what was missing.
+    helper: Option<ServerId>,
+    /// Whether the slot's note may be about something that the next epoch applied puts right.
+    was_stuck: bool,
+}
+
+impl<'a> Follower<'a> {
+    pub fn new(replicas: &'a Replicas, slot: &'a Arc<Slot>, replica: Arc<Replica>) -> Self {
+        Self { replicas, slot, replica, unsaved: BTreeMap::new(), helper: None, was_stuck: true }
+    }
+
+    /// Follows until only a copy can help, and returns the epoch which that copy must reach.
+    pub async fn run(mut self) -> Epoch {
+        let mut states = self.replicas.ports.state.clone();
+        let mut retained = None;
+        loop {
+            let state = states.borrow_and_update().clone();
+            let applied = self.replica.applied();
+            if !state.log.covers(self.slot.partition, applied) {
+                return applied.next();
+            }
+            // The horizon and the pins must come from one state: a pin on its way is then still
+            // above the horizon.
+            let retention = Some((state.horizon, state.layout.version));
+            if retained != retention {
+                retained = retention;
+                let (replica, state) = (self.replica.clone(), state.clone());
+                let retain = move || replica.retain(state.horizon, &state.pinned());
+                self.replicas.ports.disk.run(retain).await;
+            }
+            if applied >= state.newest() {
+                if states.changed().await.is_err() {
+                    std::future::pending::<()>().await;
+                }
+            } else if let Some(epoch) = self.advance(&state).await {
+                return epoch;
+            }
+        }
+    }
+
+    /// Applies what it can of the next step, or else finds what that needs.
+    async fn advance(&mut self, state: &State) -> Option<Epoch> {
+        let step = self.next_step(state);
+        let (next, writes) = step.first()?;
+        if !self.await_parts(writes).await {
+            let checkpoint = self.fetch(state, &step).await?;
+            return (checkpoint >= *next).then_some(*next);
+        }
+        let (slot, replica) = (self.slot.clone(), self.replica.clone());
+        let (store, mut unsaved) = (self.replicas.parts.clone(), std::mem::take(&mut self.unsaved));
+        let job = move || (apply(&slot, &replica, &store, &mut unsaved, &step), unsaved);
+        let result;
+        (result, self.unsaved) = self.replicas.ports.disk.run(job).await;
+        match result {
+            Ok(()) => {
+                if std::mem::take(&mut self.was_stuck) {
+                    self.slot.note(None);
+                }
+                return None;
+            }
+            Err(error @ StoreError::Io { .. }) => self.slot.note(Some(error.to_string())),
+            Err(error) => self.slot.condemn(&self.replica, &error),
+        }
+        sleep(RETRY).await;
+        None
+    }
+
+    fn next_step(&self, state: &State) -> Step {
+        let (mut step, mut parts) = (Step::new(), 0);
+        for record in state.log.after(self.replica.applied()) {
+            let writes: Vec<WriteId> = record.writes_to(self.slot.partition).collect();
+            parts += writes.len();
+            if !writes.is_empty() {
+                step.push((record.epoch, writes));
+            }
+            if parts >= STEP_PARTS {
+                return step;
+            }
+        }
+        if step.last().is_none_or(|(epoch, _)| *epoch < state.newest()) {
+            step.push((state.newest(), Vec::new()));
+        }
+        step
+    }
+
+    fn has(&self, write: WriteId) -> bool {
+        self.replicas.parts.contains(PartName { write, partition: self.slot.partition })
+            || self.unsaved.contains_key(&write)
+    }
+
+    /// Whether these parts are here, or arrive in a moment.
+    async fn await_parts(&self, writes: &[WriteId]) -> bool {
+        let mut arrivals = self.replicas.parts.arrivals();
+        let all_here = arrivals.wait_for(|()| writes.iter().all(|&write| self.has(write)));
+        timeout(THIRD_STORE, all_here).await.is_ok()
+    }
+
+    /// Fetches parts of the step. If no peer has the first, returns their newest checkpoint.
+    async fn fetch(&mut self, state: &State, step: &Step) -> Option<Epoch> {
+        let (replicas, graph, partition) = (self.replicas, self.slot.graph, self.slot.partition);
+        let writes = step.iter().flat_map(|(_, writes)| writes).copied();
+        let question = Fetch { partition, writes: writes.filter(|&w| !self.has(w)).collect() };
+        let first = *question.writes.first()?;
+        let mut peers = replicas.peers_of(state, partition);
+        peers.sort_by_key(|&peer| Some(peer) != self.helper);
+        let ask = |(turn, peer)| {
+            let question = question.clone();
+            async move {
+                if turn > 0 {
+                    sleep(FETCH_HEDGE * turn).await;
+                }
+                (peer, replicas.ask(graph, peer, question).await)
+            }
+        };
+        let mut answers: FuturesUnordered<_> = (0..).zip(peers).map(ask).collect();
+        let (mut deadline, mut checkpoint) = (Instant::now() + FETCH_TIMEOUT, None);
+        while let Ok(Some((peer, answer))) = timeout_at(deadline, answers.next()).await {
+            let Ok(answer) = answer else { continue };
+            if answer.parts.first().is_some_and(|(write, _)| *write == first) {
+                self.helper = Some(peer);
+                self.keep(answer.parts).await;
+                return None;
+            }
+            // This peer may have the part in a moment, so a silent one is not waited out.
+            deadline = deadline.min(Instant::now() + FETCH_HEDGE * 10);
+            checkpoint = checkpoint.max(answer.checkpoint);
+        }
+        let epoch = step[0].0;
+        self.was_stuck = true;
+        self.slot.note(Some(format!("waiting for a peer that has the writes of epoch {epoch}")));
+        sleep(RETRY).await;
+        checkpoint
+    }
+
+    async fn keep(&mut self, mut parts: Vec<(WriteId, SealedPart)>) {
+        parts.retain(|(_, part)| part.is_intact());
+        let partition = self.slot.partition;
+        let named =
+            parts.iter().map(|&(write, ref part)| (PartName { write, partition }, part.clone()));
+        if self.replicas.parts.put(named.collect()).await.is_err() {
+            self.unsaved.extend(parts);
+        }
+    }
+}
+
+/// Applies a step, up to the first epoch that lacks a part. Blocks.
+fn apply(
+    slot: &Slot,
+    replica: &Replica,
+    store: &PartStore,
+    unsaved: &mut BTreeMap<WriteId, SealedPart>,
+    step: &Step,
+) -> Result<(), StoreError> {
+    for (epoch, writes) in step {
+        let mut parts = Vec::with_capacity(writes.len());
+        for &write in writes {
+            let stored = || store.get(PartName { write, partition: slot.partition });
+            let Some(part) = unsaved.get(&write).cloned().or_else(stored) else { return Ok(()) };
+            let refuse = |error: shoal_graph::DecodeError| StoreError::Refused {
+                epoch: *epoch,
+                problem: error.to_string(),
+            };
+            parts.push(Part::decode(part.bytes()).map_err(refuse)?);
+        }
+        replica.apply(*epoch, &parts)?;
+        slot.wake_readers();
+        unsaved.retain(|write, _| !writes.contains(write));
+    }
+    Ok(())
+}

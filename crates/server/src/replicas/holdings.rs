@@ -1,0 +1,64 @@
+//! The replicas and the mirror, as reads see them.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use shoal_graph::{Epoch, PartitionId, View, ViewError};
+use shoal_protocol::reads::Refusal;
+use shoal_protocol::{ClusterMap, ServerId};
+
+use super::Replicas;
+use crate::catalog::Mirror;
+use crate::reads::{At, Holdings};
+
+pub(crate) struct Held {
+    pub replicas: Arc<Replicas>,
+    pub mirror: Mirror,
+}
+
+impl Holdings for Held {
+    fn server(&self) -> ServerId {
+        self.replicas.ports.me.server
+    }
+
+    fn map(&self) -> Arc<ClusterMap> {
+        self.mirror.map()
+    }
+
+    fn held(&self) -> Vec<(PartitionId, Epoch)> {
+        let slots = self.replicas.slots.read();
+        slots
+            .values()
+            .filter_map(|slot| Some((slot.partition, slot.serving()?.applied())))
+            .collect()
+    }
+
+    fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal> {
+        let (At::Exactly(wanted) | At::AtLeast(wanted)) = at;
+        let slot = self.replicas.slot(partition).ok_or(Refusal::NotServing)?;
+        let replica = slot.serving_at(wanted, until).ok_or(Refusal::NotServing)?;
+        match at {
+            // A replica may still have an expired epoch, but whether it does must not show.
+            At::Exactly(epoch) if self.mirror.state().is_expired(epoch) => Err(Refusal::Expired),
+            At::Exactly(epoch) => replica.view(epoch).map_err(|error| match error {
+                ViewError::NotYet => Refusal::Behind,
+                ViewError::Expired => Refusal::Expired,
+            }),
+            At::AtLeast(epoch) => {
+                replica.view(replica.applied().max(epoch)).map_err(|_| Refusal::Behind)
+            }
+        }
+    }
+
+    fn confirmed(&self, epoch: Epoch) -> Option<Instant> {
+        self.mirror.confirmed(epoch)
+    }
+
+    fn damaged(&self, partition: PartitionId, damage: &str) {
+        if let Some(slot) = self.replicas.slot(partition)
+            && let Some(replica) = slot.replica()
+        {
+            slot.condemn(&replica, &damage);
+        }
+    }
+}

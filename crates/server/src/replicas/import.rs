@@ -1,0 +1,269 @@
+//! The servers' side of an import, which stores first and commits afterwards just as a write does.
+//!
+//! Uploads land in folders that no slot looks at until the catalog has made the graph epoch one. The
+//! commit names each partition's manifest by its digest, and counts only replicas that say, in their
+//! current incarnation, that they have installed it. A replica that missed its upload copies a peer's.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shoal_catalog::{Command, Graph, ImportedPartition, Outcome, Receipt, Refusal};
+use shoal_graph::{GraphId, Manifest, PartitionId, Schema};
+use shoal_protocol::proto::import_server::Import;
+use shoal_protocol::proto::{
+    AbortImportReply, AbortImportRequest, BeginImportReply, BeginImportRequest, CommitImportReply,
+    CommitImportRequest, ImportTargets, OfferReply, OfferRequest, UploadChunk, UploadReply,
+};
+use shoal_protocol::{Error, ServerId};
+use tokio::time::{Instant, timeout, timeout_at};
+use tonic::{Request, Response, Status, Streaming, async_trait};
+
+use super::Replicas;
+use super::folder::Home;
+use super::messages::{Survey, Upload};
+use super::staging::Staging;
+use crate::routes::deadline;
+
+/// How long this server may take to hear of an import that another has begun.
+const HEARING: Duration = Duration::from_secs(3);
+/// How long a survey waits for a silent server.
+const SURVEY: Duration = Duration::from_secs(3);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What each server said that it has installed, by partition.
+type Uploads = BTreeMap<PartitionId, Vec<(Receipt, Upload)>>;
+
+#[async_trait]
+impl Import for Replicas {
+    async fn begin(
+        &self,
+        request: Request<BeginImportRequest>,
+    ) -> Result<Response<BeginImportReply>, Status> {
+        let (deadline, request) = (deadline(&request), request.into_inner());
+        let schema: Schema = postcard::from_bytes(&request.schema)
+            .map_err(|error| invalid(format!("the schema is malformed: {error}")))?;
+        let schema = Schema { graph: GraphId(rand::random()), ..schema };
+        let begin = Command::BeginImport { schema, fingerprint: request.fingerprint };
+        let Outcome::Placed(graph) = self.decide(begin, deadline).await? else {
+            return Err(Status::internal("the catalog placed no graph"));
+        };
+        // The roster that names the placement's servers comes with the graph.
+        self.graph(graph.schema.graph).await?;
+        let (uploads, state) = (self.uploads(&graph, deadline).await, self.ports.state());
+        let targets = (0..).map(PartitionId).zip(&graph.placements).map(|(partition, placed)| {
+            let uploads = uploads.get(&partition).map_or(&[][..], Vec::as_slice);
+            let address = |&server| state.layout.address(server).unwrap_or_default().to_owned();
+            let has_it = |&server: &ServerId| uploads.iter().any(|(by, _)| by.server == server);
+            ImportTargets {
+                addresses: placed.replicas.iter().map(address).collect(),
+                installed: placed.replicas.iter().map(has_it).collect(),
+            }
+        });
+        Ok(Response::new(BeginImportReply {
+            partitions: targets.collect(),
+            committed: graph.manifests.is_some(),
+            graph: graph.schema.graph.0,
+        }))
+    }
+
+    async fn offer(&self, request: Request<OfferRequest>) -> Result<Response<OfferReply>, Status> {
+        let OfferRequest { graph, partition, manifest } = request.into_inner();
+        let manifest = Manifest::decode(&manifest)
+            .map_err(|error| invalid(format!("the manifest is malformed: {error}")))?;
+        if (manifest.schema.graph.0, manifest.partition.0) != (graph, partition) {
+            return Err(invalid("the manifest is of another graph or partition".to_owned()).into());
+        }
+        let reply = match self.accept_offer(manifest).await? {
+            Some(held_bytes) => OfferReply { installed: false, held_bytes },
+            None => OfferReply { installed: true, held_bytes: Vec::new() },
+        };
+        Ok(Response::new(reply))
+    }
+
+    async fn upload(
+        &self,
+        request: Request<Streaming<UploadChunk>>,
+    ) -> Result<Response<UploadReply>, Status> {
+        let (mut chunks, mut target) = (request.into_inner(), None);
+        let silent = |_| Error::unavailable("the upload fell silent: offer the partition again");
+        while let Some(chunk) = timeout(CHUNK_TIMEOUT, chunks.message()).await.map_err(silent)?? {
+            let (graph, partition) = (GraphId(chunk.graph), PartitionId(chunk.partition));
+            if *target.get_or_insert((graph, partition)) != (graph, partition) {
+                return Err(invalid("an upload is for one partition".to_owned()).into());
+            }
+            self.accept_chunk(chunk).await?;
+        }
+        let (graph, partition) = target.ok_or_else(|| invalid("the upload is empty".to_owned()))?;
+        self.install_upload(graph, partition).await?;
+        Ok(Response::new(UploadReply {}))
+    }
+
+    async fn commit(
+        &self,
+        request: Request<CommitImportRequest>,
+    ) -> Result<Response<CommitImportReply>, Status> {
+        self.commit_import(GraphId(request.get_ref().graph), deadline(&request)).await?;
+        Ok(Response::new(CommitImportReply {}))
+    }
+
+    async fn abort(
+        &self,
+        request: Request<AbortImportRequest>,
+    ) -> Result<Response<AbortImportReply>, Status> {
+        let abort = Command::AbortImport(GraphId(request.get_ref().graph));
+        self.decide(abort, deadline(&request)).await?;
+        Ok(Response::new(AbortImportReply {}))
+    }
+}
+
+impl Replicas {
+    /// Prepares for an upload, and says how much of each file is here, or `None` if it is needless.
+    pub async fn accept_offer(&self, manifest: Manifest) -> Result<Option<Vec<u64>>, Error> {
+        let (graph, partition) = (self.graph(manifest.schema.graph).await?, manifest.partition);
+        if graph.manifests.is_some() {
+            return Ok(None);
+        }
+        if manifest.schema != graph.schema || manifest.epoch != shoal_graph::Epoch::IMPORT {
+            return Err(invalid("the manifest is not of the import that was begun".to_owned()));
+        }
+        if !self.ports.state().layout.held_by(self.ports.me.server).any(|held| held == partition) {
+            return Err(invalid(format!("partition {partition} is not placed on this server")));
+        }
+        let home = self.home(graph.schema.graph, partition);
+        let job = move || match Manifest::read(&home.uploaded()) {
+            Ok(installed) if installed == manifest => Ok(None),
+            Ok(_) => Err(invalid(format!(
+                "partition {partition} was uploaded before with other contents: abort the import \
+                 and begin it again"
+            ))),
+            Err(_) => {
+                home.keep_only(&home.upload());
+                let staging = Staging::begin(home.upload(), manifest, None).map_err(disk_error)?;
+                Ok(Some(staging.manifest.files.iter().map(|file| staging.held(file)).collect()))
+            }
+        };
+        self.ports.disk.run(job).await
+    }
+
+    /// Adds to a file of an upload that was offered.
+    pub async fn accept_chunk(&self, chunk: UploadChunk) -> Result<(), Error> {
+        self.staged(GraphId(chunk.graph), PartitionId(chunk.partition), move |staging, _| {
+            match staging.manifest.files.get(chunk.file as usize) {
+                Some(file) => staging.write(file, chunk.offset, &chunk.data),
+                None if chunk.data.is_empty() => Ok(()),
+                None => Err(io::Error::other("the manifest has no such file")),
+            }
+        })
+        .await
+    }
+
+    /// Checks an upload against its manifest, and makes it durable.
+    pub async fn install_upload(
+        &self,
+        graph: GraphId,
+        partition: PartitionId,
+    ) -> Result<(), Error> {
+        self.staged(graph, partition, |staging, home| staging.install(&home.uploaded())).await
+    }
+
+    /// Makes the graph epoch one, if a majority of each partition's replicas has installed it.
+    pub async fn commit_import(&self, id: GraphId, deadline: Instant) -> Result<(), Error> {
+        let graph = self.graph(id).await?;
+        if graph.manifests.is_some() {
+            return Ok(());
+        }
+        let uploads = self.uploads(&graph, deadline).await;
+        let (mut partitions, mut weak, mut edge_ends) = (Vec::new(), Vec::new(), 0);
+        for (partition, placement) in (0..).map(PartitionId).zip(&graph.placements) {
+            let uploads = uploads.get(&partition).map_or(&[][..], Vec::as_slice);
+            let agreed = uploads.iter().find_map(|&(_, upload)| {
+                let alike = uploads.iter().filter(|(_, other)| other.manifest == upload.manifest);
+                let receipts: Vec<Receipt> = alike.map(|&(receipt, _)| receipt).collect();
+                let has_it = |server| receipts.iter().any(|receipt| receipt.server == server);
+                placement.is_durable(has_it).then_some((upload, receipts))
+            });
+            match agreed {
+                Some((Upload { manifest, nodes, edge_ends: ends, .. }, receipts)) => {
+                    edge_ends += ends;
+                    partitions.push(ImportedPartition { manifest, receipts, nodes });
+                }
+                None => weak.push(partition),
+            }
+        }
+        if !weak.is_empty() {
+            let message = format!(
+                "{} of the partitions, such as {}, are not installed on a majority of their \
+                 replicas: start those servers, and run the import again",
+                weak.len(),
+                weak[0]
+            );
+            return Err(Error::Unavailable { partitions: weak, message });
+        }
+        let commit = Command::CommitImport { graph: id, partitions, edges: edge_ends / 2 };
+        self.decide(commit, deadline).await.map(drop)
+    }
+
+    async fn decide(&self, command: Command, deadline: Instant) -> Result<Outcome, Error> {
+        Ok(self.ports.leader.propose(command, deadline).await?)
+    }
+
+    /// The graph of this id, once this server has heard of it.
+    async fn graph(&self, id: GraphId) -> Result<Graph, Error> {
+        let is_it = |schema: &Schema| schema.graph == id;
+        let heard =
+            self.ports.state_where(Instant::now() + HEARING, |s| s.schema().is_some_and(is_it));
+        heard.await.and_then(|state| state.layout.graph.clone()).ok_or_else(|| {
+            if self.ports.state().newest() > shoal_graph::Epoch(0) {
+                return invalid(Refusal::AlreadyImported.to_string());
+            }
+            Error::unavailable("this server knows of no such import: begin it again")
+        })
+    }
+
+    async fn staged(
+        &self,
+        graph: GraphId,
+        partition: PartitionId,
+        job: impl FnOnce(Staging, Home) -> io::Result<()> + Send + 'static,
+    ) -> Result<(), Error> {
+        // Once it is committed, a replica that lacks the partition is copying it from a peer.
+        if self.graph(graph).await?.manifests.is_some() {
+            return Ok(());
+        }
+        let home = self.home(graph, partition);
+        let job = move || {
+            let staging = Staging::resume(home.upload());
+            job(staging.ok_or_else(|| io::Error::other("no upload was offered"))?, home)
+        };
+        self.ports.disk.run(job).await.map_err(disk_error)
+    }
+
+    async fn uploads(&self, graph: &Graph, deadline: Instant) -> Uploads {
+        let mut servers: Vec<_> = graph.placements.iter().flat_map(|at| at.holders()).collect();
+        servers.sort_unstable();
+        servers.dedup();
+        let ask = |server| self.ask(graph.schema.graph, server, Survey);
+        let mut answers: FuturesUnordered<_> = servers.into_iter().map(ask).collect();
+        let now = Instant::now();
+        let until = now + SURVEY.min(deadline.saturating_duration_since(now) / 2);
+        let mut uploads = Uploads::new();
+        while let Ok(Some(answer)) = timeout_at(until, answers.next()).await {
+            let Ok(answer) = answer else { continue };
+            for upload in answer.uploads {
+                uploads.entry(upload.partition).or_default().push((answer.receipt, upload));
+            }
+        }
+        uploads
+    }
+}
+
+fn invalid(message: String) -> Error {
+    Error::InvalidArgument(message)
+}
+
+fn disk_error(error: io::Error) -> Error {
+    Error::unavailable(format!("an upload failed ({error}): offer the partition again"))
+}

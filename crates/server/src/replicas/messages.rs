@@ -1,0 +1,157 @@
+//! What one server asks of another's replicas.
+//!
+//! Any question may be lost, delayed or asked twice. Each names the graph and the server that it is
+//! meant for, so that an address taken over by another process is never believed.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_catalog::{Digest, Receipt, WriteId};
+use shoal_graph::{Epoch, FileEntry, GraphId, Handle, NodeId, PartitionId};
+use shoal_protocol::ServerId;
+
+use super::parts::SealedPart;
+use super::ports::Lane;
+
+/// The first byte of every question.
+const VERSION: u8 = 1;
+
+/// A kind of question, and what answers it.
+pub(crate) trait Question: Into<Request> {
+    const LANE: Lane;
+    type Answer: Serialize + DeserializeOwned;
+}
+
+macro_rules! questions {
+    ($($name:ident on $lane:ident gives $answer:ty;)*) => {
+        #[derive(Serialize, Deserialize)]
+        pub(crate) enum Request {
+            $($name($name),)*
+        }
+        $(
+            impl From<$name> for Request {
+                fn from(question: $name) -> Self {
+                    Self::$name(question)
+                }
+            }
+            impl Question for $name {
+                const LANE: Lane = Lane::$lane;
+                type Answer = $answer;
+            }
+        )*
+    };
+}
+
+questions! {
+    Locate on Writes gives Vec<Option<Located>>;
+    Store on Writes gives Stored;
+    Fetch on Repairs gives Fetched;
+    Lend on Repairs gives Bytes;
+    ReadFile on Repairs gives Bytes;
+    Survey on Repairs gives Surveyed;
+}
+
+/// Where do these ids live? A shard that the server cannot speak for is answered with `None`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Locate {
+    pub shards: Vec<(PartitionId, Vec<NodeId>)>,
+}
+
+/// One directory shard's answer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Located {
+    /// A node that was not found may have been written after this.
+    pub epoch: Epoch,
+    pub handles: Vec<Option<Handle>>,
+}
+
+/// Sync these parts, which may be none, and say which replicas are keeping up.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Store {
+    pub write: WriteId,
+    pub parts: Vec<(PartitionId, SealedPart)>,
+}
+
+/// Every part is on disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub receipt: Receipt,
+    /// The partitions that this server serves, and would soon show another write in.
+    pub keeping_up: Vec<PartitionId>,
+}
+
+/// Send those of these parts that you have, in order, until the answer is large.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Fetch {
+    pub partition: PartitionId,
+    pub writes: Vec<WriteId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fetched {
+    pub parts: Vec<(WriteId, SealedPart)>,
+    /// What a copy would bring, in case the parts are gone.
+    pub checkpoint: Option<Epoch>,
+}
+
+/// Send the manifest of your checkpoint, and keep its files for a while.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Lend {
+    pub partition: PartitionId,
+}
+
+/// Send the next piece of a checkpoint's file.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadFile {
+    pub partition: PartitionId,
+    pub file: FileEntry,
+    pub offset: u64,
+}
+
+/// Which partitions of the import have you installed?
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Survey;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Surveyed {
+    pub receipt: Receipt,
+    pub uploads: Vec<Upload>,
+}
+
+/// One installed partition of an import.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Upload {
+    pub partition: PartitionId,
+    pub manifest: Digest,
+    pub nodes: u64,
+    pub edge_ends: u64,
+}
+
+/// A question on its way.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Addressed {
+    pub graph: GraphId,
+    pub to: ServerId,
+    pub request: Request,
+}
+
+impl Addressed {
+    pub fn encode(&self) -> Bytes {
+        encode(&(VERSION, self))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, String> {
+        match bytes.split_first() {
+            Some((&VERSION, body)) => decode(body),
+            _ => Err(format!("it speaks version {VERSION}: run one release on every server")),
+        }
+    }
+}
+
+pub(crate) fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("plain data always serializes").into()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    postcard::from_bytes(bytes).map_err(|error| format!("a message is malformed: {error}"))
+}

@@ -1,0 +1,179 @@
+//! This server's replicas: each is the import, plus the parts that the log of epochs names, in order.
+//!
+//! Partitions have no leader, and replicas never ask each other what is true, only for bytes. Gateways
+//! hand parts to the [`parts`] store, where they lie unseen. For each partition that the catalog places
+//! here there is a [`slot`] and one task, which opens or [`copy`]s a replica and has it [`follow`] the
+//! log. A restart, an old disk, an empty disk and damage are therefore one case, being behind, and a
+//! replica answers nothing until it holds the epoch that was newest when it was opened.
+//!
+//! [`upkeep`] compacts, scrubs and sweeps. [`answer`] serves other servers' [`messages`], [`holdings`]
+//! serves reads, and [`import`] takes uploads. Only [`live`] knows of sockets and threads: the rest goes
+//! through [`ports`].
+
+mod answer;
+mod copy;
+mod folder;
+mod follow;
+pub(crate) mod holdings;
+pub(crate) mod import;
+pub(crate) mod live;
+pub(crate) mod messages;
+mod parts;
+mod ports;
+mod slot;
+mod staging;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::{Mutex, RwLock};
+use shoal_catalog::State;
+use shoal_graph::{Epoch, GraphId, PartitionId, Replica};
+use shoal_protocol::ServerId;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::Instant;
+
+use self::folder::Home;
+pub use self::live::Threads;
+pub use self::parts::{Appender, PartName, PartStore, SealedPart};
+pub use self::ports::{Disk, Job, Lane, Leader, Peers, Ports};
+use self::slot::Slot;
+use crate::admin::ReplicaReport;
+pub use crate::catalog::ProposeError;
+
+/// All that one run of a server holds of the graph.
+pub struct Replicas {
+    ports: Ports,
+    /// The newest epoch when this run began.
+    floor: Epoch,
+    root: PathBuf,
+    parts: Arc<PartStore>,
+    slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
+    /// Until when the copies into this server have used up their rate.
+    copies_booked: Mutex<Instant>,
+    copies_made: AtomicU64,
+}
+
+impl Replicas {
+    /// Opens what `data` holds. Nothing happens unless the future, which never ends, is polled.
+    ///
+    /// `ports.state` must show this run already, and `floor` must be the newest epoch as of the entry
+    /// that gave the run its incarnation: any later commit has counted no earlier run's receipt.
+    pub async fn open(
+        data: &Path,
+        floor: Epoch,
+        ports: Ports,
+    ) -> io::Result<(Arc<Self>, impl Future<Output = ()> + Send + use<>)> {
+        let (root, parts) = (data.join("replicas"), data.join("parts"));
+        let job = move || folder::create(&root).and_then(|()| Ok((root, PartStore::open(parts)?)));
+        let (root, (parts, appender)) = ports.disk.run(job).await?;
+        let replicas = Arc::new(Self {
+            ports,
+            floor,
+            root,
+            parts,
+            slots: RwLock::default(),
+            copies_booked: Mutex::new(Instant::now()),
+            copies_made: AtomicU64::new(0),
+        });
+        Ok((replicas.clone(), replicas.run(appender)))
+    }
+
+    /// The replica of a partition, if this server has one that may answer.
+    pub fn serving(&self, partition: PartitionId) -> Option<Arc<Replica>> {
+        self.slot(partition)?.serving()
+    }
+
+    pub(crate) fn ports(&self) -> &Ports {
+        &self.ports
+    }
+
+    pub(crate) fn reports(&self) -> Vec<ReplicaReport> {
+        self.slots().iter().map(|slot| slot.report()).collect()
+    }
+
+    fn slot(&self, partition: PartitionId) -> Option<Arc<Slot>> {
+        self.slots.read().get(&partition).cloned()
+    }
+
+    fn slots(&self) -> Vec<Arc<Slot>> {
+        self.slots.read().values().cloned().collect()
+    }
+
+    fn home(&self, graph: GraphId, partition: PartitionId) -> Home {
+        Home::new(&self.root, graph, partition)
+    }
+
+    /// The partition's other holders, those that are known to be silent last.
+    fn peers_of(&self, state: &State, partition: PartitionId) -> Vec<ServerId> {
+        let holders = state.placement(partition).into_iter().flat_map(|placed| placed.holders());
+        let mut peers: Vec<_> = holders.filter(|&peer| peer != self.ports.me.server).collect();
+        peers.sort_by_key(|peer| state.layout.servers.get(peer).map(|peer| peer.silent_since));
+        peers
+    }
+
+    /// Runs every task, and keeps a slot for exactly the partitions that are placed here.
+    async fn run(self: Arc<Self>, appender: Appender) {
+        let mut tasks = JoinSet::new();
+        tasks.spawn(appender.run(self.ports.disk.clone()));
+        tasks.spawn(self.clone().compact());
+        tasks.spawn(self.clone().scrub());
+        tasks.spawn(self.clone().sweep_parts());
+        tasks.spawn(self.clone().report());
+        let (mut states, mut keepers) = (self.ports.state.clone(), BTreeMap::new());
+        loop {
+            let layout = self.rearrange(&mut tasks, &mut keepers).await;
+            tokio::select! {
+                biased;
+                Some(ended) = tasks.join_next() => {
+                    if let Some(panic) = ended.err().and_then(|error| error.try_into_panic().ok()) {
+                        std::panic::resume_unwind(panic);
+                    }
+                }
+                true = async { states.wait_for(|new| new.layout.version != layout).await.is_ok() } => {}
+            }
+        }
+    }
+
+    /// Brings slots and folders into line with the catalog, and returns the layout's version.
+    async fn rearrange(
+        self: &Arc<Self>,
+        tasks: &mut JoinSet<()>,
+        keepers: &mut BTreeMap<PartitionId, AbortHandle>,
+    ) -> u64 {
+        // The folders are listed first, so none of them was made by a later state than this one.
+        let root = self.root.clone();
+        let mut stale = self.ports.disk.run(move || Home::all(&root)).await.unwrap_or_default();
+        let state = self.ports.state();
+        let mut homes = BTreeMap::new();
+        if let Some(schema) = state.schema() {
+            let held = state.layout.held_by(self.ports.me.server);
+            homes.extend(held.map(|partition| (partition, self.home(schema.graph, partition))));
+        }
+        stale.retain(|home| !homes.values().any(|held| held == home));
+
+        self.slots.write().retain(|partition, _| homes.contains_key(partition));
+        keepers.retain(|partition, keeper| {
+            if !homes.contains_key(partition) {
+                tracing::info!(%partition, "dropping a replica that has moved away");
+                keeper.abort();
+            }
+            homes.contains_key(partition)
+        });
+        if let Some(schema) = state.schema().filter(|_| state.newest() >= Epoch::IMPORT) {
+            for (partition, home) in homes {
+                keepers.entry(partition).or_insert_with(|| {
+                    let slot = Arc::new(Slot::new(schema.graph, partition, home));
+                    self.slots.write().insert(partition, slot.clone());
+                    tasks.spawn(copy::maintain(self.clone(), slot))
+                });
+            }
+        }
+        self.ports.disk.run(move || stale.iter().for_each(Home::remove)).await;
+        state.layout.version
+    }
+}

@@ -1,0 +1,243 @@
+//! The part store: what this server has been given to keep, committed or not.
+//!
+//! Parts are appended to one file, and all that arrived during one sync share the next. The store
+//! trusts no file after a failure or a restart, and starts another: a failed sync may have lost
+//! pages that a second sync would report as safe. Nothing is rewritten. A file is deleted whole, once
+//! none of its parts is needed, and those that are needed longest are needed for minutes.
+//!
+//! A part that is torn or damaged is simply absent, and whoever wants it asks a peer.
+
+mod file;
+
+use std::collections::HashMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use shoal_catalog::WriteId;
+use shoal_graph::PartitionId;
+use shoal_protocol::limits::MAX_MESSAGE_BYTES;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::time::{Instant, timeout_at};
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::file::{PartFile, Place};
+use super::folder;
+use super::ports::Disk;
+
+/// A file is closed at this size or age, so that it can be deleted in its turn.
+const FILE_BYTES: u64 = 64 << 20;
+const FILE_AGE: Duration = Duration::from_secs(30);
+/// The most that may wait for the disk, with each call counted as at least [`CALL_BYTES`].
+const QUEUE_BYTES: usize = MAX_MESSAGE_BYTES;
+const CALL_BYTES: usize = 32 << 10;
+/// No further call joins a sync of this size.
+const GROUP_BYTES: usize = 16 << 20;
+
+/// What one write changes in one partition is stored under this name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct PartName {
+    /// The attempt that it belongs to.
+    pub write: WriteId,
+    /// The partition that it changes.
+    pub partition: PartitionId,
+}
+
+/// An encoded part, with the checksum that goes with it from the gateway to every disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedPart {
+    bytes: Bytes,
+    checksum: u64,
+}
+
+impl SealedPart {
+    /// Seals what [`Part::encode`](shoal_graph::Part::encode) gave.
+    pub fn new(bytes: Vec<u8>) -> Self {
+        Self { checksum: xxh3_64(&bytes), bytes: bytes.into() }
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub(crate) fn is_intact(&self) -> bool {
+        xxh3_64(&self.bytes) == self.checksum
+    }
+}
+
+struct Put {
+    parts: Vec<(PartName, SealedPart)>,
+    room: OwnedSemaphorePermit,
+    done: oneshot::Sender<Result<(), String>>,
+}
+
+/// The parts on this server's disk.
+pub struct PartStore {
+    dir: PathBuf,
+    index: Mutex<HashMap<PartName, Place>>,
+    closed: Mutex<Vec<PartFile>>,
+    room: Arc<Semaphore>,
+    /// Bounded by `room`.
+    queue: mpsc::UnboundedSender<Put>,
+    arrivals: watch::Sender<()>,
+}
+
+/// The one task that appends. The store takes no parts unless [`Appender::run`] is running.
+pub struct Appender {
+    store: Arc<PartStore>,
+    queue: mpsc::UnboundedReceiver<Put>,
+    next_file: u64,
+    open: Option<(PartFile, Instant)>,
+}
+
+impl PartStore {
+    /// Finds what earlier runs left in `dir`. Blocks.
+    pub fn open(dir: PathBuf) -> io::Result<(Arc<Self>, Appender)> {
+        folder::create(&dir)?;
+        let numbers = folder::numbered(&dir)?;
+        let mut index = HashMap::new();
+        let open = |number: &u64| {
+            PartFile::open(dir.join(number.to_string()), |name, place| {
+                index.insert(name, place);
+            })
+        };
+        let closed = numbers.iter().map(open).collect::<io::Result<_>>()?;
+        let (sender, queue) = mpsc::unbounded_channel();
+        let store = Arc::new(Self {
+            dir,
+            index: Mutex::new(index),
+            closed: Mutex::new(closed),
+            room: Arc::new(Semaphore::new(QUEUE_BYTES)),
+            queue: sender,
+            arrivals: watch::Sender::new(()),
+        });
+        let next_file = numbers.last().map_or(0, |last| last.saturating_add(1));
+        Ok((store.clone(), Appender { store, queue, next_file, open: None }))
+    }
+
+    /// Returns `Ok` only once every one of the parts has been synced.
+    pub async fn put(&self, parts: Vec<(PartName, SealedPart)>) -> Result<(), String> {
+        if parts.is_empty() {
+            return Ok(());
+        }
+        if !parts.iter().all(|(_, part)| part.is_intact()) {
+            return Err("a part was damaged on its way".to_owned());
+        }
+        let bytes: usize = parts.iter().map(|(_, part)| part.bytes.len()).sum();
+        let charge = bytes.clamp(CALL_BYTES, QUEUE_BYTES) as u32;
+        let room = self.room.clone().try_acquire_many_owned(charge);
+        let room = room.map_err(|_| "it is overloaded: its disk is not keeping up")?;
+        let (done, synced) = oneshot::channel();
+        let _ = self.queue.send(Put { parts, room, done });
+        synced.await.map_err(|_| "it is stopping")?
+    }
+
+    /// Whether [`PartStore::get`] is worth trying.
+    pub fn contains(&self, name: PartName) -> bool {
+        self.index.lock().contains_key(&name)
+    }
+
+    /// Reads a part and checks it. Blocks.
+    pub fn get(&self, name: PartName) -> Option<SealedPart> {
+        let place = self.index.lock().get(&name)?.clone();
+        let part = place.read();
+        if part.is_none() {
+            tracing::warn!(?name, "a stored part is damaged, and will be fetched if it is needed");
+            self.index.lock().remove(&name);
+        }
+        part
+    }
+
+    /// Changes whenever parts have been added.
+    pub(crate) fn arrivals(&self) -> watch::Receiver<()> {
+        self.arrivals.subscribe()
+    }
+
+    /// Deletes the closed files that hold no part of a needed write. Blocks.
+    pub fn sweep(&self, is_needed: impl Fn(WriteId) -> bool) {
+        let is_needless = |file: &mut PartFile| !file.names.iter().any(|n| is_needed(n.write));
+        let needless: Vec<PartFile> = self.closed.lock().extract_if(.., is_needless).collect();
+        for file in needless {
+            let mut index = self.index.lock();
+            for name in &file.names {
+                if index.get(name).is_some_and(|place| place.is_in(&file)) {
+                    index.remove(name);
+                }
+            }
+            drop(index);
+            if let Err(error) = std::fs::remove_file(&file.path) {
+                tracing::warn!(path = %file.path.display(), %error, "cannot delete old parts");
+            }
+        }
+    }
+}
+
+impl Appender {
+    /// Appends and syncs for as long as it is polled.
+    pub async fn run(mut self, disk: Arc<dyn Disk>) {
+        while let Some(first) = self.next().await {
+            let mut bytes = first.room.num_permits();
+            let mut group = vec![first];
+            while bytes < GROUP_BYTES
+                && let Ok(put) = self.queue.try_recv()
+            {
+                bytes += put.room.num_permits();
+                group.push(put);
+            }
+            let parts = group.iter_mut().flat_map(|put| put.parts.drain(..)).collect();
+            let result = self.append(&disk, parts).await.map_err(|error| {
+                let dir = self.store.dir.display();
+                format!("cannot write to {dir}: {error}: check the disk's space and health")
+            });
+            if let Err(error) = &result {
+                tracing::warn!(error);
+                self.close();
+            }
+            for put in group {
+                let _ = put.done.send(result.clone());
+            }
+        }
+    }
+
+    /// Waits for a call, and closes the open file when its time comes.
+    async fn next(&mut self) -> Option<Put> {
+        if let Some((file, until)) = &self.open
+            && file.bytes < FILE_BYTES
+            && Instant::now() < *until
+            && let Ok(put) = timeout_at(*until, self.queue.recv()).await
+        {
+            return put;
+        }
+        self.close();
+        self.queue.recv().await
+    }
+
+    fn close(&mut self) {
+        self.store.closed.lock().extend(self.open.take().map(|(file, _)| file));
+    }
+
+    async fn append(
+        &mut self,
+        disk: &Arc<dyn Disk>,
+        parts: Vec<(PartName, SealedPart)>,
+    ) -> io::Result<()> {
+        let (mut file, until) = match self.open.take() {
+            Some(open) => open,
+            None => {
+                let path = self.store.dir.join(self.next_file.to_string());
+                self.next_file += 1;
+                (disk.run(|| PartFile::create(path)).await?, Instant::now() + FILE_AGE)
+            }
+        };
+        let (places, file) = disk.run(move || (file.append(&parts), file)).await;
+        let (file, _) = self.open.insert((file, until));
+        // A replica may apply a part before it is synced here: it does so only once it is committed.
+        self.store.index.lock().extend(places?);
+        self.store.arrivals.send_replace(());
+        disk.sync(&file.path, file.file.clone()).await
+    }
+}

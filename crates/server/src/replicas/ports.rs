@@ -1,0 +1,114 @@
+//! All that the write path asks of the world: the catalog, other servers, and a disk.
+//!
+//! The gateway and the replicas reach nothing except through these, and tell time only by tokio's
+//! clock. So the simulation in `tests/simulation` runs the very same code on one thread, from a seed.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shoal_catalog::{Command, Outcome, Receipt, State};
+use shoal_graph::Epoch;
+use shoal_protocol::{Error, ServerId};
+use tokio::sync::{oneshot, watch};
+use tokio::time::Instant;
+use tonic::async_trait;
+
+use crate::catalog::ProposeError;
+
+/// One run of one server, and its ways out.
+#[derive(Clone)]
+pub struct Ports {
+    /// The server, and the incarnation that the catalog gave to this run.
+    pub me: Receipt,
+    /// The catalog as last heard. It never goes back.
+    pub state: watch::Receiver<Arc<State>>,
+    /// The way to the catalog's leader.
+    pub leader: Arc<dyn Leader>,
+    /// The way to other servers.
+    pub peers: Arc<dyn Peers>,
+    /// Where blocking work is done.
+    pub disk: Arc<dyn Disk>,
+}
+
+impl Ports {
+    pub(crate) fn state(&self) -> Arc<State> {
+        self.state.borrow().clone()
+    }
+
+    /// The first state that passes `test`, unless the deadline comes first.
+    pub(crate) async fn state_where(
+        &self,
+        deadline: Instant,
+        test: impl Fn(&State) -> bool,
+    ) -> Option<Arc<State>> {
+        let mut states = self.state.clone();
+        let found = tokio::time::timeout_at(deadline, states.wait_for(|state| test(state))).await;
+        Some(found.ok()?.ok()?.clone())
+    }
+}
+
+/// The catalog's leader, wherever it is.
+#[async_trait]
+pub trait Leader: Send + Sync {
+    /// Has a command decided.
+    async fn propose(&self, command: Command, deadline: Instant) -> Result<Outcome, ProposeError>;
+    /// An epoch that holds every write acknowledged before this call.
+    async fn newest_epoch(&self, deadline: Instant) -> Result<Epoch, Error>;
+}
+
+/// Which connection a message takes, so that no write queues behind a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// A writer is waiting.
+    Writes,
+    /// A replica is catching up.
+    Repairs,
+}
+
+/// The other servers.
+#[async_trait]
+pub trait Peers: Send + Sync {
+    /// Carries a message to [`Replicas::answer`](super::Replicas::answer) on another server, and its
+    /// answer back. It may never return: callers set their own limits.
+    async fn call(&self, to: ServerId, lane: Lane, message: Bytes) -> Result<Bytes, String>;
+}
+
+/// Blocking work. It reports the bytes that it moves, and may be made to wait each time.
+pub type Job = Box<dyn FnOnce(&mut dyn FnMut(u64)) + Send>;
+
+/// A place to block.
+#[async_trait]
+pub trait Disk: Send + Sync {
+    /// Runs a job to its end, at no more than `bytes_per_s` if that is given.
+    async fn execute(&self, bytes_per_s: Option<u64>, job: Job);
+    /// Makes what was written to `file`, which is at `path`, survive a loss of power.
+    async fn sync(&self, path: &Path, file: Arc<File>) -> io::Result<()>;
+}
+
+impl dyn Disk {
+    /// Runs a short job.
+    pub(crate) async fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.paced(None, |_| job()).await
+    }
+
+    /// Runs a job that yields to reads.
+    pub(crate) async fn paced<T: Send + 'static>(
+        &self,
+        bytes_per_s: Option<u64>,
+        job: impl FnOnce(&mut dyn FnMut(u64)) -> T + Send + 'static,
+    ) -> T {
+        let (done, result) = oneshot::channel();
+        self.execute(bytes_per_s, Box::new(move |pace| drop(done.send(job(pace))))).await;
+        match result.await {
+            Ok(result) => result,
+            // Only a runtime that is shutting down drops a job, and it will drop this task too.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! One partition's place on this server: the replica that fills it for now, and whether it may answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use shoal_graph::{Checkpoint, Epoch, FileEntry, GraphId, PartitionId, Replica};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::folder::Home;
+use crate::admin::ReplicaReport;
+
+/// A checkpoint's files are kept this long after a peer last asked for them.
+const LOAN: Duration = Duration::from_secs(30);
+const MAX_LOANS: usize = 4;
+
+struct Tenant {
+    replica: Arc<Replica>,
+    /// The newest epoch when it was opened. It answers nothing until it holds that.
+    floor: Epoch,
+}
+
+impl Tenant {
+    fn serving(&self) -> Option<&Arc<Replica>> {
+        (self.replica.applied() >= self.floor).then_some(&self.replica)
+    }
+}
+
+pub(super) struct Slot {
+    pub graph: GraphId,
+    pub partition: PartitionId,
+    pub home: Home,
+    tenant: Mutex<Option<Tenant>>,
+    /// Wakes the threads that wait for an epoch.
+    advanced: Condvar,
+    /// Wakes the task that must find another replica.
+    pub vacated: Notify,
+    loans: Mutex<Vec<(Arc<Checkpoint>, Instant)>>,
+    trouble: Mutex<Option<String>>,
+}
+
+impl Slot {
+    pub fn new(graph: GraphId, partition: PartitionId, home: Home) -> Self {
+        let (tenant, advanced, vacated, loans, trouble) = Default::default();
+        Self { graph, partition, home, tenant, advanced, vacated, loans, trouble }
+    }
+
+    /// The replica, however far behind. What it holds is right, so peers may copy it.
+    pub fn replica(&self) -> Option<Arc<Replica>> {
+        Some(self.tenant.lock().as_ref()?.replica.clone())
+    }
+
+    /// The replica, if it may answer clients and gateways.
+    pub fn serving(&self) -> Option<Arc<Replica>> {
+        self.tenant.lock().as_ref()?.serving().cloned()
+    }
+
+    /// Like [`Slot::serving`], but blocks until it holds `epoch` or the time is up.
+    pub fn serving_at(&self, epoch: Epoch, until: std::time::Instant) -> Option<Arc<Replica>> {
+        let mut tenant = self.tenant.lock();
+        loop {
+            let replica = tenant.as_ref()?.serving()?.clone();
+            if replica.applied() >= epoch
+                || self.advanced.wait_until(&mut tenant, until).timed_out()
+            {
+                return Some(replica);
+            }
+        }
+    }
+
+    /// Says what keeps the replica from working, or that nothing does any more.
+    pub fn note(&self, trouble: Option<String>) {
+        let mut noted = self.trouble.lock();
+        if let Some(trouble) = trouble.as_ref().filter(|_| *noted != trouble) {
+            tracing::warn!(partition = %self.partition, "{trouble}");
+        }
+        *noted = trouble;
+    }
+
+    pub fn report(&self) -> ReplicaReport {
+        let replica = self.replica();
+        let stats = replica.as_ref().map(|replica| replica.stats()).unwrap_or_default();
+        ReplicaReport {
+            partition: self.partition,
+            serving: self.serving().is_some(),
+            trouble: self.trouble.lock().clone(),
+            applied: replica.map(|replica| replica.applied()).unwrap_or_default(),
+            nodes: stats.nodes,
+            entries: stats.entries,
+            edge_ends: stats.edge_ends,
+            memory_bytes: stats.memory_bytes,
+            disk_bytes: stats.disk_bytes,
+        }
+    }
+
+    pub fn fill(&self, replica: Replica, floor: Epoch) {
+        let former = self.tenant.lock().replace(Tenant { replica: Arc::new(replica), floor });
+        self.wake_readers();
+        self.note(None);
+        drop(former);
+    }
+
+    /// To be called after each epoch is applied.
+    pub fn wake_readers(&self) {
+        // A reader holds the lock from its look at the epoch until it sleeps.
+        drop(self.tenant.lock());
+        self.advanced.notify_all();
+    }
+
+    /// Stops using a replica at once, unless it has been replaced already.
+    pub fn condemn(&self, replica: &Arc<Replica>, problem: &dyn std::fmt::Display) {
+        if self.tenant.lock().take_if(|tenant| Arc::ptr_eq(&tenant.replica, replica)).is_some() {
+            tracing::error!(partition = %self.partition, %problem, "repairing a damaged replica");
+            self.loans.lock().clear();
+            self.vacated.notify_one();
+            self.wake_readers();
+        }
+    }
+
+    /// The replica's checkpoint, which is kept for a peer to copy.
+    pub fn lend(&self) -> Option<Arc<Checkpoint>> {
+        let checkpoint = Arc::new(self.replica()?.checkpoint());
+        let mut loans = self.loans.lock();
+        loans.retain(|(lent, _)| lent.manifest() != checkpoint.manifest());
+        if loans.len() >= MAX_LOANS {
+            loans.sort_by_key(|(_, until)| *until);
+            loans.remove(0);
+        }
+        loans.push((checkpoint.clone(), Instant::now() + LOAN));
+        Some(checkpoint)
+    }
+
+    /// A lent checkpoint that has this file. Asking prolongs the loan of all that do.
+    pub fn lent(&self, file: &FileEntry) -> Option<Arc<Checkpoint>> {
+        let mut found = None;
+        for (checkpoint, until) in self.loans.lock().iter_mut() {
+            if checkpoint.manifest().files.contains(file) {
+                *until = Instant::now() + LOAN;
+                found = Some(checkpoint.clone());
+            }
+        }
+        found
+    }
+
+    /// Takes back the checkpoints that no peer is asking for. Dropping them may delete files.
+    pub fn end_loans(&self) -> Vec<Arc<Checkpoint>> {
+        let now = Instant::now();
+        let mut loans = self.loans.lock();
+        loans.extract_if(.., |(_, until)| *until <= now).map(|(checkpoint, _)| checkpoint).collect()
+    }
+}
