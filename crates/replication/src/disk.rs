@@ -5,7 +5,9 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -21,11 +23,18 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Adds to the end of an existing file, durably.
     fn append(&self, name: &'static str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>>;
+
+    /// A number that stays the same for this disk and, as far as can be arranged, differs for a
+    /// copy of it. A member that knows it runs on a copy is not relied on until it has caught up.
+    fn birthmark(&self) -> u64;
 }
 
 /// A folder of the file system, written from the runtime's blocking threads.
 #[derive(Clone, Debug)]
-pub struct Folder(PathBuf);
+pub struct Folder {
+    path: PathBuf,
+    birthmark: u64,
+}
 
 impl Folder {
     /// Uses the folder at `path`, creating it if needed.
@@ -33,7 +42,11 @@ impl Folder {
         let path = std::path::absolute(path.into())?;
         fs::create_dir_all(&path).map_err(|error| at(&path, error))?;
         sync_parent(&path).map_err(|error| at(&path, error))?;
-        Ok(Self(path))
+        // Copying a folder preserves neither of these. An image of the whole device does.
+        let metadata = fs::metadata(&path).map_err(|error| at(&path, error))?;
+        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let birthmark = metadata.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64;
+        Ok(Self { path, birthmark })
     }
 
     fn on_file<T: Send + 'static>(
@@ -41,7 +54,7 @@ impl Folder {
         name: &str,
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> BoxFuture<'static, io::Result<T>> {
-        let path = self.0.join(name);
+        let path = self.path.join(name);
         Box::pin(async move {
             tokio::task::spawn_blocking(move || work(&path).map_err(|error| at(&path, error)))
                 .await?
@@ -81,6 +94,10 @@ impl Disk for Folder {
             file.write_all(&bytes)?;
             file.sync_data()
         })
+    }
+
+    fn birthmark(&self) -> u64 {
+        self.birthmark
     }
 }
 

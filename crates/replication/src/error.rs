@@ -1,6 +1,11 @@
 //! The ways in which a call to the group fails, each telling the caller what to do next.
 
+use openraft::errors::{ClientWriteError, ForwardToLeader, LinearizableReadError, RaftError};
+use tokio::time::timeout;
+
 use crate::Waiting;
+use crate::timing::DECISION;
+use crate::types::Types;
 
 /// Why a proposal, a read or a change of members failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,4 +25,36 @@ pub enum Error {
     /// The request is not allowed, and repeating it as it is will not help.
     #[error("{0}")]
     Refused(String),
+}
+
+/// An error of Raft's that may say who leads. Not a `From`, which would make Raft's types public.
+pub trait Redirecting: std::error::Error {
+    /// Set only if nothing was appended to the log.
+    fn redirection(&self) -> Option<&ForwardToLeader<Types>>;
+}
+
+impl Redirecting for ClientWriteError<Types> {
+    fn redirection(&self) -> Option<&ForwardToLeader<Types>> {
+        if let Self::ForwardToLeader(forward) = self { Some(forward) } else { None }
+    }
+}
+
+impl Redirecting for LinearizableReadError<Types> {
+    fn redirection(&self) -> Option<&ForwardToLeader<Types>> {
+        if let Self::ForwardToLeader(forward) = self { Some(forward) } else { None }
+    }
+}
+
+/// Waits for a call to Raft, but not for ever.
+pub async fn decide<T, E: Redirecting>(
+    call: impl Future<Output = Result<T, RaftError<Types, E>>>,
+) -> Result<T, Error> {
+    let outcome = timeout(DECISION, call).await;
+    let outcome = outcome.map_err(|_| Error::InDoubt(format!("no majority in {DECISION:?}")))?;
+    outcome.map_err(|error| match error.api_error().and_then(Redirecting::redirection) {
+        Some(forward) => {
+            Error::NotLeader { leader: forward.leader_node.as_ref().map(|node| node.addr.clone()) }
+        }
+        None => Error::InDoubt(error.to_string()),
+    })
 }

@@ -1,10 +1,21 @@
 //! The handle through which a server uses the group.
-#![allow(unused_variables)]
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tokio::sync::watch;
+use openraft::ReadPolicy;
+use tokio::sync::{mpsc, watch};
 
-use crate::{Disk, Error, LogIndex, Standing, StateMachine, Status, Transport, Waiting};
+use crate::error::decide;
+use crate::member::Member;
+use crate::seats::Seating;
+use crate::store::{Machine, Store};
+use crate::types::{Command, Runtime};
+use crate::wire::{self, Response};
+use crate::{
+    Disk, Error, LogIndex, MAX_COMMAND_BYTES, Standing, StateMachine, Status, Transport, Waiting,
+    answer, lifecycle,
+};
 
 /// How one server takes part.
 #[derive(Clone, Debug)]
@@ -14,14 +25,21 @@ pub struct Config {
     /// The addresses of the first members, the same set on every founder. A server that is not
     /// among them waits until it is added.
     pub founders: Vec<String>,
-    /// A snapshot is taken, and the log before the previous one dropped, after this many entries.
+    /// A snapshot is taken, and most of the log before it dropped, after this many entries.
     pub snapshot_every_entries: u64,
+    /// The source of identities and election timeouts. It must differ at every start.
+    pub seed: u64,
 }
 
 impl Config {
-    /// The usual settings.
+    /// The usual settings, with a random seed.
     pub fn new(address: impl Into<String>, founders: Vec<String>) -> Self {
-        Self { address: address.into(), founders, snapshot_every_entries: 4096 }
+        Self {
+            address: address.into(),
+            founders,
+            snapshot_every_entries: 4096,
+            seed: rand::random(),
+        }
     }
 }
 
@@ -34,10 +52,13 @@ pub struct Applied {
     pub reply: Bytes,
 }
 
-/// One server's end of the group. Cheap to clone.
+/// One server's end of the group. Cheap to clone; it stops when the last clone is dropped.
+///
+/// Proposals, reads and changes of seats are for the leader, and none waits for ever.
 #[derive(Clone)]
 pub struct Group {
-    status: watch::Sender<Status>,
+    member: Arc<Member>,
+    stop: watch::Sender<()>,
 }
 
 impl Group {
@@ -48,58 +69,80 @@ impl Group {
         transport: impl Transport,
         machine: impl StateMachine,
     ) -> Self {
-        let standing = Standing::Waiting(Waiting::CatchingUp);
-        let status =
-            Status { standing, leader: None, term: 0, seats: vec![], applied: LogIndex(0) };
-        Self { status: watch::Sender::new(status) }
+        let (summon, summons) = mpsc::channel(1);
+        let member =
+            Member::new(config, Store::new(disk), transport, Machine::new(machine), summon);
+        let member = Arc::new(member);
+        let (stop, mut stopped) = watch::channel(());
+        let stopped = async move { stopped.changed().await.unwrap_or(()) };
+        let life = lifecycle::run(member.clone(), summons, stopped);
+        tokio::spawn(Runtime::scope(member.random(), life));
+        Self { member, stop }
     }
 
     /// Answers a request that a peer's [`Transport`] brought.
     pub async fn handle(&self, request: Bytes) -> Bytes {
-        Bytes::new()
+        let response = match wire::decode(&request) {
+            Ok(request) => answer::answer(&self.member, request).await,
+            Err(why) => Err(why),
+        };
+        wire::encode(&response.unwrap_or_else(Response::Declined))
     }
 
-    /// Commits and applies a command. Only the leader can.
+    /// Commits and applies a command.
     pub async fn propose(&self, command: Bytes) -> Result<Applied, Error> {
-        Err(Error::Waiting(Waiting::CatchingUp))
+        if command.len() > MAX_COMMAND_BYTES {
+            let bytes = command.len();
+            let why =
+                format!("a command of {bytes} bytes is over the limit of {MAX_COMMAND_BYTES}");
+            return Err(Error::Refused(why));
+        }
+        let written = decide(self.member.raft()?.client_write(Command(command))).await?;
+        Ok(Applied { index: LogIndex(written.log_id.index), reply: written.data })
     }
 
     /// Returns once a majority has confirmed, after this call began, that this server leads, and its
     /// state machine holds every command acknowledged before the call.
     pub async fn read_index(&self) -> Result<LogIndex, Error> {
-        Err(Error::Waiting(Waiting::CatchingUp))
+        let read = decide(self.member.raft()?.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
+        Ok(LogIndex(read.index()))
     }
 
     /// This server's view of the group.
     pub fn status(&self) -> Status {
-        self.status.borrow().clone()
+        self.member.status.borrow().clone()
     }
 
     /// The same, as it changes.
     pub fn watch(&self) -> watch::Receiver<Status> {
-        self.status.subscribe()
+        self.member.status.subscribe()
     }
 
-    /// Sends the log to the server at `address`, without a vote.
+    /// Sends the log to the server at `address`, without a vote. It does nothing to one that has a
+    /// seat. Like the other changes of seats, it can be repeated after any error.
     pub async fn add_learner(&self, address: &str) -> Result<(), Error> {
-        Err(Error::Waiting(Waiting::CatchingUp))
+        Seating::begin(&self.member).await?.add_learner(address).await.map(drop)
     }
 
     /// Gives a learner a vote, once it has caught up.
     pub async fn promote(&self, address: &str) -> Result<(), Error> {
-        Err(Error::Waiting(Waiting::CatchingUp))
+        Seating::begin(&self.member).await?.promote(address).await
     }
 
-    /// Takes away a voter's or a learner's seat.
+    /// Takes away a voter's or a learner's seat, unless no live majority would be left.
     pub async fn remove(&self, address: &str) -> Result<(), Error> {
-        Err(Error::Waiting(Waiting::CatchingUp))
+        Seating::begin(&self.member).await?.remove(address).await
     }
 
     /// Moves a seat: adds `new`, waits for it to catch up, and swaps the two.
     pub async fn replace(&self, old: &str, new: &str) -> Result<(), Error> {
-        Err(Error::Waiting(Waiting::CatchingUp))
+        Seating::begin(&self.member).await?.replace(old, new).await
     }
 
-    /// Stops taking part.
-    pub async fn shutdown(&self) {}
+    /// Stops taking part, and returns when the disk is no longer in use.
+    pub async fn shutdown(&self) {
+        self.stop.send_replace(());
+        let stopped = Standing::Waiting(Waiting::Stopped);
+        drop(self.watch().wait_for(|status| status.standing == stopped).await);
+    }
 }

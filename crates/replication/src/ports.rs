@@ -30,7 +30,7 @@ impl fmt::Display for LogIndex {
 /// It only ever sees committed commands, in order, but after a start it is behind until
 /// [`Standing::is_serving`](crate::Standing::is_serving). To read it, share its contents through a
 /// lock or a watch channel.
-pub trait StateMachine: Send + 'static {
+pub trait StateMachine: Send + Sync + 'static {
     /// Applies one command and returns the reply for whoever proposed it. It must be a pure
     /// function of the state and the command, also for a command that does not decode.
     fn apply(&mut self, index: LogIndex, command: &[u8]) -> Bytes;

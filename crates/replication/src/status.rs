@@ -57,7 +57,8 @@ pub enum Waiting {
     NoSeat,
     /// The group does not exist yet, as far as this founder can tell.
     #[error(
-        "a new group is founded only when all founders are up, and {} cannot be heard: start them",
+        "a new group is founded only when all founders are up, and {} has not joined: start them, \
+         all with the same founders",
         silent.join(", ")
     )]
     Founders {
@@ -67,7 +68,7 @@ pub enum Waiting {
     /// It has restarted, and cannot know that its disk is not an old copy.
     #[error(
         "this member has restarted and must hear from more of the others before it votes, in case \
-         its disk is old; {} cannot be heard or lost their disks: bring them back",
+         its disk is old; {} cannot be heard: bring them back",
         silent.join(", ")
     )]
     Witnesses {
@@ -83,6 +84,11 @@ pub enum Waiting {
     /// It is reading its disk or copying what it missed.
     #[error("this member is catching up")]
     CatchingUp,
+    /// It has started, and the group has had no leader since.
+    #[error(
+        "this member has started and waits for a leader, which needs a majority of the members"
+    )]
+    NoLeader,
     /// A write failed. It starts again by itself when the disk works.
     #[error("this member's disk failed ({0}): free some space or replace the disk")]
     Disk(String),

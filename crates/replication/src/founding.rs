@@ -1,0 +1,106 @@
+//! How a group comes to exist, once.
+//!
+//! Each founder with an empty disk stores a random identity and asks the others for theirs. The
+//! one with the lowest address writes the charter, and only when *every* founder has answered that
+//! it knows of no group: a majority would not do, since a wiped founder and one that never started
+//! could be that majority. A founder that hears of a charter keeps it, and so never founds again.
+//! If its identity is not in it, it has lost its disk, and will wait to be seated anew.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use openraft::BasicNode;
+use tokio::time::sleep;
+
+use crate::Waiting;
+use crate::lifecycle::make_durable;
+use crate::member::Member;
+use crate::report::wait_because;
+use crate::store::{Identity, Record};
+use crate::timing::RETRY;
+use crate::types::{Charter, GroupId, MemberId};
+use crate::wire::{Request, Response};
+
+/// What a server that is in no group says of itself.
+pub fn introduce(member: &Member) -> Response {
+    let id = member.store.contents().member();
+    match id {
+        Some(id) => Response::Founder { member: id, founders: founders(member) },
+        None => Response::Stranger,
+    }
+}
+
+fn founders(member: &Member) -> BTreeSet<String> {
+    member.config.founders.iter().cloned().collect()
+}
+
+/// Returns once this founder has a charter. For any other server it never returns.
+pub async fn found(member: &Member) {
+    if member.store.was_damaged() {
+        return wait_to_be_seated(member, Waiting::Reseating).await;
+    }
+    if !member.config.founders.contains(&member.config.address) {
+        return wait_to_be_seated(member, Waiting::NoSeat).await;
+    }
+    let stored = member.store.contents().member();
+    let id = stored.unwrap_or_else(|| MemberId(member.random()));
+    let birthmark = member.store.birthmark();
+    let birthmark = member.store.contents().identity.as_ref().map_or(birthmark, |i| i.birthmark);
+    member.store.note([Record::Identity(Identity { member: id, charter: None, birthmark })]);
+    make_durable(member).await;
+
+    let charter = loop {
+        let caller = member.memory.lock().caller.clone();
+        let answers = member.ask_all(founders(member).into_iter().chain(caller), &Request::Hello);
+        match decide(member, id, &answers.await) {
+            Ok(charter) => break charter,
+            Err(why) => wait_because(member, why),
+        }
+        sleep(RETRY).await;
+    };
+    let first = Record::Entry(charter.first_entry());
+    let identity = Identity { member: id, charter: Some(charter), birthmark };
+    member.store.note([Record::Identity(identity), first]);
+}
+
+async fn wait_to_be_seated(member: &Member, why: Waiting) {
+    wait_because(member, why);
+    std::future::pending().await
+}
+
+fn decide(
+    member: &Member,
+    id: MemberId,
+    answers: &BTreeMap<String, Response>,
+) -> Result<Charter, Waiting> {
+    let own_address = &member.config.address;
+    let founders = founders(member);
+    let mut ready = BTreeMap::from([(own_address, id)]);
+    for (address, answer) in answers {
+        match answer {
+            Response::Member(other) => return Ok(other.charter.clone()),
+            Response::Founder { member, founders: theirs } if *theirs == founders => {
+                ready.insert(address, *member);
+            }
+            _ => {}
+        }
+    }
+    if member.memory.lock().caller.is_some() {
+        return Err(Waiting::Reseating);
+    }
+    let silent: Vec<_> = founders.iter().filter(|a| !ready.contains_key(a)).cloned().collect();
+    if !silent.is_empty() {
+        return Err(Waiting::Founders { silent });
+    }
+    match founders.first() {
+        Some(first) if first != own_address => {
+            Err(Waiting::Founders { silent: vec![first.clone()] })
+        }
+        _ => Ok(Charter {
+            group: GroupId(member.random()),
+            founders: ready
+                .into_iter()
+                .map(|(address, id)| (id, BasicNode::new(address)))
+                .collect(),
+        }),
+    }
+}

@@ -1,0 +1,181 @@
+//! Raft's calls to other members, with the checks that decide whether an answer may be counted.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+};
+use openraft::{BasicNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+
+use crate::member::Member;
+use crate::seal::{Seal, Sighting};
+use crate::timing::{HEARTBEAT_CALL, write_call};
+use crate::types::{Ballot, GroupId, MemberId, Snapshot, Types, Vote};
+use crate::wire::{Call, Envelope, Reply, Request, Response, SnapshotPiece};
+
+const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
+
+/// A lost piece is sent this many times before the whole snapshot starts again.
+const PIECE_ATTEMPTS: usize = 3;
+
+/// One member's way to the others.
+#[derive(Clone)]
+pub struct Peers {
+    pub member: Arc<Member>,
+    pub group: GroupId,
+    pub own_id: MemberId,
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, id: MemberId, node: &BasicNode) -> Peer {
+        Peer { from: self.clone(), id, address: node.addr.clone() }
+    }
+}
+
+pub struct Peer {
+    from: Peers,
+    id: MemberId,
+    address: String,
+}
+
+type Failure = Unreachable<Types>;
+
+fn failure(why: impl Into<String>) -> Failure {
+    Unreachable::new(&io::Error::other(why.into()))
+}
+
+impl Peer {
+    /// Returns the reply, and when its seal was first seen.
+    async fn call(&self, call: Call) -> Result<(Reply, Sighting<Option<Ballot>>), Failure> {
+        let Peers { member, group, own_id } = &self.from;
+        let is_heartbeat = matches!(&call, Call::Append(append) if append.entries.is_empty());
+        let limit = |bytes| if is_heartbeat { HEARTBEAT_CALL } else { write_call(bytes) };
+        let from_address = member.config.address.clone();
+        let envelope = Envelope { group: *group, from: *own_id, from_address, to: self.id };
+        let request = Request::Raft { envelope, call };
+        match member.call(&self.address, &request, limit).await.map_err(failure)? {
+            Response::Raft { seal, reply } => Ok((reply, self.sight(seal))),
+            _ => {
+                member.memory.lock().vanished.insert(self.id);
+                Err(failure(format!("{} has lost its disk", self.address)))
+            }
+        }
+    }
+
+    fn sight(&self, seal: Seal) -> Sighting<Option<Ballot>> {
+        let member = &self.from.member;
+        let now = {
+            let contents = member.store.contents();
+            let ballot = contents.vote.map(|vote| vote.leader_id);
+            Sighting { ballot, entries: contents.last_log_id().next_index() }
+        };
+        let mut memory = member.memory.lock();
+        let seen = memory.sightings.entry(self.id).or_insert((seal, now));
+        if seen.0 != seal {
+            *seen = (seal, now);
+        }
+        seen.1
+    }
+
+    fn may_acknowledge(&self, sighting: &Sighting<Option<Ballot>>, vote: &Vote) -> bool {
+        let committed = self.from.member.store.contents().committed.next_index();
+        sighting.admits_acknowledgement(&Some(vote.leader_id), committed)
+    }
+
+    fn not_counted(&self) -> Failure {
+        failure(format!("the answer of {} is not counted yet: a member restarted", self.address))
+    }
+
+    async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote, Failure> {
+        let mut rest = snapshot.snapshot;
+        let mut offset = 0;
+        loop {
+            let bytes = rest.split_to(rest.len().min(SNAPSHOT_PIECE_BYTES));
+            let is_last = rest.is_empty();
+            let piece = || {
+                let (meta, bytes) = (snapshot.meta.clone(), bytes.clone());
+                Call::Snapshot(SnapshotPiece { vote, meta, offset, bytes, is_last })
+            };
+            let mut answer = self.call(piece()).await;
+            for _ in 1..PIECE_ATTEMPTS {
+                if answer.is_err() {
+                    answer = self.call(piece()).await;
+                }
+            }
+            match answer? {
+                (Reply::PieceTaken, _) if !is_last => offset += bytes.len() as u64,
+                // A snapshot holds only committed entries, so its seal does not matter.
+                (Reply::SnapshotInstalled(vote), _) => return Ok(vote),
+                _ => return Err(self.not_counted()),
+            }
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let vote = request.vote;
+        match self.call(Call::Append(request)).await? {
+            (Reply::Appended(matched), sighting) if self.may_acknowledge(&sighting, &vote) => {
+                Ok(Ok(matched))
+            }
+            (Reply::Conflict(log_id), _) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
+            (Reply::HigherVote(vote), _) => Ok(Err(AppendError::HigherVote(vote))),
+            _ => Err(self.not_counted().into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let ballot = Some(request.vote.leader_id);
+        match self.call(Call::Vote(request)).await? {
+            (Reply::Vote(response), sighting)
+                if !response.vote_granted || sighting.admits_vote(&ballot) =>
+            {
+                Ok(response)
+            }
+            _ => Err(self.not_counted().into()),
+        }
+    }
+
+    /// This is also how a candidate comes to know the seals before its ballot begins.
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.call(Call::PreVote(request)).await? {
+            (Reply::Vote(response), _) => Ok(response),
+            _ => Err(self.not_counted().into()),
+        }
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            vote = self.send_snapshot(vote, snapshot) => Ok(SnapshotResponse::new(vote?)),
+        }
+    }
+}

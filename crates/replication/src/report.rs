@@ -1,0 +1,106 @@
+//! Turns what Raft and the lifecycle know into the [`Status`] that the user sees.
+
+use std::collections::BTreeMap;
+
+use openraft::{Instant, LogIdOptionExt, LogIndexOptionExt, ServerState};
+
+use crate::member::Member;
+use crate::timing::SILENCE;
+use crate::types::{MemberId, Membership, Metrics};
+use crate::{LogIndex, Seat, Standing, Status, Waiting};
+
+/// A member that lacks no more entries than this is keeping up.
+const MAX_LAG_ENTRIES: u64 = 256;
+
+/// Says why this server takes no part.
+pub fn wait_because(member: &Member, why: Waiting) {
+    let membership = member.store.contents().membership();
+    let mut status = member.status.borrow().clone();
+    status.standing = Standing::Waiting(why);
+    status.leader = None;
+    status.seats = seats(membership.membership(), |_| None);
+    publish(member, status);
+}
+
+/// Says that Raft is about to stop.
+pub fn stopped_leading(member: &Member) {
+    let mut status = member.status.borrow().clone();
+    if status.standing == Standing::Leader {
+        status.standing = Standing::Follower;
+    }
+    status.leader = None;
+    publish(member, status);
+}
+
+/// Says what Raft is doing.
+pub fn running(member: &Member, metrics: &Metrics) {
+    let membership = metrics.membership_config.membership();
+    let leads = metrics.state == ServerState::Leader;
+    let hears_leader = metrics.last_leader_contact.is_some_and(|at| at.elapsed() <= SILENCE);
+    let leader = if leads {
+        Some(member.config.address.clone())
+    } else {
+        let leader = metrics.current_leader.filter(|_| hears_leader);
+        leader.and_then(|id| Some(membership.get_node(&id)?.addr.clone()))
+    };
+    let caught_up = member.memory.lock().caught_up;
+    let standing = match (caught_up, membership.get_node(&metrics.id)) {
+        (true, _) if leads => Standing::Leader,
+        (true, Some(_)) if membership.voter_ids().any(|id| id == metrics.id) => Standing::Follower,
+        (true, Some(_)) => Standing::Learner,
+        (true, None) => Standing::Waiting(Waiting::NoSeat),
+        (false, _) if leads || hears_leader => Standing::Waiting(Waiting::CatchingUp),
+        (false, _) => Standing::Waiting(Waiting::NoLeader),
+    };
+    let seats = seats(membership, |id| leads.then(|| is_keeping_up(metrics, id)));
+    let applied = LogIndex(metrics.last_applied.index().unwrap_or(0));
+    publish(member, Status { standing, leader, term: metrics.current_term, seats, applied });
+}
+
+/// Whether a majority has answered this leader lately.
+pub fn has_majority(metrics: &Metrics) -> bool {
+    metrics.membership_config.voter_ids().eq([metrics.id])
+        || metrics.last_quorum_acked.is_some_and(|at| at.elapsed() <= SILENCE)
+}
+
+/// Whether a member has answered this leader lately.
+pub fn is_answering(metrics: &Metrics, id: MemberId) -> bool {
+    let answered = metrics.heartbeat.as_ref().and_then(|heartbeats| *heartbeats.get(&id)?);
+    id == metrics.id || answered.is_some_and(|at| at.elapsed() <= SILENCE)
+}
+
+/// Whether a member answers this leader, and holds the membership and nearly all of the log.
+pub fn is_keeping_up(metrics: &Metrics, id: MemberId) -> bool {
+    let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&id)?);
+    let holds_enough = matched >= *metrics.committed_membership_config.log_id()
+        && matched.next_index() + MAX_LAG_ENTRIES >= metrics.last_log_index.next_index();
+    id == metrics.id || (is_answering(metrics, id) && holds_enough)
+}
+
+/// While a seat passes from a lost disk to a new one, two members share its address.
+fn seats(membership: &Membership, keeping_up: impl Fn(MemberId) -> Option<bool>) -> Vec<Seat> {
+    let mut seats = BTreeMap::new();
+    for (id, node) in membership.nodes() {
+        let voter = membership.voter_ids().any(|voter| voter == *id);
+        let keeping_up = keeping_up(*id);
+        let address = node.addr.clone();
+        let seat = seats.entry(&node.addr).or_insert(Seat { address, voter, keeping_up });
+        seat.voter |= voter;
+        seat.keeping_up = seat.keeping_up.min(keeping_up);
+    }
+    seats.into_values().collect()
+}
+
+fn publish(member: &Member, new: Status) {
+    member.status.send_if_modified(|status| {
+        if (&status.standing, &status.leader) != (&new.standing, &new.leader) {
+            match &new.standing {
+                Standing::Waiting(why) => tracing::info!("{why}"),
+                standing => tracing::info!(?standing, leader = new.leader, term = new.term),
+            }
+        }
+        let changed = *status != new;
+        *status = new;
+        changed
+    });
+}

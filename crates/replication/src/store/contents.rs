@@ -1,0 +1,109 @@
+//! Everything that a member stores, as it is held in memory, and the records that change it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use openraft::{EntryPayload, LogIdOptionExt};
+use serde::{Deserialize, Serialize};
+
+use crate::types::{Charter, Entry, LogId, MemberId, SnapshotMeta, StoredMembership, Vote};
+
+/// Who a disk belongs to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub member: MemberId,
+    /// `None` for a founder that has not seen the group yet.
+    pub charter: Option<Charter>,
+    /// The [`Disk::birthmark`](crate::Disk::birthmark) on which this member last caught up.
+    pub birthmark: u64,
+}
+
+/// The state machine as of one entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Image {
+    pub meta: SnapshotMeta,
+    pub state: Bytes,
+}
+
+/// One change. The log file is a sequence of these.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    Identity(Identity),
+    Vote(Vote),
+    Committed(Option<LogId>),
+    Entry(Entry),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+    /// Drops the entries up to this one, which a snapshot holds.
+    Purge(LogId),
+}
+
+#[derive(Debug, Default)]
+pub struct Contents {
+    /// `None` if the disk is empty or unreadable.
+    pub identity: Option<Identity>,
+    pub vote: Option<Vote>,
+    pub committed: Option<LogId>,
+    pub purged: Option<LogId>,
+    pub entries: BTreeMap<u64, Entry>,
+    /// Set only once it is durable.
+    pub image: Option<Image>,
+}
+
+impl Contents {
+    pub fn apply(&mut self, record: Record) {
+        match record {
+            Record::Identity(identity) => self.identity = Some(identity),
+            Record::Vote(vote) => self.vote = Some(vote),
+            Record::Committed(committed) => self.committed = committed,
+            Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
+            Record::Truncate(from) => drop(self.entries.split_off(&from)),
+            Record::Purge(last) => {
+                self.entries = self.entries.split_off(&last.index.saturating_add(1));
+                self.purged = self.purged.max(Some(last));
+            }
+        }
+    }
+
+    /// The records that make these contents again, beside the snapshot.
+    pub fn records(&self) -> Vec<Record> {
+        let entries = self.entries.range(self.imaged().next_index()..);
+        (self.identity.clone().map(Record::Identity).into_iter())
+            .chain(self.vote.map(Record::Vote))
+            .chain(self.imaged().map(Record::Purge))
+            .chain(entries.map(|(_, entry)| Record::Entry(entry.clone())))
+            .chain([Record::Committed(self.committed)])
+            .collect()
+    }
+
+    pub fn member(&self) -> Option<MemberId> {
+        self.identity.as_ref().map(|identity| identity.member)
+    }
+
+    pub fn charter(&self) -> Option<&Charter> {
+        self.identity.as_ref()?.charter.as_ref()
+    }
+
+    /// The last entry that the snapshot holds.
+    pub fn imaged(&self) -> Option<LogId> {
+        self.image.as_ref()?.meta.last_log_id
+    }
+
+    pub fn last_log_id(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
+    }
+
+    /// The last membership, committed or not.
+    pub fn membership(&self) -> StoredMembership {
+        let mut newest_first = self.entries.range(self.imaged().next_index()..).rev();
+        newest_first
+            .find_map(|(_, entry)| match &entry.payload {
+                EntryPayload::Membership(membership) => {
+                    Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
+                }
+                _ => None,
+            })
+            .or_else(|| Some(self.image.as_ref()?.meta.last_membership.clone()))
+            .unwrap_or_default()
+    }
+}

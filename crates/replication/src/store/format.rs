@@ -1,0 +1,131 @@
+//! The two files, `log` and `snapshot`, and what can be told from reading them.
+//!
+//! Both are sequences of frames: a length, a checksum of the length, a checksum of the payload,
+//! and the payload. The first frame names the format and its version. In `snapshot` one more
+//! follows. In `log` each further frame is one write's records, so a power loss can tear only the
+//! last. A bad last frame therefore leaves an *old* disk, which every start allows for. A bad
+//! frame with a good one after it is damage, and the whole disk counts as lost.
+
+use std::io;
+
+use bytes::Bytes;
+use openraft::LogIdOptionExt;
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::contents::{Contents, Image, Record};
+use crate::types::Vote;
+
+pub const LOG: &str = "log";
+pub const SNAPSHOT: &str = "snapshot";
+
+const FORMAT: &[u8] = b"shoal raft 1";
+const HEADER_BYTES: usize = 24;
+
+/// Why the files cannot be used.
+#[derive(Debug)]
+pub enum Unreadable {
+    Damaged(&'static str),
+    /// Intact, but of another release. It must not be mistaken for damage and overwritten.
+    OtherFormat(io::Error),
+}
+
+/// A frame to append to a file.
+pub fn frame(payload: &impl Serialize) -> Bytes {
+    push_frame(Vec::new(), payload).into()
+}
+
+/// A whole file.
+pub fn file(payload: &impl Serialize) -> Bytes {
+    let mut bytes = [&[0; HEADER_BYTES], FORMAT].concat();
+    seal_frame(&mut bytes);
+    push_frame(bytes, payload).into()
+}
+
+fn push_frame(mut bytes: Vec<u8>, payload: &impl Serialize) -> Vec<u8> {
+    let start = bytes.len();
+    bytes.resize(start + HEADER_BYTES, 0);
+    let mut bytes = postcard::to_extend(payload, bytes).expect("records are plain data");
+    seal_frame(&mut bytes[start..]);
+    bytes
+}
+
+fn seal_frame(frame: &mut [u8]) {
+    let (header, payload) = frame.split_at_mut(HEADER_BYTES);
+    let length = (payload.len() as u64).to_le_bytes();
+    let words = [length, xxh3_64(&length).to_le_bytes(), xxh3_64(payload).to_le_bytes()];
+    header.copy_from_slice(words.as_flattened());
+}
+
+/// The payload of the frame at the start of `bytes`, and what follows it.
+fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, rest) = bytes.split_first_chunk::<8>()?;
+    let (length_checksum, rest) = rest.split_first_chunk::<8>()?;
+    let (checksum, rest) = rest.split_first_chunk::<8>()?;
+    if xxh3_64(length) != u64::from_le_bytes(*length_checksum) {
+        return None;
+    }
+    let (payload, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
+    (xxh3_64(payload) == u64::from_le_bytes(*checksum)).then_some((payload, rest))
+}
+
+/// The payloads after the first frame: at least one, since a file is created whole.
+fn payloads(file: &[u8]) -> Result<Vec<&[u8]>, Unreadable> {
+    let (format, mut rest) = split_frame(file).ok_or(Unreadable::Damaged("a bad file header"))?;
+    if format != FORMAT {
+        let found = String::from_utf8_lossy(format);
+        let message = format!("its files are in the format {found:?} of another release");
+        return Err(Unreadable::OtherFormat(io::Error::other(message)));
+    }
+    let mut payloads = Vec::new();
+    while let Some((payload, after)) = split_frame(rest) {
+        payloads.push(payload);
+        rest = after;
+    }
+    if payloads.is_empty() || (1..rest.len()).any(|at| split_frame(&rest[at..]).is_some()) {
+        return Err(Unreadable::Damaged("a frame that fails its checksum"));
+    }
+    Ok(payloads)
+}
+
+/// Reads both files. Either may be missing.
+pub fn parse(log: Option<&[u8]>, snapshot: Option<&[u8]>) -> Result<Contents, Unreadable> {
+    let garbled = |_| Unreadable::Damaged("a frame that does not decode");
+    let mut contents = Contents::default();
+    for payload in log.map(payloads).transpose()?.unwrap_or_default() {
+        let records: Vec<Record> = postcard::from_bytes(payload).map_err(garbled)?;
+        records.into_iter().for_each(|record| contents.apply(record));
+    }
+    if let Some(snapshot) = snapshot {
+        contents.image =
+            postcard::from_bytes::<Option<Image>>(payloads(snapshot)?[0]).map_err(garbled)?;
+    }
+    join_log_to_snapshot(&mut contents)?;
+    Ok(contents)
+}
+
+/// The snapshot is written first, so the log may be behind it, but never the other way round.
+fn join_log_to_snapshot(contents: &mut Contents) -> Result<(), Unreadable> {
+    if contents.purged > contents.imaged() {
+        return Err(Unreadable::Damaged("a snapshot older than the start of the log"));
+    }
+    if let Some(imaged) = contents.imaged() {
+        if contents.identity.is_none() {
+            return Err(Unreadable::Damaged("a snapshot without a log"));
+        }
+        if contents.entries.get(&imaged.index).is_some_and(|entry| entry.log_id != imaged) {
+            contents.entries.clear();
+        }
+        contents.apply(Record::Purge(imaged));
+    }
+    if !contents.entries.keys().zip(contents.purged.next_index()..).all(|(key, at)| *key == at) {
+        return Err(Unreadable::Damaged("a gap in the log"));
+    }
+    // Raft expects a vote no older than the log, which a snapshot ahead of the log file can upset.
+    if let Some(last) = contents.last_log_id()
+        && contents.vote.is_some_and(|vote| vote.leader_id < last.leader_id)
+    {
+        contents.vote = Some(Vote { leader_id: last.leader_id, committed: false });
+    }
+    Ok(())
+}

@@ -1,0 +1,108 @@
+//! The one task that writes the log file, and now and then reads both files back.
+
+use std::{io, mem};
+
+use tokio::time::{Instant, timeout_at};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use super::format::{self, LOG, SNAPSHOT};
+use super::{Due, Record, Store};
+use crate::timing::SCRUB;
+
+struct Writer {
+    store: Store,
+    /// The checksum of all that the log file should hold.
+    log_checksum: Xxh3,
+}
+
+pub async fn run(store: Store) {
+    let mut writer = Writer { store: store.clone(), log_checksum: Xxh3::new() };
+    let mut next_scrub = Instant::now() + SCRUB;
+    loop {
+        timeout_at(next_scrub, store.0.work.notified()).await.ok();
+        if Instant::now() >= next_scrub {
+            writer.scrub().await;
+            next_scrub = Instant::now() + SCRUB;
+        }
+        let (waiting, closed) = {
+            let mut state = store.0.state.lock();
+            (mem::take(&mut state.waiting), state.closed)
+        };
+        if !waiting.is_empty() {
+            let result = writer.write().await.inspect_err(|error| store.fail(error));
+            for done in waiting {
+                done(result.as_ref().map_err(|error| io::Error::other(error.to_string())).copied());
+            }
+        }
+        if closed {
+            return;
+        }
+    }
+}
+
+impl Writer {
+    /// Makes durable everything that was in memory when it was called.
+    async fn write(&mut self) -> io::Result<()> {
+        let shared = &self.store.0;
+        let (due, records) = {
+            let mut state = shared.state.lock();
+            if let Some(failure) = &state.failure {
+                return Err(io::Error::other(failure.clone()));
+            }
+            (mem::replace(&mut state.due, Due::Append), mem::take(&mut state.unwritten))
+        };
+        match due {
+            Due::Append => self.append(&records).await,
+            Due::Log => self.replace_log().await,
+            Due::BothFiles => {
+                self.replace_snapshot().await?;
+                self.replace_log().await
+            }
+        }
+    }
+
+    async fn append(&mut self, records: &[Record]) -> io::Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let frame = format::frame(&records);
+        self.log_checksum.update(&frame);
+        self.store.0.disk.append(LOG, frame).await
+    }
+
+    async fn replace_log(&mut self) -> io::Result<()> {
+        let records = {
+            let mut state = self.store.0.state.lock();
+            state.unwritten.clear();
+            state.contents.records()
+        };
+        let file = format::file(&records);
+        self.log_checksum.reset();
+        self.log_checksum.update(&file);
+        self.store.0.disk.replace(LOG, file).await
+    }
+
+    async fn replace_snapshot(&self) -> io::Result<()> {
+        let mut checksum = self.store.0.snapshot_file.lock().await;
+        let image = self.store.contents().image.clone();
+        *checksum = Some(self.store.write_image(image.as_ref()).await?);
+        Ok(())
+    }
+
+    async fn scrub(&mut self) {
+        let store = self.store.clone();
+        if store.0.state.lock().due == Due::BothFiles {
+            return;
+        }
+        let Ok(snapshot_checksum) = store.0.snapshot_file.try_lock() else { return };
+        let checksum_of =
+            async |name| store.0.disk.read(name).await.ok().flatten().map(|file| xxh3_64(&file));
+        if checksum_of(LOG).await != Some(self.log_checksum.digest())
+            || checksum_of(SNAPSHOT).await != *snapshot_checksum
+        {
+            tracing::warn!("the group's files have changed on the disk, and are written again");
+            store.0.state.lock().due = Due::BothFiles;
+            store.when_durable(Box::new(drop));
+        }
+    }
+}

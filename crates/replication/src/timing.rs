@@ -1,0 +1,48 @@
+//! Every duration of the protocol, side by side because they depend on each other.
+//!
+//! None of them matters to safety. A follower stands for election 0.8 to 1 s after it last heard
+//! its leader (a lease of `ELECTION_MAX`, then a timeout), and only if a majority has not heard it
+//! either. So a busy machine may miss seven heartbeats in a row without causing an election.
+
+use std::time::Duration;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+pub const HEARTBEAT: Duration = ms(100);
+pub const ELECTION_MIN: Duration = ms(300);
+pub const ELECTION_MAX: Duration = ms(500);
+
+/// A leader that no majority answers for this long steps down, and a follower stops naming it. A
+/// leader that can send but not receive would otherwise hold its followers for ever.
+pub const SILENCE: Duration = ms(800);
+
+/// One heartbeat is in flight to a follower at a time, so a lost one must be given up early.
+pub const HEARTBEAT_CALL: Duration = ms(400);
+
+/// For a call that the peer answers from memory.
+pub const QUESTION_CALL: Duration = ms(600);
+
+/// For a call that the peer answers after a write of `bytes`.
+pub fn write_call(bytes: usize) -> Duration {
+    ms(1500 + bytes as u64 / 256)
+}
+
+/// Between attempts at whatever a member is waiting for.
+pub const RETRY: Duration = ms(100);
+
+/// Between looks at something that seldom changes, such as a full disk or a lost seat.
+pub const SLOW_RETRY: Duration = ms(1000);
+
+/// A member without a leader for this long asks the others whether it has missed something.
+pub const LEADERLESS: Duration = ms(2500);
+
+/// How long a proposal or a read may take before its outcome is called unknown.
+pub const DECISION: Duration = ms(3000);
+
+/// How long a learner that keeps answering may take to catch up.
+pub const CATCH_UP: Duration = ms(60_000);
+
+/// Between readings of the files, which would otherwise rot unseen until the next start.
+pub const SCRUB: Duration = ms(10_000);

@@ -1,0 +1,121 @@
+//! The messages between members: a version byte, the message in postcard, and a checksum.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::MAX_MESSAGE_BYTES;
+use crate::seal::Seal;
+use crate::types::{
+    Charter, GroupId, LogId, MemberId, SnapshotMeta, StoredMembership, Types, Vote,
+};
+
+const VERSION: u8 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Asks whoever is at an address what it knows.
+    Hello,
+    /// The same, after breaking the seals of all but these members.
+    Testify { group: GroupId, heard: BTreeSet<MemberId> },
+    /// Asks a server without a seat to take a new identity, for which the leader will make one.
+    Enlist(Enlistment),
+    /// Raft's own traffic.
+    Raft { envelope: Envelope, call: Call },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Enlistment {
+    pub charter: Charter,
+    /// Committed, so a member that is not in it never will be again.
+    pub membership: StoredMembership,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    pub group: GroupId,
+    pub from: MemberId,
+    pub from_address: String,
+    pub to: MemberId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Call {
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Append(AppendEntriesRequest<Types>),
+    Snapshot(SnapshotPiece),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SnapshotPiece {
+    pub vote: Vote,
+    pub meta: SnapshotMeta,
+    pub offset: u64,
+    pub bytes: Bytes,
+    pub is_last: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Response {
+    /// A founder that knows of no group, and has stored this identity.
+    Founder { member: MemberId, founders: BTreeSet<String> },
+    /// A member of some group.
+    Member(Box<Testimony>),
+    /// Not the member asked for, or no member at all.
+    Stranger,
+    /// The identity taken on enlisting.
+    Enlisted(MemberId),
+    /// Raft's answer.
+    Raft { seal: Seal, reply: Reply },
+    /// It cannot say, or will not.
+    Declined(String),
+}
+
+/// What a member remembers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    pub member: MemberId,
+    /// Drawn anew by every process.
+    pub life: u64,
+    /// It runs on a copy of its disk, and has not caught up.
+    pub doubtful: bool,
+    pub charter: Charter,
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+    /// The last in its log, committed or not.
+    pub membership: StoredMembership,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Vote(VoteResponse<Types>),
+    Appended(Option<LogId>),
+    Conflict(LogId),
+    HigherVote(Vote),
+    PieceTaken,
+    SnapshotInstalled(Vote),
+}
+
+pub fn encode(message: &impl Serialize) -> Bytes {
+    let mut bytes = postcard::to_extend(message, vec![VERSION]).expect("messages are plain data");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes.into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    if bytes.len() > MAX_MESSAGE_BYTES {
+        return Err(format!("a message of {} bytes is over the limit", bytes.len()));
+    }
+    match bytes.split_last_chunk() {
+        Some((body, checksum)) if xxh3_64(body) == u64::from_le_bytes(*checksum) => match body {
+            [VERSION, message @ ..] => postcard::from_bytes(message).map_err(|e| e.to_string()),
+            _ => Err(format!("a message is not of version {VERSION}: run one release everywhere")),
+        },
+        _ => Err("a message fails its checksum".into()),
+    }
+}
