@@ -20,7 +20,7 @@ use crate::catalog::{Mirror, Proposer};
 use crate::gateway::Gateway;
 use crate::reads::Reads;
 use crate::replicas::holdings::Held;
-use crate::replicas::live::Network;
+use crate::replicas::live::{Catalog, Network};
 use crate::replicas::{Ports, Replicas, Threads};
 
 /// What those parts are given.
@@ -50,8 +50,7 @@ impl Serving {
         let Context { me, floor, data, mirror, proposer, dialer } = context;
         let ports = Ports {
             me,
-            state: mirror.watch(),
-            leader: Arc::new(proposer),
+            catalog: Arc::new(Catalog { mirror: mirror.clone(), proposer }),
             peers: Arc::new(Network::new(mirror.clone(), dialer)),
             disk: Arc::new(Threads),
         };

@@ -38,6 +38,12 @@ pub(crate) struct Tally {
     pub self_loops: u64,
 }
 
+impl Tally {
+    pub fn edge_ends(&self, schema: &Schema) -> u64 {
+        self.entries + if schema.directed { self.entries } else { self.self_loops }
+    }
+}
+
 /// What the base's files hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Layout {
@@ -108,6 +114,11 @@ impl Manifest {
     /// The length of all the files.
     pub fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.bytes).sum()
+    }
+
+    /// The nodes and the [edge ends](crate::Stats::edge_ends) in the base, which is all of an import.
+    pub fn base_size(&self) -> (u64, u64) {
+        (self.layout.tally.nodes.into(), self.layout.tally.edge_ends(&self.schema))
     }
 
     pub(crate) fn files_of(&self, kind: Kind) -> impl DoubleEndedIterator<Item = &FileEntry> {

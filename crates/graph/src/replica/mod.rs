@@ -188,8 +188,7 @@ impl Replica {
         Stats {
             nodes,
             entries,
-            edge_ends: entries
-                + if self.schema.directed { entries } else { state.tally.self_loops },
+            edge_ends: state.tally.edge_ends(&self.schema),
             memory_bytes: files.sum::<u64>() + written_rows + delta + unsaved,
             disk_bytes: manifest.bytes(),
         }

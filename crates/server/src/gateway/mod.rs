@@ -92,9 +92,9 @@ impl Gateway {
     async fn schema(&self, deadline: Instant) -> Result<Schema, Error> {
         let mut state = self.ports().state();
         if state.newest() < Epoch::IMPORT {
-            let newest = self.ports().leader.newest_epoch(deadline).await?;
-            let heard = self.ports().state_where(deadline, |state| state.newest() >= newest).await;
-            state = heard.ok_or_else(out_of_touch)?;
+            let newest = self.ports().catalog.newest_epoch(deadline).await?;
+            let heard = self.ports().state_where(|state| state.newest() >= newest);
+            state = timeout_at(deadline, heard).await.map_err(|_| out_of_touch())?;
         }
         let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
         schema.copied().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
@@ -134,7 +134,7 @@ impl Gateway {
         ids: &[NodeId],
         deadline: Instant,
     ) -> Result<Vec<Handle>, Error> {
-        let newest = self.ports().leader.newest_epoch(deadline).await?;
+        let newest = self.ports().catalog.newest_epoch(deadline).await?;
         let found = self.directory.locate(schema, ids, newest, deadline).await?;
         let unknown = ids.iter().zip(&found).filter(|(_, handle)| handle.is_none());
         let mut unknown: Vec<NodeId> = unknown.map(|(&id, _)| id).collect();
@@ -175,18 +175,18 @@ impl Gateway {
                 nodes,
                 edges: split.edges,
             };
-            let refusal = match self.ports().leader.propose(Command::Commit(commit), deadline).await
-            {
-                Ok(Outcome::Committed(ack)) => return Ok(ack),
-                Ok(other) => unreachable!("a commit was answered with {other:?}"),
-                Err(ProposeError::Refused(refusal)) => refusal,
-                Err(ProposeError::InDoubt(cause)) => {
-                    return Err(Error::WriteInDoubt { key: name.key, cause });
-                }
-                Err(error) => {
-                    return Err(Error::unavailable(format!("nothing was written: {error}")));
-                }
-            };
+            let refusal =
+                match self.ports().catalog.propose(Command::Commit(commit), deadline).await {
+                    Ok(Outcome::Committed(ack)) => return Ok(ack),
+                    Ok(other) => unreachable!("a commit was answered with {other:?}"),
+                    Err(ProposeError::Refused(refusal)) => refusal,
+                    Err(ProposeError::InDoubt(cause)) => {
+                        return Err(Error::WriteInDoubt { key: name.key, cause });
+                    }
+                    Err(error) => {
+                        return Err(Error::unavailable(format!("nothing was written: {error}")));
+                    }
+                };
             let partitions = match &refusal {
                 Refusal::KeyReused => return Err(Error::InvalidArgument(refusal.to_string())),
                 Refusal::Fenced => Vec::new(),
@@ -195,8 +195,8 @@ impl Gateway {
             };
             // The catalog knew something that `state` did not.
             let newer =
-                self.ports().state_where(deadline, |new| new.revision > state.revision).await;
-            if newer.is_none() || Instant::now() + RETRY >= deadline {
+                timeout_at(deadline, self.ports().catalog.state_after(state.revision)).await;
+            if newer.is_err() || Instant::now() + RETRY >= deadline {
                 return Err(Error::Unavailable { partitions, message: refusal.to_string() });
             }
             sleep(RETRY).await;

@@ -137,9 +137,9 @@ impl Replicas {
         let dirs: Vec<(PartitionId, _)> =
             held.map(|partition| (partition, self.home(graph, partition).uploaded())).collect();
         let describe = |(partition, dir): (PartitionId, std::path::PathBuf)| {
-            let manifest = Digest::of(&Manifest::read(&dir).ok()?.encode());
-            let stats = Replica::open(&dir).ok()?.stats();
-            Some(Upload { partition, manifest, nodes: stats.nodes, edge_ends: stats.edge_ends })
+            let manifest = Manifest::read(&dir).ok()?;
+            let (nodes, edge_ends) = manifest.base_size();
+            Some(Upload { partition, manifest: Digest::of(&manifest.encode()), nodes, edge_ends })
         };
         let job = move || dirs.into_iter().filter_map(describe).collect();
         Surveyed { receipt: self.ports.me, uploads: self.ports.disk.run(job).await }

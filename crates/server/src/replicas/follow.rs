@@ -52,10 +52,9 @@ impl<'a> Follower<'a> {
 
     /// Follows until only a copy can help, and returns the epoch which that copy must reach.
     pub async fn run(mut self) -> Epoch {
-        let mut states = self.replicas.ports.state.clone();
         let mut retained = None;
         loop {
-            let state = states.borrow_and_update().clone();
+            let state = self.replicas.ports.state();
             let applied = self.replica.applied();
             if !state.log.covers(self.slot.partition, applied) {
                 return applied.next();
@@ -65,14 +64,10 @@ impl<'a> Follower<'a> {
             let retention = Some((state.horizon, state.layout.version));
             if retained != retention {
                 retained = retention;
-                let (replica, state) = (self.replica.clone(), state.clone());
-                let retain = move || replica.retain(state.horizon, &state.pinned());
-                self.replicas.ports.disk.run(retain).await;
+                self.replica.retain(state.horizon, &state.pinned());
             }
             if applied >= state.newest() {
-                if states.changed().await.is_err() {
-                    std::future::pending::<()>().await;
-                }
+                self.replicas.ports.catalog.state_after(state.revision).await;
             } else if let Some(epoch) = self.advance(&state).await {
                 return epoch;
             }
@@ -131,8 +126,7 @@ impl<'a> Follower<'a> {
 
     /// Whether these parts are here, or arrive in a moment.
     async fn await_parts(&self, writes: &[WriteId]) -> bool {
-        let mut arrivals = self.replicas.parts.arrivals();
-        let all_here = arrivals.wait_for(|()| writes.iter().all(|&write| self.has(write)));
+        let all_here = self.replicas.parts.until(|| writes.iter().all(|&write| self.has(write)));
         timeout(THIRD_STORE, all_here).await.is_ok()
     }
 

@@ -55,10 +55,6 @@ impl Holdings for Held {
     }
 
     fn damaged(&self, partition: PartitionId, damage: &str) {
-        if let Some(slot) = self.replicas.slot(partition)
-            && let Some(replica) = slot.replica()
-        {
-            slot.condemn(&replica, &damage);
-        }
+        self.replicas.condemn(partition, damage);
     }
 }

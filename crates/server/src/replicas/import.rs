@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Command, Graph, ImportedPartition, Outcome, Receipt, Refusal};
-use shoal_graph::{GraphId, Manifest, PartitionId, Schema};
+use shoal_graph::{Epoch, GraphId, Manifest, PartitionId, Schema};
 use shoal_protocol::proto::import_server::Import;
 use shoal_protocol::proto::{
     AbortImportReply, AbortImportRequest, BeginImportReply, BeginImportRequest, CommitImportReply,
@@ -126,7 +126,7 @@ impl Replicas {
         if graph.manifests.is_some() {
             return Ok(None);
         }
-        if manifest.schema != graph.schema || manifest.epoch != shoal_graph::Epoch::IMPORT {
+        if manifest.schema != graph.schema || manifest.epoch != Epoch::IMPORT {
             return Err(invalid("the manifest is not of the import that was begun".to_owned()));
         }
         if !self.ports.state().layout.held_by(self.ports.me.server).any(|held| held == partition) {
@@ -207,16 +207,16 @@ impl Replicas {
     }
 
     async fn decide(&self, command: Command, deadline: Instant) -> Result<Outcome, Error> {
-        Ok(self.ports.leader.propose(command, deadline).await?)
+        Ok(self.ports.catalog.propose(command, deadline).await?)
     }
 
     /// The graph of this id, once this server has heard of it.
     async fn graph(&self, id: GraphId) -> Result<Graph, Error> {
         let is_it = |schema: &Schema| schema.graph == id;
-        let heard =
-            self.ports.state_where(Instant::now() + HEARING, |s| s.schema().is_some_and(is_it));
-        heard.await.and_then(|state| state.layout.graph.clone()).ok_or_else(|| {
-            if self.ports.state().newest() > shoal_graph::Epoch(0) {
+        let heard = self.ports.state_where(|state| state.schema().is_some_and(is_it));
+        let state = timeout(HEARING, heard).await.ok();
+        state.and_then(|state| state.layout.graph.clone()).ok_or_else(|| {
+            if self.ports.state().newest() > Epoch(0) {
                 return invalid(Refusal::AlreadyImported.to_string());
             }
             Error::unavailable("this server knows of no such import: begin it again")

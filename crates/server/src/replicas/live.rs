@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use shoal_catalog::{Command, Outcome};
+use shoal_catalog::{Command, Outcome, State};
 use shoal_graph::Epoch;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::ReplicaMessage;
@@ -22,17 +22,30 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tonic::{Request, Response, Status, async_trait};
 
-use super::{Disk, Job, Lane, Leader, Peers, Replicas};
+use super::{CatalogLink, Disk, Job, Lane, Peers, Replicas};
 use crate::catalog::{Mirror, ProposeError, Proposer};
 
+pub(crate) struct Catalog {
+    pub mirror: Mirror,
+    pub proposer: Proposer,
+}
+
 #[async_trait]
-impl Leader for Proposer {
+impl CatalogLink for Catalog {
+    fn state(&self) -> Arc<State> {
+        self.mirror.state()
+    }
+
+    async fn state_after(&self, revision: u64) -> Arc<State> {
+        self.mirror.wait_for(move |state| state.revision > revision).await
+    }
+
     async fn propose(&self, command: Command, deadline: Instant) -> Result<Outcome, ProposeError> {
-        Proposer::propose(self, command, deadline).await
+        self.proposer.propose(command, deadline).await
     }
 
     async fn newest_epoch(&self, deadline: Instant) -> Result<Epoch, Error> {
-        Proposer::newest_epoch(self, deadline).await
+        self.proposer.newest_epoch(deadline).await
     }
 }
 

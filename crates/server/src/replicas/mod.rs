@@ -40,7 +40,7 @@ use tokio::time::Instant;
 use self::folder::Home;
 pub use self::live::Threads;
 pub use self::parts::{Appender, PartName, PartStore, SealedPart};
-pub use self::ports::{Disk, Job, Lane, Leader, Peers, Ports};
+pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
 use self::slot::Slot;
 use crate::admin::ReplicaReport;
 pub use crate::catalog::ProposeError;
@@ -61,7 +61,7 @@ pub struct Replicas {
 impl Replicas {
     /// Opens what `data` holds. Nothing happens unless the future, which never ends, is polled.
     ///
-    /// `ports.state` must show this run already, and `floor` must be the newest epoch as of the entry
+    /// The mirror must show this run already, and `floor` must be the newest epoch as of the entry
     /// that gave the run its incarnation: any later commit has counted no earlier run's receipt.
     pub async fn open(
         data: &Path,
@@ -86,6 +86,15 @@ impl Replicas {
     /// The replica of a partition, if this server has one that may answer.
     pub fn serving(&self, partition: PartitionId) -> Option<Arc<Replica>> {
         self.slot(partition)?.serving()
+    }
+
+    /// Stops using a partition's replica, in which a read has met damage, and has it repaired.
+    pub fn condemn(&self, partition: PartitionId, damage: &str) {
+        if let Some(slot) = self.slot(partition)
+            && let Some(replica) = slot.replica()
+        {
+            slot.condemn(&replica, &damage);
+        }
     }
 
     pub(crate) fn ports(&self) -> &Ports {
@@ -124,7 +133,7 @@ impl Replicas {
         tasks.spawn(self.clone().scrub());
         tasks.spawn(self.clone().sweep_parts());
         tasks.spawn(self.clone().report());
-        let (mut states, mut keepers) = (self.ports.state.clone(), BTreeMap::new());
+        let mut keepers = BTreeMap::new();
         loop {
             let layout = self.rearrange(&mut tasks, &mut keepers).await;
             tokio::select! {
@@ -134,7 +143,7 @@ impl Replicas {
                         std::panic::resume_unwind(panic);
                     }
                 }
-                true = async { states.wait_for(|new| new.layout.version != layout).await.is_ok() } => {}
+                _ = self.ports.state_where(|new| new.layout.version != layout) => {}
             }
         }
     }

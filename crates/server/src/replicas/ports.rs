@@ -12,7 +12,7 @@ use bytes::Bytes;
 use shoal_catalog::{Command, Outcome, Receipt, State};
 use shoal_graph::Epoch;
 use shoal_protocol::{Error, ServerId};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tonic::async_trait;
 
@@ -23,10 +23,8 @@ use crate::catalog::ProposeError;
 pub struct Ports {
     /// The server, and the incarnation that the catalog gave to this run.
     pub me: Receipt,
-    /// The catalog as last heard. It never goes back.
-    pub state: watch::Receiver<Arc<State>>,
-    /// The way to the catalog's leader.
-    pub leader: Arc<dyn Leader>,
+    /// The way to the catalog.
+    pub catalog: Arc<dyn CatalogLink>,
     /// The way to other servers.
     pub peers: Arc<dyn Peers>,
     /// Where blocking work is done.
@@ -35,24 +33,26 @@ pub struct Ports {
 
 impl Ports {
     pub(crate) fn state(&self) -> Arc<State> {
-        self.state.borrow().clone()
+        self.catalog.state()
     }
 
-    /// The first state that passes `test`, unless the deadline comes first.
-    pub(crate) async fn state_where(
-        &self,
-        deadline: Instant,
-        test: impl Fn(&State) -> bool,
-    ) -> Option<Arc<State>> {
-        let mut states = self.state.clone();
-        let found = tokio::time::timeout_at(deadline, states.wait_for(|state| test(state))).await;
-        Some(found.ok()?.ok()?.clone())
+    /// The first state that passes `test`.
+    pub(crate) async fn state_where(&self, test: impl Fn(&State) -> bool) -> Arc<State> {
+        let mut state = self.state();
+        while !test(&state) {
+            state = self.catalog.state_after(state.revision).await;
+        }
+        state
     }
 }
 
-/// The catalog's leader, wherever it is.
+/// The catalog: this server's mirror of it, and its leader, wherever that is.
 #[async_trait]
-pub trait Leader: Send + Sync {
+pub trait CatalogLink: Send + Sync {
+    /// The catalog as last heard. It never goes back.
+    fn state(&self) -> Arc<State>;
+    /// Waits until that is past a revision.
+    async fn state_after(&self, revision: u64) -> Arc<State>;
     /// Has a command decided.
     async fn propose(&self, command: Command, deadline: Instant) -> Result<Outcome, ProposeError>;
     /// An epoch that holds every write acknowledged before this call.

@@ -104,7 +104,8 @@ impl Replicas {
     /// Tells the catalog of new checkpoints, and of moves that this server can finish.
     pub(super) async fn report(self: Arc<Self>) {
         let (by, mut reported) = (self.ports.me, None);
-        let propose = |command| self.ports.leader.propose(command, Instant::now() + REPORT_TIMEOUT);
+        let propose =
+            |command| self.ports.catalog.propose(command, Instant::now() + REPORT_TIMEOUT);
         loop {
             sleep(TICK).await;
             let (state, mut checkpoints) = (self.ports.state(), Vec::new());

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use shoal_catalog::WriteId;
 use shoal_graph::PartitionId;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -83,7 +83,7 @@ pub struct PartStore {
     room: Arc<Semaphore>,
     /// Bounded by `room`.
     queue: mpsc::UnboundedSender<Put>,
-    arrivals: watch::Sender<()>,
+    arrivals: Notify,
 }
 
 /// The one task that appends. The store takes no parts unless [`Appender::run`] is running.
@@ -113,7 +113,7 @@ impl PartStore {
             closed: Mutex::new(closed),
             room: Arc::new(Semaphore::new(QUEUE_BYTES)),
             queue: sender,
-            arrivals: watch::Sender::new(()),
+            arrivals: Notify::new(),
         });
         let next_file = numbers.last().map_or(0, |last| last.saturating_add(1));
         Ok((store.clone(), Appender { store, queue, next_file, open: None }))
@@ -152,9 +152,15 @@ impl PartStore {
         part
     }
 
-    /// Changes whenever parts have been added.
-    pub(crate) fn arrivals(&self) -> watch::Receiver<()> {
-        self.arrivals.subscribe()
+    /// Waits until `test` passes, trying it whenever parts have been added.
+    pub(crate) async fn until(&self, test: impl Fn() -> bool) {
+        loop {
+            let arrival = self.arrivals.notified();
+            if test() {
+                return;
+            }
+            arrival.await;
+        }
     }
 
     /// Deletes the closed files that hold no part of a needed write. Blocks.
@@ -237,7 +243,7 @@ impl Appender {
         let (file, _) = self.open.insert((file, until));
         // A replica may apply a part before it is synced here: it does so only once it is committed.
         self.store.index.lock().extend(places?);
-        self.store.arrivals.send_replace(());
+        self.store.arrivals.notify_waiters();
         disk.sync(&file.path, file.file.clone()).await
     }
 }
