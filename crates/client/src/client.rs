@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use shoal_graph::{Epoch, PartitionId, Schema};
-use shoal_protocol::{ClusterMap, Dialer, Error};
+use shoal_protocol::{ClusterMap, Dialer, Error, ServerId};
 
 use crate::options::Deadline;
 use crate::process::PerProcess;
@@ -72,6 +72,11 @@ impl Client {
     /// The shape of the graph.
     pub fn schema(&self) -> Schema {
         self.cluster.schema
+    }
+
+    /// The servers in the roster, when this client last heard.
+    pub fn servers(&self) -> Vec<ServerId> {
+        self.cluster.map.load().servers.keys().copied().collect()
     }
 
     /// What this client was made with.
