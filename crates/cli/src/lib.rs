@@ -3,9 +3,12 @@
 //! Each subcommand is one file, with its `Args` and a `run`. It reads arguments, calls the crate that
 //! does the work, and prints. Results go to standard output; logs and errors go to standard error.
 
+mod bench;
 mod down;
+mod generate;
 mod logging;
 mod serve;
+mod tables;
 mod up;
 
 use std::ffi::OsString;
@@ -32,6 +35,10 @@ enum Command {
     Down(down::Args),
     /// Run one server.
     Serve(serve::Args),
+    /// Write a made-up graph as Parquet.
+    Generate(generate::Args),
+    /// Measure the reference workload, and check every batch.
+    Bench(Box<bench::Args>),
 }
 
 impl Command {
@@ -40,6 +47,8 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
             Self::Serve(args) => serve::run(args),
+            Self::Generate(args) => generate::run(args),
+            Self::Bench(args) => bench::run(*args),
         }
     }
 }

@@ -1,0 +1,230 @@
+//! The one process of a run that knows all the others.
+//!
+//! It waits for the roles to join, numbers them, and starts each phase when all have finished the one
+//! before. It is also the barrier. No batch or write passes through it, and it starts no process.
+
+use std::collections::BTreeMap;
+use std::io::{BufReader, ErrorKind};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::Path;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use shoal_client::{Call, Client, Options};
+use shoal_workload::Graph;
+
+use crate::link::{self, Cue, Join, News, Part, Role};
+use crate::logs::{ConductorLog, Log};
+use crate::plan::Phase;
+use crate::time::Clock;
+use crate::{Moment, PhaseKind, Plan, SeedKind};
+
+/// How long roles have to join, to get ready, or to finish after a phase's end.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(300);
+/// How long a new connection has to say who it is.
+const GREETING: Duration = Duration::from_secs(10);
+/// How long before a phase begins it is announced.
+const NOTICE: Duration = Duration::from_millis(100);
+const POLL: Duration = Duration::from_millis(20);
+const NEWS_QUEUE: usize = 4096;
+
+/// Runs `plan` with the roles that join on `listener`, and leaves the conductor's log in `logs`.
+pub fn conduct(plan: &Plan, listener: &TcpListener, logs: &Path) -> Result<()> {
+    let mut log = survey(plan)?;
+    let members = gather(plan, listener)?;
+    log.machines = members.iter().map(|member| member.join.machine.clone()).collect();
+    log.machines.dedup();
+    log.began_unix = SystemTime::UNIX_EPOCH.elapsed()?;
+    // Saved before any write is made, since later runs cannot be checked without this one's writes.
+    Log::Conductor(Box::new(log.clone())).save(plan.run, logs)?;
+
+    let outcome =
+        Cast::assign(plan, log.partitions, members).and_then(|cast| cast.perform(&mut log));
+    Log::Conductor(Box::new(log)).save(plan.run, logs)?;
+    outcome
+}
+
+/// Makes sure that the cluster holds the plan's graph, and starts the log with what it found.
+fn survey(plan: &Plan) -> Result<ConductorLog> {
+    let options = Options { cache_bytes: Some(0), timeout: plan.timeout, ..Options::default() };
+    let client = Client::connect(&plan.cluster, options)?;
+    let (schema, graph) = (client.schema(), Graph::new(plan.spec)?);
+    let remedy =
+        "the cluster holds another graph: give the --graph, --size, --dim and --seed of its import";
+    let some_ids: Vec<i64> = graph.node_ids(0..100).collect();
+    client.owner(&some_ids, &Call::default()).context(remedy)?;
+    ensure!(schema.row_bytes() == plan.spec.row_bytes(), remedy);
+    Ok(ConductorLog {
+        plan: plan.clone(),
+        graph: schema.graph.0,
+        partitions: schema.partitions,
+        servers: client.servers().len() as u32,
+        began_unix: Duration::ZERO,
+        machines: Vec::new(),
+        phases: Vec::new(),
+        steps: Vec::new(),
+    })
+}
+
+struct Member {
+    join: Join,
+    reader: BufReader<TcpStream>,
+}
+
+/// Everyone that the plan needs, in the order of their hosts' names.
+fn gather(plan: &Plan, listener: &TcpListener) -> Result<Vec<Member>> {
+    let mut missing = BTreeMap::from([
+        (Role::Trainer, plan.trainers),
+        (Role::Writer, plan.writers()),
+        (Role::Watcher, plan.watchers),
+    ]);
+    let (began, mut members) = (Instant::now(), Vec::new());
+    listener.set_nonblocking(true)?;
+    while missing.values().any(|&count| count > 0) {
+        ensure!(began.elapsed() < PATIENCE, "these roles never joined: {missing:?}");
+        let (stream, from) = match listener.accept() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                thread::sleep(POLL);
+                continue;
+            }
+            other => other?,
+        };
+        match greet(stream) {
+            Ok(member) if missing[&member.join.role] > 0 => {
+                *missing.entry(member.join.role).or_default() -= 1;
+                members.push(member);
+            }
+            Ok(member) => {
+                tracing::warn!(%from, role = ?member.join.role, "turned away: one too many")
+            }
+            Err(error) => tracing::warn!(%from, "turned away: {error:#}"),
+        }
+    }
+    members.sort_by_key(|member| member.join.machine.clone());
+    Ok(members)
+}
+
+fn greet(stream: TcpStream) -> Result<Member> {
+    stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(GREETING))?;
+    let mut reader = BufReader::new(stream);
+    let join: Join = link::receive(&mut reader)?.context("it hung up")?;
+    ensure!(join.version == link::VERSION, "it speaks version {}", join.version);
+    reader.get_ref().set_read_timeout(None)?;
+    Ok(Member { join, reader })
+}
+
+/// The roles of a run under way. Dropping it hangs up, which tells them to stop.
+struct Cast<'a> {
+    plan: &'a Plan,
+    clock: Clock,
+    links: Vec<(Role, TcpStream)>,
+    news: Receiver<Result<News>>,
+}
+
+impl<'a> Cast<'a> {
+    fn assign(plan: &'a Plan, partitions: u32, members: Vec<Member>) -> Result<Self> {
+        let trainers = members.iter().filter(|member| member.join.role == Role::Trainer);
+        let home = |(rank, member): (u32, &Member)| match plan.seeds {
+            // Neighbors in rank are neighbors on a host, and are best served by the same home.
+            SeedKind::Home => Some(member.join.home.unwrap_or(rank * partitions / plan.trainers)),
+            SeedKind::OnePartition => Some(0),
+            SeedKind::Shuffled | SeedKind::Hub => None,
+        };
+        let homes: Vec<_> = (0..).zip(trainers).map(home).collect();
+
+        let (sender, news) = mpsc::sync_channel(NEWS_QUEUE);
+        let mut cast = Self { plan, clock: Clock::showing(Moment(0)), links: Vec::new(), news };
+        for Member { join, mut reader } in members {
+            let rank = cast.links.iter().filter(|(role, _)| *role == join.role).count() as u32;
+            let part =
+                Part { plan: plan.clone(), now: cast.clock.now(), rank, homes: homes.clone() };
+            link::send(reader.get_ref(), &part)?;
+            cast.links.push((join.role, reader.get_ref().try_clone()?));
+            let sender = sender.clone();
+            let gone =
+                format!("{:?} {rank} on {} stopped: see its output", join.role, join.machine.host);
+            thread::spawn(move || {
+                while let Ok(Some(news)) = link::receive(&mut reader) {
+                    let _ = sender.send(Ok(news));
+                }
+                let _ = sender.send(Err(anyhow::Error::msg(gone)));
+            });
+        }
+        Ok(cast)
+    }
+
+    fn perform(&self, log: &mut ConductorLog) -> Result<()> {
+        for _ in &self.links {
+            self.news.recv_timeout(PATIENCE).context("a role never got ready")??;
+        }
+        let (mut throughput, mut warm_up) = (self.plan.throughput, self.plan.warm_up);
+        for &(kind, length) in &self.plan.phases {
+            let begins = self.clock.now() + NOTICE;
+            let measured_from = begins + std::mem::take(&mut warm_up);
+            let rate = kind.load().zip(throughput).map(|(load, throughput)| load * throughput);
+            ensure!(
+                rate.is_none_or(|rate| rate > 0.0),
+                "no batch came, so there is no rate for {kind}"
+            );
+            let phase = Phase { kind, begins, measured_from, ends: measured_from + length, rate };
+            let (batches, steps) = self.follow(&phase, log.began_unix)?;
+            if kind == PhaseKind::Throughput {
+                throughput = Some(batches as f64 / phase.seconds());
+            }
+            log.phases.push(phase);
+            log.steps.push(steps);
+        }
+        Ok(())
+    }
+
+    /// Sees one phase through, and gives the batches and the steps done while it was measured.
+    fn follow(&self, phase: &Phase, began_unix: Duration) -> Result<(u64, u64)> {
+        for (_, stream) in &self.links {
+            link::send(stream, &Cue::Begin(*phase))?;
+        }
+        let unix = began_unix.as_secs_f64() + phase.measured_from.seconds();
+        eprintln!("{}: measured for {:.0} s from Unix time {unix:.1}", phase.kind, phase.seconds());
+        let style = ProgressStyle::with_template("{bar:40} {pos}/{len} s")?;
+        let bar = ProgressBar::new((phase.ends - phase.begins).as_secs()).with_style(style);
+
+        let mut arrivals = BTreeMap::<u64, u32>::new();
+        let (mut finished, mut batches, mut met, mut steps) = (0, 0, 0, 0);
+        while finished < self.links.len() {
+            bar.set_position((self.clock.now().min(phase.ends) - phase.begins).as_secs());
+            match self.news.recv_timeout(NOTICE) {
+                Ok(news) => match news? {
+                    News::Arrived(step) => *arrivals.entry(step).or_default() += 1,
+                    News::Finished(done) => (finished, batches) = (finished + 1, batches + done),
+                    News::Ready => bail!("a role got ready twice"),
+                },
+                Err(RecvTimeoutError::Timeout) if self.clock.now() < phase.ends + PATIENCE => {}
+                Err(_) => {
+                    bail!("{} roles never finished {}", self.links.len() - finished, phase.kind)
+                }
+            }
+            while arrivals.get(&met) == Some(&self.plan.trainers) {
+                arrivals.remove(&met);
+                met += 1;
+                steps += u64::from(phase.covers(self.clock.now()));
+                for (_, stream) in self.links.iter().filter(|(role, _)| *role == Role::Trainer) {
+                    link::send(stream, &Cue::Met(met))?;
+                }
+            }
+        }
+        bar.finish_and_clear();
+        Ok((batches, steps))
+    }
+}
+
+impl Drop for Cast<'_> {
+    fn drop(&mut self) {
+        for (_, stream) in &self.links {
+            // A role that has already gone needs no telling.
+            let _ = stream.shutdown(Shutdown::Both);
+        }
+    }
+}

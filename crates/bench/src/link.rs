@@ -1,0 +1,76 @@
+//! What the conductor and the roles say to each other: a line of JSON each time.
+//!
+//! A role joins, is given its part, gets ready, and then follows phases until the conductor hangs up.
+//! So a run that ends and a conductor that dies are the same to it, and it leaves its log either way.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::logs::Machine;
+use crate::plan::Phase;
+use crate::{Moment, Plan};
+
+/// Changes whenever a message, a log or the workload does.
+pub(crate) const VERSION: u32 = 1;
+
+const MAX_LINE_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Trainer,
+    Writer,
+    Watcher,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub(crate) version: u32,
+    pub(crate) role: Role,
+    pub(crate) machine: Machine,
+    /// The home partition that a trainer asks for.
+    pub(crate) home: Option<u32>,
+}
+
+/// The answer to [`Join`], once everyone has joined.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub(crate) plan: Plan,
+    pub(crate) now: Moment,
+    /// Among those of the same role.
+    pub(crate) rank: u32,
+    /// For each trainer, the partition that its seeds come from, if they come from one.
+    pub(crate) homes: Vec<Option<u32>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Cue {
+    Begin(Phase),
+    /// Every trainer has had this many batches in the current phase.
+    Met(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum News {
+    Ready,
+    /// A trainer has its batch for this step, and waits at the barrier.
+    Arrived(u64),
+    /// The phase is over here, and this many batches were done while it was measured.
+    Finished(u64),
+}
+
+pub(crate) fn send(mut stream: &TcpStream, message: &impl Serialize) -> Result<()> {
+    Ok(stream.write_all((serde_json::to_string(message)? + "\n").as_bytes())?)
+}
+
+/// The next message, or `None` if the other side has hung up.
+pub(crate) fn receive<T: DeserializeOwned>(reader: &mut BufReader<TcpStream>) -> Result<Option<T>> {
+    let mut line = String::new();
+    if reader.take(MAX_LINE_BYTES).read_line(&mut line)? == 0 {
+        return Ok(None);
+    }
+    serde_json::from_str(&line).context("a message made no sense: run the same `shoal` everywhere")
+}

@@ -1,0 +1,311 @@
+//! What each process of a run leaves behind: one file, of about 50 bytes a batch or write.
+//!
+//! A file is a line that names the format and its version, and then a [`Log`] in postcard's encoding.
+//! Names are unique, so the logs of many machines and runs can be gathered in any tree of folders.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use shoal_workload::Pool;
+
+use crate::link::VERSION;
+pub use crate::plan::Phase;
+use crate::{Moment, Plan, Share};
+
+const EXTENSION: &str = "bench";
+/// Folders within folders are searched to this depth.
+const MAX_DEPTH: u32 = 8;
+
+/// One file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Log {
+    /// The plan, and how it unfolded.
+    Conductor(Box<ConductorLog>),
+    /// One trainer's batches.
+    Trainer(TrainerLog),
+    /// One writer's acknowledgements.
+    Writer(WriterLog),
+    /// What some servers used in each phase.
+    Watcher(u32, Vec<Usage>),
+    /// What the oracle made of a share of the batches.
+    Verdict(Verdict),
+}
+
+/// A machine that took part.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Machine {
+    /// Its name.
+    pub host: String,
+    /// Its processor.
+    pub cpu: String,
+    /// The cores that the process was allowed.
+    pub cores: usize,
+    /// All of its memory.
+    pub memory_bytes: u64,
+}
+
+/// The conductor's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConductorLog {
+    /// What was asked for.
+    pub plan: Plan,
+    /// Which import the cluster held. Runs on the same one see each other's writes.
+    pub graph: u64,
+    /// Its partitions.
+    pub partitions: u32,
+    /// The servers that hold them.
+    pub servers: u32,
+    /// The run's first moment on the conductor's wall clock, to line it up with outside events.
+    pub began_unix: Duration,
+    /// Where the roles ran.
+    pub machines: Vec<Machine>,
+    /// The phases that all roles finished.
+    pub phases: Vec<Phase>,
+    /// Steps that all trainers completed while each phase was measured.
+    pub steps: Vec<u64>,
+}
+
+/// What some processes used while one phase was measured.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// In the kernel and out of it.
+    pub cpu: Duration,
+    /// At the end, with shared pages split among those who share them.
+    pub memory_bytes: u64,
+}
+
+/// A trainer's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrainerLog {
+    /// Which trainer.
+    pub rank: u32,
+    /// Where its seeds came from.
+    pub pool: Pool,
+    /// By phase.
+    pub phases: Vec<TrainerPhase>,
+}
+
+/// What one trainer did in one phase, warm-up included.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TrainerPhase {
+    /// In no particular order.
+    pub attempts: Vec<Attempt>,
+    /// The bytes of its measured batches, by the server that sent them.
+    pub bytes_by_server: BTreeMap<u32, u64>,
+    /// What the first failure said.
+    pub first_error: Option<String>,
+    /// What the trainer used.
+    pub usage: Usage,
+}
+
+/// One batch that a trainer wanted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Gives its seeds and its seed.
+    pub number: u64,
+    /// When it was wanted.
+    pub due: Moment,
+    /// When it was asked for.
+    pub asked: Moment,
+    /// When the call returned.
+    pub done: Moment,
+    /// What came of it.
+    pub outcome: Outcome,
+}
+
+/// What came of an [`Attempt`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    /// A batch.
+    Held(Held),
+    /// An error.
+    Failed,
+    /// Its deadline passed while the trainer's earlier batches were in flight, so it was never asked for.
+    Skipped,
+}
+
+/// What is kept of a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are a batch's own")]
+pub struct Held {
+    pub epoch: u64,
+    pub digest: u64,
+    pub lag: Duration,
+    pub nodes: u64,
+    pub edges: u64,
+    pub calls: u64,
+    pub bytes_received: u64,
+    pub rows_from_cache: u64,
+    pub hedges: u64,
+}
+
+impl Attempt {
+    pub(crate) fn held(&self) -> Option<&Held> {
+        if let Outcome::Held(held) = &self.outcome { Some(held) } else { None }
+    }
+}
+
+/// A writer's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriterLog {
+    /// Which writer.
+    pub rank: u32,
+    /// Its streams.
+    pub streams: Vec<StreamLog>,
+    /// By phase.
+    pub usage: Vec<Usage>,
+}
+
+/// One stream of writes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StreamLog {
+    /// Its place among the plan's streams.
+    pub stream: usize,
+    /// By the write's number.
+    pub acks: Vec<Ack>,
+    /// Calls that failed, and were made again.
+    pub errors: u64,
+    /// Why the write after the last acknowledged one was given up, not knowing whether it was applied.
+    pub abandoned: Option<String>,
+}
+
+/// An acknowledged write.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ack {
+    /// When it was to be sent.
+    pub due: Moment,
+    /// When it was acknowledged.
+    pub done: Moment,
+    /// Where it appears.
+    pub epoch: u64,
+    /// Its place in the order of all writes.
+    pub position: u64,
+}
+
+/// What the oracle made of a share of a run's batches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verdict {
+    /// Which share.
+    pub share: Share,
+    /// Batches recomputed.
+    pub checked: u64,
+    /// Those that differed.
+    pub wrong: u64,
+    /// The first of them, in words.
+    pub first_wrong: Option<String>,
+}
+
+impl Log {
+    /// Writes this log of `run` into `dir`, whole or not at all.
+    pub fn save(&self, run: u64, dir: &Path) -> Result<()> {
+        let role = match self {
+            Self::Conductor(_) => "conductor".to_owned(),
+            Self::Trainer(log) => format!("trainer-{}", log.rank),
+            Self::Writer(log) => format!("writer-{}", log.rank),
+            Self::Watcher(rank, _) => format!("watcher-{rank}"),
+            Self::Verdict(log) => format!("verdict-{}-of-{}", log.share.index + 1, log.share.count),
+        };
+        let path = dir.join(format!("{run:016x}-{role}.{EXTENSION}"));
+        let draft = path.with_extension("draft");
+        let bytes = postcard::to_extend(&(run, self), header().into_bytes())?;
+        let write = || {
+            fs::create_dir_all(dir)?;
+            fs::write(&draft, bytes)?;
+            fs::rename(&draft, &path)
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn read(path: &Path) -> Result<(u64, Self)> {
+        let bytes = fs::read(path)?;
+        let Some(body) = bytes.strip_prefix(header().as_bytes()) else {
+            bail!("it is not of version {VERSION}: use the `shoal` that wrote it");
+        };
+        Ok(postcard::from_bytes(body)?)
+    }
+}
+
+fn header() -> String {
+    format!("shoal bench log {VERSION}\n")
+}
+
+/// All the logs of one run.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the fields are the kinds of `Log`")]
+pub struct Run {
+    pub conductor: ConductorLog,
+    pub trainers: BTreeMap<u32, TrainerLog>,
+    pub writers: BTreeMap<u32, WriterLog>,
+    pub watchers: BTreeMap<u32, Vec<Usage>>,
+    pub verdicts: BTreeMap<Share, Verdict>,
+}
+
+impl Run {
+    /// The runs whose logs are anywhere under `dir`, the earliest first.
+    pub fn read_all(dir: &Path) -> Result<Vec<Self>> {
+        let mut logs = Vec::new();
+        gather(dir, MAX_DEPTH, &mut logs)?;
+        let mut runs = BTreeMap::new();
+        logs.sort_by_key(|(_, log)| !matches!(log, Log::Conductor(_)));
+        for (id, log) in logs {
+            match (log, runs.get_mut(&id)) {
+                (Log::Conductor(conductor), _) => {
+                    let (trainers, writers, watchers, verdicts) = Default::default();
+                    runs.insert(
+                        id,
+                        Self { conductor: *conductor, trainers, writers, watchers, verdicts },
+                    );
+                }
+                (_, None) => {
+                    bail!("run {id:016x} lacks its conductor's log: copy it into {}", dir.display())
+                }
+                (Log::Trainer(log), Some(run)) => drop(run.trainers.insert(log.rank, log)),
+                (Log::Writer(log), Some(run)) => drop(run.writers.insert(log.rank, log)),
+                (Log::Watcher(rank, log), Some(run)) => drop(run.watchers.insert(rank, log)),
+                (Log::Verdict(log), Some(run)) => drop(run.verdicts.insert(log.share, log)),
+            }
+        }
+        let mut runs: Vec<Self> = runs.into_values().collect();
+        runs.sort_by_key(|run| run.conductor.began_unix);
+        Ok(runs)
+    }
+
+    /// What the run was to do.
+    pub fn plan(&self) -> &Plan {
+        &self.conductor.plan
+    }
+
+    pub(crate) fn streams(&self) -> impl Iterator<Item = &StreamLog> {
+        self.writers.values().flat_map(|writer| &writer.streams)
+    }
+
+    pub(crate) fn acks(&self) -> impl Iterator<Item = &Ack> {
+        self.streams().flat_map(|stream| &stream.acks)
+    }
+
+    /// Every attempt in the phases that were finished, with its trainer and its phase.
+    pub(crate) fn attempts(&self) -> impl Iterator<Item = (u32, &Phase, &Attempt)> {
+        self.trainers.values().flat_map(|trainer| {
+            let phases = self.conductor.phases.iter().zip(&trainer.phases);
+            phases.flat_map(move |(phase, log)| {
+                log.attempts.iter().map(move |one| (trainer.rank, phase, one))
+            })
+        })
+    }
+}
+
+fn gather(dir: &Path, depth: u32, logs: &mut Vec<(u64, Log)>) -> Result<()> {
+    for entry in fs::read_dir(dir).with_context(|| format!("cannot list {}", dir.display()))? {
+        let path = entry?.path();
+        if path.is_dir() && depth > 0 {
+            gather(&path, depth - 1, logs)?;
+        } else if path.extension().is_some_and(|extension| extension == EXTENSION) {
+            logs.push(Log::read(&path).with_context(|| format!("cannot read {}", path.display()))?);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,228 @@
+//! What a run is to do.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+use shoal_workload::random::derive;
+use shoal_workload::{Spec, Stream, WriteMix};
+
+use crate::Moment;
+
+/// Seeds in a batch.
+pub(crate) const BATCH_SIZE: u32 = 1024;
+/// The first hop first.
+pub(crate) const FANOUTS: [i32; 3] = [15, 10, 5];
+/// Batches that a trainer has in flight.
+pub(crate) const IN_FLIGHT: u64 = 2;
+
+/// The sizes of the reference workload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[value(rename_all = "UPPER")]
+pub enum Size {
+    /// 200,000 nodes and 4 million edges on 5 servers: the demo.
+    S,
+    /// 5 million nodes and 100 million edges on 8 servers: one machine of 16 cores.
+    M,
+    /// 50 million nodes and 1 billion edges on 64 servers: separate machines.
+    L,
+}
+
+impl Size {
+    /// Nodes and edges.
+    pub fn graph(self) -> (u64, u64) {
+        match self {
+            Self::S => (200_000, 4_000_000),
+            Self::M => (5_000_000, 100_000_000),
+            Self::L => (50_000_000, 1_000_000_000),
+        }
+    }
+
+    /// Servers and trainers.
+    pub fn processes(self) -> (u32, u32) {
+        match self {
+            Self::S => (5, 5),
+            Self::M => (8, 16),
+            Self::L => (64, 200),
+        }
+    }
+
+    /// New edges a second, and the writes that carry them.
+    pub fn write_rates(self) -> (u32, u32) {
+        if self == Self::S { (8_000, 20) } else { (200_000, 100) }
+    }
+
+    /// The warm-up, and the length of each phase.
+    pub fn durations(self) -> (Duration, Duration) {
+        let (warm_up, phase) = if self == Self::S { (2, 5) } else { (20, 60) };
+        (Duration::from_secs(warm_up), Duration::from_secs(phase))
+    }
+
+    pub(crate) fn of(spec: &Spec) -> Option<Self> {
+        Self::value_variants().iter().copied().find(|size| size.graph() == (spec.nodes, spec.edges))
+    }
+}
+
+/// Where trainers take their seeds from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum SeedKind {
+    /// All accounts.
+    Shuffled,
+    /// Each trainer's from one partition, the partitions being dealt out evenly.
+    Home,
+    /// Every trainer's from the same partition.
+    OnePartition,
+    /// The accounts that pay one merchant.
+    Hub,
+}
+
+/// What trainers do for a while. Writes go on through all of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum PhaseKind {
+    /// Each keeps two batches in flight.
+    Throughput,
+    /// The same, but all meet after each batch.
+    Barrier,
+    /// Batches are due at half the throughput, and are timed from when they were due.
+    Waits,
+    /// Batches are due at twice the throughput, with many in flight.
+    Overload,
+    /// One trainer asks for one batch at a time.
+    OneBatch,
+    /// One trainer asks for one seed at a time.
+    OneSeed,
+    /// Nothing: the writes are alone.
+    Writes,
+}
+
+impl PhaseKind {
+    /// The multiple of the throughput at which batches are due, if they are.
+    pub(crate) fn load(self) -> Option<f64> {
+        match self {
+            Self::Waits => Some(0.5),
+            Self::Overload => Some(2.0),
+            _ => None,
+        }
+    }
+}
+
+impl std::fmt::Display for PhaseKind {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// The write load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Writes {
+    /// Writer processes.
+    pub writers: u32,
+    /// Writes a second, by all writers together.
+    pub per_second: u32,
+    /// What each write holds.
+    pub mix: WriteMix,
+}
+
+/// Everything that decides what a run asks of a cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// Random, so that no two runs have the same seeds or writes.
+    pub run: u64,
+    /// The user's name for the run.
+    pub label: String,
+    /// The commit of the code under test.
+    pub commit: String,
+    /// The servers' addresses.
+    pub cluster: String,
+    /// The graph that they hold.
+    pub spec: Spec,
+    /// Trainer processes.
+    pub trainers: u32,
+    /// Watcher processes.
+    pub watchers: u32,
+    /// `None` for a run without writes.
+    pub writes: Option<Writes>,
+    /// Where seeds come from.
+    pub seeds: SeedKind,
+    /// About how many edges the merchant of [`SeedKind::Hub`] has.
+    pub hub_edges: u64,
+    /// Each trainer's cache, as a share of all feature bytes.
+    pub cache_share: f64,
+    /// Whether a server on the same host may be read without a socket.
+    pub same_host: bool,
+    /// The deadline of each call.
+    pub timeout: Duration,
+    /// How long the first phase runs before it is measured.
+    pub warm_up: Duration,
+    /// In order, each with how long it is measured.
+    pub phases: Vec<(PhaseKind, Duration)>,
+    /// The throughput from which due times are set, until one has been measured.
+    pub throughput: Option<f64>,
+}
+
+impl Plan {
+    /// Each stream has one write in flight, and so has this long for it before it falls behind.
+    const STREAM_PERIOD: Duration = Duration::from_millis(500);
+
+    /// Whether the throughput is known by the time that a phase needs it.
+    pub fn has_rates(&self) -> bool {
+        let mut unmeasured =
+            self.phases.iter().take_while(|(kind, _)| *kind != PhaseKind::Throughput);
+        self.throughput.is_some() || unmeasured.all(|(kind, _)| kind.load().is_none())
+    }
+
+    pub(crate) fn writers(&self) -> u32 {
+        self.writes.map_or(0, |writes| writes.writers)
+    }
+
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        (self.cache_share * self.spec.nodes as f64 * self.spec.row_bytes() as f64) as u64
+    }
+
+    /// What governs one trainer's seeds.
+    pub(crate) fn trainer_key(&self, rank: u32) -> u64 {
+        derive(self.run, rank.into())
+    }
+
+    /// All streams of writes. They take turns, and are dealt out to the writers in turn.
+    pub(crate) fn streams(&self) -> Vec<Stream> {
+        let Some(writes) = self.writes else { return Vec::new() };
+        let count =
+            (f64::from(writes.per_second) * Self::STREAM_PERIOD.as_secs_f64()).ceil() as u64;
+        (0..count)
+            .map(|stream| Stream { name: derive(!self.run, stream), mix: writes.mix })
+            .collect()
+    }
+}
+
+/// A phase, once the conductor has fixed its times.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Phase {
+    /// What trainers do.
+    pub kind: PhaseKind,
+    /// When they start.
+    pub begins: Moment,
+    /// When the warm-up, if any, is over.
+    pub measured_from: Moment,
+    /// When they start no more batches.
+    pub ends: Moment,
+    /// Batches due a second, from all trainers together.
+    pub rate: Option<f64>,
+}
+
+impl Phase {
+    pub(crate) fn covers(&self, moment: Moment) -> bool {
+        (self.measured_from..self.ends).contains(&moment)
+    }
+
+    pub(crate) fn seconds(&self) -> f64 {
+        (self.ends - self.measured_from).as_secs_f64()
+    }
+
+    /// Seeds in each batch, at most.
+    pub(crate) fn seeds(&self) -> usize {
+        if self.kind == PhaseKind::OneSeed { 1 } else { BATCH_SIZE as usize }
+    }
+}

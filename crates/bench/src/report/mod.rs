@@ -1,0 +1,131 @@
+//! From a run's logs to its figures. The names of the fields are the keys of the JSON.
+
+mod flaws;
+mod phase;
+mod spread;
+mod summary;
+
+use std::io::Write;
+
+use phase::PhaseReport;
+use serde::Serialize;
+use shoal_workload::Shape;
+use spread::Spread;
+
+use crate::logs::{Machine, Outcome, Run};
+use crate::{PhaseKind, SeedKind, Size};
+
+/// All that is reported of one run. It displays as a summary, and serializes in full.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    label: String,
+    commit: String,
+    began_unix_s: f64,
+    graph: Shape,
+    /// `None` for a graph of another size.
+    size: Option<Size>,
+    nodes: u64,
+    edges: u64,
+    dim: u32,
+    seed: u64,
+    servers: u32,
+    partitions: u32,
+    trainers: u32,
+    writers: u32,
+    seeds: SeedKind,
+    same_host: bool,
+    cache_bytes: u64,
+    machines: Vec<Machine>,
+
+    /// The number, and the two figures that go beside it. `None` if the run has flaws.
+    batches_per_s: Option<f64>,
+    steps_per_s: Option<f64>,
+    wait_ms: Option<Spread>,
+    /// Why the run has no number.
+    pub flaws: Vec<String>,
+
+    /// In all phases, warm-up included.
+    batches: u64,
+    batches_checked: u64,
+    batches_wrong: u64,
+    read_errors: u64,
+    write_errors: u64,
+    phases: Vec<PhaseReport>,
+}
+
+impl Report {
+    /// The report of a run, which has a number only if it has been [checked](crate::check).
+    pub fn new(run: &Run) -> Self {
+        let (plan, conductor) = (run.plan(), &run.conductor);
+        let phases: Vec<_> =
+            (0..conductor.phases.len()).map(|index| PhaseReport::new(run, index)).collect();
+        let flaws = flaws::of(run, &phases);
+        let first = |kind| phases.iter().find(|phase| phase.phase == kind && flaws.is_empty());
+        let verdicts = run.full_verdict().unwrap_or_default();
+        let outcomes = || run.attempts().map(|(.., attempt)| &attempt.outcome);
+        Self {
+            label: plan.label.clone(),
+            commit: plan.commit.clone(),
+            began_unix_s: conductor.began_unix.as_secs_f64(),
+            graph: plan.spec.shape,
+            size: Size::of(&plan.spec),
+            nodes: plan.spec.nodes,
+            edges: plan.spec.edges,
+            dim: plan.spec.dim,
+            seed: plan.spec.seed,
+            servers: conductor.servers,
+            partitions: conductor.partitions,
+            trainers: plan.trainers,
+            writers: plan.writers(),
+            seeds: plan.seeds,
+            same_host: plan.same_host,
+            cache_bytes: plan.cache_bytes(),
+            machines: conductor.machines.clone(),
+            batches_per_s: first(PhaseKind::Throughput).map(|phase| phase.delivered_per_s),
+            steps_per_s: first(PhaseKind::Barrier).and_then(|phase| phase.steps_per_s),
+            wait_ms: first(PhaseKind::Waits).and_then(|phase| phase.wait_ms),
+            batches: outcomes().filter(|outcome| matches!(outcome, Outcome::Held(_))).count()
+                as u64,
+            batches_checked: verdicts.iter().map(|verdict| verdict.checked).sum(),
+            batches_wrong: verdicts.iter().map(|verdict| verdict.wrong).sum(),
+            read_errors: outcomes().filter(|outcome| matches!(outcome, Outcome::Failed)).count()
+                as u64,
+            write_errors: run.streams().map(|stream| stream.errors).sum(),
+            flaws,
+            phases,
+        }
+    }
+}
+
+/// Writes a line of CSV for each batch and write, for plotting waits through a fault.
+pub fn timeline(run: &Run, mut out: impl Write) -> std::io::Result<()> {
+    writeln!(out, "what,trainer,due_s,done_s,outcome,epoch")?;
+    for (rank, phase, attempt) in run.attempts() {
+        let what = if attempt.done < phase.measured_from {
+            "warm-up".to_owned()
+        } else {
+            phase.kind.to_string()
+        };
+        let outcome = match &attempt.outcome {
+            Outcome::Held(held) => format!("ok,{}", held.epoch),
+            Outcome::Failed => "failed,".to_owned(),
+            Outcome::Skipped => "skipped,".to_owned(),
+        };
+        writeln!(
+            out,
+            "{what},{rank},{:.4},{:.4},{outcome}",
+            attempt.due.seconds(),
+            attempt.done.seconds()
+        )?;
+    }
+    for ack in run.acks() {
+        writeln!(
+            out,
+            "write,,{:.4},{:.4},ok,{}",
+            ack.due.seconds(),
+            ack.done.seconds(),
+            ack.epoch
+        )?;
+    }
+    out.flush()
+}

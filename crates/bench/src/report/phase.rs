@@ -1,0 +1,177 @@
+//! The figures of one phase.
+//!
+//! Rates and costs count what was *done* while the phase was measured. Waits count what was *due*
+//! then, however late it came, so that the slowest cannot slip out at the end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use super::spread::Spread;
+use crate::logs::{Attempt, Held, Outcome, Run, TrainerPhase, Usage};
+use crate::plan::Phase;
+use crate::{Moment, PhaseKind, Writes};
+
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct PhaseReport {
+    pub(super) phase: PhaseKind,
+    pub(super) from_s: f64,
+    pub(super) seconds: f64,
+    pub(super) due_per_s: Option<f64>,
+    /// Not *the number* unless the run is without flaws.
+    pub(super) delivered_per_s: f64,
+    pub(super) steps_per_s: Option<f64>,
+    pub(super) failed: usize,
+    pub(super) skipped: usize,
+    pub(super) first_error: Option<String>,
+    pub(super) wait_ms: Option<Spread>,
+    pub(super) lag_ms: Option<Spread>,
+    pub(super) per_batch: Option<PerBatch>,
+    pub(super) busiest_server_over_mean: Option<f64>,
+    pub(super) cores_busy: ByRole,
+    pub(super) memory_gb: ByRole,
+    pub(super) writes: Option<WriteReport>,
+}
+
+/// Means over the batches.
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct PerBatch {
+    pub(super) nodes: f64,
+    pub(super) edges: f64,
+    /// Of trainers, writers and the servers that were watched.
+    pub(super) cpu_s: f64,
+    pub(super) bytes: f64,
+    pub(super) calls: f64,
+    pub(super) hedges: f64,
+    /// The share of rows that came from a cache.
+    pub(super) cache_hits: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct ByRole {
+    /// `None` if no one watched them.
+    pub(super) servers: Option<f64>,
+    pub(super) trainers: f64,
+    pub(super) writers: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub(super) struct WriteReport {
+    pub(super) acknowledged_per_s: f64,
+    pub(super) edges_per_s: f64,
+    /// The writes due but not acknowledged at the phase's end, in seconds of the write load.
+    pub(super) backlog_s: f64,
+    /// From when a write was due.
+    pub(super) acknowledgement_ms: Option<Spread>,
+    /// From its acknowledgement until some trainer had a batch that holds it.
+    pub(super) readable_ms: Option<Spread>,
+}
+
+impl PhaseReport {
+    pub(super) fn new(run: &Run, index: usize) -> Self {
+        let phase = &run.conductor.phases[index];
+        let logs: Vec<&TrainerPhase> =
+            run.trainers.values().filter_map(|log| log.phases.get(index)).collect();
+        let attempts = || logs.iter().flat_map(|log| &log.attempts);
+        let due = || attempts().filter(|attempt| phase.covers(attempt.due));
+        let done: Vec<&Held> =
+            attempts().filter(|one| phase.covers(one.done)).filter_map(Attempt::held).collect();
+
+        let by_role = |figure: &dyn Fn(&Usage) -> f64| {
+            let total = |usage: &Vec<Usage>| usage.get(index).map_or(0.0, figure);
+            ByRole {
+                servers: run.watchers.values().map(total).reduce(|sum, more| sum + more),
+                trainers: logs.iter().map(|log| figure(&log.usage)).sum(),
+                writers: run.writers.values().fold(0.0, |sum, log| sum + total(&log.usage)),
+            }
+        };
+        let cores_busy = by_role(&|usage| usage.cpu.as_secs_f64() / phase.seconds());
+        let delivered_per_s = done.len() as f64 / phase.seconds();
+        let mean = |figure: fn(&Held) -> u64| {
+            done.iter().map(|held| figure(held) as f64).sum::<f64>() / done.len() as f64
+        };
+        let steps = run.conductor.steps.get(index).filter(|_| phase.kind == PhaseKind::Barrier);
+        Self {
+            phase: phase.kind,
+            from_s: phase.measured_from.seconds(),
+            seconds: phase.seconds(),
+            due_per_s: phase.rate,
+            delivered_per_s,
+            steps_per_s: steps.map(|&steps| steps as f64 / phase.seconds()),
+            failed: due().filter(|attempt| matches!(attempt.outcome, Outcome::Failed)).count(),
+            skipped: due().filter(|attempt| matches!(attempt.outcome, Outcome::Skipped)).count(),
+            first_error: logs.iter().find_map(|log| log.first_error.clone()),
+            wait_ms: Spread::of(
+                due().filter(|one| one.held().is_some()).map(|one| one.done - one.due),
+            ),
+            lag_ms: Spread::of(done.iter().map(|held| held.lag)),
+            per_batch: (!done.is_empty()).then(|| PerBatch {
+                nodes: mean(|held| held.nodes),
+                edges: mean(|held| held.edges),
+                cpu_s: cores_busy.total() / delivered_per_s,
+                bytes: mean(|held| held.bytes_received),
+                calls: mean(|held| held.calls),
+                hedges: mean(|held| held.hedges),
+                cache_hits: mean(|held| held.rows_from_cache) / mean(|held| held.nodes),
+            }),
+            busiest_server_over_mean: busiest_over_mean(&logs, run.conductor.servers),
+            cores_busy,
+            memory_gb: by_role(&|usage| usage.memory_bytes as f64 / 1e9),
+            writes: run.plan().writes.map(|writes| WriteReport::new(run, phase, writes)),
+        }
+    }
+}
+
+impl ByRole {
+    pub(super) fn total(&self) -> f64 {
+        self.servers.unwrap_or(0.0) + self.trainers + self.writers
+    }
+}
+
+fn busiest_over_mean(logs: &[&TrainerPhase], servers: u32) -> Option<f64> {
+    let mut sent = BTreeMap::<u32, f64>::new();
+    for (&server, &bytes) in logs.iter().flat_map(|log| &log.bytes_by_server) {
+        *sent.entry(server).or_default() += bytes as f64;
+    }
+    let busiest = sent.values().copied().reduce(f64::max)?;
+    Some(busiest * f64::from(servers) / sent.values().sum::<f64>())
+}
+
+impl WriteReport {
+    fn new(run: &Run, phase: &Phase, writes: Writes) -> Self {
+        let due = || run.acks().filter(|ack| phase.covers(ack.due));
+        let acknowledged_per_s =
+            run.acks().filter(|ack| phase.covers(ack.done)).count() as f64 / phase.seconds();
+        let elapsed = phase.ends - run.conductor.phases[0].begins;
+        let kept_up = run.acks().filter(|ack| ack.done < phase.ends).count() as f64
+            / f64::from(writes.per_second);
+
+        let first_held = first_held(run);
+        let readable = |epoch: u64, acknowledged: Moment| -> Option<Duration> {
+            first_held.range(epoch..).next().map(|(_, &held)| held - acknowledged)
+        };
+        Self {
+            acknowledged_per_s,
+            edges_per_s: acknowledged_per_s * f64::from(writes.mix.edges),
+            backlog_s: (elapsed.as_secs_f64() - kept_up).max(0.0),
+            acknowledgement_ms: Spread::of(due().map(|ack| ack.done - ack.due)),
+            readable_ms: Spread::of(due().filter_map(|ack| readable(ack.epoch, ack.done)))
+                .filter(|_| phase.kind != PhaseKind::Writes),
+        }
+    }
+}
+
+/// For each epoch that a batch had, when a trainer first held one at least as new.
+fn first_held(run: &Run) -> BTreeMap<u64, Moment> {
+    let mut batches: Vec<_> =
+        run.attempts().filter_map(|(.., one)| Some((one.done, one.held()?.epoch))).collect();
+    batches.sort_unstable();
+    let mut first = BTreeMap::new();
+    for (done, epoch) in batches {
+        if first.last_key_value().is_none_or(|(&newest, _)| epoch > newest) {
+            first.insert(epoch, done);
+        }
+    }
+    first
+}

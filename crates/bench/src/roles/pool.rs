@@ -1,0 +1,51 @@
+//! Finding a trainer's pool of seeds, which for most kinds means asking the cluster.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use shoal_client::{Call, Client, Sample};
+use shoal_workload::{Graph, Node, Pool};
+
+use crate::SeedKind;
+use crate::conductor::PATIENCE;
+use crate::link::Part;
+
+/// The most accounts in all trainers' pools together, which keeps a run's logs under 64 MB.
+const MAX_LISTED: usize = 40_000_000;
+const IDS_A_CALL: usize = 1 << 18;
+/// The most of a hub's entries that each trainer draws its pool from.
+const HUB_ENTRIES: i32 = 200_000;
+
+pub(super) fn find(part: &Part, graph: &Graph, client: &Client) -> Result<Pool> {
+    let call = Call { timeout: Some(PATIENCE), ..Call::default() };
+    let order = Pool::order(graph);
+    if part.plan.seeds == SeedKind::Hub {
+        let seeds = &[graph.id(graph.hub(part.plan.hub_edges))];
+        let sample =
+            Sample { seeds, fanouts: &[HUB_ENTRIES], seed: part.rank.into(), features: false };
+        let batch = client.sample(&sample, &call)?;
+        let neighbors = batch.n_id[1..].iter().filter_map(|&id| graph.node(id));
+        let accounts = neighbors.filter(|node| node.0 < graph.accounts());
+        let places: BTreeSet<u32> = accounts.map(|node| order.place_of(node.0) as u32).collect();
+        return Ok(Pool::of(places.into_iter().collect()));
+    }
+
+    // Trainers with the same home, or with none, split the accounts, so that a pass has no repeats.
+    let home = part.homes[part.rank as usize];
+    let alike = |homes: &[Option<u32>]| homes.iter().filter(|&&other| other == home).count() as u32;
+    let share = Pool::share(graph, alike(&part.homes[..part.rank as usize]), alike(&part.homes));
+    let Some(home) = home else { return Ok(Pool::Range(share)) };
+
+    let (limit, mut places) = (MAX_LISTED / part.homes.len(), Vec::new());
+    for first in share.clone().step_by(IDS_A_CALL) {
+        let asked = first..share.end.min(first + IDS_A_CALL as u64);
+        let ids: Vec<i64> = asked.clone().map(|place| graph.id(Node(order.at(place)))).collect();
+        let owners = asked.zip(client.owner(&ids, &call)?);
+        places.extend(owners.filter(|(_, owner)| owner.0 == home).map(|(place, _)| place as u32));
+        if places.len() >= limit {
+            places.truncate(limit);
+            break;
+        }
+    }
+    Ok(Pool::of(places))
+}

@@ -1,0 +1,126 @@
+//! A role's side of its link to the conductor.
+
+use std::io::BufReader;
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::{Condvar, Mutex};
+use shoal_client::{Client, Options};
+
+use super::usage;
+use crate::Moment;
+use crate::conductor::PATIENCE;
+use crate::link::{self, Cue, Join, News, Part, Role};
+use crate::plan::Phase;
+use crate::time::Clock;
+
+const REDIAL: Duration = Duration::from_millis(200);
+
+/// What the conductor has said so far.
+#[derive(Default)]
+struct Heard {
+    phases: Vec<Phase>,
+    /// Steps that all trainers have completed in the last of them.
+    met: u64,
+    over: bool,
+}
+
+pub(super) struct Session {
+    pub(super) part: Part,
+    pub(super) clock: Clock,
+    stream: Mutex<TcpStream>,
+    heard: Arc<(Mutex<Heard>, Condvar)>,
+}
+
+impl Session {
+    /// Joins the conductor, which need not be listening yet, and waits for everyone else to.
+    pub(super) fn join(conductor: &str, role: Role, home: Option<u32>) -> Result<Self> {
+        let began = Instant::now();
+        let stream = loop {
+            match TcpStream::connect(conductor) {
+                Err(_) if began.elapsed() < PATIENCE => thread::sleep(REDIAL),
+                other => {
+                    break other.with_context(|| format!("no conductor listens at {conductor}"))?;
+                }
+            }
+        };
+        stream.set_nodelay(true)?;
+        link::send(
+            &stream,
+            &Join { version: link::VERSION, role, machine: usage::machine()?, home },
+        )?;
+        let mut reader = BufReader::new(stream.try_clone()?);
+        let part: Part =
+            link::receive(&mut reader)?.context("the conductor hung up: see its output")?;
+        let clock = Clock::showing(part.now);
+
+        let heard = Arc::<(Mutex<Heard>, Condvar)>::default();
+        let shared = Arc::clone(&heard);
+        thread::spawn(move || {
+            let (heard, changed) = &*shared;
+            while let Ok(Some(cue)) = link::receive(&mut reader) {
+                let mut heard = heard.lock();
+                match cue {
+                    Cue::Begin(phase) => {
+                        heard.phases.push(phase);
+                        heard.met = 0;
+                    }
+                    Cue::Met(steps) => heard.met = steps,
+                }
+                changed.notify_all();
+            }
+            heard.lock().over = true;
+            changed.notify_all();
+        });
+        Ok(Self { part, clock, stream: Mutex::new(stream), heard })
+    }
+
+    /// A client of the run's cluster.
+    pub(super) fn connect(&self, cache_bytes: u64) -> Result<Client> {
+        let plan = &self.part.plan;
+        let (timeout, same_host) = (plan.timeout, plan.same_host);
+        let options = Options {
+            timeout,
+            same_host,
+            cache_bytes: Some(cache_bytes as usize),
+            ..Options::default()
+        };
+        Ok(Client::connect(&plan.cluster, options)?)
+    }
+
+    /// Says that this role is ready, and gives it each phase. `play` returns the batches measured.
+    pub(super) fn follow(&self, mut play: impl FnMut(&Phase) -> u64) {
+        self.tell(&News::Ready);
+        for phase in (0..).map_while(|index| self.phase(index)) {
+            self.tell(&News::Finished(play(&phase)));
+        }
+    }
+
+    /// Waits for a phase to be announced. `None` if the run ends first.
+    pub(super) fn phase(&self, index: usize) -> Option<Phase> {
+        let mut heard = self.heard.0.lock();
+        self.heard.1.wait_while(&mut heard, |heard| !heard.over && heard.phases.len() <= index);
+        heard.phases.get(index).copied()
+    }
+
+    pub(super) fn tell(&self, news: &News) {
+        // If the conductor is gone, the thread that listens to it ends the run.
+        let _ = link::send(&self.stream.lock(), news);
+    }
+
+    /// Sleeps until `moment`, and says whether the run is still on.
+    pub(super) fn wait_until(&self, moment: Moment) -> bool {
+        self.wait_for_steps(u64::MAX, moment)
+    }
+
+    /// As [`Session::wait_until`], but wakes as soon as all trainers have completed so many steps.
+    pub(super) fn wait_for_steps(&self, steps: u64, until: Moment) -> bool {
+        let mut heard = self.heard.0.lock();
+        let waiting = |heard: &mut Heard| !heard.over && heard.met < steps;
+        self.heard.1.wait_while_for(&mut heard, waiting, until - self.clock.now());
+        !heard.over
+    }
+}

@@ -1,0 +1,164 @@
+//! A trainer: it asks for batches, notes when they came and their digests, and drops them.
+//!
+//! Each batch in flight is a thread. Phases differ only in how many there are, and in when the next
+//! batch is due. A batch's wait ends before its digest is taken, but the digest's CPU time is counted.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use shoal_client::{Batch, Call, Client, Sample};
+use shoal_oracle::{Parts, digest};
+use shoal_workload::{Graph, Seeds};
+
+use super::session::Session;
+use super::{pool, usage};
+use crate::link::{News, Role};
+use crate::logs::{Attempt, Held, Log, Outcome, TrainerLog, TrainerPhase};
+use crate::plan::{BATCH_SIZE, FANOUTS, IN_FLIGHT, Phase};
+use crate::{Moment, PhaseKind};
+
+/// Batches in flight under overload: enough that the queue is the cluster's and not the trainer's.
+const OVERLOAD_IN_FLIGHT: u64 = 12;
+/// Keeps a trainer whose calls fail at once from filling its log.
+const REST_AFTER_ERROR: Duration = Duration::from_millis(20);
+
+/// Joins a run as a trainer. `home` is the partition that it wants for home seeds, if it cares.
+pub fn train(conductor: &str, home: Option<u32>, logs: &Path) -> Result<()> {
+    let session = Session::join(conductor, Role::Trainer, home)?;
+    let (plan, rank) = (&session.part.plan, session.part.rank);
+    let (graph, client) = (Graph::new(plan.spec)?, session.connect(plan.cache_bytes())?);
+    let pool = pool::find(&session.part, &graph, &client)?;
+    let seeds = Seeds::new(&graph, &pool, BATCH_SIZE, plan.trainer_key(rank))
+        .context("no account is left for this trainer: use fewer trainers, or another --home")?;
+
+    let mut trainer = Trainer { session: &session, client, graph, seeds, first_number: 0 };
+    let mut phases = Vec::new();
+    session.follow(|phase| {
+        let log = trainer.play(phase);
+        let measured =
+            log.attempts.iter().filter(|one| one.held().is_some() && phase.covers(one.done));
+        let measured = measured.count() as u64;
+        phases.push(log);
+        measured
+    });
+    Log::Trainer(TrainerLog { rank, pool, phases }).save(plan.run, logs)
+}
+
+struct Trainer<'a> {
+    session: &'a Session,
+    client: Client,
+    graph: Graph,
+    seeds: Seeds,
+    /// The number of the current phase's first batch.
+    first_number: u64,
+}
+
+impl Trainer<'_> {
+    fn play(&mut self, phase: &Phase) -> TrainerPhase {
+        let in_flight = match phase.kind {
+            PhaseKind::Throughput | PhaseKind::Barrier | PhaseKind::Waits => IN_FLIGHT,
+            PhaseKind::Overload => OVERLOAD_IN_FLIGHT,
+            PhaseKind::OneBatch | PhaseKind::OneSeed => u64::from(self.session.part.rank == 0),
+            PhaseKind::Writes => 0,
+        };
+        let (turns, log) = (AtomicU64::new(0), Mutex::default());
+        let usage = thread::scope(|scope| {
+            for _ in 0..in_flight {
+                scope.spawn(|| {
+                    while self.take_turn(phase, turns.fetch_add(1, Ordering::Relaxed), &log) {}
+                });
+            }
+            usage::during(phase, self.session, &[std::process::id()])
+        });
+        self.first_number += turns.into_inner();
+        TrainerPhase { usage, ..log.into_inner() }
+    }
+
+    /// Waits until the phase's batch `turn` is due, and says when that was. `None` if it never is.
+    fn wait_for(&self, phase: &Phase, turn: u64) -> Option<Moment> {
+        let Session { part, clock, .. } = self.session;
+        if phase.kind == PhaseKind::Barrier {
+            // As with a loader that fetches ahead, a batch may begin once there is room for it.
+            self.session.wait_for_steps((turn + 1).saturating_sub(IN_FLIGHT), phase.ends);
+        }
+        let place = turn * u64::from(part.plan.trainers) + u64::from(part.rank);
+        let due = match phase.rate {
+            Some(rate) => phase.begins + Duration::from_secs_f64(place as f64 / rate),
+            None => phase.begins.max(clock.now()),
+        };
+        (due < phase.ends && self.session.wait_until(due)).then_some(due)
+    }
+
+    /// Gets one batch, unless the phase is over.
+    fn take_turn(&self, phase: &Phase, turn: u64, log: &Mutex<TrainerPhase>) -> bool {
+        let number = self.first_number + turn;
+        let mut seeds = self.seeds.ids(&self.graph, number);
+        seeds.truncate(phase.seeds());
+        let sample = Sample {
+            seeds: &seeds,
+            fanouts: &FANOUTS,
+            seed: self.seeds.seed(number),
+            features: true,
+        };
+        let Some(due) = self.wait_for(phase, turn) else { return false };
+
+        let Session { part, clock, .. } = self.session;
+        let asked = clock.now();
+        let deadline =
+            if phase.kind == PhaseKind::Overload { due } else { asked } + part.plan.timeout;
+        let call = Call { timeout: Some(deadline - asked), ..Call::default() };
+        let answer = (asked < deadline).then(|| self.client.sample(&sample, &call));
+        let done = clock.now();
+        if phase.kind == PhaseKind::Barrier {
+            self.session.tell(&News::Arrived(turn));
+        }
+
+        let outcome = match answer {
+            Some(Ok(batch)) => {
+                if phase.covers(done) {
+                    let mut log = log.lock();
+                    for (server, bytes) in &batch.stats.bytes_by_server {
+                        *log.bytes_by_server.entry(server.0).or_default() += bytes;
+                    }
+                }
+                Outcome::Held(summarize(&batch))
+            }
+            Some(Err(error)) => {
+                log.lock().first_error.get_or_insert_with(|| error.to_string());
+                if phase.rate.is_none() {
+                    clock.sleep_until(asked + REST_AFTER_ERROR);
+                }
+                Outcome::Failed
+            }
+            None => Outcome::Skipped,
+        };
+        log.lock().attempts.push(Attempt { number, due, asked, done, outcome });
+        true
+    }
+}
+
+fn summarize(batch: &Batch) -> Held {
+    let lag = batch.lag();
+    let parts = Parts {
+        n_id: &batch.n_id,
+        edge_index: &batch.edge_index,
+        x: batch.x.as_deref().unwrap_or_default(),
+        num_sampled_nodes: &batch.num_sampled_nodes,
+        num_sampled_edges: &batch.num_sampled_edges,
+    };
+    Held {
+        epoch: batch.epoch.0,
+        digest: digest(&parts).0,
+        lag,
+        nodes: batch.n_id.len() as u64,
+        edges: batch.edge_index.len() as u64 / 2,
+        calls: batch.stats.calls,
+        bytes_received: batch.stats.bytes_received,
+        rows_from_cache: batch.stats.rows_from_cache,
+        hedges: batch.stats.hedges,
+    }
+}

@@ -1,0 +1,45 @@
+//! What the kernel says about this machine and its processes.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use procfs::process::Process;
+use procfs::{CpuInfo, Current, Meminfo};
+
+use super::session::Session;
+use crate::logs::{Machine, Usage};
+use crate::plan::Phase;
+
+pub(super) fn machine() -> Result<Machine> {
+    Ok(Machine {
+        host: std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned(),
+        cpu: CpuInfo::current()?.model_name(0).unwrap_or("unknown").to_owned(),
+        cores: std::thread::available_parallelism()?.get(),
+        memory_bytes: Meminfo::current()?.mem_total,
+    })
+}
+
+/// Waits out a phase, and gives what these processes used. One that has died counts for nothing.
+pub(super) fn during(phase: &Phase, session: &Session, pids: &[u32]) -> Usage {
+    let processes: Vec<_> = pids.iter().filter_map(|&pid| Process::new(pid as i32).ok()).collect();
+    let ticks = || -> Vec<u64> {
+        processes
+            .iter()
+            .map(|process| process.stat().map_or(0, |stat| stat.utime + stat.stime))
+            .collect()
+    };
+    session.wait_until(phase.measured_from);
+    let before = ticks();
+    session.wait_until(phase.ends);
+    let used: u64 =
+        ticks().iter().zip(before).map(|(after, before)| after.saturating_sub(before)).sum();
+    Usage {
+        cpu: Duration::from_secs_f64(used as f64 / procfs::ticks_per_second() as f64),
+        memory_bytes: processes.iter().filter_map(proportional_bytes).sum(),
+    }
+}
+
+fn proportional_bytes(process: &Process) -> Option<u64> {
+    let rollup = process.smaps_rollup().ok()?.memory_map_rollup;
+    rollup.0.first()?.extension.map.get("Pss").copied()
+}

@@ -1,0 +1,103 @@
+//! A writer: its streams send writes as they fall due, from the first phase until the run is over.
+//!
+//! A write is sent again, under its key, until it is acknowledged, even if the run has ended meanwhile.
+//! The oracle must know of every write that was applied, in this run and for all later ones.
+
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use shoal_client::{Call, Client, Error, Write};
+use shoal_workload::{Graph, Stream};
+
+use super::session::Session;
+use super::usage;
+use crate::link::Role;
+use crate::logs::{Ack, Log, StreamLog, WriterLog};
+
+const REST_AFTER_ERROR: Duration = Duration::from_millis(50);
+/// How many more times a write is sent once the run is over.
+const LAST_TRIES: u32 = 20;
+
+/// Joins a run as a writer.
+pub fn write(conductor: &str, logs: &Path) -> Result<()> {
+    let session = Session::join(conductor, Role::Writer, None)?;
+    let (plan, rank) = (&session.part.plan, session.part.rank);
+    let writer = Writer {
+        session: &session,
+        client: session.connect(0)?,
+        graph: Graph::new(plan.spec)?,
+        streams: plan.streams(),
+    };
+    let own = (rank as usize..writer.streams.len()).step_by(plan.writers() as usize);
+    let mut streams: Vec<_> =
+        own.map(|stream| StreamLog { stream, ..StreamLog::default() }).collect();
+    let mut usage = Vec::new();
+    thread::scope(|scope| {
+        for log in &mut streams {
+            scope.spawn(|| writer.stream(log));
+        }
+        session.follow(|phase| {
+            usage.push(usage::during(phase, &session, &[std::process::id()]));
+            0
+        });
+    });
+    Log::Writer(WriterLog { rank, streams, usage }).save(plan.run, logs)
+}
+
+struct Writer<'a> {
+    session: &'a Session,
+    client: Client,
+    graph: Graph,
+    streams: Vec<Stream>,
+}
+
+impl Writer<'_> {
+    fn stream(&self, log: &mut StreamLog) {
+        let (Some(first), Some(writes)) = (self.session.phase(0), self.session.part.plan.writes)
+        else {
+            return;
+        };
+        for number in 0.. {
+            let made = self.streams[log.stream].write(&self.graph, number);
+            let x = made.rows(&self.graph);
+            let write = Write {
+                src: &made.src,
+                dst: &made.dst,
+                ids: &made.ids,
+                x: &x,
+                key: Some(&made.key),
+            };
+            let place = number * self.streams.len() as u64 + log.stream as u64;
+            let due = first.begins + Duration::from_secs(place) / writes.per_second;
+            if !self.session.wait_until(due) {
+                return;
+            }
+            match self.settle(&write, &mut log.errors) {
+                Ok(ack) => {
+                    let done = self.session.clock.now();
+                    log.acks.push(Ack { due, done, epoch: ack.epoch.0, position: ack.position.0 });
+                }
+                Err(error) => return log.abandoned = Some(error.to_string()),
+            }
+        }
+    }
+
+    fn settle(&self, write: &Write, errors: &mut u64) -> Result<shoal_client::Ack, Error> {
+        let mut last_tries = 0;
+        loop {
+            match self.client.write(write, &Call::default()) {
+                Err(error @ (Error::Unavailable { .. } | Error::WriteInDoubt { .. }))
+                    if last_tries < LAST_TRIES =>
+                {
+                    tracing::debug!("a write will be sent again: {error}");
+                    *errors += 1;
+                    thread::sleep(REST_AFTER_ERROR);
+                    last_tries += u32::from(!self.session.wait_until(self.session.clock.now()));
+                }
+                settled => return settled,
+            }
+        }
+    }
+}

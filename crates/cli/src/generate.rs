@@ -1,0 +1,80 @@
+//! `shoal generate`: a made-up graph, as the Parquet files that `shoal import` reads.
+
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use arrow_array::RecordBatch;
+use indicatif::{ProgressBar, ProgressStyle};
+use rayon::prelude::*;
+use shoal_workload::{Graph, Shape, Spec};
+
+use crate::tables;
+
+/// About how large a file is, and how much of it is made at a time.
+const FILE_BYTES: u64 = 128 << 20;
+const PIECE_BYTES: u64 = 4 << 20;
+const ID_BYTES: u64 = 8;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// payments, flat, rmat, or hub (payments with a merchant ten times as busy).
+    graph: Shape,
+    /// How many nodes.
+    #[arg(long)]
+    nodes: u64,
+    /// How many edges.
+    #[arg(long)]
+    edges: u64,
+    /// Floats in a row.
+    #[arg(long, default_value_t = 64)]
+    dim: u32,
+    /// The same seed gives the same graph.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Gets the folders `nodes` and `edges`.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let Args { graph: shape, nodes, edges, dim, seed, out } = args;
+    let graph = Graph::new(Spec { shape, nodes, edges, dim, seed })?;
+    let folders = [out.join("nodes"), out.join("edges")];
+    folders.iter().try_for_each(|folder| tables::create_folder(folder))?;
+
+    let style = ProgressStyle::with_template("{bar:40} {human_pos}/{human_len}, {eta} left")?;
+    let bar = ProgressBar::new(nodes + edges).with_style(style);
+    // Writes `count` records of `bytes` each, in as many files as they need, and always in one.
+    let write = |folder,
+                 count: u64,
+                 bytes: u64,
+                 make: &(dyn Fn(Range<u64>) -> Result<RecordBatch> + Sync)| {
+        let (in_file, in_piece) = (FILE_BYTES.div_ceil(bytes), PIECE_BYTES.div_ceil(bytes));
+        (0..count.div_ceil(in_file).max(1)).into_par_iter().try_for_each(|file| {
+            let (first, end) = (file * in_file, count.min((file + 1) * in_file));
+            let pieces =
+                (first..end.max(1)).step_by(in_piece as usize).map(|at| at..end.min(at + in_piece));
+            tables::write_file(
+                folder,
+                file,
+                pieces.inspect(|piece| bar.inc(piece.end - piece.start)).map(make),
+            )
+        })
+    };
+    write(&folders[0], nodes, ID_BYTES + graph.spec().row_bytes() as u64, &|places| {
+        let ids: Vec<i64> = graph.node_ids(places).collect();
+        let rows = graph.rows(&ids);
+        tables::nodes(ids, &rows, dim)
+    })?;
+    write(&folders[1], edges, 2 * ID_BYTES, &|places| {
+        let (src, dst) = graph.edge_ids(places).unzip();
+        tables::edges(src, dst)
+    })?;
+    bar.finish_and_clear();
+
+    let [nodes_at, edges_at] = folders.each_ref().map(|folder| folder.display());
+    println!("Wrote {nodes} nodes and {edges} edges. Import them with:");
+    println!("shoal import --cluster ADDRS --nodes {nodes_at} --edges {edges_at}");
+    Ok(())
+}
