@@ -11,7 +11,7 @@ use crate::{Layout, Log, Placement, Time};
 ///
 /// One rule tells when a stored part may be dropped: its write began before `fence`, and is not in
 /// `log`. It then either never committed and never can, or is in a majority's checkpoints.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct State {
     /// How many entries have been applied. Of two states, the one with more is the later.
     pub revision: u64,

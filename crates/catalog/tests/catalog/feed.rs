@@ -1,0 +1,69 @@
+//! A mirror becomes what a member is, from wherever it starts.
+
+use std::time::Duration;
+
+use shoal_catalog::{Catalog, Command, State};
+
+use crate::rig::Rig;
+
+/// Gives the number of updates that it took.
+fn follow(mirror: &mut State, member: &State) -> usize {
+    let mut whole = |_: &usize| {
+        let update = postcard::to_stdvec(&member.update_for(mirror.cursor()).unwrap()).unwrap();
+        mirror.absorb(postcard::from_bytes(&update).unwrap())
+    };
+    let updates = (1..100).find(|count| whole(count)).unwrap();
+    assert_eq!(mirror, member);
+    updates
+}
+
+#[test]
+fn a_mirror_follows_through_writes_pins_and_cuts() {
+    let mut rig = Rig::imported(5, 5);
+    let (mut prompt, mut tardy) = (State::default(), State::default());
+    for round in 0..40 {
+        let epoch = rig.write(round % 2);
+        follow(&mut prompt, rig.state());
+        if round % 7 == 0 {
+            rig.must(Command::Pin { name: round.to_string(), epoch });
+            (0..2).for_each(|partition| rig.checkpoint(partition, &[0, 1, 2, 3, 4], epoch));
+        }
+        rig.wait(30);
+        follow(&mut prompt, rig.state());
+        if round % 10 == 0 {
+            follow(&mut tardy, rig.state());
+        }
+    }
+    assert_eq!(rig.state().log.base().0, 37);
+    follow(&mut State::default(), rig.state());
+}
+
+#[test]
+fn a_long_log_comes_in_pieces() {
+    let mut rig = Rig::imported(5, 5);
+    for _ in 0..120 {
+        let commits = (0..100).map(|_| Command::Commit(rig.stored(&[0], &[0, 1]))).collect();
+        rig.entry(Duration::ZERO, commits);
+    }
+    assert!(follow(&mut State::default(), rig.state()) > 1);
+}
+
+#[test]
+fn a_member_with_an_old_disk_cannot_take_a_mirror_back() {
+    let mut rig = Rig::imported(5, 5);
+    let old = rig.state().clone();
+    rig.write(0);
+    assert!(old.update_for(rig.state().cursor()).is_none());
+}
+
+#[test]
+fn a_snapshot_carries_the_keys() {
+    let mut rig = Rig::imported(5, 5);
+    let commit = rig.stored(&[0], &[0, 1]);
+    let ack = rig.commit(&commit);
+    let restored: Catalog =
+        postcard::from_bytes(&postcard::to_stdvec(&rig.catalog).unwrap()).unwrap();
+    assert_eq!(restored.state(), rig.state());
+    rig.catalog = restored;
+    assert_eq!(rig.commit(&commit), ack);
+}
