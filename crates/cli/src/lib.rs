@@ -8,6 +8,8 @@ mod down;
 mod generate;
 mod logging;
 mod serve;
+mod server;
+mod status;
 mod tables;
 mod up;
 
@@ -39,6 +41,10 @@ enum Command {
     Generate(generate::Args),
     /// Measure the reference workload, and check every batch.
     Bench(Box<bench::Args>),
+    /// Show how a cluster is doing, and what to do about a problem.
+    Status(status::Args),
+    /// Add, drain, replace or remove a server.
+    Server(server::Args),
 }
 
 impl Command {
@@ -49,6 +55,8 @@ impl Command {
             Self::Serve(args) => serve::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Bench(args) => bench::run(*args),
+            Self::Status(args) => status::run(args),
+            Self::Server(args) => server::run(args),
         }
     }
 }

@@ -13,6 +13,7 @@
 //! # Ok::<(), shoal_client::Error>(())
 //! ```
 
+pub mod admin;
 mod batch;
 mod buffer;
 mod client;

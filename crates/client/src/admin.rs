@@ -1,0 +1,133 @@
+//! An operator's calls: the cluster's status, and changes to its roster.
+//!
+//! They need no graph and no map, only one server that answers. Each is safe to repeat, so servers
+//! are asked one after another, without waiting long for any, until one gives a good answer.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shoal_protocol::limits::MAX_MESSAGE_BYTES;
+use shoal_protocol::proto::admin_client::AdminClient;
+use shoal_protocol::proto::change_request::Change;
+use shoal_protocol::proto::{ChangeRequest, StatusRequest};
+pub use shoal_protocol::status::*;
+use shoal_protocol::{Channel, Dialer, Error, ServerId};
+use tokio::runtime::Runtime;
+use tokio::time::{Instant, sleep_until};
+use tonic::{Request, Status};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+const NEXT_SERVER_AFTER: Duration = Duration::from_millis(500);
+/// How long a poor answer waits for a better one.
+const SECOND_OPINION: Duration = Duration::from_millis(1500);
+
+/// A connection for an operator. Its calls block.
+pub struct Admin {
+    servers: Vec<(String, AdminClient<Channel>)>,
+    runtime: Runtime,
+}
+
+impl Admin {
+    /// For the cluster at these addresses, separated by commas. Nothing is sent yet.
+    pub fn new(addresses: &str, dialer: &Dialer) -> Result<Self, Error> {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let runtime =
+            runtime.map_err(|error| Error::unavailable(format!("no thread started: {error}")))?;
+        let dial = |address: &str| {
+            let _inside = runtime.enter();
+            let client = AdminClient::new(dialer.channel(address)?)
+                .max_decoding_message_size(MAX_MESSAGE_BYTES);
+            Ok((address.to_owned(), client))
+        };
+        let servers =
+            addresses.split(',').map(str::trim).map(dial).collect::<Result<_, Error>>()?;
+        Ok(Self { servers, runtime })
+    }
+
+    /// How the cluster is doing, by a server that hears a majority of the catalog if any does.
+    pub fn status(&self) -> Result<ClusterStatus, Error> {
+        let ask = async |mut server: AdminClient<Channel>| {
+            let json = server.status(timed(StatusRequest {})).await?.into_inner().json;
+            serde_json::from_str(&json)
+                .map_err(|error| Status::internal(format!("an unreadable status: {error}")))
+        };
+        self.ask(ask, |status: &ClusterStatus| status.catalog.majority)
+    }
+
+    /// Puts an address on the roster, or lets a drained or removed server serve again.
+    pub fn add(&self, address: &str) -> Result<ServerId, Error> {
+        self.change(&Change::Add(address.to_owned()))
+    }
+
+    /// Begins to move a server's replicas and seat elsewhere.
+    pub fn drain(&self, server: ServerId) -> Result<(), Error> {
+        self.change(&Change::Drain(server.0)).map(drop)
+    }
+
+    /// Begins to rebuild a silent server's replicas and seat elsewhere.
+    pub fn replace(&self, server: ServerId) -> Result<(), Error> {
+        self.change(&Change::Replace(server.0)).map(drop)
+    }
+
+    /// Takes a server that holds nothing off the roster. If it runs, it stops.
+    pub fn remove(&self, server: ServerId) -> Result<(), Error> {
+        self.change(&Change::Remove(server.0)).map(drop)
+    }
+
+    fn change(&self, change: &Change) -> Result<ServerId, Error> {
+        let ask = async |mut server: AdminClient<Channel>| {
+            let reply =
+                server.change(timed(ChangeRequest { change: Some(change.clone()) })).await?;
+            Ok(ServerId(reply.into_inner().server))
+        };
+        self.ask(ask, |_| true)
+    }
+
+    /// The first good answer, or else the first answer, or else the most telling error.
+    fn ask<T>(
+        &self,
+        ask: impl AsyncFn(AdminClient<Channel>) -> Result<T, Status>,
+        good: fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        self.runtime.block_on(async {
+            let (mut servers, mut calls) = (self.servers.iter(), FuturesUnordered::new());
+            let (mut deadline, mut answer, mut refusal) = (Instant::now() + TIMEOUT, None, None);
+            let mut cause = "all are silent".to_owned();
+            while Instant::now() < deadline {
+                calls.extend(
+                    servers
+                        .next()
+                        .map(async |(address, server)| (address, ask(server.clone()).await)),
+                );
+                let (address, reply) = tokio::select! {
+                    call = calls.next() => if let Some(call) = call { call } else { break },
+                    () = sleep_until(deadline.min(Instant::now() + NEXT_SERVER_AFTER)) => continue,
+                };
+                match reply.map_err(|status| (Error::from_status(&status), status)) {
+                    Ok(reply) if good(&reply) => return Ok(reply),
+                    Ok(reply) => {
+                        answer.get_or_insert(reply);
+                        deadline = deadline.min(Instant::now() + SECOND_OPINION);
+                    }
+                    Err((Some(error @ Error::Unavailable { .. }), _)) => refusal = Some(error),
+                    Err((Some(error), _)) => return Err(error),
+                    Err((None, status)) => cause = format!("{address}: {}", status.message()),
+                }
+            }
+            let silence = || {
+                Error::unavailable(format!(
+                    "no server answers ({cause}); check the addresses, and that the servers run"
+                ))
+            };
+            answer.ok_or_else(|| refusal.unwrap_or_else(silence))
+        })
+    }
+}
+
+fn timed<T>(message: T) -> Request<T> {
+    let mut request = Request::new(message);
+    request.set_timeout(TIMEOUT / 2);
+    request
+}
