@@ -101,6 +101,8 @@ pub struct Stats {
     pub rows_from_cache: u64,
     /// Calls that repeated a slow or failed one's work on another replica.
     pub hedges: u64,
+    /// Times that a [`Loader`](crate::Loader) found the batch stale and fetched it again.
+    pub refetches: u64,
     /// The bytes that each server supplied.
     pub bytes_by_server: BTreeMap<ServerId, u64>,
 }

@@ -1,0 +1,203 @@
+//! Batches fetched ahead, and handed over in order.
+//!
+//! Each batch under way has a thread to itself, which makes one ordinary call and then holds the
+//! result until it is taken. So a loader holds no more batches than were asked for, and each one's
+//! deadline runs from the moment of asking.
+//!
+//! Calls that overlap choose their epochs independently, and a batch grows older while it waits.
+//! Both are settled at hand-over: a batch that is older than the one before it, or over `max_lag`,
+//! is fetched again. Which seeds make a batch is the caller's business.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::Duration;
+
+use shoal_graph::Epoch;
+use shoal_protocol::Error;
+
+use crate::options::Deadline;
+use crate::process::Pid;
+use crate::{Batch, Call, Client, Rows, Sample, Snapshot};
+
+/// Something to read from.
+#[derive(Clone)]
+pub enum Source {
+    /// The newest epoch.
+    Live(Client),
+    /// One epoch.
+    Snapshot(Snapshot),
+}
+
+impl Source {
+    /// Samples a batch.
+    pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
+        match self {
+            Self::Live(client) => client.sample(sample, call),
+            Self::Snapshot(snapshot) => snapshot.sample(sample, call),
+        }
+    }
+
+    /// Fetches rows.
+    pub fn features(&self, ids: &[i64], call: &Call) -> Result<Rows, Error> {
+        match self {
+            Self::Live(client) => client.features(ids, call),
+            Self::Snapshot(snapshot) => snapshot.features(ids, call),
+        }
+    }
+}
+
+/// What all of a loader's batches have in common.
+#[derive(Clone, Debug)]
+pub struct Recipe {
+    /// As in a [`Sample`].
+    pub fanouts: Vec<i32>,
+    /// As in a [`Sample`].
+    pub features: bool,
+    /// For fetching each batch, in place of the client's.
+    pub timeout: Option<Duration>,
+}
+
+/// Fetches the batches that it is asked for, all at once. Dropping it stops them.
+///
+/// It is a client of its own, which starts from what its source has seen. After a `fork`, the child
+/// may only drop it.
+pub struct Loader {
+    shared: Arc<Shared>,
+    /// In the order of asking.
+    busy: VecDeque<Worker>,
+    idle: Vec<Worker>,
+    /// The newest epoch handed over.
+    floor: Epoch,
+    pid: Pid,
+}
+
+struct Shared {
+    source: Source,
+    recipe: Recipe,
+    stopped: AtomicBool,
+}
+
+struct Order {
+    seeds: Vec<i64>,
+    seed: u64,
+}
+
+/// A thread, which ends when this is dropped.
+struct Worker {
+    orders: SyncSender<Order>,
+    results: Receiver<(Order, Result<Batch, Error>)>,
+}
+
+impl Loader {
+    /// The most batches that may have been asked for and not yet taken.
+    pub const MAX_AHEAD: usize = 64;
+
+    /// A loader that has been asked for nothing yet.
+    pub fn new(source: &Source, recipe: Recipe) -> Self {
+        let source = match source {
+            Source::Live(client) => Source::Live(client.detached()),
+            Source::Snapshot(_) => source.clone(),
+        };
+        Self {
+            shared: Arc::new(Shared { source, recipe, stopped: AtomicBool::new(false) }),
+            busy: VecDeque::new(),
+            idle: Vec::new(),
+            floor: Epoch::IMPORT,
+            pid: Pid::current(),
+        }
+    }
+
+    /// Makes every batch taken from now on at least as new as `epoch`, unless it is a snapshot's.
+    pub fn advance_to(&mut self, epoch: Epoch) {
+        if let Source::Live(client) = &self.shared.source {
+            client.advance_to(epoch);
+            self.floor = self.floor.max(epoch);
+        }
+    }
+
+    /// Starts to fetch a batch.
+    pub fn ask(&mut self, seeds: Vec<i64>, seed: u64) -> Result<(), Error> {
+        if self.busy.len() == Self::MAX_AHEAD {
+            let most = Self::MAX_AHEAD;
+            let problem = format!("a loader holds at most {most} batches: take one first");
+            return Err(Error::InvalidArgument(problem));
+        }
+        let worker = self.idle.pop().map_or_else(|| Worker::start(&self.shared), Ok)?;
+        worker.orders.send(Order { seeds, seed }).map_err(|_| worker_lost())?;
+        self.busy.push_back(worker);
+        Ok(())
+    }
+
+    /// Waits for the earliest batch asked for and not yet taken. An error takes its place.
+    pub fn take(&mut self, interrupted: &dyn Fn() -> bool) -> Result<Batch, Error> {
+        let worker = self.busy.pop_front().ok_or_else(|| {
+            Error::InvalidArgument("no batch is under way: ask for one first".into())
+        })?;
+        let (order, result) = loop {
+            match worker.results.recv_timeout(Deadline::TICK) {
+                Ok(done) => break done,
+                Err(RecvTimeoutError::Timeout) if interrupted() => return Err(Error::Interrupted),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Err(worker_lost()),
+            }
+        };
+        self.idle.push(worker);
+        let mut batch = result?;
+        if self.is_stale(&batch) {
+            // Its memory serves for the new one.
+            drop(batch);
+            batch = self.shared.fetch(&order, interrupted)?;
+            batch.stats.refetches = 1;
+        }
+        self.advance_to(batch.epoch);
+        Ok(batch)
+    }
+
+    fn is_stale(&self, batch: &Batch) -> bool {
+        let Source::Live(client) = &self.shared.source else { return false };
+        batch.epoch < self.floor || client.options().max_lag.is_some_and(|most| batch.lag() > most)
+    }
+}
+
+impl Drop for Loader {
+    fn drop(&mut self) {
+        self.shared.stopped.store(true, Ordering::Relaxed);
+        // After a fork, a thread that no longer exists may hold a channel's lock.
+        if self.pid != Pid::current() {
+            self.busy.drain(..).chain(self.idle.drain(..)).for_each(std::mem::forget);
+        }
+    }
+}
+
+impl Shared {
+    fn fetch(&self, order: &Order, interrupted: &dyn Fn() -> bool) -> Result<Batch, Error> {
+        let Recipe { ref fanouts, features, timeout } = self.recipe;
+        let sample = Sample { seeds: &order.seeds, fanouts, seed: order.seed, features };
+        self.source.sample(&sample, &Call { timeout, interrupted: Some(interrupted) })
+    }
+}
+
+impl Worker {
+    fn start(shared: &Arc<Shared>) -> Result<Self, Error> {
+        let shared = Arc::clone(shared);
+        let ((orders, inbox), (outbox, results)) = (sync_channel(1), sync_channel(1));
+        let work = move || {
+            inbox.iter().try_for_each(|order| {
+                let result = shared.fetch(&order, &|| shared.stopped.load(Ordering::Relaxed));
+                outbox.send((order, result)).ok()
+            })
+        };
+        match std::thread::Builder::new().name("shoal-loader".into()).spawn(work) {
+            Ok(_) => Ok(Self { orders, results }),
+            Err(error) => Err(Error::unavailable(format!(
+                "no thread could be started ({error}): fetch fewer batches ahead"
+            ))),
+        }
+    }
+}
+
+fn worker_lost() -> Error {
+    Error::unavailable("a loader's thread panicked: please report what it printed")
+}
