@@ -1,0 +1,31 @@
+"""Builds the wheel with maturin, and puts the `shoal` command in it.
+
+Maturin makes a wheel of a library or of a program, not of both. So the program is built first,
+into the wheel's scripts. It is the same binary that `cargo build --release` makes: a server
+started from a wheel runs no Python.
+"""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import maturin
+
+SCRIPTS = Path("target/wheel-data/scripts")
+
+get_requires_for_build_wheel = maturin.get_requires_for_build_wheel
+
+
+def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
+    SCRIPTS.mkdir(parents=True, exist_ok=True)
+    shutil.copy(build_command(), SCRIPTS / "shoal")
+    return maturin.build_wheel(wheel_directory, config_settings, metadata_directory)
+
+
+def build_command():
+    """Returns the program's path, wherever cargo has been told to put it."""
+    cargo = ["cargo", "build", "--release", "--message-format=json-render-diagnostics"]
+    lines = subprocess.run(cargo, check=True, stdout=subprocess.PIPE).stdout.splitlines()
+    programs = filter(None, (json.loads(line).get("executable") for line in lines))
+    return next(program for program in programs if Path(program).name == "shoal")

@@ -1,0 +1,42 @@
+"""Exact, replayable batches from a live, replicated graph.
+
+    graph = shoal.connect("graph1:7400,graph2:7400")
+    batch = graph.sample(seeds, [15, 10, 5], seed=7)
+
+This package needs only NumPy. `shoal.torch` adds what PyTorch Geometric expects.
+"""
+
+from ._native import __version__
+from .errors import (
+    EpochExpired,
+    Error,
+    InvalidArgument,
+    LagWarning,
+    Unauthorized,
+    Unavailable,
+    UnknownNode,
+    WriteInDoubt,
+)
+from .graph import Graph, Snapshot, connect
+from .loader import Loader, LoaderBatch
+from .results import Ack, Batch, Rows
+
+__all__ = [
+    "Ack",
+    "Batch",
+    "EpochExpired",
+    "Error",
+    "Graph",
+    "InvalidArgument",
+    "LagWarning",
+    "Loader",
+    "LoaderBatch",
+    "Rows",
+    "Snapshot",
+    "Unauthorized",
+    "Unavailable",
+    "UnknownNode",
+    "WriteInDoubt",
+    "__version__",
+    "connect",
+]

@@ -1,0 +1,135 @@
+"""Turns what a caller passed into exactly what the client needs, or refuses it by name.
+
+Nothing is converted if that could change its value: a float is never taken for an id, nor a
+float64 array for float32 rows.
+"""
+
+import math
+import numbers
+import operator
+import secrets
+import sys
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .errors import InvalidArgument
+
+Ids = NDArray[np.int64]
+
+MAX_UINT64 = 2**64 - 1
+MAX_INT32 = 2**31 - 1
+# A year, which stands for "no limit" and still fits any clock.
+MAX_SECONDS = 365 * 86_400.0
+
+# NumPy has no bfloat16, so those rows are handed over as their bits.
+NUMPY_DTYPES = {"float32": np.float32, "float16": np.float16, "bfloat16": np.uint16}
+
+
+def array(name: str, value: Any) -> NDArray[Any]:
+    """`value` as an array, which may share its memory."""
+    try:
+        return np.asarray(value.detach().cpu() if _is_tensor(value) else value)
+    except (TypeError, ValueError, OverflowError) as error:
+        raise InvalidArgument(f"{name} must be an array, a tensor or a list: {error}") from None
+
+
+def ids(name: str, value: Any) -> Ids:
+    """A one-dimensional array of node ids."""
+    given = array(name, value)
+    if given.ndim != 1:
+        shape = f"has shape {given.shape}" if given.ndim else f"is a {type(value).__name__}"
+        raise InvalidArgument(f"{name} must be a flat array or list of ids, but {shape}")
+    if given.size == 0:
+        return np.empty(0, np.int64)
+    if given.dtype.kind not in "iu":
+        raise InvalidArgument(
+            f"{name} must hold integers from 0 to 2**63 - 1, but holds {given.dtype}"
+        )
+    result = np.ascontiguousarray(given, np.int64)
+    if result.min() < 0:
+        at = int(result.argmin())
+        raise InvalidArgument(f"{name}[{at}] is {given[at]}, but ids run from 0 to 2**63 - 1")
+    return result
+
+
+def rows(value: Any, count: int, dim: int, dtype: str) -> bytes:
+    """The bytes of `count` rows, which must already be of the graph's type."""
+    if _is_tensor(value) and str(value.dtype) == "torch.bfloat16":
+        x, given = array("x", value.detach().view(sys.modules["torch"].int16)), "bfloat16"
+    else:
+        x = array("x", value)
+        if isinstance(value, list | tuple) and x.dtype.kind in "if":
+            # Python's numbers have no width of their own.
+            x = x.astype(np.float32 if dtype == "bfloat16" else NUMPY_DTYPES[dtype])
+        given = "bfloat16" if x.dtype == np.uint16 and dtype == "bfloat16" else str(x.dtype)
+    if count == 0 and x.size == 0:
+        return b""
+    if given != dtype:
+        how = "a bfloat16 tensor, or its bits as uint16" if dtype == "bfloat16" else dtype
+        raise InvalidArgument(f"x holds {given}, but this graph's rows are {dtype}: pass {how}")
+    if x.shape != (count, dim):
+        raise InvalidArgument(
+            f"x must have shape ({count}, {dim}), one row for each id, but has shape {x.shape}"
+        )
+    return x.tobytes()
+
+
+def integer(name: str, value: Any, least: int = 0, most: int = MAX_UINT64) -> int:
+    """A whole number within bounds."""
+    try:
+        number = None if isinstance(value, bool) else operator.index(value)
+    except TypeError:
+        number = None
+    if number is None or not least <= number <= most:
+        raise InvalidArgument(f"{name} must be an integer from {least} to {most}, not {value!r}")
+    return number
+
+
+def seed(value: Any) -> int:
+    """The given seed, or a random one that fits an int64."""
+    return secrets.randbits(63) if value is None else integer("seed", value)
+
+
+def fanouts(value: Any) -> list[int]:
+    """One fanout for each hop."""
+    if isinstance(value, dict):
+        raise InvalidArgument("fanouts by edge type are not supported: pass one list")
+    if isinstance(value, str | bytes) or array("fanouts", value).ndim != 1:
+        raise InvalidArgument(f"fanouts must be a list such as [15, 10, 5], not {value!r}")
+    return [integer("a fanout (-1 for all)", fanout, -1, MAX_INT32) for fanout in value]
+
+
+def seconds(name: str, value: Any) -> float | None:
+    """A length of time, if one was given."""
+    if value is None:
+        return None
+    if isinstance(value, bool) or not isinstance(value, numbers.Real):
+        raise InvalidArgument(f"{name} must be a number of seconds, not {value!r}")
+    if math.isnan(value) or value <= 0:
+        raise InvalidArgument(f"{name} must be more than 0 seconds, not {value!r}")
+    return min(float(value), MAX_SECONDS)
+
+
+def text(name: str, value: Any) -> str:
+    """A string that is not empty."""
+    if not isinstance(value, str) or not value:
+        raise InvalidArgument(f"{name} must be a string that is not empty, not {value!r}")
+    try:
+        value.encode()
+    except UnicodeEncodeError:
+        raise InvalidArgument(f"{name} must be valid Unicode, not {value!r}") from None
+    return value
+
+
+def flag(name: str, value: Any) -> bool:
+    """True or False."""
+    if not isinstance(value, bool | np.bool_):
+        raise InvalidArgument(f"{name} must be True or False, not {value!r}")
+    return bool(value)
+
+
+def _is_tensor(value: Any) -> bool:
+    torch = sys.modules.get("torch")
+    return torch is not None and isinstance(value, torch.Tensor)

@@ -1,0 +1,66 @@
+"""What a call can raise. Each kind asks something different of the caller.
+
+Every error can be built from its message alone, and pickled with its details, because that is how
+PyTorch and `multiprocessing` carry an error out of a worker process.
+"""
+
+from collections.abc import Iterable
+
+
+class Error(Exception):
+    """Any error of Shoal's. The message says what happened and what to do."""
+
+
+class Unavailable(Error):
+    """No majority, no epoch new enough, overload, or the deadline passed. Try again.
+
+    The call wrote nothing.
+    """
+
+    partitions: list[int]
+    """The partitions that could not answer. Empty if the trouble was elsewhere."""
+
+    def __init__(self, message: str, partitions: Iterable[int] = ()) -> None:
+        super().__init__(message)
+        self.partitions = list(partitions)
+
+
+class WriteInDoubt(Error):
+    """The write may or may not be committed. Send it again with `key` until it is acknowledged.
+
+    An `Unavailable` on the way settles nothing.
+    """
+
+    key: str
+    """The write's key, made up if none was given."""
+
+    def __init__(self, message: str, key: str = "") -> None:
+        super().__init__(message)
+        self.key = key
+
+
+class UnknownNode(Error):
+    """A seed, a row or an edge's end that this epoch does not hold."""
+
+    ids: list[int]
+    """The ids that were not found."""
+
+    def __init__(self, message: str, ids: Iterable[int] = ()) -> None:
+        super().__init__(message)
+        self.ids = list(ids)
+
+
+class EpochExpired(Error):
+    """The epoch is past the retention time, and no pin holds it."""
+
+
+class InvalidArgument(Error, ValueError):
+    """A wrong shape or type, a repeated id, an unsupported option, or a request over a limit."""
+
+
+class Unauthorized(Error):
+    """A missing or wrong token, or one without the right to do this."""
+
+
+class LagWarning(UserWarning):
+    """A result may lack writes that were acknowledged more than five seconds ago."""

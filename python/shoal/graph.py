@@ -1,0 +1,262 @@
+"""A connection to a cluster, and views of it at one epoch.
+
+This layer checks arguments and shapes results. All else, from the choice of an epoch to retries,
+is the Rust client's, which runs on the calling thread with the GIL released.
+"""
+
+import os
+import sys
+import warnings
+from collections.abc import Sequence
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from . import _checks, _native
+from .errors import InvalidArgument, LagWarning
+from .results import Ack, Batch, Rows
+
+LAG_WARNING_SECONDS = 5.0
+
+
+def connect(
+    addresses: str | Sequence[str],
+    timeout: float = 5.0,
+    *,
+    cache_bytes: int | None = None,
+    min_epoch: int | None = None,
+    max_lag: float | None = None,
+    token: str | None = None,
+    tls_ca: str | os.PathLike[str] | None = None,
+    same_host: bool = True,
+) -> "Graph":
+    """Connects to a cluster.
+
+    Args:
+        addresses: `"host:port,host:port"`, or a list. Any one live server is enough.
+        timeout: Seconds that a call may take, unless it says otherwise.
+        cache_bytes: Memory for cached rows. 0 turns the cache off.
+        min_epoch: Never read an older epoch: pass the newest seen before a restart.
+        max_lag: Raise `Unavailable` rather than return a result whose `lag` is over this.
+        token: The access token, if the cluster asks for one.
+        tls_ca: A PEM file with the authority that signed the servers' certificates.
+        same_host: False uses sockets even to a server on this machine.
+    """
+    if isinstance(addresses, list | tuple):
+        addresses = ",".join(_checks.text("an address", address) for address in addresses)
+    if isinstance(tls_ca, os.PathLike):
+        tls_ca = os.fspath(tls_ca)
+    settings = {
+        "addresses": _checks.text("addresses", addresses),
+        "timeout": _checks.seconds("timeout", timeout),
+        "cache_bytes": None if cache_bytes is None else _checks.integer("cache_bytes", cache_bytes),
+        "max_lag": _checks.seconds("max_lag", max_lag),
+        "token": None if token is None else _checks.text("token", token),
+        "tls_ca": None if tls_ca is None else _checks.text("tls_ca", tls_ca),
+        "same_host": _checks.flag("same_host", same_host),
+    }
+    return Graph(settings, 0 if min_epoch is None else _checks.integer("min_epoch", min_epoch))
+
+
+class Reader:
+    """What a `Graph` and a `Snapshot` have in common."""
+
+    dim: int
+    """The number of features in a row."""
+    dtype: str
+    """`"float32"`, `"float16"` or `"bfloat16"`. NumPy gets bfloat16 as its bits, in uint16."""
+
+    _source: _native.Source
+
+    def sample(
+        self,
+        seeds: ArrayLike,
+        fanouts: Sequence[int],
+        seed: int | None = None,
+        *,
+        features: bool = True,
+        timeout: float | None = None,
+    ) -> Batch:
+        """Draws a batch, all of it at one epoch.
+
+        Args:
+            seeds: The ids to start from, each once.
+            fanouts: How many neighbors each node draws at each hop; -1 for all.
+            seed: Fixes the draw. Random if left out; the batch says which it was.
+            features: False leaves `x` out.
+            timeout: Seconds, in place of the connection's.
+        """
+        fields = self._source.sample(
+            _checks.ids("seeds", seeds).tobytes(),
+            _checks.fanouts(fanouts),
+            _checks.seed(seed),
+            _checks.flag("features", features),
+            _checks.seconds("timeout", timeout),
+        )
+        return Batch(**self._hand_over(fields))
+
+    def features(self, ids: ArrayLike, *, timeout: float | None = None) -> Rows:
+        """Reads the rows of these nodes, all at one epoch."""
+        fields = self._source.features(
+            _checks.ids("ids", ids).tobytes(), _checks.seconds("timeout", timeout)
+        )
+        return Rows(**self._hand_over(fields))
+
+    def _hand_over(self, fields: dict[str, Any]) -> dict[str, Any]:
+        """Lays arrays over a result's buffers, without copying them."""
+        if fields["x"] is not None:
+            fields["x"] = _view(fields["x"], _checks.NUMPY_DTYPES[self.dtype]).reshape(-1, self.dim)
+        if "n_id" in fields:
+            fields["n_id"] = _view(fields["n_id"], np.int64)
+            fields["edge_index"] = _view(fields["edge_index"], np.int64).reshape(2, -1)
+        return fields
+
+
+class Graph(Reader):
+    """The live graph, made by `connect`. Its reads never go back to an older epoch.
+
+    It may be shared by threads, inherited by `fork`, and pickled for another process, which then
+    connects with the same settings (the token too) and starts from what this one has seen.
+    """
+
+    num_partitions: int
+    """How many partitions the graph has."""
+    directed: bool
+    """Whether an edge is listed at `dst` alone, rather than at both ends."""
+
+    def __init__(self, settings: dict[str, Any], min_epoch: int) -> None:
+        self._settings = settings
+        self._client = _native.Client(settings, min_epoch)
+        self._source = self._client.source()
+        schema = self._client.schema()
+        self._id: int = schema["graph"]
+        self.dim, self.dtype = schema["dim"], schema["dtype"]
+        self.num_partitions, self.directed = schema["partitions"], schema["directed"]
+
+    def write(
+        self,
+        *,
+        src: ArrayLike | None = None,
+        dst: ArrayLike | None = None,
+        ids: ArrayLike | None = None,
+        x: ArrayLike | None = None,
+        key: str | None = None,
+        timeout: float | None = None,
+    ) -> Ack:
+        """Adds edges and sets rows, all in one epoch or not at all. Returns once it is durable.
+
+        Args:
+            src, dst: The ends of the new edges. They must exist, or be among `ids`.
+            ids, x: Nodes and their new rows, of the graph's `dtype`. A new id makes a node.
+            key: Names the write, so that sending it again applies it once. After Ctrl-C the
+                outcome is not known, and only a write that was given a key can be sent again.
+            timeout: Seconds, in place of the connection's.
+        """
+        if (src is None) != (dst is None):
+            raise InvalidArgument("src and dst go together: pass both or neither")
+        if (ids is None) != (x is None):
+            raise InvalidArgument("ids and x go together: pass both or neither")
+        src, dst, ids = (
+            _checks.ids(name, () if value is None else value)
+            for name, value in [("src", src), ("dst", dst), ("ids", ids)]
+        )
+        if len(src) != len(dst):
+            raise InvalidArgument(f"src has {len(src)} ids and dst {len(dst)}: they must pair up")
+        epoch, position = self._client.write(
+            (src.tobytes(), dst.tobytes()),
+            (ids.tobytes(), b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype)),
+            None if key is None else _checks.text("key", key),
+            _checks.seconds("timeout", timeout),
+        )
+        return Ack(epoch, position)
+
+    def owner(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        """The partition of each id."""
+        owners = self._client.owner(
+            _checks.ids("ids", ids).tobytes(), _checks.seconds("timeout", timeout)
+        )
+        return _view(owners, np.int64)
+
+    def snapshot(self, at: int | str | None = None, *, timeout: float | None = None) -> "Snapshot":
+        """The graph as it was at an epoch, or at a pin's epoch, or by default at the newest."""
+        if at is not None:
+            at = _checks.text("a pin", at) if isinstance(at, str) else _checks.integer("epoch", at)
+        return Snapshot(self, self._client.snapshot(at, _checks.seconds("timeout", timeout)))
+
+    def unpin(self, name: str, *, timeout: float | None = None) -> None:
+        """Lets a pinned epoch expire."""
+        self._client.unpin(_checks.text("name", name), _checks.seconds("timeout", timeout))
+
+    def _hand_over(self, fields: dict[str, Any]) -> dict[str, Any]:
+        if fields["lag"] > LAG_WARNING_SECONDS:
+            _warn(
+                LagWarning(
+                    f"this result may lack writes of the last {fields['lag']:.0f} s: it waited that"
+                    " long in a loader, or the cluster is behind (see `shoal status`)"
+                )
+            )
+        return super()._hand_over(fields)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Graph, (self._settings, self._client.seen())
+
+    def __repr__(self) -> str:
+        return f"Graph({self._settings['addresses']!r}, dim={self.dim}, dtype={self.dtype!r})"
+
+
+class Snapshot(Reader):
+    """The graph at one epoch, made by `Graph.snapshot`.
+
+    It can be read until the retention time after a newer epoch replaced it, or while it is pinned.
+    """
+
+    epoch: int
+    """The epoch at which every read answers."""
+    graph: Graph
+    """The connection that it reads through."""
+
+    def __init__(self, graph: Graph, snapshot: _native.Snapshot) -> None:
+        self._snapshot = snapshot
+        self._source = snapshot.source()
+        self.epoch, self.graph = snapshot.epoch(), graph
+        self.dim, self.dtype = graph.dim, graph.dtype
+
+    def pin(self, name: str, *, timeout: float | None = None) -> "Snapshot":
+        """Keeps this epoch readable, as `graph.snapshot(name)`, until `graph.unpin(name)`."""
+        self._snapshot.pin(_checks.text("name", name), _checks.seconds("timeout", timeout))
+        return self
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Graph.snapshot, (self.graph, self.epoch)
+
+    def __repr__(self) -> str:
+        return f"Snapshot(epoch={self.epoch})"
+
+
+def live_graph(reader: Any) -> Graph:
+    """The graph itself, or the one behind a snapshot."""
+    if isinstance(reader, Graph):
+        return reader
+    if isinstance(reader, Snapshot):
+        return reader.graph
+    raise InvalidArgument(
+        f"expected what shoal.connect() or graph.snapshot() returns, not a {type(reader).__name__}"
+    )
+
+
+def _view(buffer: _native.Buffer, dtype: Any) -> NDArray[Any]:
+    view: NDArray[Any] = np.asarray(buffer).view(dtype)
+    return view
+
+
+def _warn(warning: Warning) -> None:
+    """Warns at the caller's line, however deep in this package the call has gone."""
+    package = str(Path(__file__).parent) + os.sep
+    frame: FrameType | None = sys._getframe()
+    level = 1
+    while frame is not None and frame.f_code.co_filename.startswith(package):
+        frame, level = frame.f_back, level + 1
+    warnings.warn(warning, stacklevel=level)

@@ -1,0 +1,63 @@
+"""What reads and writes return.
+
+A result's arrays are the very memory that the client received into. They are yours to keep and
+to change: the memory is used again only when the last array or tensor over it is gone.
+"""
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Batch:
+    """A sampled subgraph and its rows, laid out as PyG's `NeighborLoader` does it."""
+
+    n_id: NDArray[np.int64]
+    """`[n]`: the seeds as given, then the other nodes in order of first appearance."""
+    edge_index: NDArray[np.int64]
+    """`[2, e]`, positions in `n_id`: row 0 is the neighbor, row 1 the node that drew it."""
+    x: NDArray[Any] | None
+    """`[n, dim]`: row `i` belongs to `n_id[i]`. None with `features=False`."""
+    num_sampled_nodes: list[int]
+    """The number of seeds, then of the nodes first reached at each hop."""
+    num_sampled_edges: list[int]
+    """The number of edges drawn at each hop."""
+    epoch: int
+    """Every neighbor and every byte of `x` is what this epoch held."""
+    seed: int
+    """With the epoch, the seeds and the fanouts, all that is needed to replay this batch."""
+    lag: float
+    """No write acknowledged more than this many seconds before hand-over is missing."""
+    stats: dict[str, int]
+    """What the batch cost: `calls`, `bytes_received`, `rows_from_cache`, `hedges` and more."""
+
+    def __repr__(self) -> str:
+        return (
+            f"{type(self).__name__}(nodes={self.num_sampled_nodes}, edges={self.num_sampled_edges},"
+            f" epoch={self.epoch}, seed={self.seed}, lag={self.lag:.3f})"
+        )
+
+
+@dataclass(frozen=True, eq=False)
+class Rows:
+    """Feature rows at one epoch."""
+
+    x: NDArray[Any]
+    """`[len(ids), dim]`, in the order asked for."""
+    epoch: int
+    """Every byte of `x` is what this epoch held."""
+    lag: float
+    """No write acknowledged more than this many seconds before hand-over is missing."""
+
+
+@dataclass(frozen=True)
+class Ack:
+    """A write is durable."""
+
+    epoch: int
+    """The first epoch that holds it."""
+    position: int
+    """Its place in the order of all writes."""

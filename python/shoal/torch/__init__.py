@@ -1,0 +1,16 @@
+"""Shoal for PyTorch Geometric. Needs the `torch` extra.
+
+`NeighborLoader` stands in for PyG's, and is the fast way to train. `FeatureStore`, `GraphStore`
+and `NeighborSampler` are a remote backend for PyG's own `NodeLoader` and `LinkLoader`.
+"""
+
+from importlib.util import find_spec
+
+if not (find_spec("torch") and find_spec("torch_geometric")):
+    raise ImportError('shoal.torch needs PyTorch Geometric: pip install ".[torch]" in the clone')
+
+from .backend import FeatureStore, GraphStore, NeighborSampler
+from .distributed import in_step
+from .loader import NeighborLoader
+
+__all__ = ["FeatureStore", "GraphStore", "NeighborLoader", "NeighborSampler", "in_step"]

@@ -1,0 +1,76 @@
+//! What every call has in common: it runs without the GIL, stops on Ctrl-C, and raises our errors.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
+use pyo3::import_exception;
+use pyo3::prelude::*;
+use shoal_client::{Call, Error};
+
+import_exception!(shoal.errors, EpochExpired);
+import_exception!(shoal.errors, InvalidArgument);
+import_exception!(shoal.errors, Unauthorized);
+import_exception!(shoal.errors, Unavailable);
+import_exception!(shoal.errors, UnknownNode);
+import_exception!(shoal.errors, WriteInDoubt);
+
+/// Looking for a signal takes the GIL, which a busy thread keeps for 5 ms: so not more often.
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Makes a call, with a timeout in seconds.
+pub fn call<T: Send>(
+    py: Python,
+    timeout: Option<f64>,
+    work: impl Send + FnOnce(&Call) -> Result<T, Error>,
+) -> PyResult<T> {
+    let timeout = timeout.map(duration).transpose()?;
+    interruptibly(py, |interrupted| work(&Call { timeout, interrupted: Some(interrupted) }))
+}
+
+/// Works without the GIL. If a signal's handler raises, the work is told to stop.
+pub fn interruptibly<T: Send>(
+    py: Python,
+    work: impl Send + FnOnce(&dyn Fn() -> bool) -> Result<T, Error>,
+) -> PyResult<T> {
+    let (result, raised) = py.detach(|| {
+        let raised = std::cell::OnceCell::new();
+        let looked = Cell::new(Instant::now());
+        let result = work(&|| {
+            if raised.get().is_none() && looked.get().elapsed() >= SIGNAL_INTERVAL {
+                if let Some(Err(error)) = Python::try_attach(|py| py.check_signals()) {
+                    raised.get_or_init(|| error);
+                }
+                looked.set(Instant::now());
+            }
+            raised.get().is_some()
+        });
+        (result, raised.into_inner())
+    });
+    raised.map_or_else(|| result.map_err(exception), Err)
+}
+
+pub fn exception(error: Error) -> PyErr {
+    let message = error.to_string();
+    match error {
+        Error::Unavailable { partitions, .. } => {
+            let partitions: Vec<_> = partitions.iter().map(|partition| partition.0).collect();
+            Unavailable::new_err((message, partitions))
+        }
+        Error::WriteInDoubt { key, .. } => WriteInDoubt::new_err((message, key)),
+        Error::UnknownNode { ids } => UnknownNode::new_err((message, ids)),
+        Error::EpochExpired(_) => EpochExpired::new_err(message),
+        Error::InvalidArgument(_) => InvalidArgument::new_err(message),
+        Error::Unauthorized(_) => Unauthorized::new_err(message),
+        Error::Interrupted => PyKeyboardInterrupt::new_err(message),
+    }
+}
+
+pub fn duration(seconds: f64) -> PyResult<Duration> {
+    Duration::try_from_secs_f64(seconds).map_err(|error| PyValueError::new_err(error.to_string()))
+}
+
+/// The ids in the bytes of an int64 array.
+pub fn ids(bytes: &[u8]) -> Vec<i64> {
+    bytes.as_chunks().0.iter().copied().map(i64::from_ne_bytes).collect()
+}

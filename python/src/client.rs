@@ -1,0 +1,158 @@
+//! The client and its snapshots. `shoal/_native.pyi` has the signatures as Python sees them.
+
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+use shoal_client::{At, Dtype, Epoch, Options, Sample, Write};
+
+use crate::call::{self, call, duration};
+use crate::results::{self, Buffer};
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct Settings {
+    addresses: String,
+    timeout: Option<f64>,
+    cache_bytes: Option<usize>,
+    max_lag: Option<f64>,
+    token: Option<String>,
+    tls_ca: Option<PathBuf>,
+    same_host: bool,
+}
+
+#[derive(FromPyObject)]
+enum EpochOrPin {
+    Epoch(u64),
+    Pin(String),
+}
+
+#[pyclass(frozen, module = "shoal._native")]
+pub struct Client(shoal_client::Client);
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(py: Python, settings: Settings, min_epoch: u64) -> PyResult<Self> {
+        let options = Options {
+            timeout: settings.timeout.map_or(Ok(Options::default().timeout), duration)?,
+            cache_bytes: settings.cache_bytes,
+            min_epoch: Some(Epoch(min_epoch)),
+            max_lag: settings.max_lag.map(duration).transpose()?,
+            token: settings.token,
+            tls_ca: settings.tls_ca,
+            same_host: settings.same_host,
+        };
+        call(py, None, |call| {
+            shoal_client::Client::connect_with(&settings.addresses, options, call)
+        })
+        .map(Self)
+    }
+
+    fn source(&self) -> Source {
+        Source(shoal_client::Source::Live(self.0.clone()))
+    }
+
+    fn schema<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
+        let (schema, fields) = (self.0.schema(), PyDict::new(py));
+        let dtype = match schema.dtype {
+            Dtype::Float32 => "float32",
+            Dtype::Float16 => "float16",
+            Dtype::Bfloat16 => "bfloat16",
+        };
+        fields.set_item("graph", schema.graph.0)?;
+        fields.set_item("partitions", schema.partitions)?;
+        fields.set_item("dim", schema.dim)?;
+        fields.set_item("dtype", dtype)?;
+        fields.set_item("directed", schema.directed)?;
+        Ok(fields)
+    }
+
+    fn seen(&self) -> u64 {
+        self.0.seen().0
+    }
+
+    fn write(
+        &self,
+        py: Python,
+        edges: (&[u8], &[u8]),
+        rows: (&[u8], &[u8]),
+        key: Option<&str>,
+        timeout: Option<f64>,
+    ) -> PyResult<(u64, u64)> {
+        let ack = call(py, timeout, |call| {
+            let [src, dst, ids] = &[edges.0, edges.1, rows.0].map(call::ids);
+            self.0.write(&Write { src, dst, ids, x: rows.1, key }, call)
+        })?;
+        Ok((ack.epoch.0, ack.position.0))
+    }
+
+    fn owner(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {
+        let owners = call(py, timeout, |call| self.0.owner(&call::ids(ids), call))?;
+        Ok(Buffer::new(owners.iter().map(|owner| i64::from(owner.0)).collect::<Vec<_>>()))
+    }
+
+    fn snapshot(
+        &self,
+        py: Python,
+        at: Option<EpochOrPin>,
+        timeout: Option<f64>,
+    ) -> PyResult<Snapshot> {
+        let at = match &at {
+            None => At::Newest,
+            Some(EpochOrPin::Epoch(epoch)) => At::Epoch(Epoch(*epoch)),
+            Some(EpochOrPin::Pin(name)) => At::Pin(name),
+        };
+        call(py, timeout, |call| self.0.snapshot(at, call)).map(Snapshot)
+    }
+
+    fn unpin(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<()> {
+        call(py, timeout, |call| self.0.unpin(name, call))
+    }
+}
+
+#[pyclass(frozen, module = "shoal._native")]
+pub struct Snapshot(shoal_client::Snapshot);
+
+#[pymethods]
+impl Snapshot {
+    fn source(&self) -> Source {
+        Source(shoal_client::Source::Snapshot(self.0.clone()))
+    }
+
+    fn epoch(&self) -> u64 {
+        self.0.epoch().0
+    }
+
+    fn pin(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<()> {
+        call(py, timeout, |call| self.0.pin(name, call))
+    }
+}
+
+#[pyclass(frozen, module = "shoal._native")]
+pub struct Source(pub shoal_client::Source);
+
+#[pymethods]
+impl Source {
+    fn sample<'py>(
+        &self,
+        py: Python<'py>,
+        seeds: &[u8],
+        fanouts: Vec<i32>,
+        seed: u64,
+        features: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<Bound<'py, PyDict>> {
+        let sample = Sample { seeds: &call::ids(seeds), fanouts: &fanouts, seed, features };
+        results::batch(py, call(py, timeout, |call| self.0.sample(&sample, call))?)
+    }
+
+    fn features<'py>(
+        &self,
+        py: Python<'py>,
+        ids: &[u8],
+        timeout: Option<f64>,
+    ) -> PyResult<Bound<'py, PyDict>> {
+        results::rows(py, call(py, timeout, |call| self.0.features(&call::ids(ids), call))?)
+    }
+}

@@ -1,0 +1,30 @@
+//! `shoal._native`: the Rust client, as Python sees it.
+//!
+//! This half is thin. The package checks arguments before they get here and lays arrays over the
+//! buffers that leave, so this code knows neither NumPy's ABI nor PyTorch's. Input crosses as
+//! `bytes`, which no other thread can change while a call runs without the GIL.
+
+mod call;
+mod client;
+mod loader;
+mod results;
+
+#[pyo3::pymodule(name = "_native")]
+mod native {
+    use pyo3::prelude::*;
+
+    #[pymodule_export]
+    use crate::{
+        client::{Client, Snapshot, Source},
+        loader::Loader,
+        results::Buffer,
+    };
+
+    #[pymodule_export]
+    const MAX_PREFETCH: usize = shoal_client::Loader::MAX_AHEAD;
+
+    #[pymodule_init]
+    fn init(module: &Bound<PyModule>) -> PyResult<()> {
+        module.add("__version__", env!("CARGO_PKG_VERSION"))
+    }
+}

@@ -1,0 +1,82 @@
+//! Results, as the fields of the package's dataclasses. Their arrays are handed over, not copied.
+
+use std::any::Any;
+use std::ops::DerefMut;
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use pyo3::types::{IntoPyDict, PyDict};
+use shoal_client::{Batch, Lag, Rows, Stats};
+
+/// Bytes that NumPy can lay an array over. The array, and any tensor over it, keeps them alive.
+#[pyclass(frozen, module = "shoal._native")]
+pub struct Buffer {
+    address: usize,
+    bytes: usize,
+    /// Never read or written again from Rust, so Python is free to do both.
+    _owner: Box<dyn Any + Send + Sync>,
+}
+
+impl Buffer {
+    pub fn new<T>(owner: impl DerefMut<Target = [T]> + Send + Sync + 'static) -> Self {
+        let mut owner = Box::new(owner);
+        let elements: &mut [T] = &mut owner;
+        let bytes = size_of_val(elements);
+        Self { address: elements.as_mut_ptr().expose_provenance(), bytes, _owner: owner }
+    }
+}
+
+#[pymethods]
+impl Buffer {
+    #[getter]
+    fn __array_interface__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
+        let (interface, read_only) = (PyDict::new(py), false);
+        interface.set_item("version", 3)?;
+        interface.set_item("typestr", "|u1")?;
+        interface.set_item("shape", (self.bytes,))?;
+        interface.set_item("data", (self.address, read_only))?;
+        Ok(interface)
+    }
+}
+
+pub fn batch(py: Python, batch: Batch) -> PyResult<Bound<PyDict>> {
+    let fields = PyDict::new(py);
+    fields.set_item("n_id", Buffer::new(batch.n_id))?;
+    fields.set_item("edge_index", Buffer::new(batch.edge_index))?;
+    fields.set_item("x", batch.x.map(Buffer::new))?;
+    fields.set_item("num_sampled_nodes", batch.num_sampled_nodes)?;
+    fields.set_item("num_sampled_edges", batch.num_sampled_edges)?;
+    fields.set_item("epoch", batch.epoch.0)?;
+    fields.set_item("seed", batch.seed)?;
+    fields.set_item("stats", stats(py, &batch.stats)?)?;
+    fields.set_item("lag", seconds(batch.lag))?;
+    Ok(fields)
+}
+
+pub fn rows(py: Python, rows: Rows) -> PyResult<Bound<PyDict>> {
+    let fields = PyDict::new(py);
+    fields.set_item("x", Buffer::new(rows.x))?;
+    fields.set_item("epoch", rows.epoch.0)?;
+    fields.set_item("lag", seconds(rows.lag))?;
+    Ok(fields)
+}
+
+fn stats<'py>(py: Python<'py>, stats: &Stats) -> PyResult<Bound<'py, PyDict>> {
+    let counts = [
+        ("calls", stats.calls),
+        ("bytes_sent", stats.bytes_sent),
+        ("bytes_received", stats.bytes_received),
+        ("rows_from_cache", stats.rows_from_cache),
+        ("hedges", stats.hedges),
+        ("refetches", stats.refetches),
+    ];
+    counts.into_py_dict(py)
+}
+
+/// Read last, and with the GIL held, so that it counts the wait for the GIL too.
+fn seconds(lag: Lag) -> f64 {
+    match lag.now() {
+        Duration::MAX => f64::INFINITY,
+        known => known.as_secs_f64(),
+    }
+}
