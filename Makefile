@@ -1,0 +1,72 @@
+# Needs Rust, a C compiler and Python. Every target does its own set-up, and none needs root.
+
+PYTHON ?= python3
+# `make build PROFILE=dev` compiles sooner and runs slower.
+PROFILE ?= release
+CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shoal
+
+BIN := .venv/bin
+PIP := $(BIN)/python -m pip --disable-pip-version-check --quiet
+OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
+DYLIB := $(if $(filter Darwin,$(shell uname)),dylib,so)
+SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
+TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
+
+.PHONY: build demo test test-rust test-python test-wheel lint format wheel clean help
+.DEFAULT_GOAL := build
+
+build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
+	cargo build --profile $(PROFILE)
+	install -C $(OUT)/shoal $(BIN)/shoal
+	install -C $(OUT)/libshoal_python.$(DYLIB) python/shoal/_native.abi3.so
+
+test: test-rust test-python ## Run every test
+
+test-rust: ## With cargo-nextest, which is faster, if it is installed
+	if cargo nextest --version >/dev/null 2>&1; \
+	then cargo nextest run --no-fail-fast && cargo test --doc; \
+	else cargo test --no-fail-fast; fi
+
+test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch
+	$(BIN)/pytest --numprocesses auto --maxprocesses 8
+
+lint: .venv/.test .venv/.torch ## Check formatting, lints and types
+	cargo fmt --all --check
+	cargo clippy --all-targets -- -D warnings
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	$(BIN)/mypy
+
+format: .venv/.test ## Format Rust and Python
+	cargo fmt --all
+	$(BIN)/ruff check --fix-only
+	$(BIN)/ruff format
+
+wheel: .venv/.run ## Build one wheel, with the `shoal` command in it, in dist/
+	rm -rf dist
+	$(PIP) wheel --no-deps --wheel-dir dist .
+
+clean: ## Remove what was built here. PyTorch stays in ~/.cache/shoal
+	rm -rf .venv dist target python/shoal/_native.abi3.so
+
+help: ## List these targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  %-14s %s\n", $$1, $$2 }' Makefile
+
+.venv/.run: python/requirements/run.txt
+	$(PYTHON) -m venv .venv
+	$(PIP) install --requirement $<
+	echo "$(CURDIR)/python" > "$(SITE)/shoal.pth"
+	touch $@
+
+.venv/.test: python/requirements/test.txt .venv/.run
+	$(PIP) install --requirement $<
+	touch $@
+
+.venv/.torch: $(TORCH)/complete .venv/.run
+	echo "$(TORCH)" > "$(SITE)/torch.pth"
+	touch $@
+
+$(TORCH)/complete: | .venv/.run
+	@echo "Installing PyTorch (6 GB, once) in $(TORCH)"
+	$(PIP) install --upgrade --no-cache-dir --no-compile --target "$(TORCH)" --requirement python/requirements/torch.txt
+	touch $@
