@@ -1,0 +1,88 @@
+"""Real servers, started as a user starts them."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import shoal
+
+ROOT = Path(__file__).parents[2]
+BIN = Path(sys.executable).parent
+# Long enough for a busy machine of two cores. Only tests of deadlines ever wait it out.
+PATIENCE = 60.0
+
+
+def run(*argv, **options):
+    """What a command printed, if it succeeded."""
+    done = subprocess.run(list(map(str, argv)), capture_output=True, text=True, **options)
+    assert done.returncode == 0, f"{argv} failed:\n{done.stdout}\n{done.stderr}"
+    return done.stdout
+
+
+def free_ports(count):
+    """The first of `count` free ports in a row, below those that the kernel hands out."""
+    for _ in range(100):
+        first = random.SystemRandom().randrange(10_000, 30_000)
+        try:
+            with ExitStack() as held:
+                for port in range(first, first + count):
+                    held.enter_context(socket.create_server(("127.0.0.1", port)))
+        except OSError:
+            continue
+        return first
+    raise AssertionError("no free ports")
+
+
+def eventually(condition):
+    """Waits until `condition()` is true, and returns it."""
+    give_up = time.monotonic() + PATIENCE
+    while not (result := condition()):
+        assert time.monotonic() < give_up, "waited in vain"
+        time.sleep(0.02)
+    return result
+
+
+class Cluster:
+    def __init__(self, folder, servers, *options):
+        self.folder = folder
+        self._up("--servers", servers, "--port", free_ports(servers), *options)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        run(BIN / "shoal", "down", "--dir", self.folder)
+
+    def _up(self, *options):
+        run(BIN / "shoal", "up", "--dir", self.folder, *options)
+        layout = json.loads((self.folder / "cluster.json").read_text())
+        self.address, self.servers = layout["address"], layout["servers"]
+
+    def load(self, data, *options):
+        """Imports `data`/nodes.parquet and `data`/edges.parquet."""
+        files = ["--nodes", data / "nodes.parquet", "--edges", data / "edges.parquet"]
+        run(BIN / "shoal", "import", "--cluster", self.address, *files, *options)
+        return self
+
+    def connect(self, **options):
+        return shoal.connect(self.address, **{"timeout": PATIENCE, **options})
+
+    def status(self):
+        return json.loads(run(BIN / "shoal", "status", "--cluster", self.address, "--json"))
+
+    def signal(self, number, *servers):
+        for server in servers:
+            os.kill(self.servers[server]["pid"], number)
+
+    def kill(self, *servers):
+        self.signal(signal.SIGKILL, *servers)
+
+    def restart_the_dead(self):
+        self._up()

@@ -1,0 +1,33 @@
+"""The code in the documents, run as it stands but for the port."""
+
+import os
+import re
+import sys
+
+from cluster import BIN, free_ports, run
+from reference import code_blocks
+
+
+def test_the_guide_from_parquet_to_a_model(tmp_path):
+    """A Python block is the file named in its first line; the shell blocks are one session."""
+    port, script = str(free_ports(3)), []
+    for language, code in code_blocks("docs/guide.md"):
+        code = code.replace("7400", port)
+        if language == "python":
+            (tmp_path / re.match(r"# (\w+\.py)\n", code)[1]).write_text(code)
+        elif language == "sh":
+            script.append(code)
+    env = os.environ | {"PATH": f"{BIN}{os.pathsep}{os.environ['PATH']}"}
+    try:
+        output = run("bash", "-euc", "".join(script), cwd=tmp_path, env=env)
+    finally:
+        run(BIN / "shoal", "down", "--dir", tmp_path / "cluster")
+    accuracies = re.findall(r"accuracy ([\d.]+)", output)
+    assert len(accuracies) == 2
+    assert min(map(float, accuracies)) > 0.85
+
+
+def test_the_reference(own_cluster):
+    """Its Python blocks are one program."""
+    program = "".join(code for kind, code in code_blocks("docs/python.md") if kind == "python")
+    run(sys.executable, "-c", program.replace("graph1:7400,graph2:7400", own_cluster.address))

@@ -1,0 +1,110 @@
+"""The examples, run as their READMEs say, at a small size and with servers dying under them."""
+
+import json
+import os
+import re
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+from cluster import PATIENCE, ROOT, free_ports, run
+
+FRAUD, TOLOKERS = ROOT / "examples/fraud", ROOT / "examples/tolokers"
+
+
+@pytest.fixture
+def spawn():
+    """Starts Python programs that end with the test."""
+    with ExitStack() as running:
+
+        def spawn(*argv, **options):
+            argv = [sys.executable, *map(str, argv)]
+            process = running.enter_context(subprocess.Popen(argv, stdout=-1, text=True, **options))
+            running.callback(process.terminate)
+            return process
+
+        yield spawn
+
+
+@pytest.fixture
+def fraud(start_cluster, tmp_path):
+    """A cluster with the older payments, and the arguments that point a script at it."""
+    run(sys.executable, FRAUD / "generate.py", "--out", tmp_path, "--accounts", 20_001)
+    cluster = start_cluster(3).load(tmp_path, "--partitions", 4)
+    return cluster, ["--cluster", cluster.address, "--data", tmp_path]
+
+
+def last_auc(output):
+    return float(re.findall(r"test AUC ([\d.]+)", output)[-1])
+
+
+@pytest.mark.parametrize("locality", [[], ["--locality"]])
+def test_neighbors_find_fraud_while_a_server_dies(fraud, spawn, tmp_path, locality):
+    cluster, where = fraud
+    torchrun = ["-m", "torch.distributed.run", "--nproc-per-node", 2, "--master-port"]
+    train = [FRAUD / "train.py", *where, "--passes", 6, "--batch-size", 128, *locality]
+    blind = spawn(*torchrun, free_ports(1), *train, "--no-neighbors")
+    trainer = spawn(*torchrun, free_ports(1), *train)
+    assert "pass 1" in trainer.stdout.readline()
+    stream = spawn(FRAUD / "stream.py", *where, "--rate", 50_000)
+    assert "pass 2" in trainer.stdout.readline()
+    cluster.kill(cluster.status()["catalog"]["leader"])
+
+    outputs = [process.stdout.read() for process in (trainer, blind, stream)]
+    assert [process.wait() for process in (trainer, blind, stream)] == [0, 0, 0]
+    assert last_auc(outputs[0]) > last_auc(outputs[1]) + 0.05
+
+    graph, expected = cluster.connect(), 0
+    for name in ("edges", "stream"):
+        src, dst = map(np.array, pq.read_table(tmp_path / f"{name}.parquet").columns)
+        expected += 2 * len(src) - (src == dst).sum()
+    everyone = pq.read_table(tmp_path / "nodes.parquet")["id"]
+    assert graph.snapshot().sample(everyone, [-1]).num_sampled_edges == [expected]
+
+
+def test_every_rank_gets_the_error_when_a_majority_is_lost(fraud, spawn):
+    cluster, where = fraud
+    # Without torchrun, which would end the other ranks as soon as one had failed.
+    group = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_ports(1)), "WORLD_SIZE": "3"}
+    train = [FRAUD / "train.py", *where, "--passes", 10_000, "--locality"]
+    ranks = [spawn(*train, stderr=-1, env=os.environ | group | {"RANK": r}) for r in "012"]
+    assert "pass 1" in ranks[0].stdout.readline()
+    cluster.kill(0, 1)
+    for number, rank in enumerate(ranks):
+        assert f"rank {number}: Unavailable" in rank.communicate(timeout=PATIENCE)[1]
+        assert rank.returncode == 1
+
+
+def test_one_ranks_error_is_raised_on_all(cluster, new_ids, spawn):
+    script = """
+import sys, shoal, torch.distributed as dist
+from shoal.torch import NeighborLoader, in_step
+dist.init_process_group("gloo", f"tcp://127.0.0.1:{sys.argv[2]}", world_size=2, rank=int(sys.argv[3]))
+graph = shoal.connect(sys.argv[1], timeout=60)
+try:
+    for data in in_step(NeighborLoader(graph, [], [0, 1, 2, int(sys.argv[4])])):
+        print(data.n_id.item())
+except shoal.UnknownNode as error:
+    print(*error.ids)
+dist.destroy_process_group()
+"""  # noqa: E501
+    (absent,), port = new_ids(1), free_ports(1)
+    ranks = [spawn("-c", script, cluster.address, port, rank, absent) for rank in (0, 1)]
+    assert [rank.stdout.read() for rank in ranks] == [f"0\n{absent}\n", f"1\n{absent}\n"]
+
+
+def test_the_tolokers_example_learns_from_a_file_of_that_layout(start_cluster, tmp_path):
+    rng, npz = np.random.default_rng(0), tmp_path / "like-tolokers.npz"
+    x, edges = rng.standard_normal((2000, 4), np.float32), rng.integers(2000, size=(6000, 2))
+    # A label that only the neighbors can tell.
+    y = np.bincount(edges.ravel(), x[edges[:, ::-1].ravel(), 0], 2000) > 0
+    known = rng.random((1, 2000)) < 0.5
+    np.savez(npz, node_features=x, node_labels=y, edges=edges, train_masks=known, test_masks=~known)
+    run(sys.executable, TOLOKERS / "prepare.py", npz, "--out", tmp_path)
+    cluster = start_cluster(1).load(tmp_path)
+    train = [TOLOKERS / "train.py", npz, "--cluster", cluster.address, "--passes", 10]
+    assert json.loads(run(sys.executable, *train))["mean"] > 0.9
