@@ -1,0 +1,148 @@
+//! Every node's neighbors, on disk, by rank.
+//!
+//! The neighbors of consecutive nodes make a *block*, which is read whole and checked against its
+//! checksum. Only the degrees and a short table of blocks are in memory. Where blocks are cut
+//! depends on the graph alone, and so does whatever is computed block by block.
+//!
+//! A node's neighbors are its list, ascending, and then, in a directed graph, the nodes in whose
+//! lists it is. Those are never served, but the partitioner must see an edge from both ends.
+
+mod sort;
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use rayon::prelude::*;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::scratch::Scratch;
+use crate::{Error, Result};
+
+pub(crate) use sort::build;
+
+/// The neighbors of consecutive nodes.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Block {
+    first: u32,
+    end: u32,
+    file: u64,
+    offset_bytes: u64,
+    neighbors: u64,
+    checksum: u64,
+}
+
+impl Block {
+    pub fn ranks(&self) -> Range<u32> {
+        self.first..self.end
+    }
+
+    /// A measure of the time that a pass spends here.
+    pub fn work(&self) -> u64 {
+        self.neighbors + u64::from(self.end - self.first)
+    }
+}
+
+/// One node of a block.
+pub(crate) struct Node<'a> {
+    pub rank: u32,
+    /// The other end of each of its edges.
+    pub neighbors: &'a [u32],
+    /// Those of them that the node samples from.
+    pub list: &'a [u32],
+}
+
+/// The whole graph's neighbors.
+pub(crate) struct Adjacency {
+    dir: PathBuf,
+    blocks: Vec<Block>,
+    /// How many neighbors each node has.
+    degrees: Vec<u32>,
+    /// The length of each node's list, or nothing if that is its degree.
+    lengths: Vec<u32>,
+}
+
+impl Adjacency {
+    const DIR: &str = "neighbors";
+
+    pub fn nodes(&self) -> usize {
+        self.degrees.len()
+    }
+
+    pub fn blocks(&self) -> &[Block] {
+        &self.blocks
+    }
+
+    /// The [`Block::work`] of one pass.
+    pub fn work(&self) -> u64 {
+        self.blocks.iter().map(Block::work).sum()
+    }
+
+    #[inline]
+    pub fn degree(&self, rank: u32) -> u32 {
+        self.degrees[rank as usize]
+    }
+
+    /// The length of a node's list.
+    #[inline]
+    pub fn entries(&self, rank: u32) -> u32 {
+        *self.lengths.get(rank as usize).unwrap_or(&self.degrees[rank as usize])
+    }
+
+    /// How many entries of all lists name a node.
+    #[inline]
+    pub fn mentions(&self, rank: u32) -> u32 {
+        self.degree(rank) - self.lengths.get(rank as usize).unwrap_or(&0)
+    }
+
+    /// Reads a block through `buffer`.
+    pub fn read<'a>(
+        &'a self,
+        block: &Block,
+        buffer: &'a mut Vec<u32>,
+    ) -> Result<impl Iterator<Item = Node<'a>> + use<'a>> {
+        let path = self.dir.join(block.file.to_string());
+        buffer.resize(block.neighbors as usize, 0);
+        File::open(&path)
+            .and_then(|file| file.read_exact_at(buffer.as_mut_bytes(), block.offset_bytes))
+            .map_err(Error::scratch(&path))?;
+        if xxh3_64(buffer.as_bytes()) != block.checksum {
+            return Err(Error::damaged(&path));
+        }
+        let mut rest = buffer.as_slice();
+        Ok(block.ranks().map(move |rank| {
+            let neighbors;
+            (neighbors, rest) = rest.split_at(self.degree(rank) as usize);
+            Node { rank, neighbors, list: &neighbors[..self.entries(rank) as usize] }
+        }))
+    }
+
+    /// Adds every neighbor of every node to a digest.
+    pub fn digest(&self, digest: &mut Xxh3) {
+        for table in [self.blocks.as_bytes(), self.degrees.as_bytes(), self.lengths.as_bytes()] {
+            digest.update(table);
+        }
+    }
+
+    pub fn save(&self, scratch: &Scratch) -> Result<()> {
+        scratch.save("degrees", &self.degrees)?;
+        scratch.save("lengths", &self.lengths)?;
+        scratch.save("blocks", &self.blocks)
+    }
+
+    /// What an earlier run saved, if all of it is whole.
+    pub fn load(scratch: &Scratch) -> Option<Self> {
+        let saved = Self {
+            dir: scratch.lasting(Self::DIR),
+            blocks: scratch.load("blocks")?,
+            degrees: scratch.load("degrees")?,
+            lengths: scratch.load("lengths")?,
+        };
+        let check = |buffer: &mut Vec<u32>, block| saved.read(block, buffer).map(drop);
+        saved.blocks.par_iter().try_for_each_init(Vec::new, check).ok()?;
+        Some(saved)
+    }
+}

@@ -1,0 +1,260 @@
+//! Sorting edges into lists, on disk.
+//!
+//! Each edge is spilled once for each end, into the bucket of that end's range of ranks. Each bucket
+//! is then counted and laid out in memory: in one go, or in several if it is larger than a buffer.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use shoal_graph::Repeats;
+use xxhash_rust::xxh3::xxh3_64;
+use zerocopy::IntoBytes;
+
+use super::{Adjacency, Block};
+use crate::nodes::Ranks;
+use crate::options::Budget;
+use crate::scratch::Scratch;
+use crate::source::{EdgeRun, Source};
+use crate::spill::{Spill, SpillWriter, stretches};
+use crate::{Error, Options, Progress, Result, Step, workers};
+
+/// A block ends at the first node that takes it past this many neighbors.
+const BLOCK_NEIGHBORS: usize = 1 << 19;
+
+pub(crate) fn build(
+    source: &dyn Source,
+    ids: &[i64],
+    options: &Options,
+    budget: Budget,
+    scratch: &Scratch,
+    progress: &dyn Progress,
+) -> Result<Adjacency> {
+    let format = Format::new(ids.len());
+    let spill = Spill::create(scratch.passing("edges"), format.buckets())?;
+    progress.begin(Step::ReadEdges, source.shape().edges);
+    {
+        let ranks = Ranks::new(ids);
+        let state = || (spill.writer(budget.buffer_bytes), [Vec::new(), Vec::new()]);
+        let chunks = source.shape().edge_chunks;
+        let states = workers::run(budget.threads, chunks, state, |(writer, ends), chunk| {
+            source.read_edges(chunk, &mut |run| {
+                find_ends(&ranks, &run, ends)?;
+                format.spill(ends, options.directed, writer)?;
+                progress.advance(run.src.len() as u64);
+                Ok(())
+            })
+        })?;
+        states.into_iter().try_for_each(|(writer, _)| writer.finish())?;
+    }
+
+    progress.begin(Step::SortEdges, (0..format.buckets()).map(|at| spill.bytes(at)).sum());
+    let dir = scratch.lasting(Adjacency::DIR);
+    fs::create_dir_all(&dir).map_err(Error::scratch(&dir))?;
+    let graph = Mutex::new(Adjacency {
+        dir: dir.clone(),
+        blocks: Vec::new(),
+        degrees: vec![0; ids.len()],
+        lengths: vec![0; if options.directed { ids.len() } else { 0 }],
+    });
+    workers::run(budget.threads, format.buckets(), Vec::new, |buffer, number| {
+        let bucket = Bucket { spill: &spill, format, number, repeats: options.repeats };
+        let path = dir.join(number.to_string());
+        let mut file = File::create(&path).map_err(Error::scratch(&path))?;
+        let mut write = |bytes: &[u8]| file.write_all(bytes).map_err(Error::scratch(&path));
+        let sorted = bucket.sort(ids, budget.buffer_bytes, buffer, &mut write)?;
+        spill.remove(number);
+        sorted.record(format.ranks(number).start, &mut graph.lock());
+        progress.advance(spill.bytes(number));
+        Ok(())
+    })?;
+    let mut graph = graph.into_inner();
+    graph.blocks.sort_unstable_by_key(|block| block.first);
+    Ok(graph)
+}
+
+fn find_ends(ranks: &Ranks<'_>, run: &EdgeRun<'_>, [src, dst]: &mut [Vec<u32>; 2]) -> Result<()> {
+    let missing = [("src", run.src, src), ("dst", run.dst, dst)]
+        .into_iter()
+        .filter_map(|(end, ids, found)| ranks.find(ids, found).err().map(|at| (at, end, ids[at])));
+    missing.min().map_or(Ok(()), |(at, end, id)| {
+        let problem = format!("{end} is {id}, which is not among the nodes");
+        Err(Error::input(run.place.after(at), problem, "Give that node a row, or drop the edge"))
+    })
+}
+
+/// How ranks are cut into buckets and blocks, and how a spilled record is packed.
+///
+/// A record is a *slot* and a neighbor, in as few bytes as the graph's size allows: six for 50
+/// million nodes. A node has two slots in its bucket, one for its list and one for its other neighbors.
+#[derive(Clone, Copy)]
+struct Format {
+    nodes: usize,
+    rank_bits: u32,
+    bucket_bits: u32,
+    record_bytes: usize,
+    /// No block crosses a multiple of this.
+    block_nodes: usize,
+}
+
+impl Format {
+    fn new(nodes: usize) -> Self {
+        let rank_bits = nodes.next_power_of_two().ilog2();
+        let bucket_bits = rank_bits.saturating_sub(8).max(12);
+        let record_bytes = (rank_bits + bucket_bits + 1).div_ceil(8) as usize;
+        let block_nodes = 1 << rank_bits.saturating_sub(12).min(14);
+        Self { nodes, rank_bits, bucket_bits, record_bytes, block_nodes }
+    }
+
+    fn buckets(self) -> usize {
+        self.nodes.div_ceil(1 << self.bucket_bits)
+    }
+
+    fn ranks(self, bucket: usize) -> Range<usize> {
+        bucket << self.bucket_bits..self.nodes.min((bucket + 1) << self.bucket_bits)
+    }
+
+    fn spill(
+        self,
+        [src, dst]: &[Vec<u32>; 2],
+        directed: bool,
+        to: &mut SpillWriter<'_>,
+    ) -> Result<()> {
+        let mut push = |node: u32, unlisted: bool, neighbor: u32| {
+            let slot = u64::from(node & ((1 << self.bucket_bits) - 1)) * 2 + u64::from(unlisted);
+            let record = slot << self.rank_bits | u64::from(neighbor);
+            let frame = to.room((node >> self.bucket_bits) as usize, 8)?;
+            frame.extend_from_slice(&record.to_le_bytes());
+            frame.truncate(frame.len() - (8 - self.record_bytes));
+            Ok(())
+        };
+        for (&src, &dst) in src.iter().zip(dst) {
+            push(dst, false, src)?;
+            if src != dst {
+                push(src, directed, dst)?;
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn unpack(self, records: &[u8], mut each: impl FnMut(usize, u32)) {
+        let mask = u64::MAX >> (64 - 8 * self.record_bytes);
+        for at in (0..records.len()).step_by(self.record_bytes) {
+            let word = match records[at..].first_chunk() {
+                Some(word) => u64::from_le_bytes(*word),
+                None => records[at..].iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+            } & mask;
+            each((word >> self.rank_bits) as usize, (word & ((1 << self.rank_bits) - 1)) as u32);
+        }
+    }
+}
+
+struct Bucket<'a> {
+    spill: &'a Spill,
+    format: Format,
+    number: usize,
+    repeats: Repeats,
+}
+
+/// What is left in memory of a bucket that has been written.
+struct Sorted {
+    blocks: Vec<Block>,
+    /// How many neighbors each slot has.
+    counts: Vec<u64>,
+}
+
+impl Bucket<'_> {
+    fn sort(
+        &self,
+        ids: &[i64],
+        buffer_bytes: usize,
+        buffer: &mut Vec<u32>,
+        write: &mut dyn FnMut(&[u8]) -> Result<()>,
+    ) -> Result<Sorted> {
+        let ranks = self.format.ranks(self.number);
+        let mut counts = vec![0u64; 2 * ranks.len()];
+        self.read(|slot, _| counts[slot] += 1)?;
+        let crowded = |pair: &[u64]| pair[0] + pair[1] > u64::from(u32::MAX);
+        if let Some(at) = counts.chunks_exact(2).position(crowded) {
+            let place = format!("node {}", ids[ranks.start + at]);
+            let problem = format!("it has more than {} edges", u32::MAX);
+            return Err(Error::input(place, problem, "Drop some of them"));
+        }
+
+        let (mut blocks, mut block) = (Vec::new(), Vec::new());
+        let (mut first, mut offset_bytes) = (ranks.start, 0);
+        for slots in stretches(counts.iter().copied(), buffer_bytes as u64 / 4) {
+            self.lay_out(&counts, slots.clone(), buffer)?;
+            let mut rest = buffer.as_mut_slice();
+            for slot in slots {
+                let neighbors;
+                (neighbors, rest) = rest.split_at_mut(counts[slot] as usize);
+                counts[slot] = self.append(neighbors, &mut block);
+                let end = ranks.start + slot / 2 + 1;
+                let full =
+                    end.is_multiple_of(self.format.block_nodes) || block.len() >= BLOCK_NEIGHBORS;
+                if slot % 2 == 1 && (full || end == ranks.end) {
+                    write(block.as_bytes())?;
+                    blocks.push(Block {
+                        first: first as u32,
+                        end: end as u32,
+                        file: self.number as u64,
+                        offset_bytes,
+                        neighbors: block.len() as u64,
+                        checksum: xxh3_64(block.as_bytes()),
+                    });
+                    (first, offset_bytes) = (end, offset_bytes + 4 * block.len() as u64);
+                    block.clear();
+                }
+            }
+        }
+        Ok(Sorted { blocks, counts })
+    }
+
+    fn read(&self, mut each: impl FnMut(usize, u32)) -> Result<()> {
+        self.spill.read(self.number, |records| self.format.unpack(records, &mut each))
+    }
+
+    /// Fills `buffer` with the neighbors of these slots, slot after slot.
+    fn lay_out(&self, counts: &[u64], slots: Range<usize>, buffer: &mut Vec<u32>) -> Result<()> {
+        let mut total = 0;
+        let start = |count: &u64| {
+            total += *count as usize;
+            total - *count as usize
+        };
+        let mut next: Vec<usize> = counts[slots.clone()].iter().map(start).collect();
+        buffer.reserve_exact(total.saturating_sub(buffer.len()));
+        buffer.resize(total, 0);
+        self.read(|slot, neighbor| {
+            if let Some(next) = next.get_mut(slot.wrapping_sub(slots.start)) {
+                buffer[*next] = neighbor;
+                *next += 1;
+            }
+        })
+    }
+
+    /// Adds one slot's neighbors to a block, in order, and says how many that was.
+    fn append(&self, neighbors: &mut [u32], block: &mut Vec<u32>) -> u64 {
+        let before = block.len();
+        neighbors.sort_unstable();
+        match self.repeats {
+            Repeats::Keep => block.extend_from_slice(neighbors),
+            Repeats::Merge => block.extend(neighbors.chunk_by(u32::eq).map(|same| same[0])),
+        }
+        (block.len() - before) as u64
+    }
+}
+
+impl Sorted {
+    fn record(self, first: usize, graph: &mut Adjacency) {
+        graph.blocks.extend(self.blocks);
+        for (rank, slots) in (first..).zip(self.counts.chunks_exact(2)) {
+            graph.degrees[rank] = (slots[0] + slots[1]) as u32;
+            if let Some(length) = graph.lengths.get_mut(rank) {
+                *length = slots[0] as u32;
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! What is to be even between partitions, and the price of being uneven.
+//!
+//! Three loads count: nodes (a server's memory for rows), entries (its memory for lists) and
+//! expected reads (its time). Hard limits on three loads at once leave most moves blocked. So each
+//! load has a *price* instead, in cut edges, which is nearly nothing near the mean and climbs
+//! steeply towards the tolerance. The nodes that gain least from their place then leave first.
+
+use crate::adjacency::Adjacency;
+
+/// Nodes, entries and expected reads, in units of one partition's fair share.
+pub(super) type Load = [f64; 3];
+
+/// About how many entries a batch draws: 1,024 seeds with fanouts of 15, 10 and 5.
+const BATCH_DRAWS: f64 = 600_000.0;
+/// The distance from the mean at which an average node would give up all its edges to move.
+const TOLERANCES: Load = [0.035, 0.07, 0.05];
+/// Entries and reads cannot always be even (think of a star), so their prices stop rising, and they
+/// never outbid the nodes, which can.
+const MAX_PRICES: Load = [f64::INFINITY, 1.5, 1.5];
+
+/// What each node adds to its partition's loads.
+pub(crate) struct Weights<'a> {
+    graph: &'a Adjacency,
+    /// The chance that a batch draws any one entry.
+    draw_chance: f64,
+    /// One over a partition's share of each load.
+    scale: Load,
+}
+
+impl<'a> Weights<'a> {
+    pub fn new(graph: &'a Adjacency, partitions: u32) -> Self {
+        let ranks = || 0..graph.nodes() as u32;
+        let entries: u64 = ranks().map(|rank| u64::from(graph.entries(rank))).sum();
+        // On a small graph a real batch is smaller too, or it would hold every node.
+        let draws = BATCH_DRAWS.min(graph.nodes() as f64);
+        let mut weights =
+            Self { graph, draw_chance: draws / entries.max(1) as f64, scale: [1.0; 3] };
+        let reads: f64 = ranks().map(|rank| weights.reads(rank)).sum();
+        let totals = [graph.nodes() as f64, entries as f64, reads];
+        weights.scale = totals.map(|sum| if sum > 0.0 { f64::from(partitions) / sum } else { 0.0 });
+        weights
+    }
+
+    /// Roughly the chance that a batch holds this node. It grows with the entries that name the
+    /// node, and levels off, because a batch reads a node once however often it was drawn.
+    #[inline]
+    pub fn reads(&self, rank: u32) -> f64 {
+        let draws = f64::from(self.graph.mentions(rank)) * self.draw_chance;
+        draws / (1.0 + draws)
+    }
+
+    #[inline]
+    pub(super) fn of(&self, rank: u32) -> Load {
+        let entries = f64::from(self.graph.entries(rank));
+        [self.scale[0], self.scale[1] * entries, self.scale[2] * self.reads(rank)]
+    }
+}
+
+pub(super) fn add(load: &mut Load, weight: &Load, times: f64) {
+    load.iter_mut().zip(weight).for_each(|(load, weight)| *load += times * weight);
+}
+
+/// The partitions' loads.
+pub(super) struct Balance {
+    loads: Vec<Load>,
+    /// A partition's share of the edges' ends, or of the nodes if those are more.
+    edges: f64,
+    /// For each load, the partition with least of it, when that was last looked for.
+    lightest: [usize; 3],
+}
+
+impl Balance {
+    pub fn new(graph: &Adjacency, loads: Vec<Load>) -> Self {
+        let edges = graph.work() as f64 / loads.len() as f64;
+        let mut balance = Self { loads, edges, lightest: [0; 3] };
+        balance.find_lightest();
+        balance
+    }
+
+    pub fn lightest(&self) -> [usize; 3] {
+        self.lightest
+    }
+
+    pub fn find_lightest(&mut self) {
+        self.lightest = std::array::from_fn(|kind| {
+            let order =
+                |&a: &usize, &b: &usize| self.loads[a][kind].total_cmp(&self.loads[b][kind]);
+            (0..self.loads.len()).min_by(order).unwrap_or(0)
+        });
+    }
+
+    /// The cost, in edges, of a node's being in a partition: `holds` says whether it is now.
+    #[inline]
+    pub fn cost(&self, partition: usize, weight: &Load, holds: bool) -> f64 {
+        // Priced halfway between with it and without, so that a move back gains what the move lost.
+        let half = if holds { -0.5 } else { 0.5 };
+        let cost = |kind: usize| {
+            let excess =
+                (self.loads[partition][kind] + half * weight[kind] - 1.0) / TOLERANCES[kind];
+            let (square, limit) = (excess * excess, MAX_PRICES[kind]);
+            weight[kind] * (square * square * excess).clamp(-limit, limit)
+        };
+        self.edges * (cost(0) + cost(1) + cost(2))
+    }
+
+    pub fn shift(&mut self, weight: &Load, from: usize, to: usize) {
+        add(&mut self.loads[from], weight, -1.0);
+        add(&mut self.loads[to], weight, 1.0);
+    }
+}

@@ -1,0 +1,135 @@
+//! Gathering nodes into clusters by label propagation.
+//!
+//! Every node starts alone and, pass after pass, joins the cluster to which it has most edges
+//! *beyond those that chance would give* (the gain in modularity). Counting edges alone would let
+//! the most popular nodes swallow the graph. No cluster may outgrow a fraction of a partition, so
+//! that whole clusters can be dealt out evenly.
+
+use shoal_graph::draw::mix;
+
+use super::sweep::{self, Labels, Mover};
+use crate::adjacency::{Adjacency, Node};
+use crate::{Progress, Result};
+
+/// At most. Fewer once hardly a node moves.
+pub(super) const PASSES: usize = 6;
+/// A pass that moves less than one node in this many is the last.
+const SETTLED: usize = 100;
+/// A partition's share, over the largest cluster.
+const CLUSTERS_PER_PARTITION: u64 = 4;
+/// A node with more neighbors goes by an even sample of them.
+const MAX_NEIGHBORS: usize = 1024;
+
+/// The clusters, each named by some rank.
+pub(super) struct Clusters {
+    /// Each node's cluster.
+    pub of: Vec<u32>,
+    /// Each cluster's nodes and entries together, on one scale: zero if it is empty.
+    pub sizes: Vec<u32>,
+}
+
+pub(super) fn find(
+    graph: &Adjacency,
+    partitions: u32,
+    progress: &dyn Progress,
+) -> Result<Clusters> {
+    let node_size = graph.work() / graph.nodes() as u64;
+    let total = graph.work() + (node_size - 1) * graph.nodes() as u64;
+    let max_size = total / (u64::from(partitions) * CLUSTERS_PER_PARTITION);
+    let mut gatherer = Gatherer {
+        graph,
+        clusters: Clusters { of: (0..graph.nodes() as u32).collect(), sizes: Vec::new() },
+        node_size,
+        max_size,
+        chance: 1.0 / total as f64,
+    };
+    gatherer.clusters.sizes = (0..graph.nodes() as u32).map(|rank| gatherer.size(rank)).collect();
+    for _ in 0..PASSES {
+        let moved = sweep::pass(graph, &mut gatherer, progress)?;
+        if moved <= graph.nodes() / SETTLED {
+            break;
+        }
+    }
+    Ok(gatherer.clusters)
+}
+
+struct Gatherer<'a> {
+    graph: &'a Adjacency,
+    clusters: Clusters,
+    /// What a node adds to a size beside its degree: about the mean degree.
+    node_size: u64,
+    max_size: u64,
+    /// That an edge ends in a cluster, for each unit of its size.
+    chance: f64,
+}
+
+impl Gatherer<'_> {
+    fn size(&self, rank: u32) -> u32 {
+        u32::try_from(u64::from(self.graph.degree(rank)) + self.node_size).unwrap_or(u32::MAX)
+    }
+
+    fn has_room(&self, cluster_size: u32, size: u32) -> bool {
+        cluster_size.checked_add(size).is_some_and(|sum| u64::from(sum) <= self.max_size)
+    }
+}
+
+impl Mover for Gatherer<'_> {
+    type Label = u32;
+    /// The neighbors' clusters, and the sizes of those.
+    type Tally = (Vec<u32>, Vec<u32>);
+    /// A node, and the cluster that it would join.
+    type Proposal = (u32, u32);
+
+    fn labels(&self) -> &[u32] {
+        &self.clusters.of
+    }
+
+    fn tally(&self) -> Self::Tally {
+        Self::Tally::default()
+    }
+
+    fn propose(
+        &self,
+        node: &Node<'_>,
+        labels: &Labels<'_, u32>,
+        (seen, sizes): &mut Self::Tally,
+    ) -> Option<(u32, (u32, u32))> {
+        let sample = node.neighbors.iter().step_by(node.neighbors.len() / MAX_NEIGHBORS + 1);
+        seen.clear();
+        seen.extend(sample.filter(|&&other| other != node.rank).map(|&other| labels.of(other)));
+        seen.sort_unstable();
+        sizes.clear();
+        sizes.extend(seen.iter().map(|&cluster| self.clusters.sizes[cluster as usize]));
+
+        let (home, size) = (labels.of(node.rank), self.size(node.rank));
+        let by_chance =
+            |cluster_size: u32| seen.len() as f64 * self.chance * f64::from(cluster_size);
+        let at_home = seen.iter().filter(|&&cluster| cluster == home).count();
+        let staying = at_home as f64 - by_chance(self.clusters.sizes[home as usize] - size);
+        let (mut best, mut at) = ((staying, u64::MAX, home), 0);
+        for same in seen.chunk_by(u32::eq) {
+            let (cluster, cluster_size) = (same[0], sizes[at]);
+            at += same.len();
+            let worth = same.len() as f64 - by_chance(cluster_size);
+            if worth >= best.0 && cluster != home && self.has_room(cluster_size, size) {
+                let lot = mix(u64::from(cluster) << 32 | u64::from(node.rank));
+                if (worth, lot) > (best.0, best.1) {
+                    best = (worth, lot, cluster);
+                }
+            }
+        }
+        (best.2 != home).then_some((best.2, (node.rank, best.2)))
+    }
+
+    fn decide(&mut self, (rank, cluster): (u32, u32)) -> bool {
+        let (size, cluster_size) = (self.size(rank), self.clusters.sizes[cluster as usize]);
+        // An empty cluster's last node has just left it, perhaps to join this one.
+        if cluster_size == 0 || !self.has_room(cluster_size, size) {
+            return false;
+        }
+        let home = std::mem::replace(&mut self.clusters.of[rank as usize], cluster);
+        self.clusters.sizes[home as usize] -= size;
+        self.clusters.sizes[cluster as usize] += size;
+        true
+    }
+}

@@ -1,0 +1,140 @@
+//! The graph of clusters, bounded in size whatever the input, and its cut by METIS.
+//!
+//! The largest clusters become vertices, and the rest are heaped by hash into a few more. The edges
+//! are a uniform sample of the input's. On a graph without structure both bounds are reached, and
+//! the cut is then no worse than it would have been anyway.
+
+use metis::Idx;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use shoal_graph::draw::mix;
+
+use super::balance::{self, Load};
+use super::cluster::Clusters;
+use super::{Label, Weights};
+use crate::adjacency::Adjacency;
+use crate::{Progress, Result};
+
+const MAX_CLUSTERS: usize = 1 << 17;
+const HEAPS_PER_PARTITION: u32 = 16;
+const MAX_SAMPLED_EDGES: u64 = 1 << 22;
+/// METIS takes whole numbers, and each load must add up to less than 2^31.
+const TOTAL_WEIGHT: f64 = (1 << 28) as f64;
+/// How far over the mean METIS may put each load.
+const SLACK: [f32; 3] = [1.02, 1.04, 1.04];
+
+/// METIS seeds and draws from the C library's one generator.
+static METIS: Mutex<()> = Mutex::new(());
+
+pub(super) fn cut(
+    graph: &Adjacency,
+    clusters: Clusters,
+    weights: &Weights<'_>,
+    partitions: u32,
+    progress: &dyn Progress,
+) -> Result<Vec<Label>> {
+    let (vertex_of, vertices) = number(clusters, partitions);
+    let mut loads = vec![Load::default(); vertices];
+    for (rank, &vertex) in (0..).zip(&vertex_of) {
+        balance::add(&mut loads[vertex as usize], &weights.of(rank), 1.0);
+    }
+    let coarse = Coarse::new(sample_edges(graph, &vertex_of, progress)?, vertices);
+    let labels = coarse.cut(&loads, partitions);
+    Ok(vertex_of.par_iter().map(|&vertex| labels[vertex as usize]).collect())
+}
+
+/// Each node's vertex, and how many there are.
+fn number(Clusters { mut of, mut sizes }: Clusters, partitions: u32) -> (Vec<u32>, usize) {
+    let mut found: Vec<u32> = sizes.iter().copied().filter(|&size| size > 0).collect();
+    // Clusters of this size or less go on the heaps.
+    let (small, heaps) = match found.len().checked_sub(MAX_CLUSTERS + 1) {
+        Some(place) => (*found.select_nth_unstable(place).1, HEAPS_PER_PARTITION * partitions),
+        None => (0, 0),
+    };
+    let mut vertices = heaps;
+    for (cluster, size) in sizes.iter_mut().enumerate() {
+        if *size > small {
+            *size = vertices;
+            vertices += 1;
+        } else {
+            *size = (mix(cluster as u64) % u64::from(heaps.max(1))) as u32;
+        }
+    }
+    of.par_iter_mut().for_each(|cluster| *cluster = sizes[*cluster as usize]);
+    (of, vertices as usize)
+}
+
+/// Pairs of different vertices, each in both directions.
+fn sample_edges(
+    graph: &Adjacency,
+    vertex_of: &[u32],
+    progress: &dyn Progress,
+) -> Result<Vec<(u32, u32)>> {
+    let stride = (graph.work() - graph.nodes() as u64).div_ceil(MAX_SAMPLED_EDGES).max(1);
+    let pairs = Mutex::new(Vec::new());
+    graph.blocks().par_iter().try_for_each_init(Vec::new, |buffer, block| {
+        let mut found = Vec::new();
+        for node in graph.read(block, buffer)? {
+            let first = (mix(node.rank.into()) % stride) as usize;
+            let from = vertex_of[node.rank as usize];
+            for &other in node.neighbors.iter().skip(first).step_by(stride as usize) {
+                let to = vertex_of[other as usize];
+                if from != to {
+                    found.extend([(from, to), (to, from)]);
+                }
+            }
+        }
+        pairs.lock().extend(found);
+        progress.advance(block.work());
+        Ok(())
+    })?;
+    Ok(pairs.into_inner())
+}
+
+/// A weighted graph, as METIS takes it.
+struct Coarse {
+    starts: Vec<Idx>,
+    neighbors: Vec<Idx>,
+    edges: Vec<Idx>,
+}
+
+impl Coarse {
+    fn new(mut pairs: Vec<(u32, u32)>, vertices: usize) -> Self {
+        pairs.par_sort_unstable();
+        let mut coarse = Self { starts: vec![0; vertices + 1], neighbors: vec![], edges: vec![] };
+        for same in pairs.chunk_by(PartialEq::eq) {
+            coarse.starts[same[0].0 as usize + 1] += 1;
+            coarse.neighbors.push(same[0].1 as Idx);
+            coarse.edges.push(same.len() as Idx);
+        }
+        (0..vertices).for_each(|vertex| coarse.starts[vertex + 1] += coarse.starts[vertex]);
+        coarse
+    }
+
+    fn cut(&self, loads: &[Load], partitions: u32) -> Vec<Label> {
+        self.by_metis(loads, partitions).unwrap_or_else(|| {
+            (0..loads.len() as u32).map(|vertex| (vertex % partitions) as Label).collect()
+        })
+    }
+
+    /// Nothing, if there is nothing for it to decide, or it fails. Any start will do for refinement.
+    fn by_metis(&self, loads: &[Load], partitions: u32) -> Option<Vec<Label>> {
+        if self.neighbors.is_empty() || loads.len() <= partitions as usize {
+            return None;
+        }
+        let unit = TOTAL_WEIGHT / f64::from(partitions);
+        let weights: Vec<Idx> =
+            loads.as_flattened().iter().map(|load| (load * unit) as Idx).collect();
+        let mut parts = vec![0; loads.len()];
+        let _alone = METIS.lock();
+        metis::Graph::new(SLACK.len() as Idx, partitions as Idx, &self.starts, &self.neighbors)
+            .ok()?
+            .set_vwgt(&weights)
+            .set_adjwgt(&self.edges)
+            .set_ubvec(&SLACK)
+            .set_option(metis::option::Seed(1))
+            .part_kway(&mut parts)
+            .ok()?;
+        Some(parts.into_iter().map(|part| part as Label).collect())
+    }
+}

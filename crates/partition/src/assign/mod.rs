@@ -1,0 +1,64 @@
+//! Giving each node a partition, from its edges alone.
+//!
+//! The usual multilevel scheme, with the finest level left on disk:
+//!
+//! 1. `cluster` streams the lists a few times and lets each node join its neighbors' cluster.
+//! 2. `coarse` samples the edges between clusters into a graph of bounded size, which METIS cuts.
+//! 3. `refine` streams the lists again and moves single nodes, to cut fewer edges and to even out
+//!    the three loads of `balance`: nodes, entries and expected reads.
+//!
+//! Memory is eight bytes a node in the first step and two in the last. `sweep` makes the passes
+//! parallel without making them depend on the threads.
+
+mod balance;
+mod cluster;
+mod coarse;
+mod given;
+mod refine;
+mod sweep;
+
+use rayon::prelude::*;
+use shoal_graph::{NodeId, Owners};
+
+use crate::adjacency::Adjacency;
+use crate::{Progress, Result, Step};
+
+pub(crate) use balance::Weights;
+pub(crate) use given::read as given;
+
+/// A node's partition, as small as it can be kept.
+pub(crate) type Label = u16;
+
+pub(crate) fn by_hash(ids: &[i64], partitions: u32) -> Vec<Label> {
+    let owners = Owners::new(partitions);
+    ids.par_iter().map(|&id| owners.shard_of(NodeId(id)).0 as Label).collect()
+}
+
+pub(crate) fn by_locality(
+    graph: &Adjacency,
+    partitions: u32,
+    progress: &dyn Progress,
+) -> Result<Vec<Label>> {
+    if partitions == 1 {
+        return Ok(vec![0; graph.nodes()]);
+    }
+    let passes = cluster::PASSES + 1 + refine::PASSES;
+    progress.begin(Step::Partition, passes as u64 * graph.work());
+    let weights = Weights::new(graph, partitions);
+    let clusters = cluster::find(graph, partitions, progress)?;
+    let labels = coarse::cut(graph, clusters, &weights, partitions, progress)?;
+    refine::improve(graph, labels, &weights, partitions, progress)
+}
+
+pub(crate) fn by_streaming(
+    graph: &Adjacency,
+    ids: &[i64],
+    partitions: u32,
+    progress: &dyn Progress,
+) -> Result<Vec<Label>> {
+    progress.begin(Step::Partition, 3 * refine::PASSES as u64 * graph.work());
+    let weights = Weights::new(graph, partitions);
+    (0..3).try_fold(by_hash(ids, partitions), |labels, _| {
+        refine::improve(graph, labels, &weights, partitions, progress)
+    })
+}

@@ -1,0 +1,143 @@
+//! Moving single nodes between partitions, for fewer cut edges and more even loads.
+
+use super::balance::{self, Balance, Load};
+use super::sweep::{self, Labels, Mover};
+use super::{Label, Weights};
+use crate::adjacency::{Adjacency, Node};
+use crate::{Progress, Result};
+
+/// At most. Fewer once hardly a node moves.
+pub(super) const PASSES: usize = 8;
+/// A pass that moves less than one node in this many is the last.
+const SETTLED: usize = 500;
+/// A move must gain this many edges: the tiny prices near the mean are not worth a move.
+const MIN_GAIN: f64 = 1e-3;
+
+pub(super) fn improve(
+    graph: &Adjacency,
+    labels: Vec<Label>,
+    weights: &Weights<'_>,
+    partitions: u32,
+    progress: &dyn Progress,
+) -> Result<Vec<Label>> {
+    let mut loads = vec![Load::default(); partitions as usize];
+    for (rank, &label) in (0..).zip(&labels) {
+        balance::add(&mut loads[usize::from(label)], &weights.of(rank), 1.0);
+    }
+    let balance = Balance::new(graph, loads);
+    let mut refiner =
+        Refiner { labels, weights, balance, partitions: partitions as usize, moves: 0 };
+    for _ in 0..PASSES {
+        let moved = sweep::pass(graph, &mut refiner, progress)?;
+        if moved <= graph.nodes() / SETTLED {
+            break;
+        }
+    }
+    Ok(refiner.labels)
+}
+
+struct Refiner<'a> {
+    labels: Vec<Label>,
+    weights: &'a Weights<'a>,
+    balance: Balance,
+    partitions: usize,
+    moves: usize,
+}
+
+/// A node's edges to each partition. All zero between nodes.
+struct Tally {
+    edges: Vec<u32>,
+    /// The partitions that it has any to, in front.
+    touched: Vec<Label>,
+}
+
+#[derive(Clone, Copy)]
+struct Choice {
+    partition: Label,
+    edges: u32,
+}
+
+struct Proposal {
+    rank: u32,
+    edges_at_home: u32,
+    /// The best two, since the first may have filled up by the time of the decision.
+    choices: [Choice; 2],
+}
+
+impl Refiner<'_> {
+    #[inline]
+    fn worth(&self, choice: Choice, weight: &Load, holds: bool) -> f64 {
+        f64::from(choice.edges) - self.balance.cost(choice.partition.into(), weight, holds)
+    }
+}
+
+impl Mover for Refiner<'_> {
+    type Label = Label;
+    type Tally = Tally;
+    type Proposal = Proposal;
+
+    fn labels(&self) -> &[Label] {
+        &self.labels
+    }
+
+    fn tally(&self) -> Tally {
+        Tally { edges: vec![0; self.partitions], touched: Vec::new() }
+    }
+
+    fn propose(
+        &self,
+        node: &Node<'_>,
+        labels: &Labels<'_, Label>,
+        Tally { edges, touched }: &mut Tally,
+    ) -> Option<(Label, Proposal)> {
+        // Fetched first and counted afterwards, so that the cache misses overlap.
+        touched.clear();
+        let others = node.neighbors.iter().filter(|&&other| other != node.rank);
+        touched.extend(others.map(|&other| labels.of(other)));
+        let mut distinct = 0;
+        for at in 0..touched.len() {
+            let partition = touched[at];
+            touched[distinct] = partition;
+            distinct += usize::from(edges[usize::from(partition)] == 0);
+            edges[usize::from(partition)] += 1;
+        }
+        touched.truncate(distinct);
+        let lightest = self.balance.lightest().into_iter().filter(|&light| edges[light] == 0);
+        touched.extend(lightest.map(|light| light as Label));
+
+        let (home, weight) = (labels.of(node.rank), self.weights.of(node.rank));
+        let choice = |partition| Choice { partition, edges: edges[usize::from(partition)] };
+        let staying = choice(home);
+        let mut best = [(self.worth(staying, &weight, true) + MIN_GAIN, staying); 2];
+        for &partition in touched.iter().filter(|&&partition| partition != home) {
+            let scored = (self.worth(choice(partition), &weight, false), choice(partition));
+            if scored.0 > best[0].0 {
+                best = [scored, best[0]];
+            } else if scored.0 > best[1].0 && partition != best[0].1.partition {
+                best[1] = scored;
+            }
+        }
+        touched.iter().for_each(|&partition| edges[usize::from(partition)] = 0);
+        let choices = best.map(|(_, choice)| choice);
+        let proposal = Proposal { rank: node.rank, edges_at_home: staying.edges, choices };
+        (choices[0].partition != home).then_some((choices[0].partition, proposal))
+    }
+
+    fn decide(&mut self, Proposal { rank, edges_at_home, choices }: Proposal) -> bool {
+        let (home, weight) = (self.labels[rank as usize], self.weights.of(rank));
+        let staying = self.worth(Choice { partition: home, edges: edges_at_home }, &weight, true);
+        // A node that only wants to get away will go anywhere that has room by now.
+        let roomiest = Choice { partition: self.balance.lightest()[0] as Label, edges: 0 };
+        let gains = |&choice: &Choice| {
+            choice.partition != home && self.worth(choice, &weight, false) > staying + MIN_GAIN
+        };
+        let Some(choice) = choices.into_iter().chain([roomiest]).find(gains) else { return false };
+        self.labels[rank as usize] = choice.partition;
+        self.balance.shift(&weight, home.into(), choice.partition.into());
+        self.moves += 1;
+        if self.moves.is_multiple_of(self.partitions.div_ceil(8)) {
+            self.balance.find_lightest();
+        }
+        true
+    }
+}

@@ -1,0 +1,90 @@
+//! One pass of moves over all nodes: parallel, and the same on any number of threads.
+//!
+//! A pass is many *rounds*, each a few dozen blocks from all over the graph. Within a round every
+//! block proposes moves from the state at the round's start, and then one thread takes or refuses
+//! them in order, knowing the true loads. A round holds at most a 64th of the blocks, so few
+//! neighbors move at once; and those with adjacent ranks see each other's proposals in [`Labels`].
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use crate::adjacency::{Adjacency, Node};
+use crate::{Progress, Result};
+
+const ROUND_BLOCKS: usize = 64;
+const MIN_ROUNDS: usize = 64;
+
+/// A rule for moving nodes between labels.
+pub(super) trait Mover: Sync {
+    type Label: Copy + Send + Sync;
+    /// What a thread needs to count one node's neighbors.
+    type Tally;
+    type Proposal: Send;
+
+    /// By rank.
+    fn labels(&self) -> &[Self::Label];
+    fn tally(&self) -> Self::Tally;
+    /// The label that a node would rather have, if any, and what `decide` needs to know.
+    fn propose(
+        &self,
+        node: &Node<'_>,
+        labels: &Labels<'_, Self::Label>,
+        tally: &mut Self::Tally,
+    ) -> Option<(Self::Label, Self::Proposal)>;
+    /// Makes the move if it is still a good one, and says whether it did.
+    fn decide(&mut self, proposal: Self::Proposal) -> bool;
+}
+
+/// The labels as one block sees them: its own nodes' as if every proposal had been taken.
+pub(super) struct Labels<'a, L> {
+    all: &'a [L],
+    first: u32,
+    own: Vec<L>,
+}
+
+impl<'a, L: Copy> Labels<'a, L> {
+    fn new(all: &'a [L], own: Range<u32>) -> Self {
+        Self { all, first: own.start, own: all[own.start as usize..own.end as usize].to_vec() }
+    }
+
+    #[inline]
+    pub fn of(&self, rank: u32) -> L {
+        match self.own.get(rank.wrapping_sub(self.first) as usize) {
+            Some(&label) => label,
+            None => self.all[rank as usize],
+        }
+    }
+}
+
+/// Offers every node one move, and says how many moved.
+pub(super) fn pass<M: Mover>(
+    graph: &Adjacency,
+    mover: &mut M,
+    progress: &dyn Progress,
+) -> Result<usize> {
+    let blocks = graph.blocks();
+    let rounds = blocks.len().div_ceil(ROUND_BLOCKS).max(MIN_ROUNDS).min(blocks.len());
+    let mut moved = 0;
+    for round in 0..rounds {
+        let frozen = &*mover;
+        let propose = |(buffer, tally): &mut (Vec<u32>, M::Tally), block| {
+            let nodes = graph.read(block, buffer)?;
+            let mut labels = Labels::new(frozen.labels(), block.ranks());
+            let proposals = nodes.filter_map(|node| {
+                let (label, proposal) = frozen.propose(&node, &labels, tally)?;
+                labels.own[(node.rank - labels.first) as usize] = label;
+                Some(proposal)
+            });
+            Ok(proposals.collect())
+        };
+        let chosen = || blocks[round..].par_iter().step_by(rounds);
+        let proposals: Vec<Vec<_>> =
+            chosen().map_init(|| (Vec::new(), frozen.tally()), propose).collect::<Result<_>>()?;
+        for proposal in proposals.into_iter().flatten() {
+            moved += usize::from(mover.decide(proposal));
+        }
+        progress.advance(blocks[round..].iter().step_by(rounds).map(|block| block.work()).sum());
+    }
+    Ok(moved)
+}

@@ -1,0 +1,79 @@
+//! What can go wrong before anything is sent.
+
+use std::fmt::Display;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use bytesize::ByteSize;
+
+/// The result of a step of an import.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why an import stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The input is wrong, and running again will not help.
+    #[error("{place}: {problem}. {remedy}.")]
+    Input {
+        /// The file, and the row if one is to blame.
+        place: String,
+        /// What is wrong there.
+        problem: String,
+        /// What to do about it.
+        remedy: &'static str,
+    },
+    /// The input could not be fetched.
+    #[error("cannot read {place}: {cause}. Check the path and the right to read it.")]
+    Unreadable {
+        /// The file or folder.
+        place: String,
+        /// What the system or the object store said.
+        cause: String,
+    },
+    /// The import's own files could not be written or read back.
+    #[error(
+        "cannot use the scratch file {}: {cause}. Free some space, or name another folder with --scratch.",
+        path.display()
+    )]
+    Scratch {
+        /// The file or folder.
+        path: PathBuf,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// The tables of nodes do not fit.
+    #[error("{nodes} nodes need {} of memory. Give at least that with --memory.", ByteSize(*needed_bytes))]
+    Memory {
+        /// How many nodes the input has.
+        nodes: u64,
+        /// The least limit that will do.
+        needed_bytes: u64,
+    },
+}
+
+impl Error {
+    pub(crate) fn input(place: impl Display, problem: impl Display, remedy: &'static str) -> Self {
+        Self::Input { place: place.to_string(), problem: problem.to_string(), remedy }
+    }
+
+    pub(crate) fn unreadable(place: impl Display, cause: impl Display) -> Self {
+        Self::Unreadable { place: place.to_string(), cause: cause.to_string() }
+    }
+
+    /// For `map_err`.
+    pub(crate) fn scratch(path: &Path) -> impl Fn(io::Error) -> Self {
+        |cause| Self::Scratch { path: path.to_owned(), cause }
+    }
+
+    pub(crate) fn damaged(path: &Path) -> Self {
+        Self::scratch(path)(io::Error::other("it does not hold what was written to it"))
+    }
+
+    pub(crate) fn changed() -> Self {
+        Self::input(
+            "the input",
+            "it changed while it was being imported",
+            "Import files that nothing is writing to",
+        )
+    }
+}

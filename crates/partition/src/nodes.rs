@@ -1,0 +1,161 @@
+//! Checking the nodes and numbering them.
+//!
+//! A node's *rank* is the place of its id among all ids. Ranks fit in 32 bits and index every table
+//! of an import. Because they keep the ids' order, a list sorted by rank is in the contract's order.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use shoal_graph::Handle;
+use shoal_graph::draw::mix;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::options::Budget;
+use crate::scratch::Scratch;
+use crate::source::{NodeRun, Source};
+use crate::{Error, Progress, Result, Step, workers};
+
+/// Every node's id, and a digest of every row.
+pub(crate) struct Nodes {
+    /// By rank, so ascending.
+    pub ids: Vec<i64>,
+    /// The sum of [`digest`] over the input.
+    pub digest: u64,
+}
+
+impl Nodes {
+    pub fn read(source: &dyn Source, budget: Budget, progress: &dyn Progress) -> Result<Self> {
+        let shape = source.shape();
+        check_count(shape.nodes)?;
+        progress.begin(Step::ReadNodes, shape.nodes);
+        let ids = Mutex::new(Vec::with_capacity(shape.nodes as usize));
+        let read_chunk = |sum: &mut u64, chunk| {
+            source.read_nodes(chunk, &mut |run| {
+                if let Some(at) = run.ids.iter().position(|&id| id < 0) {
+                    let problem = format!("the id {} is negative", run.ids[at]);
+                    return Err(Error::input(run.place.after(at), problem, "Use ids from 0 up"));
+                }
+                *sum = sum.wrapping_add(digest(&run, shape.row_bytes()));
+                ids.lock().extend_from_slice(run.ids);
+                progress.advance(run.ids.len() as u64);
+                Ok(())
+            })
+        };
+        let sums = workers::run(budget.threads, shape.node_chunks, || 0, read_chunk)?;
+        let mut ids = ids.into_inner();
+        ids.par_sort_unstable();
+        if let Some(pair) = ids.par_windows(2).find_first(|pair| pair[0] == pair[1]) {
+            return Err(listed_twice(source, pair[0]));
+        }
+        Ok(Self { ids, digest: sums.into_iter().fold(0, u64::wrapping_add) })
+    }
+
+    pub fn save(&self, scratch: &Scratch) -> Result<()> {
+        scratch.save("ids", &self.ids)?;
+        scratch.save("digest", &[self.digest])
+    }
+
+    pub fn load(scratch: &Scratch) -> Option<Self> {
+        Some(Self { digest: *scratch.load("digest")?.first()?, ids: scratch.load("ids")? })
+    }
+}
+
+/// Sums to the same over the same nodes, however they are ordered and cut into runs.
+pub(crate) fn digest(run: &NodeRun<'_>, row_bytes: usize) -> u64 {
+    let row = |at: usize| &run.x[at * row_bytes..][..row_bytes];
+    let digests = run.ids.iter().enumerate().map(|(at, &id)| xxh3_64_with_seed(row(at), id as u64));
+    digests.fold(0, u64::wrapping_add)
+}
+
+fn check_count(nodes: u64) -> Result<()> {
+    if nodes > u64::from(Handle::MAX_INDEX) {
+        let problem = format!("there are {nodes}, and an import holds {}", Handle::MAX_INDEX);
+        return Err(Error::input("the nodes", problem, "Import fewer, and write the others later"));
+    }
+    Ok(())
+}
+
+/// Reads the input again to say where, since the table of ids does not remember.
+fn listed_twice(source: &dyn Source, id: i64) -> Error {
+    let mut first = None;
+    let mut look = |run: NodeRun<'_>| {
+        for at in (0..run.ids.len()).filter(|&at| run.ids[at] == id) {
+            let place = run.place.after(at);
+            if let Some(first) = first.replace(place.to_string()) {
+                let problem = format!("node {id} is listed twice, first at {first}");
+                return Err(Error::input(place, problem, "Keep one row for each node"));
+            }
+        }
+        Ok(())
+    };
+    let found = (0..source.shape().node_chunks).try_for_each(|at| source.read_nodes(at, &mut look));
+    found.err().unwrap_or_else(Error::changed)
+}
+
+/// Finds ranks by id: an open-addressed table of ranks, whose keys are those of [`Nodes::ids`].
+pub(crate) struct Ranks<'a> {
+    ids: &'a [i64],
+    slots: Vec<AtomicU32>,
+}
+
+impl<'a> Ranks<'a> {
+    const EMPTY: u32 = u32::MAX;
+
+    pub fn new(ids: &'a [i64]) -> Self {
+        let slots = (0..2 * ids.len() + 1).into_par_iter().map(|_| AtomicU32::new(Self::EMPTY));
+        let table = Self { ids, slots: slots.collect() };
+        ids.par_iter().enumerate().for_each(|(rank, &id)| {
+            let mut slot = table.home(id);
+            let order = Ordering::Relaxed;
+            while table.slots[slot]
+                .compare_exchange(Self::EMPTY, rank as u32, order, order)
+                .is_err()
+            {
+                slot = table.after(slot);
+            }
+        });
+        table
+    }
+
+    /// Replaces `ranks` with those of `ids`, or gives the place of the first id that has none.
+    pub fn find(&self, ids: &[i64], ranks: &mut Vec<u32>) -> Result<(), usize> {
+        // Each loop's reads do not depend on one another, so the processor overlaps their misses.
+        const GROUP: usize = 256;
+        ranks.clear();
+        ranks.extend(ids.iter().map(|&id| self.at(self.home(id))));
+        let mut displaced = [0; GROUP];
+        for start in (0..ids.len()).step_by(GROUP) {
+            let mut count = 0;
+            for at in start..ids.len().min(start + GROUP) {
+                displaced[count] = at;
+                count += usize::from(self.ids.get(ranks[at] as usize) != Some(&ids[at]));
+            }
+            for &at in &displaced[..count] {
+                ranks[at] = self.probe(ids[at]).ok_or(at)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends, because more than half of the slots are empty.
+    fn probe(&self, id: i64) -> Option<u32> {
+        let mut slot = self.home(id);
+        while *self.ids.get(self.at(slot) as usize)? != id {
+            slot = self.after(slot);
+        }
+        Some(self.at(slot))
+    }
+
+    fn home(&self, id: i64) -> usize {
+        ((u128::from(mix(id as u64)) * self.slots.len() as u128) >> 64) as usize
+    }
+
+    fn after(&self, slot: usize) -> usize {
+        if slot + 1 == self.slots.len() { 0 } else { slot + 1 }
+    }
+
+    fn at(&self, slot: usize) -> u32 {
+        self.slots[slot].load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,153 @@
+//! A graph that has been checked, sorted and partitioned, and whose partitions can now be built.
+
+use std::path::PathBuf;
+
+use shoal_graph::{GraphId, NodeId, PartitionId, Schema};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use zerocopy::IntoBytes;
+
+use crate::adjacency::{self, Adjacency};
+use crate::assign::{self, Label};
+use crate::layout::Layout;
+use crate::nodes::Nodes;
+use crate::options::Budget;
+use crate::scratch::Scratch;
+use crate::source::{Source, Table};
+use crate::{Error, Options, Partitioner, Progress, Report, Result};
+
+/// Everything about an import but its partitions' files.
+pub struct Plan<'a> {
+    pub(crate) source: &'a dyn Source,
+    pub(crate) options: &'a Options,
+    pub(crate) budget: Budget,
+    pub(crate) nodes: Nodes,
+    pub(crate) graph: Adjacency,
+    pub(crate) layout: Layout,
+    pub(crate) scratch: Scratch,
+    report: Report,
+    fingerprint: u64,
+}
+
+impl<'a> Plan<'a> {
+    /// Reads the whole input, and fails if anything is wrong with it.
+    pub fn new(
+        source: &'a dyn Source,
+        partitions: u32,
+        options: &'a Options,
+        progress: &dyn Progress,
+    ) -> Result<Self> {
+        check_size(source, partitions)?;
+        let budget = Budget::new(options, source.shape().nodes)?;
+        let given = match &options.partitioner {
+            Partitioner::Given(name) => Some((Table::open(name, ["id", "partition"])?, name)),
+            _ => None,
+        };
+        let key = source.identity().map(|identity| {
+            xxh3_64(format!("{identity} {} {:?}", options.directed, options.repeats).as_bytes())
+        });
+        let scratch = Scratch::open(&options.scratch, key)?;
+        let (nodes, graph) = sort(source, options, budget, &scratch, progress)?;
+        let labels = match (given, &options.partitioner) {
+            (Some((table, name)), _) => {
+                assign::given(&table, name, &nodes.ids, partitions, budget.threads)?
+            }
+            (None, Partitioner::Hash) => assign::by_hash(&nodes.ids, partitions),
+            (None, Partitioner::Streaming) => {
+                assign::by_streaming(&graph, &nodes.ids, partitions, progress)?
+            }
+            (None, _) => partition(&graph, partitions, &scratch, progress)?,
+        };
+        let report = Report::new(&graph, &nodes.ids, &labels, partitions)?;
+        let layout = Layout::new(&graph, &labels, partitions)?;
+
+        let mut plan =
+            Self { source, options, budget, nodes, graph, layout, scratch, report, fingerprint: 0 };
+        let mut digest = Xxh3::with_seed(plan.nodes.digest);
+        digest.update(format!("{:?}", plan.schema(GraphId::default())).as_bytes());
+        digest.update(plan.nodes.ids.as_bytes());
+        digest.update(labels.as_bytes());
+        plan.graph.digest(&mut digest);
+        plan.fingerprint = digest.digest();
+        Ok(plan)
+    }
+
+    /// The graph's shape, under the id that a cluster has given it.
+    pub fn schema(&self, graph: GraphId) -> Schema {
+        let (shape, &Options { directed, repeats, .. }) = (self.source.shape(), self.options);
+        let partitions = self.layout.members.len() as u32;
+        Schema { graph, partitions, dim: shape.dim, dtype: shape.dtype, directed, repeats }
+    }
+
+    /// A digest of every id, row, edge and owner. Plans that agree on it build the same files.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+
+    /// The cut, the balance and the hubs.
+    pub fn report(&self) -> &Report {
+        &self.report
+    }
+
+    /// A partition's nodes, by row.
+    pub fn members(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
+        let ranks = self.layout.members[partition.index()].iter();
+        ranks.map(|&rank| NodeId(self.nodes.ids[rank as usize]))
+    }
+
+    /// Leaves the sorted and partitioned graph on disk for the next run of the same import, if that
+    /// could find it, and says where. Dropping a plan deletes it.
+    pub fn suspend(self) -> Option<PathBuf> {
+        self.source.identity().map(|_| self.scratch.keep())
+    }
+}
+
+fn check_size(source: &dyn Source, partitions: u32) -> Result<()> {
+    if !(1..=Schema::MAX_PARTITIONS).contains(&partitions) {
+        let problem = format!("{partitions} is not from 1 to {}", Schema::MAX_PARTITIONS);
+        return Err(Error::input("--partitions", problem, "Choose a number in that range"));
+    }
+    if source.shape().nodes == 0 || source.shape().dim == 0 {
+        let remedy = "Give at least one node, with at least one feature";
+        return Err(Error::input("the nodes", "there are no rows", remedy));
+    }
+    Ok(())
+}
+
+fn sort(
+    source: &dyn Source,
+    options: &Options,
+    budget: Budget,
+    scratch: &Scratch,
+    progress: &dyn Progress,
+) -> Result<(Nodes, Adjacency)> {
+    let nodes = match Nodes::load(scratch) {
+        Some(nodes) => nodes,
+        None => {
+            let nodes = Nodes::read(source, budget, progress)?;
+            nodes.save(scratch)?;
+            nodes
+        }
+    };
+    if let Some(graph) = Adjacency::load(scratch) {
+        progress.note("going on from the edges that an earlier run sorted");
+        return Ok((nodes, graph));
+    }
+    let graph = adjacency::build(source, &nodes.ids, options, budget, scratch, progress)?;
+    graph.save(scratch)?;
+    Ok((nodes, graph))
+}
+
+fn partition(
+    graph: &Adjacency,
+    partitions: u32,
+    scratch: &Scratch,
+    progress: &dyn Progress,
+) -> Result<Vec<Label>> {
+    let name = format!("labels-{partitions}");
+    if let Some(labels) = scratch.load(&name) {
+        return Ok(labels);
+    }
+    let labels = assign::by_locality(graph, partitions, progress)?;
+    scratch.save(&name, &labels)?;
+    Ok(labels)
+}

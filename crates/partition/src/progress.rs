@@ -1,0 +1,56 @@
+//! Telling the user how far an import has come.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// The steps of an import, in order. The last two repeat if the disk is small.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// Checking and numbering the nodes.
+    ReadNodes,
+    /// Checking the edges and spilling them.
+    ReadEdges,
+    /// Sorting the edges into lists.
+    SortEdges,
+    /// Giving each node a partition.
+    Partition,
+    /// Spilling lists and rows by partition.
+    Scatter,
+    /// Writing partitions and handing them over.
+    Build,
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::ReadNodes => "reading nodes",
+            Self::ReadEdges => "reading edges",
+            Self::SortEdges => "sorting edges",
+            Self::Partition => "partitioning",
+            Self::Scatter => "sorting rows",
+            Self::Build => "building, sending",
+        })
+    }
+}
+
+/// Hears how far an import has come, from many threads.
+pub trait Progress: Sync {
+    /// A step begins, and so the one before has ended. It has at most this much `work`.
+    fn begin(&self, step: Step, work: u64);
+    /// This much more of the step's work is done.
+    fn advance(&self, work: u64);
+    /// Something that the user would want to know, such as a server that is being waited for.
+    fn note(&self, text: &str);
+}
+
+/// Tells no one.
+#[derive(Clone, Copy, Debug)]
+pub struct Silent;
+
+impl Progress for Silent {
+    fn begin(&self, _: Step, _: u64) {}
+    fn advance(&self, _: u64) {}
+    fn note(&self, _: &str) {}
+}

@@ -1,0 +1,105 @@
+//! What an import found out about the graph and its partitions.
+
+use std::cmp::Reverse;
+
+use rayon::prelude::*;
+use serde::Serialize;
+use shoal_graph::NodeId;
+
+use crate::Result;
+use crate::adjacency::Adjacency;
+use crate::assign::{Label, Weights};
+
+const HUBS: usize = 5;
+
+/// A partitioned graph, in figures.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    /// How many nodes it has.
+    pub nodes: u64,
+    /// How many edges it has, after any merging of repeats.
+    pub edges: u64,
+    /// How many of those join two partitions.
+    pub cut_edges: u64,
+    /// Each partition, in order.
+    pub partitions: Vec<PartitionReport>,
+    /// The nodes with the longest lists, longest first.
+    pub hubs: Vec<Hub>,
+}
+
+/// One partition's loads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct PartitionReport {
+    /// Its nodes.
+    pub nodes: u64,
+    /// The entries of their lists.
+    pub entries: u64,
+    /// About how many of its rows a typical batch reads.
+    pub expected_reads: f64,
+}
+
+/// A node with a long list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Hub {
+    /// Which node.
+    pub id: NodeId,
+    /// The length of its list.
+    pub entries: u32,
+}
+
+impl Report {
+    pub(crate) fn new(
+        graph: &Adjacency,
+        ids: &[i64],
+        labels: &[Label],
+        partitions: u32,
+    ) -> Result<Self> {
+        let weights = Weights::new(graph, partitions);
+        let mut loads = vec![PartitionReport::default(); partitions as usize];
+        let mut hubs = Vec::<Hub>::new();
+        for (rank, &label) in (0..).zip(labels) {
+            let (load, entries) = (&mut loads[usize::from(label)], graph.entries(rank));
+            load.nodes += 1;
+            load.entries += u64::from(entries);
+            load.expected_reads += weights.reads(rank);
+            if hubs.get(HUBS - 1).is_none_or(|last| entries > last.entries) {
+                hubs.push(Hub { id: NodeId(ids[rank as usize]), entries });
+                hubs.sort_by_key(|hub| Reverse(hub.entries));
+                hubs.truncate(HUBS);
+            }
+        }
+        let [ends, cut_ends] = count_ends(graph, labels)?;
+        let nodes = labels.len() as u64;
+        Ok(Self { nodes, edges: ends / 2, cut_edges: cut_ends / 2, partitions: loads, hubs })
+    }
+
+    /// The fraction of the edges that join two partitions.
+    pub fn cut(&self) -> f64 {
+        self.cut_edges as f64 / self.edges.max(1) as f64
+    }
+
+    /// The least and the most of a load in any partition, over the mean.
+    pub fn spread(&self, load: impl Fn(&PartitionReport) -> f64) -> [f64; 2] {
+        let loads = || self.partitions.iter().map(&load);
+        let mean = loads().sum::<f64>() / self.partitions.len() as f64;
+        let extremes = [loads().fold(f64::INFINITY, f64::min), loads().fold(0.0, f64::max)];
+        extremes.map(|load| if mean > 0.0 { load / mean } else { 1.0 })
+    }
+}
+
+/// The ends of all edges, and those of the cut ones. A self-loop's two ends are one neighbor.
+fn count_ends(graph: &Adjacency, labels: &[Label]) -> Result<[u64; 2]> {
+    let count_block = |buffer: &mut Vec<u32>, block| {
+        let (mut ends, mut cut) = (0, 0);
+        for node in graph.read(block, buffer)? {
+            let home = labels[node.rank as usize];
+            for &other in node.neighbors {
+                ends += 1 + u64::from(other == node.rank);
+                cut += u64::from(labels[other as usize] != home);
+            }
+        }
+        Ok([ends, cut])
+    };
+    let counts = graph.blocks().par_iter().map_init(Vec::new, count_block);
+    counts.try_reduce(|| [0, 0], |a, b| Ok([a[0] + b[0], a[1] + b[1]]))
+}

@@ -1,0 +1,123 @@
+//! An import's own folder, and the checkpoints in it from which a killed import goes on.
+//!
+//! The folder is named after the input and the options, so the same command finds it again. Nothing
+//! is synced: a checkpoint carries a version and a checksum, and one that fails either is made again.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::{Error, Result};
+
+/// Seeds the checksums. Change it with the format or the meaning of any checkpoint.
+const VERSION: u64 = 1;
+/// How many imports of the same input may run at once on one machine.
+const MAX_TWINS: usize = 256;
+/// The folder for what no later run can use.
+const PASSING: &str = "passing";
+
+/// A locked folder. It is deleted on drop, unless it is to be kept.
+pub(crate) struct Scratch {
+    dir: PathBuf,
+    keep: bool,
+    _lock: File,
+}
+
+impl Scratch {
+    /// Opens the folder of the import that `key` names, or a new one if it cannot be named.
+    pub fn open(parent: &Path, key: Option<u64>) -> Result<Self> {
+        Self::try_open(parent, key).map_err(Error::scratch(parent))
+    }
+
+    fn try_open(parent: &Path, key: Option<u64>) -> io::Result<Self> {
+        fs::create_dir_all(parent)?;
+        let Some(key) = key else {
+            let dir = tempfile::Builder::new().prefix("shoal-import-").tempdir_in(parent)?.keep();
+            return Self::claim(dir)?.ok_or_else(|| io::Error::other("a new folder is in use"));
+        };
+        for twin in 0..MAX_TWINS {
+            if let Some(scratch) =
+                Self::claim(parent.join(format!("shoal-import-{key:016x}-{twin}")))?
+            {
+                return Ok(scratch);
+            }
+        }
+        Err(io::Error::other("too many imports of this input are running"))
+    }
+
+    /// Nothing, if the folder is another user's or a running import's.
+    fn claim(dir: PathBuf) -> io::Result<Option<Self>> {
+        DirBuilder::new().mode(0o700).recursive(true).create(&dir)?;
+        let Ok(lock) = File::open(&dir) else { return Ok(None) };
+        if lock.try_lock().is_err() {
+            return Ok(None);
+        }
+        // Looked at only under the lock: its last holder may have deleted it since it was opened.
+        let Ok(named) = fs::symlink_metadata(&dir) else { return Ok(None) };
+        if named.ino() != lock.metadata()?.ino()
+            || named.uid() != rustix::process::geteuid().as_raw()
+        {
+            return Ok(None);
+        }
+        let passing = dir.join(PASSING);
+        if passing.exists() {
+            fs::remove_dir_all(&passing)?;
+        }
+        fs::create_dir(passing)?;
+        Ok(Some(Self { dir, keep: false, _lock: lock }))
+    }
+
+    /// Leaves the checkpoints for the next run.
+    pub fn keep(mut self) -> PathBuf {
+        self.keep = true;
+        self.dir.clone()
+    }
+
+    /// The place of a file that a later run may use.
+    pub fn lasting(&self, name: &str) -> PathBuf {
+        self.dir.join(name)
+    }
+
+    /// The place of a file or folder that only this run uses.
+    pub fn passing(&self, name: &str) -> PathBuf {
+        self.dir.join(PASSING).join(name)
+    }
+
+    pub fn free_bytes(&self) -> Result<u64> {
+        let disk = rustix::fs::statvfs(&self.dir).map_err(io::Error::from);
+        disk.map(|disk| disk.f_bavail * disk.f_frsize).map_err(Error::scratch(&self.dir))
+    }
+
+    pub fn save<T: IntoBytes + Immutable>(&self, name: &str, table: &[T]) -> Result<()> {
+        let (path, bytes) = (self.lasting(name), table.as_bytes());
+        let write = || {
+            let mut file = File::create(&path)?;
+            file.write_all(&xxh3_64_with_seed(bytes, VERSION).to_le_bytes())?;
+            file.write_all(bytes)
+        };
+        write().map_err(Error::scratch(&path))
+    }
+
+    /// What was saved under this name, if it is there and whole.
+    pub fn load<T: FromBytes + IntoBytes + Immutable>(&self, name: &str) -> Option<Vec<T>> {
+        let mut file = File::open(self.lasting(name)).ok()?;
+        let mut checksum = [0; 8];
+        file.read_exact(&mut checksum).ok()?;
+        let bytes = file.metadata().ok()?.len().checked_sub(8)? as usize;
+        let mut table = T::new_vec_zeroed(bytes / size_of::<T>()).ok()?;
+        file.read_exact(table.as_mut_bytes()).ok()?;
+        (xxh3_64_with_seed(table.as_bytes(), VERSION).to_le_bytes() == checksum).then_some(table)
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        // Files left in a temporary folder are not worth failing a finished import for.
+        let _ =
+            fs::remove_dir_all(if self.keep { self.dir.join(PASSING) } else { self.dir.clone() });
+    }
+}

@@ -1,0 +1,79 @@
+//! A graph that a program already holds.
+
+use std::ops::Range;
+
+use shoal_graph::Dtype;
+
+use super::{EdgeRun, NodeRun, Place, Shape, Source};
+use crate::{Error, Result};
+
+const CHUNK: usize = 1 << 14;
+
+/// Nodes and edges in memory.
+#[derive(Clone, Debug)]
+pub struct Memory {
+    /// Each node's id.
+    pub ids: Vec<i64>,
+    /// Each node's row, one after another.
+    pub x: Vec<u8>,
+    /// Features in a row.
+    pub dim: u32,
+    /// The type of each feature.
+    pub dtype: Dtype,
+    /// One end of each edge.
+    pub src: Vec<i64>,
+    /// The other end of each edge.
+    pub dst: Vec<i64>,
+}
+
+fn range(chunk: usize, len: usize) -> Range<usize> {
+    chunk * CHUNK..len.min((chunk + 1) * CHUNK)
+}
+
+impl Source for Memory {
+    fn shape(&self) -> Shape {
+        Shape {
+            nodes: self.ids.len() as u64,
+            edges: self.src.len() as u64,
+            node_chunks: self.ids.len().div_ceil(CHUNK),
+            edge_chunks: self.src.len().max(self.dst.len()).div_ceil(CHUNK),
+            dim: self.dim,
+            dtype: self.dtype,
+        }
+    }
+
+    fn identity(&self) -> Option<u64> {
+        None
+    }
+
+    fn read_nodes(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let (rows, row_bytes) = (range(chunk, self.ids.len()), self.shape().row_bytes());
+        if self.x.len() != self.ids.len() * row_bytes {
+            let problem = format!("x has {} bytes for {} ids", self.x.len(), self.ids.len());
+            return Err(Error::input("nodes", problem, "Give one row for each id"));
+        }
+        each(NodeRun {
+            place: Place { file: "nodes", row: rows.start as u64 },
+            x: &self.x[rows.start * row_bytes..rows.end * row_bytes],
+            ids: &self.ids[rows],
+        })
+    }
+
+    fn read_edges(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        if self.src.len() != self.dst.len() {
+            let problem = format!("src has {} ids and dst {}", self.src.len(), self.dst.len());
+            return Err(Error::input("edges", problem, "Give both ends of each edge"));
+        }
+        let rows = range(chunk, self.src.len());
+        let place = Place { file: "edges", row: rows.start as u64 };
+        each(EdgeRun { place, src: &self.src[rows.clone()], dst: &self.dst[rows] })
+    }
+}

@@ -1,0 +1,230 @@
+//! Finding the files of a table, and reading stretches of them, here or on an object store.
+//!
+//! The decoder asks for one page after another. A [`Reader`] fetches several megabytes at a time and
+//! keeps the last few such windows, so that a distant store is asked seldom and a row group of any
+//! size takes little memory.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use parquet::file::reader::{ChunkReader, Length};
+use tokio::runtime::Runtime;
+use url::Url;
+
+use crate::{Error, Result};
+
+/// One for each column that is being read, and one to spare.
+const WINDOWS: usize = 3;
+const LOCAL_WINDOW_BYTES: u64 = 16 << 10;
+const REMOTE_WINDOW_BYTES: u64 = 4 << 20;
+/// Bounds a walk through folders that link to themselves.
+const MAX_DEPTH: usize = 16;
+
+/// One file of the input.
+pub(super) struct InputFile {
+    /// As the user would write it.
+    pub name: String,
+    /// Its name, length and time of change, or whatever else tells one version from another.
+    pub version: String,
+    bytes: u64,
+    home: Home,
+}
+
+enum Home {
+    Local(PathBuf),
+    Remote(Arc<Store>, ObjectMeta),
+}
+
+struct Store {
+    objects: Box<dyn ObjectStore>,
+    runtime: Runtime,
+}
+
+/// The file at `location`, or those below it, in the order of their names.
+pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
+    let mut files = Vec::new();
+    if location.contains("://") {
+        find_remote(location, &mut files).map_err(|cause| Error::unreadable(location, cause))?;
+    } else {
+        find_local(Path::new(location), 0, &mut files)?;
+    }
+    if files.is_empty() {
+        let remedy = "Name a Parquet file, or a folder of them";
+        return Err(Error::input(location, "there are no files here", remedy));
+    }
+    files.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(files)
+}
+
+/// Writers leave `_SUCCESS`, `_metadata` and `.crc` files beside the data. Everything else must be
+/// Parquet, whatever its name ends in: to pass over a file would be to lose its rows in silence.
+fn is_aside(name: &str) -> bool {
+    name.starts_with(['_', '.']) && !name.contains('=')
+}
+
+fn find_local(path: &Path, depth: usize, files: &mut Vec<InputFile>) -> Result<()> {
+    let failed = |cause: io::Error| Error::unreadable(path.display(), cause);
+    let about = fs::metadata(path).map_err(failed)?;
+    if !about.is_dir() {
+        let (whole, bytes) = (fs::canonicalize(path).map_err(failed)?, about.len());
+        let version = format!("{whole:?} {bytes} {:?}", about.modified().map_err(failed)?);
+        let name = path.display().to_string();
+        files.push(InputFile { name, version, bytes, home: Home::Local(whole) });
+        return Ok(());
+    }
+    if depth == MAX_DEPTH {
+        return Err(failed(io::Error::other("folders are nested too deeply")));
+    }
+    for entry in fs::read_dir(path).map_err(failed)? {
+        let entry = entry.map_err(failed)?;
+        if !is_aside(&entry.file_name().to_string_lossy()) {
+            find_local(&entry.path(), depth + 1, files)?;
+        }
+    }
+    Ok(())
+}
+
+fn find_remote(
+    location: &str,
+    files: &mut Vec<InputFile>,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let settings = std::env::vars_os().filter_map(|(key, value)| {
+        let key = key.into_string().ok()?.to_ascii_lowercase();
+        let known = ["aws_", "azure_", "google_"].iter().any(|store| key.starts_with(store));
+        known.then_some((key, value.into_string().ok()?))
+    });
+    let (objects, root) = object_store::parse_url_opts(&Url::parse(location)?, settings)?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    let found = runtime.block_on(async {
+        match objects.head(&root).await {
+            Ok(object) if object.size > 0 => Ok(vec![object]),
+            _ => objects.list(Some(&root)).try_collect().await,
+        }
+    })?;
+    let store = Arc::new(Store { objects, runtime });
+    for object in found {
+        let below = object.location.prefix_match(&root).into_iter().flatten();
+        let below: Vec<String> = below.map(|part| part.as_ref().to_owned()).collect();
+        // An empty object is how some tools mark a folder.
+        let is_marker = object.size == 0 && object.location.extension().is_none();
+        if is_marker || below.iter().any(|part| is_aside(part)) {
+            continue;
+        }
+        let name = [&[location.trim_end_matches('/').to_owned()], &below[..]].concat().join("/");
+        let version = format!("{name} {} {:?} {}", object.size, object.e_tag, object.last_modified);
+        let (bytes, home) = (object.size, Home::Remote(Arc::clone(&store), object));
+        files.push(InputFile { name, version, bytes, home });
+    }
+    Ok(())
+}
+
+impl InputFile {
+    pub fn open(self: &Arc<Self>) -> Reader {
+        Reader { file: Arc::clone(self), state: Arc::default(), position: 0 }
+    }
+
+    /// At least this range, which is within the file.
+    fn fetch(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let widen = |bytes| range.start..range.end.max(range.start + bytes).min(self.bytes);
+        match &self.home {
+            Home::Local(path) => {
+                let mut window = vec![0; (widen(LOCAL_WINDOW_BYTES).end - range.start) as usize];
+                File::open(path)?.read_exact_at(&mut window, range.start)?;
+                Ok(window.into())
+            }
+            Home::Remote(store, object) => {
+                let options = GetOptions {
+                    range: Some(widen(REMOTE_WINDOW_BYTES).into()),
+                    if_match: object.e_tag.clone(),
+                    ..GetOptions::default()
+                };
+                let get = async {
+                    store.objects.get_opts(&object.location, options).await?.bytes().await
+                };
+                Ok(store.runtime.block_on(get)?)
+            }
+        }
+    }
+}
+
+/// A position in a file. Its clones share their windows.
+#[derive(Clone)]
+pub(super) struct Reader {
+    file: Arc<InputFile>,
+    state: Arc<Mutex<ReaderState>>,
+    position: u64,
+}
+
+#[derive(Default)]
+struct ReaderState {
+    /// Each with its offset; the one used last is at the back.
+    windows: VecDeque<(u64, Bytes)>,
+    /// Kept here because the decoder reports every failure as damage.
+    failure: Option<String>,
+}
+
+impl Reader {
+    /// Why a fetch failed, if one did.
+    pub fn failure(&self) -> Option<Error> {
+        self.state.lock().failure.take().map(|cause| Error::unreadable(&self.file.name, cause))
+    }
+
+    /// The bytes from `start` on: at least `length`, and more if they are at hand.
+    fn bytes_from(&self, start: u64, length: u64) -> io::Result<Bytes> {
+        let end = start.checked_add(length).filter(|&end| end <= self.file.bytes);
+        let end = end.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let mut state = self.state.lock();
+        let covers = |(at, bytes): &(u64, Bytes)| *at <= start && end <= at + bytes.len() as u64;
+        let held = state.windows.iter().position(covers);
+        let (at, window) = match held.and_then(|held| state.windows.remove(held)) {
+            Some(held) => held,
+            None => {
+                let fetched = self.file.fetch(start..end);
+                (start, fetched.inspect_err(|cause| state.failure = Some(cause.to_string()))?)
+            }
+        };
+        if state.windows.len() == WINDOWS {
+            state.windows.pop_front();
+        }
+        state.windows.push_back((at, window.clone()));
+        Ok(window.slice((start - at) as usize..))
+    }
+}
+
+impl Read for Reader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.position >= self.file.bytes {
+            return Ok(0);
+        }
+        let count = self.bytes_from(self.position, 1)?.as_ref().read(buffer)?;
+        self.position += count as u64;
+        Ok(count)
+    }
+}
+
+impl Length for Reader {
+    fn len(&self) -> u64 {
+        self.file.bytes
+    }
+}
+
+impl ChunkReader for Reader {
+    type T = Self;
+
+    fn get_read(&self, position: u64) -> parquet::errors::Result<Self> {
+        Ok(Self { position, ..self.clone() })
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
+        Ok(self.bytes_from(start, length as u64)?.slice(..length))
+    }
+}
