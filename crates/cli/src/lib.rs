@@ -6,6 +6,7 @@
 mod bench;
 mod down;
 mod generate;
+mod import;
 mod logging;
 mod serve;
 mod server;
@@ -35,6 +36,8 @@ enum Command {
     Up(up::Args),
     /// Stop a cluster on this machine.
     Down(down::Args),
+    /// Load a graph into a cluster.
+    Import(import::Args),
     /// Run one server.
     Serve(serve::Args),
     /// Write a made-up graph as Parquet.
@@ -52,6 +55,7 @@ impl Command {
         match self {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
+            Self::Import(args) => import::run(args),
             Self::Serve(args) => serve::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Bench(args) => bench::run(*args),

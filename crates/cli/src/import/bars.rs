@@ -1,0 +1,81 @@
+//! An import's progress on standard error: a bar on a terminal, and otherwise a line now and then.
+
+use std::time::{Duration, Instant};
+
+use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+use shoal_import::partition::{Progress, Step};
+
+const TEMPLATE: &str = "{msg:<18} {bar:40} {percent:>3}%  {eta} left";
+/// Between the lines of a log.
+const LINE_GAP: Duration = Duration::from_secs(10);
+
+pub struct Bars {
+    bar: ProgressBar,
+    start: Instant,
+    state: Mutex<State>,
+}
+
+struct State {
+    current: Option<(Step, Instant)>,
+    ended: Vec<(Step, Duration)>,
+    last_line: Instant,
+}
+
+/// How long an import took.
+pub struct Timing {
+    pub total: Duration,
+    /// In order. A step may come more than once.
+    pub steps: Vec<(Step, Duration)>,
+}
+
+impl Bars {
+    pub fn new() -> Self {
+        let style = ProgressStyle::with_template(TEMPLATE);
+        let style = style.unwrap_or_else(|_| ProgressStyle::default_bar());
+        let (bar, start) = (ProgressBar::new(0).with_style(style), Instant::now());
+        let state = State { current: None, ended: Vec::new(), last_line: start };
+        Self { bar, start, state: Mutex::new(state) }
+    }
+
+    pub fn finish(self) -> Timing {
+        self.end_step(&mut self.state.lock());
+        self.bar.finish_and_clear();
+        Timing { total: self.start.elapsed(), steps: self.state.into_inner().ended }
+    }
+
+    fn end_step(&self, state: &mut State) {
+        if let Some((step, start)) = state.current.take() {
+            self.note(&format!("{step:<18} {:.1} s", start.elapsed().as_secs_f64()));
+            state.ended.push((step, start.elapsed()));
+        }
+    }
+}
+
+impl Progress for Bars {
+    fn begin(&self, step: Step, work: u64) {
+        let mut state = self.state.lock();
+        self.end_step(&mut state);
+        (state.current, state.last_line) = (Some((step, Instant::now())), Instant::now());
+        self.bar.reset();
+        self.bar.set_length(work);
+        self.bar.set_message(step.to_string());
+    }
+
+    fn advance(&self, work: u64) {
+        self.bar.inc(work);
+        if self.bar.is_hidden()
+            && let Some(mut state) = self.state.try_lock()
+            && state.last_line.elapsed() >= LINE_GAP
+        {
+            state.last_line = Instant::now();
+            let percent = 100 * self.bar.position() / self.bar.length().unwrap_or(0).max(1);
+            let (step, left) = (self.bar.message(), HumanDuration(self.bar.eta()));
+            eprintln!("{step:<18} {percent}%, about {left} left");
+        }
+    }
+
+    fn note(&self, text: &str) {
+        self.bar.suspend(|| eprintln!("{text}"));
+    }
+}

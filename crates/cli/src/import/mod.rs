@@ -1,0 +1,132 @@
+//! `shoal import`: loads a graph from Parquet files, or straight from a generator.
+
+mod bars;
+mod summary;
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use clap::ValueEnum;
+use shoal_graph::Repeats;
+use shoal_import::partition::{self, Partitioner};
+use shoal_import::source::{Generated, Parquet, Source};
+use shoal_import::{Options, Share};
+use shoal_workload::{Graph, Shape, Spec};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Any of the cluster's servers, as host:port, separated by commas.
+    #[arg(long, value_name = "ADDRS")]
+    cluster: String,
+    /// Parquet with the columns id and x: a file, a folder, or a URL such as s3://bucket/nodes.
+    /// With --generate, how many nodes.
+    #[arg(long, value_name = "PATH")]
+    nodes: String,
+    /// Parquet with the columns src and dst. With --generate, how many edges.
+    #[arg(long, value_name = "PATH")]
+    edges: String,
+    /// How many partitions to make [default: one for each server].
+    #[arg(long, value_name = "N")]
+    partitions: Option<u32>,
+    /// List an edge at dst alone, so that a node samples those that point to it.
+    #[arg(long)]
+    directed: bool,
+    /// Whether a second edge between the same two nodes is a second entry, now and in later writes.
+    #[arg(long, default_value = "keep")]
+    repeats: RepeatsArg,
+    /// How nodes are given their partitions.
+    #[arg(long, default_value = "locality")]
+    partitioner: PartitionerArg,
+    /// Parquet with the columns id and partition, to use in place of a partitioner.
+    #[arg(long, value_name = "PATH", conflicts_with = "partitioner")]
+    assignment: Option<String>,
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+
+    /// The most memory to use.
+    #[arg(long, value_name = "SIZE", default_value = "4GiB", help_heading = "Resources")]
+    memory: ByteSize,
+    /// Where to keep sorted edges and partitions not yet sent [default: TMPDIR, or /tmp].
+    #[arg(long, value_name = "DIR", help_heading = "Resources")]
+    scratch: Option<PathBuf>,
+    /// The most disk for partitions not yet sent [default: two thirds of what is free].
+    #[arg(long, value_name = "SIZE", help_heading = "Resources")]
+    disk: Option<ByteSize>,
+    /// Build and send only this share of the partitions, as in 2/4. The last share to end commits.
+    #[arg(long, value_name = "I/N", default_value = "1/1", help_heading = "Resources")]
+    share: Share,
+    /// How long to wait for servers that do not answer.
+    #[arg(long, value_name = "TIME", default_value = "60s", help_heading = "Resources")]
+    patience: humantime::Duration,
+
+    /// Import what `shoal generate` would write, without its files: payments, hub, flat or rmat.
+    #[arg(long, value_name = "GRAPH", help_heading = "Generator")]
+    generate: Option<Shape>,
+    /// Features in a row.
+    #[arg(long, default_value = "64", requires = "generate", help_heading = "Generator")]
+    dim: u32,
+    /// Chooses the ids and the edges.
+    #[arg(long, default_value = "0", requires = "generate", help_heading = "Generator")]
+    seed: u64,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum RepeatsArg {
+    Keep,
+    Merge,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum PartitionerArg {
+    /// Keep neighbors together, and balance nodes, entries and expected reads.
+    Locality,
+    /// By a hash of the id.
+    Hash,
+}
+
+impl Args {
+    fn source(&self) -> anyhow::Result<Box<dyn Source>> {
+        let Some(shape) = self.generate else {
+            return Ok(Box::new(Parquet::open(&self.nodes, &self.edges)?));
+        };
+        let nodes = self.nodes.parse().context("with --generate, --nodes must be a number")?;
+        let edges = self.edges.parse().context("with --generate, --edges must be a number")?;
+        let spec = Spec { shape, nodes, edges, dim: self.dim, seed: self.seed };
+        Ok(Box::new(Generated(Graph::new(spec)?)))
+    }
+
+    fn options(&self) -> Options {
+        let build = partition::Options {
+            directed: self.directed,
+            repeats: match self.repeats {
+                RepeatsArg::Keep => Repeats::Keep,
+                RepeatsArg::Merge => Repeats::Merge,
+            },
+            partitioner: match (&self.assignment, self.partitioner) {
+                (Some(table), _) => Partitioner::Given(table.clone()),
+                (None, PartitionerArg::Locality) => Partitioner::Locality,
+                (None, PartitionerArg::Hash) => Partitioner::Hash,
+            },
+            memory_bytes: self.memory.as_u64(),
+            disk_bytes: self.disk.map(|size| size.as_u64()),
+            scratch: self.scratch.clone().unwrap_or_else(std::env::temp_dir),
+        };
+        let (partitions, share, patience) = (self.partitions, self.share, self.patience.into());
+        Options { partitions, build, share, patience, ..Options::default() }
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let bars = bars::Bars::new();
+    let (source, options) = (args.source()?, args.options());
+    let imported = shoal_import::import_with_progress(&args.cluster, &*source, &options, &bars);
+    let timing = bars.finish();
+    if args.json {
+        println!("{:#}", summary::json(&imported?, &timing)?);
+    } else {
+        print!("{}", summary::Summary(&imported?, &timing));
+    }
+    Ok(())
+}

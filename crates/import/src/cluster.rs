@@ -1,0 +1,160 @@
+//! The calls that any server can answer: survey, begin and commit.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use shoal_graph::{GraphId, PartitionId};
+use shoal_partition::{Plan, Progress};
+use shoal_protocol::Channel;
+use shoal_protocol::proto::import_client::ImportClient;
+use shoal_protocol::proto::{
+    BeginImportRequest, CommitImportRequest, ImportTargets, SurveyReply, SurveyRequest,
+};
+use tokio::runtime::Runtime;
+use tonic::{Response, Status};
+
+use crate::{Error, Options};
+
+/// Longer than a server takes to give up on the catalog or on a peer, and say so.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// The way to a cluster's servers.
+pub(crate) struct Cluster<'a> {
+    pub options: &'a Options,
+    pub progress: &'a dyn Progress,
+    /// Those that the user gave. The one that answered last is in front.
+    addresses: Mutex<Vec<String>>,
+    channels: Mutex<HashMap<String, Channel>>,
+    pub runtime: Runtime,
+}
+
+/// Where an import's partitions go, and which have arrived.
+pub(crate) struct Placement {
+    pub graph: GraphId,
+    pub committed: bool,
+    pub partitions: Vec<ImportTargets>,
+}
+
+impl Placement {
+    /// The partitions that fewer replicas have than `enough` makes of their number.
+    pub fn lacking(&self, enough: impl Fn(usize) -> usize) -> Vec<PartitionId> {
+        let lacks = |targets: &ImportTargets| {
+            targets.installed.iter().filter(|&&has| has).count() < enough(targets.addresses.len())
+        };
+        let numbered = (0..).map(PartitionId).zip(&self.partitions);
+        numbered.filter(|(_, targets)| lacks(targets)).map(|(partition, _)| partition).collect()
+    }
+}
+
+impl<'a> Cluster<'a> {
+    pub fn new(
+        addresses: &str,
+        options: &'a Options,
+        progress: &'a dyn Progress,
+    ) -> Result<Self, Error> {
+        let addresses = addresses.split(',').map(|address| address.trim().to_owned()).collect();
+        let runtime = Runtime::new()
+            .map_err(|cause| Error::Unavailable(format!("cannot start threads: {cause}")))?;
+        let (addresses, channels) = (Mutex::new(addresses), Mutex::default());
+        Ok(Self { options, progress, addresses, channels, runtime })
+    }
+
+    /// Must be called within the runtime.
+    pub fn client(&self, address: &str) -> Result<ImportClient<Channel>, Error> {
+        let mut channels = self.channels.lock();
+        if !channels.contains_key(address) {
+            let channel = self.options.dialer.channel(address);
+            let channel = channel.map_err(|error| Error::Refused(error.to_string()))?;
+            channels.insert(address.to_owned(), channel);
+        }
+        Ok(ImportClient::new(channels[address].clone()))
+    }
+
+    pub fn survey(&self) -> Result<SurveyReply, Error> {
+        self.ask_any(async |mut client| client.survey(SurveyRequest {}).await)
+    }
+
+    /// Begins the import, or finds it begun. Any other that was never committed is dropped.
+    pub fn begin(&self, plan: &Plan<'_>) -> Result<Placement, Error> {
+        let schema = plan.schema(GraphId::default());
+        let encoded =
+            postcard::to_stdvec(&schema).map_err(|error| Error::Refused(error.to_string()))?;
+        let request =
+            BeginImportRequest { schema: encoded.into(), fingerprint: plan.fingerprint() };
+        let reply = self.ask_any(async |mut client| client.begin(request.clone()).await)?;
+        if reply.partitions.len() != schema.partitions as usize {
+            let problem = "the cluster placed other partitions than were asked for";
+            return Err(Error::Refused(format!(
+                "{problem}: use the version of shoal that it runs"
+            )));
+        }
+        let graph = GraphId(reply.graph);
+        Ok(Placement { graph, committed: reply.committed, partitions: reply.partitions })
+    }
+
+    /// As [`Cluster::begin`], but gives way to an import that has replaced this one.
+    pub fn look_again(&self, plan: &Plan<'_>) -> Result<Placement, Error> {
+        if self.survey()?.fingerprint.is_some_and(|theirs| theirs != plan.fingerprint()) {
+            return Err(Error::Refused(
+                "an import of other data, or with other options, has replaced this one. Run one at \
+                 a time, and give every share the same input and options"
+                    .into(),
+            ));
+        }
+        self.begin(plan)
+    }
+
+    pub fn commit(&self, graph: GraphId) -> Result<(), Error> {
+        let request = CommitImportRequest { graph: graph.0 };
+        self.ask_once(&async |mut client| client.commit(request).await).map(drop)
+    }
+
+    /// Goes round the servers until one answers, or patience runs out.
+    fn ask_any<T>(&self, call: impl Call<T>) -> Result<T, Error> {
+        let (start, mut told) = (Instant::now(), false);
+        loop {
+            match self.ask_once(&call) {
+                Err(Error::Unavailable(cause)) if start.elapsed() < self.options.patience => {
+                    if !std::mem::replace(&mut told, true) {
+                        self.progress.note(&format!("waiting for the cluster ({cause})"));
+                    }
+                    std::thread::sleep(RETRY_PAUSE);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Tries each server at most once.
+    fn ask_once<T>(&self, call: &impl Call<T>) -> Result<T, Error> {
+        let mut addresses = self.addresses.lock();
+        let mut untried = addresses.len();
+        loop {
+            let address = &addresses[0];
+            let outcome = self.runtime.block_on(async {
+                answer(address, CALL_TIMEOUT, call(self.client(address)?)).await
+            });
+            untried -= 1;
+            if untried == 0 || !matches!(outcome, Err(Error::Unavailable(_))) {
+                return outcome;
+            }
+            addresses.rotate_left(1);
+        }
+    }
+}
+
+trait Call<T>: AsyncFn(ImportClient<Channel>) -> Result<Response<T>, Status> {}
+impl<T, F: AsyncFn(ImportClient<Channel>) -> Result<Response<T>, Status>> Call<T> for F {}
+
+/// A call's reply, if it comes in time.
+pub(crate) async fn answer<T>(
+    address: &str,
+    timeout: Duration,
+    call: impl Future<Output = Result<Response<T>, Status>>,
+) -> Result<T, Error> {
+    let late = |_| Status::deadline_exceeded(format!("no answer in {} s", timeout.as_secs()));
+    let reply = tokio::time::timeout(timeout, call).await.map_err(late).flatten();
+    reply.map(Response::into_inner).map_err(|status| Error::of_call(address, &status))
+}

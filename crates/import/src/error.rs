@@ -1,0 +1,31 @@
+//! Why an import stopped. In every case the cluster shows no part of the graph.
+
+use tonic::{Code, Status};
+
+/// Why an import stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The fault is with the input, or with this machine.
+    #[error(transparent)]
+    Build(#[from] shoal_partition::Error),
+    /// The cluster did not answer in time. The import can be taken up where it stopped.
+    #[error(
+        "{0}. Check the servers with `shoal status`, then run the same command again to go on."
+    )]
+    Unavailable(String),
+    /// The cluster will not take this import.
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl Error {
+    /// What a failed call to `address` means: only [`Error::Unavailable`] is worth trying again.
+    pub(crate) fn of_call(address: &str, status: &Status) -> Self {
+        match status.code() {
+            Code::InvalidArgument | Code::Unauthenticated | Code::PermissionDenied => {
+                Self::Refused(status.message().to_owned())
+            }
+            _ => Self::Unavailable(format!("{address}: {}", status.message())),
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Loads a graph into a cluster.
+//!
+//! [`shoal_partition`] reads, checks and partitions the whole input before the cluster hears of it,
+//! so bad input changes nothing. Then, in rounds, the importer asks which replicas lack which
+//! partitions, builds those, and sends each as soon as it is built. One catalog entry commits the
+//! graph, which until then no one can see.
+//!
+//! The importer keeps no record of what it has sent: the servers know, and the plan's fingerprint
+//! tells them that a second run is the same import. So a killed importer, a killed server and a lost
+//! disk are all repaired by one more round, and several importers can each take a [`Share`].
+
+mod cluster;
+mod error;
+mod share;
+mod upload;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use shoal_graph::PartitionId;
+use shoal_partition::source::Source;
+use shoal_partition::{Plan, Progress, Report, Silent};
+use shoal_protocol::Dialer;
+
+use crate::cluster::{Cluster, Placement};
+use crate::upload::Uploader;
+
+pub use error::Error;
+pub use share::Share;
+pub use shoal_partition::{self as partition, source};
+
+/// Each round after the first means that a server lost what it had been sent.
+const MAX_ROUNDS: usize = 5;
+
+/// How to import.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How many partitions to make. By default, one for each server.
+    pub partitions: Option<u32>,
+    /// What shapes the graph, and the limits within which it is built.
+    pub build: shoal_partition::Options,
+    /// The partitions that this importer builds and sends.
+    pub share: Share,
+    /// How long to go on trying when the cluster, or most of a partition's replicas, do not answer.
+    pub patience: Duration,
+    /// Makes the connections.
+    pub dialer: Dialer,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            partitions: None,
+            build: shoal_partition::Options::default(),
+            share: Share::ALL,
+            patience: Duration::from_secs(60),
+            dialer: Dialer::default(),
+        }
+    }
+}
+
+/// What an import has done.
+#[derive(Clone, Debug, Serialize)]
+pub struct Imported {
+    /// The graph and its partitions.
+    #[serde(flatten)]
+    pub report: Report,
+    /// Whether the graph can be read. If not, other shares have yet to finish, and the last commits.
+    pub committed: bool,
+    /// How many partitions this run built.
+    pub built: usize,
+    /// For each server, the memory that would hold all of its replicas.
+    pub server_bytes: BTreeMap<String, u64>,
+}
+
+/// Imports a graph into the cluster that any of `addresses`, separated by commas, belongs to.
+///
+/// It blocks, so it must not be called on a thread of an asynchronous runtime.
+pub fn import(addresses: &str, source: &dyn Source, options: &Options) -> Result<Imported, Error> {
+    import_with_progress(addresses, source, options, &Silent)
+}
+
+/// As [`import`], telling `progress` how far it has come.
+pub fn import_with_progress(
+    addresses: &str,
+    source: &dyn Source,
+    options: &Options,
+    progress: &dyn Progress,
+) -> Result<Imported, Error> {
+    let cluster = Cluster::new(addresses, options, progress)?;
+    let survey = cluster.survey()?;
+    if survey.committed {
+        progress.note("the cluster holds a graph already: checking whether it is this one");
+    }
+    let partitions = options.partitions.unwrap_or(survey.servers);
+    let plan = Plan::new(source, partitions, &options.build, progress)?;
+    let outcome = load(&cluster, &plan, options, progress);
+    if matches!(outcome, Err(Error::Unavailable(_)))
+        && let Some(dir) = plan.suspend()
+    {
+        progress.note(&format!("the work done so far is kept in {}", dir.display()));
+    }
+    outcome
+}
+
+fn load(
+    cluster: &Cluster<'_>,
+    plan: &Plan<'_>,
+    options: &Options,
+    progress: &dyn Progress,
+) -> Result<Imported, Error> {
+    let mut placement = cluster.begin(plan)?;
+    let (mut built, mut refusal) = (0, None);
+    let mine = |partitions: Vec<PartitionId>| -> Vec<_> {
+        partitions.into_iter().filter(|&partition| options.share.holds(partition)).collect()
+    };
+    let mut wanted = mine(placement.lacking(|replicas| replicas));
+    for _ in 0..MAX_ROUNDS {
+        if !placement.committed {
+            let uploader = Uploader::new(cluster, &placement);
+            match plan.build(placement.graph, &wanted, progress, |built| uploader.send(built)) {
+                // Perhaps another share has committed, or a replica has moved: ask again.
+                Err(error @ Error::Refused(_)) => refusal = Some(error),
+                sent => sent?,
+            }
+            built += wanted.len();
+            placement = cluster.look_again(plan)?;
+        }
+        let lacking = placement.lacking(shoal_protocol::majority);
+        if lacking.is_empty() && !placement.committed {
+            match cluster.commit(placement.graph) {
+                Ok(()) => placement.committed = true,
+                Err(error) => {
+                    refusal = Some(error);
+                    std::thread::sleep(cluster::RETRY_PAUSE * 4);
+                }
+            }
+        }
+        let is_others_turn = !lacking.is_empty() && mine(lacking.clone()).is_empty();
+        if placement.committed || is_others_turn {
+            return Ok(conclude(plan, &placement, built));
+        }
+        wanted = mine(lacking);
+    }
+    Err(refusal.unwrap_or_else(|| Error::Unavailable("servers keep losing their replicas".into())))
+}
+
+fn conclude(plan: &Plan<'_>, placement: &Placement, built: usize) -> Imported {
+    let mut server_bytes = BTreeMap::new();
+    for (partition, targets) in (0..).map(PartitionId).zip(&placement.partitions) {
+        for address in &targets.addresses {
+            *server_bytes.entry(address.clone()).or_default() += plan.bytes(partition);
+        }
+    }
+    Imported { report: plan.report().clone(), committed: placement.committed, built, server_bytes }
+}
