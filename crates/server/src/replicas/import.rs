@@ -15,7 +15,8 @@ use shoal_graph::{Epoch, GraphId, Manifest, PartitionId, Schema};
 use shoal_protocol::proto::import_server::Import;
 use shoal_protocol::proto::{
     AbortImportReply, AbortImportRequest, BeginImportReply, BeginImportRequest, CommitImportReply,
-    CommitImportRequest, ImportTargets, OfferReply, OfferRequest, UploadChunk, UploadReply,
+    CommitImportRequest, ImportTargets, OfferReply, OfferRequest, SurveyReply, SurveyRequest,
+    UploadChunk, UploadReply,
 };
 use shoal_protocol::{Error, ServerId};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -38,6 +39,20 @@ type Uploads = BTreeMap<PartitionId, Vec<(Receipt, Upload)>>;
 
 #[async_trait]
 impl Import for Replicas {
+    async fn survey(
+        &self,
+        request: Request<SurveyRequest>,
+    ) -> Result<Response<SurveyReply>, Status> {
+        // A server that is cut off from the catalog must not answer from its old mirror.
+        let newest = self.ports.catalog.newest_epoch(deadline(&request)).await?;
+        let state = self.ports.state();
+        Ok(Response::new(SurveyReply {
+            servers: state.layout.roster().count() as u32,
+            fingerprint: state.layout.graph.as_ref().map(|graph| graph.fingerprint),
+            committed: newest >= shoal_graph::Epoch::IMPORT,
+        }))
+    }
+
     async fn begin(
         &self,
         request: Request<BeginImportRequest>,
