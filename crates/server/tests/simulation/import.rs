@@ -1,0 +1,154 @@
+//! Importing the model's first epoch, and what may go wrong on the way.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use shoal_catalog::Command;
+use shoal_graph::{Epoch, Manifest, NodeId, PartitionId, SegmentWriter};
+use shoal_protocol::Error;
+use shoal_protocol::proto::UploadChunk;
+use tokio::time::{Instant, sleep};
+
+use crate::checks::TIMEOUT;
+use crate::disk::files_under;
+use crate::model::handle;
+use crate::world::{World, schema, simulate};
+
+const FIRST: PartitionId = PartitionId(0);
+
+/// A partition's manifest, and the contents of its files.
+struct Built {
+    manifest: Manifest,
+    files: Vec<Vec<u8>>,
+}
+
+impl World {
+    /// Imports the graph, leaving out the uploads to one server if it is given.
+    pub async fn import(self: &Arc<Self>, left_out: Option<usize>) {
+        self.begin_import().await;
+        for partition in self.partitions() {
+            let built = self.build(partition);
+            for id in self.replicas_of(partition).into_iter().filter(|&id| Some(id) != left_out) {
+                self.upload(id, &built).await.unwrap();
+            }
+        }
+        self.commit_import().await.unwrap();
+        self.heal().await;
+    }
+
+    async fn begin_import(&self) {
+        self.decide(Command::BeginImport { schema: self.schema, fingerprint: 0 }).await.unwrap();
+        sleep(TIMEOUT / 50).await;
+    }
+
+    async fn commit_import(&self) -> Result<(), Error> {
+        let replicas = self.started(0).unwrap().replicas;
+        replicas.commit_import(self.schema.graph, Instant::now() + TIMEOUT).await
+    }
+
+    fn build(&self, partition: PartitionId) -> Built {
+        let dir = tempfile::tempdir().unwrap();
+        let (nodes, owners) = (self.model.lock().at(Epoch::IMPORT), self.schema.owners());
+        let mut writer = SegmentWriter::create(dir.path(), &self.schema, partition).unwrap();
+        for (&id, node) in nodes.iter().filter(|(id, _)| owners.of(handle(**id)) == partition) {
+            writer.push_node(NodeId(id), &node.row).unwrap();
+            writer.push_list(&node.list.iter().map(|it| it.0 as u32).collect::<Vec<_>>()).unwrap();
+        }
+        let shard = nodes.keys().map(|&id| (NodeId(id), id as u32));
+        let shard: Vec<_> = shard.filter(|&(id, _)| owners.shard_of(id) == partition).collect();
+        writer.write_directory(&shard).unwrap();
+        let manifest = writer.finish().unwrap();
+        let read = |name: &str| std::fs::read(Path::join(dir.path(), name)).unwrap();
+        Built { files: manifest.files.iter().map(|file| read(&file.name)).collect(), manifest }
+    }
+
+    async fn offer(&self, id: usize, built: &Built) -> Option<Vec<u64>> {
+        self.started(id).unwrap().replicas.accept_offer(built.manifest.clone()).await.unwrap()
+    }
+
+    async fn send(&self, id: usize, built: &Built, file: usize, offset: u64, data: &[u8]) {
+        let (graph, partition) = (self.schema.graph.0, built.manifest.partition.0);
+        let chunk =
+            UploadChunk { graph, partition, file: file as u32, offset, data: data.to_vec().into() };
+        self.started(id).unwrap().replicas.accept_chunk(chunk).await.unwrap();
+    }
+
+    async fn upload(&self, id: usize, built: &Built) -> Result<(), Error> {
+        let Some(held) = self.offer(id, built).await else { return Ok(()) };
+        for (file, offset) in held.into_iter().enumerate() {
+            self.send(id, built, file, offset, &built.files[file][offset as usize..]).await;
+        }
+        let replicas = self.started(id).unwrap().replicas;
+        replicas.install_upload(self.schema.graph, built.manifest.partition).await
+    }
+
+    pub async fn restart(self: &Arc<Self>, id: usize) {
+        self.kill(id);
+        self.start(id);
+        self.until("it starts", || self.started(id).is_some()).await;
+    }
+}
+
+#[test]
+fn an_upload_goes_on_where_it_was_when_the_server_died() {
+    simulate(0, 1, schema(1), async |world| {
+        world.begin_import().await;
+        let built = world.build(FIRST);
+        world.offer(0, &built).await;
+        world.send(0, &built, 0, 0, &built.files[0][..10]).await;
+        world.restart(0).await;
+        assert_eq!(world.offer(0, &built).await.unwrap()[0], 10);
+        world.upload(0, &built).await.unwrap();
+        assert_eq!(world.offer(0, &built).await, None);
+        world.commit_import().await.unwrap();
+        world.heal().await;
+    });
+}
+
+#[test]
+fn only_the_file_that_arrived_damaged_is_sent_again() {
+    simulate(0, 1, schema(1), async |world| {
+        world.begin_import().await;
+        let built = world.build(FIRST);
+        world.offer(0, &built).await;
+        world.send(0, &built, 1, 0, &[!built.files[1][0]]).await;
+        world.upload(0, &built).await.unwrap_err();
+        world.commit_import().await.unwrap_err();
+        let held = world.offer(0, &built).await.unwrap();
+        assert_eq!(held[..2], [built.files[0].len() as u64, 0]);
+        world.upload(0, &built).await.unwrap();
+        world.commit_import().await.unwrap();
+    });
+}
+
+#[test]
+fn an_import_needs_a_majority_that_still_has_it_and_the_rest_copy_it() {
+    simulate(0, 3, schema(1), async |world| {
+        world.begin_import().await;
+        let built = world.build(FIRST);
+        world.upload(0, &built).await.unwrap();
+        world.upload(1, &built).await.unwrap();
+        world.wipe(1);
+        world.restart(1).await;
+        let refusal = world.commit_import().await;
+        assert!(
+            matches!(refusal, Err(Error::Unavailable { partitions, .. }) if partitions == [FIRST])
+        );
+        assert!(world.serving(0, FIRST).is_none());
+        world.upload(2, &built).await.unwrap();
+        world.commit_import().await.unwrap();
+        world.heal().await;
+    });
+}
+
+#[test]
+fn an_aborted_import_leaves_no_files() {
+    simulate(0, 3, schema(1), async |world| {
+        world.begin_import().await;
+        world.upload(0, &world.build(FIRST)).await.unwrap();
+        let files = || files_under(&world.machines[0].drive.lock().data());
+        assert!(!files().is_empty());
+        world.decide(Command::AbortImport(world.schema.graph)).await.unwrap();
+        world.until("they are deleted", || files().is_empty()).await;
+    });
+}

@@ -1,0 +1,20 @@
+//! The write path, simulated on one thread from a seed.
+//!
+//! The gateways, the part stores, the replicas with their files, and the catalog's state machine are
+//! the real ones. Time, the network, `fsync` and the catalog's consensus are made up here, so a run
+//! takes milliseconds and repeats exactly. Raft has a simulation of its own.
+//!
+//! [`races`] scripts the known dangers. [`random`] looks for the unknown ones: `SHOAL_SEEDS=17..18`
+//! replays one seed, and `SHOAL_TRACE=1` prints what happens in it.
+
+#![allow(clippy::unwrap_used)]
+
+mod catalog;
+mod checks;
+mod disk;
+mod import;
+mod model;
+mod network;
+mod races;
+mod random;
+mod world;
