@@ -23,15 +23,13 @@ pub struct Plan {
     pub settings: Vec<String>,
     /// An address for each server, if something stands in front of them; otherwise empty.
     pub advertise: Vec<String>,
-    /// More environment variables, for each server that has an entry.
-    pub environment: Vec<Vec<(OsString, OsString)>>,
 }
 
 impl Plan {
     /// Plain servers on free ports.
     pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>, servers: usize) -> Self {
-        let (settings, advertise, environment) = Default::default();
-        Self { program: program.into(), dir: dir.into(), servers, settings, advertise, environment }
+        let (settings, advertise) = Default::default();
+        Self { program: program.into(), dir: dir.into(), servers, settings, advertise }
     }
 }
 
@@ -42,6 +40,8 @@ pub struct Cluster {
     layout: Layout,
     /// By id. `None` for a server that was stopped from here.
     children: Vec<Option<Child>>,
+    /// By id. Added to this process's own.
+    environments: Vec<Vec<(OsString, OsString)>>,
     _ports: Vec<Port>,
 }
 
@@ -62,7 +62,12 @@ impl Cluster {
         let advertise = if plan.advertise.is_empty() { &listen } else { &plan.advertise };
         let layout = Layout::new(&plan.program, &plan.dir, &listen, advertise, &plan.settings);
         let children = layout.servers.iter().map(|_| None).collect();
-        Ok(Self { plan, layout, children, _ports: ports })
+        Ok(Self { plan, layout, children, environments: Vec::new(), _ports: ports })
+    }
+
+    /// Gives each server more environment variables, from its next start.
+    pub fn set_environments(&mut self, by_id: Vec<Vec<(OsString, OsString)>>) {
+        self.environments = by_id;
     }
 
     /// What clients connect to.
@@ -107,9 +112,12 @@ impl Cluster {
         self.end(id, Signal::TERM)
     }
 
-    /// Freezes a server. Its sockets stay open.
+    /// Freezes a server, and returns when all its threads have stopped. Its sockets stay open.
     pub fn pause(&mut self, id: usize) {
         self.signal(id, Signal::STOP);
+        if let Some(pid) = self.pid(id) {
+            process::wait_until_frozen(pid);
+        }
     }
 
     /// Wakes a paused server.
@@ -133,7 +141,7 @@ impl Cluster {
     pub fn restart(&mut self, id: usize) -> Result<(), Error> {
         self.kill(id);
         let mut command = process::command(&self.layout.servers[id])?;
-        command.envs(self.plan.environment.get(id).into_iter().flatten().cloned());
+        command.envs(self.environments.get(id).into_iter().flatten().cloned());
         let child = process::spawn_owned(command)?;
         self.layout.servers[id].pid = child.id();
         self.children[id] = Some(child);

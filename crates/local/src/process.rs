@@ -77,3 +77,17 @@ pub(crate) fn has_ended(pid: u32) -> bool {
     let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { return true };
     status.contains("State:\tZ") && status.contains("Threads:\t1\n")
 }
+
+/// Returns when no thread of a process that was sent SIGSTOP runs any more, or after ten seconds.
+pub(crate) fn wait_until_frozen(pid: u32) {
+    let runs = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("status"))
+            .is_ok_and(|status| !status.contains("State:\tT") && !status.contains("State:\tZ"))
+    };
+    for _ in 0..10_000 {
+        if !fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().any(runs) {
+            return;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}

@@ -1,0 +1,74 @@
+//! Many trials, several at once.
+
+use std::fs;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+
+use crate::trial::Trial;
+use crate::{Fault, Run};
+
+/// A trial for each of some seeds.
+#[derive(Clone, Debug)]
+pub struct Campaign {
+    /// The `shoal` binary whose servers are tried.
+    pub program: PathBuf,
+    /// Each trial has a folder here, which is deleted unless it broke a promise.
+    pub dir: PathBuf,
+    /// One for each trial.
+    pub seeds: Range<u64>,
+    /// How many trials run at once.
+    pub jobs: usize,
+    /// Sizes of cluster, at least three each, which the seeds take in turn.
+    pub servers: Vec<usize>,
+    /// The kinds of fault to choose from.
+    pub kinds: Vec<Fault>,
+    /// How many faults a trial has.
+    pub faults: usize,
+    /// See [`judge`](crate::judge()).
+    pub slack: Duration,
+}
+
+impl Campaign {
+    /// Runs every trial, and tells `finished` of each as it ends.
+    pub fn run(&self, finished: impl Fn(&Run) + Sync) -> anyhow::Result<Vec<Run>> {
+        let (seeds, runs) = (Mutex::new(self.seeds.clone()), Mutex::new(Vec::new()));
+        let next_seed = || seeds.lock().next();
+        thread::scope(|jobs| {
+            for _ in 0..self.jobs {
+                jobs.spawn(|| {
+                    while let Some(seed) = next_seed() {
+                        let run = self.try_seed(seed).inspect(&finished);
+                        runs.lock().push((seed, run.with_context(|| format!("seed {seed}"))));
+                    }
+                });
+            }
+        });
+        // Refused, rightly, if a trial's folder was kept.
+        let _ = fs::remove_dir(&self.dir);
+        let mut runs = runs.into_inner();
+        runs.sort_by_key(|(seed, _)| *seed);
+        runs.into_iter().map(|(_, run)| run).collect()
+    }
+
+    fn try_seed(&self, seed: u64) -> anyhow::Result<Run> {
+        let dir = self.dir.join(format!("seed-{seed}"));
+        ensure!(!dir.exists(), "{} is from an earlier run: delete it, or choose another --dir", dir.display());
+        let servers = self.servers[(seed % self.servers.len() as u64) as usize];
+        let trial = Trial { program: &self.program, dir: &dir, seed, servers, kinds: &self.kinds, faults: self.faults };
+        let record = trial.run()?;
+        let mut run = Run::of(&record, self.slack)?;
+        run.servers = Some(servers);
+        if run.violations.is_empty() {
+            fs::remove_dir_all(&dir)?;
+        } else {
+            record.save(&dir.join("record.json"))?;
+            run.kept = Some(dir);
+        }
+        Ok(run)
+    }
+}

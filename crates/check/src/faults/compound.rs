@@ -1,0 +1,195 @@
+//! Faults of several servers, in which some service may stop but no answer may be wrong.
+//!
+//! A phase that owes less than the one before is announced before the harm is done, and one that
+//! demands failures only after it, so that no call is judged by what was not yet, or no longer, so.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::network::{Host, Link};
+use super::rig::IN_FLIGHT;
+use super::{Fault, Rig};
+use crate::load::WRITE_TIMEOUT;
+use crate::record::Service;
+
+/// Long enough for calls to begin and to run out of time within it.
+const OUTAGE: Duration = WRITE_TIMEOUT.saturating_add(Duration::from_secs(3));
+/// Long enough for an election, and for some writes after it.
+const SPELL: Duration = Duration::from_secs(4);
+/// From so many servers on, the catalog outlives two of them and lets one of the two back in.
+const SERVERS_TO_SPARE_TWO: usize = 5;
+/// A trap is baited with at least so many writes.
+const BAIT: usize = 40;
+const STORM_BLOWS: usize = 10;
+
+impl Rig<'_> {
+    pub(super) fn power_loss_all(&mut self) -> anyhow::Result<()> {
+        self.recorder.phase("every server", Service::Unknown);
+        self.cluster.kill_all();
+        Ok(self.machines.iter().try_for_each(|machine| machine.lose_power())?)
+    }
+
+    pub(super) fn two_replicas_gone(&mut self, first: usize) -> anyhow::Result<()> {
+        let [second, _] = self.peers_of(first);
+        let (gone, how) = ([first, second], self.random.random_range(0..3));
+        let name = format!("servers {gone:?} {}", ["killed", "paused", "cut off"][how]);
+        let lost = self.status.lost_without(&gone);
+        self.recorder.phase(&name, Service::Unknown);
+        self.recorder.avoid(lost.clone());
+        match how {
+            0 => gone.iter().for_each(|&id| self.cluster.kill(id)),
+            1 => gone.iter().for_each(|&id| self.cluster.pause(id)),
+            _ => self.cut_off(&gone),
+        }
+        sleep(IN_FLIGHT);
+        self.recorder.phase(&name, Service::Without(lost));
+        sleep(OUTAGE);
+
+        self.recorder.phase(&format!("server {first} returns"), Service::Unknown);
+        self.recorder.avoid(Vec::new());
+        if self.servers().len() >= SERVERS_TO_SPARE_TWO {
+            match how {
+                0 => self.cluster.restart(first)?,
+                1 => self.cluster.resume(first),
+                _ => self.cut_off(&[second]),
+            }
+            self.wait_until("the returned server to be ready", |rig| rig.is_ready(first))?;
+            self.wait_for_writes()?;
+            self.recorder.phase(&format!("server {second} is still away"), Service::Full);
+            sleep(SPELL / 2);
+        }
+        Ok(())
+    }
+
+    pub(super) fn two_disks_fail(&mut self, first: usize) -> anyhow::Result<()> {
+        let failing = [first, self.peers_of(first)[0]];
+        let name = format!("servers {failing:?}");
+        self.recorder.phase(&name, Service::Unknown);
+        for id in failing {
+            let fault = if self.random.random() { Fault::FullDisk } else { Fault::FailedFsync };
+            self.switch(fault, id)?;
+        }
+        self.recorder.phase(&name, Service::Unwritable(self.status.lost_without(&failing)));
+        sleep(SPELL);
+        self.recorder.phase("the disks work again", Service::Unknown);
+        Ok(())
+    }
+
+    /// The minority's replicas still answer clients, from an epoch that grows old.
+    pub(super) fn split(&mut self) {
+        let leader = self.victim(true);
+        let mut minority = vec![leader];
+        if self.servers().len() >= SERVERS_TO_SPARE_TWO {
+            minority.push(self.peers_of(leader)[0]);
+        }
+        self.recorder.phase(&format!("servers {minority:?} apart"), Service::Unknown);
+        self.recorder.avoid(self.status.lost_without(&minority));
+        self.network.spoil(Link::Cut, move |from, to| match (from, to) {
+            (Host::Server(from), Host::Server(to)) => minority.contains(&from) != minority.contains(&to),
+            _ => false,
+        });
+        sleep(OUTAGE);
+    }
+
+    pub(super) fn no_catalog(&mut self) {
+        // A client that was told of an epoch which never reached the replicas rightly fails to read.
+        // So this cut falls between writes; in a split, or a storm, it falls among them.
+        let pause = self.recorder.hold_writes();
+        sleep(SPELL / 2);
+        self.recorder.phase("cutting", Service::Unknown);
+        self.network.spoil(Link::Cut, |from, to| from != Host::Clients && to != Host::Clients);
+        self.recorder.phase("no server reaches another", Service::ReadOnly);
+        drop(pause);
+        sleep(OUTAGE);
+        self.recorder.phase("the links are back", Service::Unknown);
+    }
+
+    pub(super) fn partition_trap(&mut self, forgetful: usize) -> anyhow::Result<()> {
+        let [ignorant, dead] = self.peers_of(forgetful);
+        self.trap(&[ignorant], forgetful, &[dead])
+    }
+
+    pub(super) fn catalog_trap(&mut self) -> anyhow::Result<()> {
+        let mut members = self.status.catalog.members.clone();
+        members.shuffle(&mut self.random);
+        let (ignorant, majority) = members.split_at(members.len() / 2);
+        self.trap(ignorant, majority[0], &majority[1..])
+    }
+
+    /// Writes are acknowledged while `ignorant` are cut off. Then `dead` die, `forgetful` returns with
+    /// an old or empty disk, and `ignorant` are reconnected: a majority, of which none knows of them.
+    fn trap(&mut self, ignorant: &[usize], forgetful: usize, dead: &[usize]) -> anyhow::Result<()> {
+        self.back_up(forgetful)?;
+        self.recorder.phase(&format!("servers {ignorant:?} cut off"), Service::Unknown);
+        self.recorder.avoid(self.status.lost_without(ignorant));
+        self.cut_off(ignorant);
+        self.wait_for_writes()?;
+
+        let away = [dead, &[forgetful]].concat();
+        away.iter().for_each(|&id| self.cluster.kill(id));
+        let (machine, wiped) = (&self.machines[forgetful], self.random.random_ratio(1, 3));
+        if wiped { machine.wipe()? } else { machine.roll_back()? };
+        // What the dead had sent into the cut must not arrive late and spoil the trap.
+        self.network.reset_connections();
+        sleep(IN_FLIGHT);
+        let disk = if wiped { "an empty" } else { "an old" };
+        let name = format!("servers {dead:?} dead, server {forgetful} back with {disk} disk");
+        self.recorder.phase(&name, Service::Forgetful(self.status.lost_without(&away)));
+        self.recorder.avoid(self.status.lost_without(dead));
+        self.cluster.restart(forgetful)?;
+        self.network.heal();
+        sleep(OUTAGE);
+        self.recorder.phase(&format!("servers {dead:?} return"), Service::Unknown);
+        Ok(())
+    }
+
+    pub(super) fn storm(&mut self) -> anyhow::Result<()> {
+        self.recorder.phase("any server", Service::Unknown);
+        let count = self.servers().len();
+        for _ in 0..STORM_BLOWS {
+            let id = self.random.random_range(0..count);
+            match self.random.random_range(0..6) {
+                0 => self.cluster.restart(id)?,
+                1 => {
+                    self.cluster.kill(id);
+                    self.machines[id].lose_power()?;
+                    self.cluster.restart(id)?;
+                }
+                2 => self.cluster.pause(id),
+                3 => self.servers().for_each(|id| self.cluster.resume(id)),
+                4 => self.network.heal(),
+                _ => self.scramble_links(),
+            }
+            sleep(Duration::from_millis(self.random.random_range(0..1200)));
+        }
+        Ok(())
+    }
+
+    fn scramble_links(&mut self) {
+        let hosts = self.servers().len() + 1;
+        let states = [Link::Sound, Link::Sound, Link::Sound, Link::Poor, Link::Cut];
+        let state = |_| states[self.random.random_range(0..states.len())];
+        let links: Vec<_> = (0..hosts * hosts).map(state).collect();
+        let index = move |host| if let Host::Server(id) = host { id } else { hosts - 1 };
+        self.network.set(move |from, to| links[index(from) * hosts + index(to)]);
+    }
+
+    /// The two servers with which this one shares one of its partitions, in either order.
+    fn peers_of(&mut self, id: usize) -> [usize; 2] {
+        let held = self.status.partitions.iter().filter(|held| held.servers().any(|s| s == id));
+        let peers = held.filter_map(|held| {
+            held.servers().filter(|&server| server != id).collect::<Vec<_>>().try_into().ok()
+        });
+        let mut peers = peers.collect::<Vec<[usize; 2]>>().choose(&mut self.random).copied().unwrap_or_default();
+        peers.shuffle(&mut self.random);
+        peers
+    }
+
+    fn wait_for_writes(&mut self) -> anyhow::Result<()> {
+        let enough = self.recorder.acknowledged() + BAIT;
+        self.wait_until("writes to be acknowledged", |rig| rig.recorder.acknowledged() >= enough)
+    }
+}

@@ -1,0 +1,161 @@
+//! The disk and the clock of the machine that one server seems to run on.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::network;
+use super::platter::{self, Platter};
+
+const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
+
+/// A flipped bit is known again by this many bytes, from its own on.
+const SCAR_BYTES: usize = 32;
+
+/// How a running server's machine misbehaves. Mirrors `switches` in `shim.c`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Switches {
+    /// Every write fails with ENOSPC.
+    pub disk_full: bool,
+    /// Every fsync fails with EIO, and forgets what it should have saved.
+    pub fsync_fails: bool,
+    /// Added to the time of day.
+    pub clock_offset_s: i64,
+}
+
+/// A bit that was flipped.
+#[derive(Debug)]
+pub struct Flip {
+    path: PathBuf,
+    offset: u64,
+    mask: u8,
+    scar: Vec<u8>,
+}
+
+/// One server's disk and clock.
+#[derive(Debug)]
+pub struct Machine {
+    id: usize,
+    dir: PathBuf,
+    platter: Platter,
+    switches: File,
+}
+
+impl Machine {
+    /// Keeps its own files in `dir`, for the server `id` whose data folder is `data`.
+    pub fn new(id: usize, dir: PathBuf, data: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(&dir)?;
+        fs::write(dir.join("shim.so"), SHIM)?;
+        let platter = Platter { dir: dir.join("platter"), data };
+        platter.settle()?;
+        let machine = Self { id, switches: File::create(dir.join("switches"))?, dir, platter };
+        machine.set(Switches::default())?;
+        Ok(machine)
+    }
+
+    /// The variables that put a process on this machine.
+    pub fn environment(&self) -> Vec<(OsString, OsString)> {
+        vec![
+            ("LD_PRELOAD".into(), self.dir.join("shim.so").into()),
+            ("SHOAL_SHIM_SWITCHES".into(), self.dir.join("switches").into()),
+            ("SHOAL_SHIM_DATA".into(), self.platter.data.clone().into()),
+            ("SHOAL_SHIM_PLATTER".into(), self.platter.dir.clone().into()),
+            ("SHOAL_SHIM_SOURCE".into(), network::source_of(self.id).to_string().into()),
+        ]
+    }
+
+    /// Takes effect at once.
+    pub fn set(&self, switches: Switches) -> io::Result<()> {
+        let Switches { disk_full, fsync_fails, clock_offset_s } = switches;
+        let words = [disk_full.into(), fsync_fails.into(), clock_offset_s].map(i64::to_ne_bytes);
+        self.switches.write_all_at(words.as_flattened(), 0)
+    }
+
+    /// Drops what the stopped server had not synced.
+    pub fn lose_power(&self) -> io::Result<()> {
+        self.platter.lose_power()
+    }
+
+    /// Empties the stopped server's disk.
+    pub fn wipe(&self) -> io::Result<()> {
+        platter::remove(&self.platter.data)?;
+        self.platter.settle()
+    }
+
+    /// Copies the paused server's disk, for [`Self::roll_back`].
+    pub fn back_up(&self) -> io::Result<()> {
+        platter::copy_folder(&self.platter.data, &self.dir.join("backup"))
+    }
+
+    /// Puts the last copy in place of the stopped server's disk.
+    pub fn roll_back(&self) -> io::Result<()> {
+        platter::copy_folder(&self.dir.join("backup"), &self.platter.data)?;
+        self.platter.settle()
+    }
+
+    /// Cuts some of the stopped server's files short.
+    pub fn tear(&self, files: usize, random: &mut impl Rng) -> io::Result<()> {
+        for (path, offset) in self.places(files, random) {
+            File::options().write(true).open(path)?.set_len(offset)?;
+        }
+        self.platter.settle()
+    }
+
+    /// Flips a bit in each of some files, whether or not the server runs.
+    pub fn flip(&self, files: usize, random: &mut impl Rng) -> Vec<Flip> {
+        let places = self.places(files, random);
+        let flip = |(path, offset): (PathBuf, u64)| {
+            let mask = 1 << random.random_range(0..8);
+            let mut scar = read_scar(&path, offset).ok()?;
+            *scar.first_mut()? ^= mask;
+            // A running server may have deleted the file since it was listed.
+            write_byte(&path, offset, scar[0]).ok()?;
+            Some(Flip { path, offset, mask, scar })
+        };
+        places.into_iter().filter_map(flip).collect()
+    }
+
+    /// Undoes a flip that the paused server has not come across, which would otherwise lie in wait
+    /// and turn the next single fault into a double one.
+    pub fn mend(&self, flip: &Flip) {
+        for path in [self.platter.copy_of(&flip.path), Ok(flip.path.clone())].iter().flatten() {
+            if read_scar(path, flip.offset).is_ok_and(|bytes| bytes.starts_with(&flip.scar)) {
+                let _ = write_byte(path, flip.offset, flip.scar[0] ^ flip.mask);
+            }
+        }
+    }
+
+    /// A place in each of up to `count` files, short of the zeros that pad their ends.
+    fn places(&self, count: usize, random: &mut impl Rng) -> Vec<(PathBuf, u64)> {
+        let mut files = Vec::new();
+        list_files(&self.platter.data, &mut files);
+        files.shuffle(random);
+        let place = |path: &PathBuf| {
+            let last = fs::read(path).ok()?.iter().rposition(|&byte| byte != 0)?;
+            Some((path.clone(), random.random_range(0..=last as u64)))
+        };
+        files.iter().filter_map(place).take(count).collect()
+    }
+}
+
+fn list_files(dir: &Path, files: &mut Vec<PathBuf>) {
+    for path in platter::entries(dir).unwrap_or_default().iter().map(fs::DirEntry::path) {
+        if path.is_dir() { list_files(&path, files) } else { files.push(path) }
+    }
+}
+
+fn read_scar(path: &Path, offset: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; SCAR_BYTES];
+    let count = File::open(path)?.read_at(&mut bytes, offset)?;
+    bytes.truncate(count);
+    Ok(bytes)
+}
+
+fn write_byte(path: &Path, offset: u64, byte: u8) -> io::Result<()> {
+    File::options().write(true).open(path)?.write_all_at(&[byte], offset)
+}

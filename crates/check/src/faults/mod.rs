@@ -1,0 +1,123 @@
+//! What is done to the servers.
+//!
+//! Each fault begins on a healthy cluster, lasts some seconds, and is undone; then the cluster must
+//! become healthy again by itself. Nothing here needs root: signals kill and pause, proxies stand in
+//! for the network, and a preloaded library for the disk and the clock.
+
+mod compound;
+mod machine;
+mod network;
+mod platter;
+mod rig;
+mod single;
+mod status;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use strum::VariantArray;
+
+pub use machine::{Machine, Switches};
+pub use rig::Rig;
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(strum::IntoStaticStr, strum::EnumString, VariantArray)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Fault {
+    /// SIGKILL, and a restart.
+    Kill,
+    /// SIGTERM, and a restart.
+    Stop,
+    /// SIGSTOP, and SIGCONT.
+    Pause,
+    /// Nothing passes between one server and anyone.
+    Cut,
+    /// One server is cut from the others, while clients still reach it.
+    CutFromServers,
+    /// Nothing reaches one server, which is still heard.
+    CutInbound,
+    /// One server hears all, and is not heard.
+    CutOutbound,
+    /// One server's links delay, lose and reset.
+    LossAndDelay,
+    /// One server falls silent, and returns without what it had not synced.
+    PowerLoss,
+    /// One server returns with an empty disk.
+    Wipe,
+    /// One server returns with an earlier copy of its disk.
+    Rollback,
+    /// One server returns with files cut short.
+    TornFiles,
+    /// One server returns with bits flipped.
+    FlipStopped,
+    /// Bits flip under a running server.
+    FlipRunning,
+    /// One server's writes fail.
+    FullDisk,
+    /// One server's fsyncs fail.
+    FailedFsync,
+    /// One server's time of day jumps, by up to ten years either way.
+    ClockJump,
+    /// Every server loses power at once.
+    PowerLossAll,
+    /// Two replicas of a partition die, freeze or are cut off. Then one of them returns.
+    TwoReplicasGone,
+    /// The disks of two replicas of a partition fill or fail.
+    TwoDisksFail,
+    /// The catalog's leader is left in a minority of servers, while clients reach both sides.
+    Split,
+    /// No server reaches any other, while clients reach all.
+    NoCatalog,
+    /// Of the two replicas that saved some writes, one dies and the other forgets them.
+    Trap,
+    /// Of the members that saved some catalog entries, one forgets them and the others die.
+    CatalogTrap,
+    /// Kills, pauses, power losses and cuts, one on top of another.
+    Storm,
+}
+
+/// A fault, and for one that hits a single server, whether that is to be the catalog's leader.
+#[derive(Clone, Copy, Debug)]
+pub struct Blow {
+    fault: Fault,
+    on_leader: bool,
+}
+
+impl Fault {
+    /// Every kind.
+    pub const ALL: &[Self] = Self::VARIANTS;
+
+    /// Faults of one server come first in the list.
+    fn hits_one(self) -> bool {
+        self < Self::PowerLossAll
+    }
+}
+
+/// Deals `count` blows of these kinds, none twice before all have come once.
+pub fn deal(kinds: &[Fault], count: usize, random: &mut impl Rng) -> Vec<Blow> {
+    let both = |&fault| [true, false].map(|on_leader| Blow { fault, on_leader });
+    let mut deck: Vec<_> = kinds.iter().flat_map(both).collect();
+    deck.shuffle(random);
+    deck.into_iter().cycle().take(count).collect()
+}
+
+impl Rig<'_> {
+    /// Inflicts one fault, undoes it, and waits for the cluster to heal.
+    pub fn inflict(&mut self, Blow { fault, on_leader }: Blow) -> anyhow::Result<()> {
+        let victim = self.victim(on_leader);
+        let leads = if on_leader && fault.hits_one() { " of the leader" } else { "" };
+        self.recorder.next_fault(format!("{}{leads}", <&str>::from(fault)));
+        match fault {
+            Fault::PowerLossAll => self.power_loss_all()?,
+            Fault::TwoReplicasGone => self.two_replicas_gone(victim)?,
+            Fault::TwoDisksFail => self.two_disks_fail(victim)?,
+            Fault::Split => self.split(),
+            Fault::NoCatalog => self.no_catalog(),
+            Fault::Trap => self.partition_trap(victim)?,
+            Fault::CatalogTrap => self.catalog_trap()?,
+            Fault::Storm => self.storm()?,
+            _ => self.single(fault, victim)?,
+        }
+        self.recover()
+    }
+}

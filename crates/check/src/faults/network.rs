@@ -1,0 +1,175 @@
+//! The links between servers and clients, each direction of which can be cut or made poor.
+//!
+//! Every server advertises the address of a proxy here, which knows the caller by its source address.
+//! Faults are shown as TCP shows them to a program. A cut is silence, after which the bytes that were
+//! held arrive late. A lost packet is a stall until it is sent again, and now and then a reset.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::{Notify, watch};
+
+const CHUNK_BYTES: usize = 64 << 10;
+const THREADS: usize = 2;
+
+/// A poor link delays each chunk by up to this much.
+const MAX_DELAY: Duration = Duration::from_millis(40);
+/// It loses this share of chunks, each of which is sent again after Linux's shortest timeout.
+const LOSS: f64 = 0.05;
+const RETRANSMIT: Duration = Duration::from_millis(200);
+/// And it resets the connection at this share of them.
+const RESET: f64 = 0.01;
+
+/// One end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Host {
+    /// The server with this id.
+    Server(usize),
+    /// Every client.
+    Clients,
+}
+
+/// The state of one direction of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Link {
+    /// Bytes pass at once.
+    Sound,
+    /// Bytes are delayed and lost.
+    Poor,
+    /// Nothing passes.
+    Cut,
+}
+
+type Rule = Arc<dyn Fn(Host, Host) -> Link + Send + Sync>;
+
+/// The proxies. They stop when this is dropped.
+pub struct Network {
+    rule: watch::Sender<Rule>,
+    resets: Arc<Notify>,
+    runtime: Runtime,
+}
+
+/// The loopback address that a server calls from.
+pub fn source_of(server: usize) -> Ipv4Addr {
+    Ipv4Addr::new(127, 0, 1, server as u8)
+}
+
+fn host_at(source: IpAddr) -> Host {
+    match source {
+        IpAddr::V4(ip) if ip.octets()[2] == 1 => Host::Server(ip.octets()[3].into()),
+        _ => Host::Clients,
+    }
+}
+
+impl Network {
+    /// A sound network with no server on it.
+    pub fn new() -> io::Result<Self> {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+        let rule = watch::Sender::<Rule>::new(Arc::new(|_, _| Link::Sound));
+ Ok(Self { rule, resets: Arc::default(), runtime })
+    }
+
+    /// Passes what arrives at `front` on to the server that listens at `back`.
+    pub fn attach(&self, server: usize, front: &str, back: &str) -> io::Result<()> {
+        let listener = self.runtime.block_on(TcpListener::bind(front))?;
+        let (back, rule, resets) = (back.to_owned(), self.rule.subscribe(), self.resets.clone());
+        self.runtime.spawn(async move {
+            loop {
+                let Ok((caller, source)) = listener.accept().await else { continue };
+                let ends = (host_at(source.ip()), Host::Server(server));
+                let connection = connect(caller, back.clone(), ends, rule.clone());
+                let reset = resets.clone().notified_owned();
+                tokio::spawn(async {
+                    tokio::select! { _ = connection => {}, () = reset => {} }
+                });
+            }
+        });
+        Ok(())
+    }
+
+    /// Gives each direction, from one host to another, its state. A host always reaches itself.
+    pub fn set(&self, rule: impl Fn(Host, Host) -> Link + Send + Sync + 'static) {
+        self.rule.send_replace(Arc::new(move |from, to| {
+            if from == to { Link::Sound } else { rule(from, to) }
+        }));
+    }
+
+    /// Puts the directions for which `affected` holds in one state, and makes the others sound.
+    pub fn spoil(&self, state: Link, affected: impl Fn(Host, Host) -> bool + Send + Sync + 'static) {
+        self.set(move |from, to| if affected(from, to) { state } else { Link::Sound });
+    }
+
+    /// Ends every connection, and loses the bytes that cuts were holding.
+    pub fn reset_connections(&self) {
+        self.resets.notify_waiters();
+    }
+
+    /// Makes every link sound.
+    pub fn heal(&self) {
+        self.set(|_, _| Link::Sound);
+    }
+}
+
+async fn connect(
+    mut caller: TcpStream,
+    back: String,
+    (from, to): (Host, Host),
+    mut rule: watch::Receiver<Rule>,
+) -> io::Result<()> {
+    cross(&mut rule, from, to).await?;
+    let mut server = match TcpStream::connect(back).await {
+        Ok(server) => server,
+        // The refusal has to travel too.
+        Err(_) => return cross(&mut rule, to, from).await,
+    };
+    caller.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    let ((asks, answered), (answers, asked)) = (caller.split(), server.split());
+    let there = pass(asks, asked, (from, to), rule.clone());
+    let back = pass(answers, answered, (to, from), rule);
+    tokio::try_join!(there, back).map(drop)
+}
+
+async fn pass(
+    mut sender: ReadHalf<'_>,
+    mut receiver: WriteHalf<'_>,
+    (from, to): (Host, Host),
+    mut rule: watch::Receiver<Rule>,
+) -> io::Result<()> {
+    let mut chunk = vec![0; CHUNK_BYTES];
+    loop {
+        let read = sender.read(&mut chunk).await;
+        cross(&mut rule, from, to).await?;
+        match read? {
+            0 => return receiver.shutdown().await,
+            count => {
+                if let Err(gone) = receiver.write_all(&chunk[..count]).await {
+                    return cross(&mut rule, to, from).await.and(Err(gone));
+                }
+            }
+        }
+    }
+}
+
+/// Takes as long as one chunk does to get from one host to another.
+async fn cross(rule: &mut watch::Receiver<Rule>, from: Host, to: Host) -> io::Result<()> {
+    let open = rule.wait_for(|rule| rule(from, to) != Link::Cut);
+    let link = open.await.map(|rule| rule(from, to)).map_err(io::Error::other)?;
+    if link == Link::Poor {
+        let (luck, share): (f64, f64) = rand::rng().random();
+        if luck < RESET {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        let stall = if luck < RESET + LOSS { RETRANSMIT } else { Duration::ZERO };
+        tokio::time::sleep(MAX_DELAY.mul_f64(share) + stall).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,166 @@
+//! A local cluster on machines and a network that can fail, with the load that runs against it.
+
+use std::fs;
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::bail;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use shoal_local::{Cluster, Plan, Port};
+
+use super::network::{Host, Link, Network};
+use super::status::Status;
+use super::{Machine, Switches};
+use crate::load::Recorder;
+use crate::record::Service;
+
+/// A cluster that has not healed this long after a fault was undone is taken never to.
+const PATIENCE: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(200);
+
+/// How long a signal, or bytes already past a proxy, may take to arrive.
+pub(super) const IN_FLIGHT: Duration = Duration::from_millis(250);
+
+/// The cluster, and the means to harm it.
+pub struct Rig<'a> {
+    pub(super) cluster: Cluster,
+    pub(super) machines: Vec<Machine>,
+    pub(super) network: Network,
+    pub(super) recorder: &'a Recorder,
+    pub(super) random: StdRng,
+    /// As of when the cluster was last healthy.
+    pub(super) status: Status,
+    program: PathBuf,
+    _fronts: Vec<Port>,
+}
+
+impl<'a> Rig<'a> {
+    /// Starts the servers of `plan`, and returns when they are ready.
+    pub fn start(mut plan: Plan, recorder: &'a Recorder, random: StdRng) -> anyhow::Result<Self> {
+        let (program, fronts) = (plan.program.clone(), Port::reserve(plan.servers)?);
+        plan.advertise = fronts.iter().map(Port::address).collect();
+        let (mut cluster, network) = (Cluster::stopped(plan)?, Network::new()?);
+        let mut machines = Vec::new();
+        for (server, front) in cluster.servers().iter().zip(&fronts) {
+            network.attach(server.id, &front.address(), &server.address)?;
+            let dir = server.data.with_extension("machine");
+            machines.push(Machine::new(server.id, dir, server.data.clone())?);
+        }
+        cluster.set_environments(machines.iter().map(Machine::environment).collect());
+        cluster.restart_all()?;
+        let status = Status::default();
+        Ok(Self { cluster, machines, network, recorder, random, status, program, _fronts: fronts })
+    }
+
+    /// What clients connect to.
+    pub fn address(&self) -> &str {
+        self.cluster.address()
+    }
+
+    /// Waits for health, and keeps a copy of each disk, so that a rollback can go a long way back.
+    pub fn prepare(&mut self) -> anyhow::Result<()> {
+        self.wait_until_healthy()?;
+        self.servers().try_for_each(|id| self.back_up(id))?;
+        self.recorder.phase("no fault", Service::Full);
+        Ok(())
+    }
+
+    /// Undoes whatever is left of a fault, and waits for the cluster to heal.
+    pub fn recover(&mut self) -> anyhow::Result<()> {
+        self.network.heal();
+        for id in self.servers() {
+            self.machines[id].set(Switches::default())?;
+            self.cluster.resume(id);
+            if self.cluster.pid(id).is_none() {
+                self.cluster.restart(id)?;
+            }
+        }
+        self.recorder.avoid(Vec::new());
+        self.wait_until_healthy()?;
+        self.recorder.phase("healed", Service::Full);
+        Ok(())
+    }
+
+    /// Notes every panic in the servers' logs, since a thread may die without its process.
+    pub fn look_for_panics(&self) {
+        for server in self.cluster.servers() {
+            let log = fs::read(&server.log).unwrap_or_default();
+            let log = String::from_utf8_lossy(&log);
+            if let Some(at) = log.find("panicked at") {
+                let lines: Vec<_> = log[at..].lines().take(2).collect();
+                self.recorder.incident(format!("server {} {}", server.id, lines.join(" ")));
+            }
+        }
+    }
+
+    pub(super) fn servers(&self) -> std::ops::Range<usize> {
+        0..self.machines.len()
+    }
+
+    /// The catalog's leader, or any other server.
+    pub(super) fn victim(&mut self, leader: bool) -> usize {
+        let fits = |id: &usize| leader == (Some(*id) == self.status.catalog.leader);
+        self.servers().filter(fits).choose(&mut self.random).unwrap_or_default()
+    }
+
+    /// Cuts these servers from everyone, and makes all other links sound.
+    pub(super) fn cut_off(&self, servers: &[usize]) {
+        let hosts: Vec<_> = servers.iter().copied().map(Host::Server).collect();
+        self.network.spoil(Link::Cut, move |from, to| hosts.contains(&from) || hosts.contains(&to));
+    }
+
+    /// Copies a running server's disk, as a snapshot of its volume would.
+    pub(super) fn back_up(&mut self, id: usize) -> anyhow::Result<()> {
+        self.while_paused(id, |machine| machine.back_up())?;
+        Ok(())
+    }
+
+    pub(super) fn while_paused<T>(&mut self, id: usize, act: impl FnOnce(&Machine) -> T) -> T {
+        self.cluster.pause(id);
+        let result = act(&self.machines[id]);
+        self.cluster.resume(id);
+        result
+    }
+
+    /// Waits until `done`, starting again any server that stops by itself, which is an incident.
+    pub(super) fn wait_until(
+        &mut self,
+        what: &str,
+        mut done: impl FnMut(&mut Self) -> bool,
+    ) -> anyhow::Result<()> {
+        let began = Instant::now();
+        while !done(self) {
+            for id in self.servers() {
+                if let Some(status) = self.cluster.exit_status(id) {
+                    let log = self.cluster.servers()[id].log_tail();
+                    let last = log.lines().last().unwrap_or_default();
+                    self.recorder.incident(format!("server {id} ended with {status}: {last}"));
+                    self.cluster.restart(id)?;
+                }
+            }
+            if began.elapsed() > PATIENCE {
+                bail!("after {PATIENCE:?}, still waiting for {what}; the status is {}", self.status.text);
+            }
+            sleep(POLL);
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_ready(&self, id: usize) -> bool {
+        matches!(shoal_local::http_get(&self.cluster.servers()[id].address, "/ready"), Ok((200, _)))
+    }
+
+    /// Health has to be seen twice running, in case the first report is from before the fault.
+    fn wait_until_healthy(&mut self) -> anyhow::Result<()> {
+        let mut running = 0;
+        self.wait_until("the cluster to be healthy", |rig| {
+            rig.status = Status::ask(&rig.program, rig.address())
+                .unwrap_or_else(|error| Status { text: format!("{error:#}"), ..Status::default() });
+            let healthy = rig.status.healthy && rig.servers().all(|id| rig.is_ready(id));
+            running = if healthy { running + 1 } else { 0 };
+            running == 2
+        })
+    }
+}

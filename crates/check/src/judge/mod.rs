@@ -1,0 +1,140 @@
+//! Holds a record against each promise.
+//!
+//! The acknowledged writes, in the order of their positions, say what every epoch must hold; the
+//! oracle, which shares no code with the service, says from that what every batch must be. A write
+//! that was refused is left out, so it is caught if it ever shows. Everything else is about time:
+//! which call had ended before which began, and what was broken meanwhile.
+
+mod answers;
+mod order;
+mod service;
+mod timeline;
+
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::Record;
+use timeline::Timeline;
+
+/// What a violation breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(strum::Display, strum::VariantArray)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each has its name beside it")]
+pub enum Promise {
+    #[strum(to_string = "1. Durable")]
+    Durable,
+    #[strum(to_string = "2. One epoch")]
+    OneEpoch,
+    #[strum(to_string = "3. Forward only, and fresh")]
+    Forward,
+    #[strum(to_string = "4. Uniform and replayable")]
+    Replayable,
+    #[strum(to_string = "5. Whole or an error")]
+    WholeOrError,
+    #[strum(to_string = "6. Atomic, ordered writes")]
+    Ordered,
+    #[strum(to_string = "7. The layout never shows")]
+    Layout,
+    #[strum(to_string = "8. No amnesia")]
+    NoAmnesia,
+    #[strum(to_string = "Service goes on where it can")]
+    Availability,
+    #[strum(to_string = "Servers do not crash, and heal unaided")]
+    Healing,
+}
+
+/// One broken promise.
+#[derive(Clone, Debug, Serialize)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// When, in seconds since the recording began.
+    pub at_s: f64,
+    /// What was being done to the servers.
+    pub during: String,
+    /// What was seen.
+    pub what: String,
+}
+
+/// How much was checked, and how near the limits it came.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Figures {
+    /// Reads that were answered, and compared with the oracle.
+    pub reads_checked: u64,
+    /// Rows among them that came from a cache.
+    pub rows_from_cache: u64,
+    /// Reads that failed, rightly or not.
+    pub reads_failed: u64,
+    /// Calls that had to fail for want of a majority, and did.
+    pub calls_rightly_refused: u64,
+    /// Writes that were acknowledged.
+    pub writes_acknowledged: u64,
+    /// Writes that were sent more than once.
+    pub writes_sent_again: u64,
+    /// With at most one server faulty, the longest that a read took.
+    pub longest_read_s: f64,
+    /// With at most one server faulty, the longest that a writer went without an answer.
+    pub longest_write_stall_s: f64,
+    /// With at most one server faulty, the greatest lag.
+    pub greatest_lag_s: f64,
+}
+
+/// What [`judge`] found.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Verdict {
+    /// In the order of time. None, if every promise was kept.
+    pub violations: Vec<Violation>,
+    /// What was checked.
+    pub figures: Figures,
+}
+
+/// A record, and what has been found in it so far.
+struct Case<'a> {
+    record: &'a Record,
+    timeline: Timeline<'a>,
+    slack: Duration,
+    verdict: Verdict,
+}
+
+impl Case<'_> {
+    fn report(&mut self, promise: Promise, at: Duration, what: String) {
+        let during = self.timeline.name_at(at).to_owned();
+        self.verdict.violations.push(Violation { promise, at_s: at.as_secs_f64(), during, what });
+    }
+}
+
+/// Checks a record. `slack` is added to every limit on time, for machines too busy to keep them.
+pub fn judge(record: &Record, slack: Duration) -> anyhow::Result<Verdict> {
+    let timeline = Timeline::new(record);
+    let mut case = Case { record, timeline, slack, verdict: Verdict::default() };
+    for incident in &record.incidents {
+        case.report(Promise::Healing, incident.at, incident.what.clone());
+    }
+    order::check(&mut case);
+    let oracle = answers::oracle(&mut case)?;
+    answers::check(&mut case, &oracle);
+    service::check(&mut case, &oracle);
+    case.verdict.violations.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    Ok(case.verdict)
+}
+
+impl Figures {
+    /// Takes in another run's.
+    pub fn add(&mut self, other: &Self) {
+        self.reads_checked += other.reads_checked;
+        self.rows_from_cache += other.rows_from_cache;
+        self.reads_failed += other.reads_failed;
+        self.calls_rightly_refused += other.calls_rightly_refused;
+        self.writes_acknowledged += other.writes_acknowledged;
+        self.writes_sent_again += other.writes_sent_again;
+        raise(&mut self.longest_read_s, other.longest_read_s);
+        raise(&mut self.longest_write_stall_s, other.longest_write_stall_s);
+        raise(&mut self.greatest_lag_s, other.greatest_lag_s);
+    }
+}
+
+fn raise(greatest: &mut f64, value: f64) {
+    *greatest = greatest.max(value);
+}

@@ -1,0 +1,91 @@
+//! What can be checked from epochs and positions alone: promise 3, and the order in promise 6.
+
+use super::timeline::{HighWater, acknowledged};
+use super::{Case, Promise};
+use crate::record::{At, Kind, Write};
+
+pub fn check(case: &mut Case) {
+    for write in &case.record.writes {
+        one_outcome(case, write);
+    }
+    one_order(case);
+    forward_and_fresh(case);
+}
+
+/// However often a write is sent, it is told the same.
+fn one_outcome(case: &mut Case, write: &Write) {
+    let (key, first) = (&write.key, write.ack().map(|(_, ack)| ack));
+    case.verdict.figures.writes_acknowledged += u64::from(first.is_some());
+    case.verdict.figures.writes_sent_again += u64::from(write.attempts.len() > 1);
+    for attempt in &write.attempts {
+        let what = match &attempt.outcome {
+            Ok(_) if write.dangling => "was acknowledged, though an edge leads to no node".into(),
+            Ok(_) if attempt.altered => "was acknowledged again with other contents".into(),
+            Ok(ack) if Some(*ack) != first => format!("got {ack:?} after it got {first:?}"),
+            Ok(_) => continue,
+            Err(failure) => match failure.kind {
+                Kind::Unavailable(_) | Kind::WriteInDoubt => continue,
+                Kind::UnknownNode(_) if write.dangling => continue,
+                Kind::InvalidArgument if attempt.altered => continue,
+                _ => format!("was wrongly refused: {}", failure.message),
+            },
+        };
+        case.report(Promise::Ordered, attempt.call.ended, format!("write {key} {what}"));
+    }
+    if let (true, Some(last)) = (write.in_doubt(), write.attempts.last()) {
+        let what = format!("write {key} is still in doubt at the end");
+        case.report(Promise::Healing, last.call.ended, what);
+    }
+}
+
+/// Positions are distinct, agree with epochs, and agree with real time.
+fn one_order(case: &mut Case) {
+    let writes = case.record.writes.iter();
+    let mut acks: Vec<_> = writes.filter_map(|write| Some((write.ack()?, write))).collect();
+    acks.sort_by_key(|((_, ack), _)| ack.position);
+    for pair in acks.windows(2) {
+        let [((call, ack), write), ((next_call, next_ack), next)] = pair else { continue };
+        if ack.position == next_ack.position || ack.epoch > next_ack.epoch {
+            let what = format!("write {} got {ack:?}, but {} got {next_ack:?}", write.key, next.key);
+            case.report(Promise::Ordered, call.ended.max(next_call.ended), what);
+        }
+    }
+    let reached = HighWater::new(acks.iter().map(|((call, ack), _)| (call.ended, ack.position)));
+    for ((call, ack), write) in acks {
+        let earlier = write.attempts.first().and_then(|first| reached.before(first.call.began));
+        if let Some(earlier) = earlier.filter(|&earlier| earlier >= ack.position) {
+            let (key, position) = (&write.key, ack.position);
+            let what =
+                format!("write {key} got position {position}, yet began after {earlier} was given");
+            case.report(Promise::Ordered, call.ended, what);
+        }
+    }
+}
+
+fn forward_and_fresh(case: &mut Case) {
+    let acknowledged = acknowledged(&case.record.writes);
+    for read in &case.record.reads {
+        let Ok(answer) = &read.outcome else { continue };
+        let (call, epoch, lag) = (read.call, answer.epoch, answer.lag);
+        if let At::Epoch(asked) | At::Pin(asked) = read.at {
+            if asked != epoch {
+                let what = format!("a snapshot of epoch {asked} answered at {epoch}");
+                case.report(Promise::Replayable, call.ended, what);
+            }
+            continue;
+        }
+        let floor = case.timeline.floor(call);
+        if epoch < floor {
+            let what = format!("client {} read epoch {epoch} after {floor}", call.client);
+            case.report(Promise::Forward, call.ended, what);
+        }
+        let owed = acknowledged.before(call.ended.saturating_sub(lag));
+        if let Some(owed) = owed.filter(|&owed| owed > epoch) {
+            let what = format!(
+                "epoch {epoch} came with a lag of {lag:.1?}, but a write was acknowledged in epoch \
+                 {owed} longer ago than that"
+            );
+            case.report(Promise::Forward, call.ended, what);
+        }
+    }
+}

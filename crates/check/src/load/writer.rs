@@ -1,0 +1,135 @@
+//! One thread's writes: of every size, some sent twice, some that must be refused.
+//!
+//! It does as the contract says. A write in doubt is sent again until it is settled, often through
+//! another client. One that was `Unavailable` from the start is given up, and must never show.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use shoal_client::Call;
+use shoal_workload::random::derive;
+
+use super::{Load, Numbered, WRITE_TIMEOUT, is_careful};
+use crate::record::{Ack, Attempt, Contents, Write};
+
+const MAX_PAUSE: Duration = Duration::from_millis(30);
+/// At the end, so long is spent on writes that are still in doubt.
+const SETTLING: Duration = Duration::from_secs(30);
+/// The edges of a large write. They are what makes replicas compact during a run.
+const BULK_EDGES: usize = 3000;
+
+pub struct Writer<'a> {
+    load: &'a Load<'a>,
+    number: usize,
+    random: StdRng,
+    clients: &'a [Numbered],
+    writes: Vec<Write>,
+    /// Places in `writes`.
+    in_doubt: Vec<usize>,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(load: &'a Load, number: usize, clients: &'a [Numbered]) -> Self {
+        let random = load.random(number);
+        Self { load, number, random, clients, writes: Vec::new(), in_doubt: Vec::new() }
+    }
+
+    pub fn run(mut self) {
+        while self.load.is_running() {
+            self.step();
+            sleep(MAX_PAUSE.mul_f64(self.random.random()));
+        }
+        let began = Instant::now();
+        while let Some(&place) = self.in_doubt.last().filter(|_| began.elapsed() < SETTLING) {
+            self.send(place, false);
+            sleep(MAX_PAUSE);
+        }
+        self.load.recorder.writes(self.writes);
+    }
+
+    /// Makes one call.
+    pub fn step(&mut self) {
+        let load = self.load;
+        let _leave = load.recorder.leave_to_write();
+        let avoided = if is_careful(self.number) { load.recorder.avoided() } else { Vec::new() };
+        if let Some(id) = load.nodes.spared(&avoided, &mut self.random) {
+            let other = load.nodes.spared(&avoided, &mut self.random).unwrap_or(id);
+            return self.begin(Contents { src: vec![id], dst: vec![other], ids: vec![id], version: 0 }, false);
+        }
+        // Recent writes more often than old ones, since a fault is likelier to have lost them.
+        let back = 1 << self.random.random_range(0..12);
+        let earlier = self.writes.len().checked_sub(back).filter(|&at| self.writes[at].ack().is_some());
+        match (self.random.random_range(0..40), self.in_doubt.last(), earlier) {
+            (0..20, Some(&place), _) => self.send(place, false),
+            (20..24, _, Some(place)) => self.send(place, false),
+            (24, _, Some(place)) => self.send(place, true),
+            (kind, ..) => {
+                let dangling = kind == 25;
+                let contents = self.compose(dangling);
+                self.begin(contents, dangling);
+            }
+        }
+    }
+
+    /// No two writes of a run have the same.
+    fn serial(&self) -> u64 {
+        (self.number as u64 + 1) << 32 | self.writes.len() as u64
+    }
+
+    fn compose(&mut self, dangling: bool) -> Contents {
+        let newcomer = (derive(self.load.seed, self.serial()) >> 1) as i64;
+        let (nodes, random) = (&self.load.nodes, &mut self.random);
+        let (edges, rows) = match random.random_range(0..100) {
+            0 => (BULK_EDGES, 200),
+            1..20 => (0, 1),
+            20..40 => (1, 0),
+            _ => (random.random_range(1..40), 8),
+        };
+        let (mut src, mut dst): (Vec<_>, Vec<_>) =
+            (0..edges).map(|_| (nodes.any(random), nodes.any(random))).unzip();
+        let mut ids = if rows > 0 { nodes.several(rows, random) } else { Vec::new() };
+        if dangling || random.random_ratio(1, 5) {
+            src.push(newcomer);
+            dst.push(nodes.any(random));
+            ids.extend((!dangling).then_some(newcomer));
+        }
+        Contents { src, dst, ids, version: 0 }
+    }
+
+    fn begin(&mut self, contents: Contents, dangling: bool) {
+        let (writer, version) = (self.number, self.serial());
+        let key = format!("check:{writer}:{}", self.writes.len());
+        let contents = Contents { version, ..contents };
+        self.writes.push(Write { writer, key, contents, dangling, attempts: Vec::new() });
+        self.send(self.writes.len() - 1, false);
+    }
+
+    fn send(&mut self, place: usize, altered: bool) {
+        let (load, write) = (self.load, &mut self.writes[place]);
+        let Numbered { number, client } =
+            &self.clients[(self.number + write.attempts.len()) % self.clients.len()];
+        let mut contents = write.contents.clone();
+        if altered {
+            // An edge between nodes that it names already, so that nothing else is wrong with it.
+            let id = *contents.dst.iter().chain(&contents.ids).next().unwrap_or(&0);
+            contents.src.push(id);
+            contents.dst.push(id);
+        }
+        let x = &contents.rows(load.nodes.import.graph.row_bytes());
+        let Contents { src, dst, ids, .. } = &contents;
+        let (call, outcome) = load.recorder.time(*number, WRITE_TIMEOUT, || {
+            let call = Call { timeout: Some(WRITE_TIMEOUT), ..Call::default() };
+            client.write(&shoal_client::Write { src, dst, ids, x, key: Some(&write.key) }, &call)
+        });
+        if outcome.is_ok() && write.ack().is_none() {
+            load.recorder.count_acknowledgement();
+            load.nodes.add(ids);
+        }
+        let outcome = outcome.map(|ack| Ack { epoch: ack.epoch, position: ack.position });
+        write.attempts.push(Attempt { call, altered, outcome: outcome.map_err(Into::into) });
+        self.in_doubt.retain(|&other| other != place);
+        self.in_doubt.extend(write.in_doubt().then_some(place));
+    }
+}

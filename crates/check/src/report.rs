@@ -1,0 +1,129 @@
+//! Verdicts, summed up for people and for files.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::Serialize;
+use strum::VariantArray;
+
+use crate::{Figures, Promise, Record, Verdict, Violation, judge};
+
+/// One broken promise usually shows in many calls. So many are kept, for each promise in each run.
+const EXAMPLES: usize = 3;
+
+/// What came of one record.
+#[derive(Clone, Debug, Serialize)]
+pub struct Run {
+    seed: u64,
+    pub(crate) servers: Option<usize>,
+    faults: Vec<String>,
+    figures: Figures,
+    broken: BTreeMap<Promise, usize>,
+    pub(crate) violations: Vec<Violation>,
+    /// Where its record and its servers' logs are.
+    #[serde(skip)]
+    pub(crate) kept: Option<PathBuf>,
+}
+
+/// What came of them all.
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    slack_s: f64,
+    faults: usize,
+    broken: BTreeMap<Promise, usize>,
+    figures: Figures,
+    faults_by_kind: BTreeMap<String, usize>,
+    runs: Vec<Run>,
+}
+
+impl Run {
+    /// Judges a record.
+    pub fn of(record: &Record, slack: Duration) -> anyhow::Result<Self> {
+        let Verdict { mut violations, figures } = judge(record, slack)?;
+        let mut broken = BTreeMap::new();
+        violations.retain(|violation| {
+            let count = broken.entry(violation.promise).or_insert(0);
+            *count += 1;
+            *count <= EXAMPLES
+        });
+        let (seed, faults) = (record.import.graph.seed, record.faults.clone());
+        Ok(Self { seed, servers: None, faults, figures, broken, violations, kept: None })
+    }
+
+    /// It all in one line.
+    pub fn headline(&self) -> String {
+        format!(
+            "seed {}: {} faults, {} reads, {} writes, {} violations",
+            self.seed,
+            self.faults.len(),
+            self.figures.reads_checked,
+            self.figures.writes_acknowledged,
+            self.broken.values().sum::<usize>()
+        )
+    }
+}
+
+impl Report {
+    /// Sums up runs that were judged with this slack.
+    pub fn new(runs: Vec<Run>, slack: Duration) -> Self {
+        let mut report = Self { slack_s: slack.as_secs_f64(), ..Self::default() };
+        for run in &runs {
+            report.faults += run.faults.len();
+            report.figures.add(&run.figures);
+            for fault in &run.faults {
+                *report.faults_by_kind.entry(fault.clone()).or_default() += 1;
+            }
+            for (&promise, count) in &run.broken {
+                *report.broken.entry(promise).or_default() += count;
+            }
+        }
+        Self { runs, ..report }
+    }
+
+    /// Whether every promise was kept.
+    pub fn is_clean(&self) -> bool {
+        self.broken.is_empty()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for run in self.runs.iter().filter(|run| !run.violations.is_empty()) {
+            writeln!(f, "{}", run.headline())?;
+            for Violation { promise, at_s, during, what } in &run.violations {
+                writeln!(f, "  [{promise}] at {at_s:.3} s, {during}\n      {what}")?;
+            }
+            if let Some(dir) = &run.kept {
+                writeln!(f, "  Its record and its servers' logs are in {}", dir.display())?;
+            }
+            writeln!(f)?;
+        }
+        for promise in Promise::VARIANTS {
+            match self.broken.get(promise) {
+                None => writeln!(f, "kept     {promise}")?,
+                Some(count) => writeln!(f, "BROKEN   {promise} ({count} times)")?,
+            }
+        }
+        let figures = &self.figures;
+        writeln!(f, "\n{} faults were inflicted, over {} seeds.", self.faults, self.runs.len())?;
+        writeln!(
+            f,
+            "{} reads were checked, with {} rows from caches; {} failed.",
+            figures.reads_checked, figures.rows_from_cache, figures.reads_failed
+        )?;
+        writeln!(
+            f,
+            "{} writes were acknowledged; {} were sent again.",
+            figures.writes_acknowledged, figures.writes_sent_again
+        )?;
+        writeln!(f, "{} calls had to fail for want of a majority, and did.", figures.calls_rightly_refused)?;
+        write!(
+            f,
+            "With at most one server faulty: longest read {:.2} s, longest write stall {:.2} s, \
+             greatest lag {:.2} s.",
+            figures.longest_read_s, figures.longest_write_stall_s, figures.greatest_lag_s
+        )
+    }
+}
