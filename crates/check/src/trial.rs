@@ -8,12 +8,14 @@ use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use shoal_client::{Call, Client, Options};
+use shoal_graph::{Dtype, Repeats};
+use shoal_import::source::Memory;
 use shoal_local::Plan;
 use shoal_workload::{Shape, Spec};
 
 use crate::faults::{self, Rig};
 use crate::load::{self, Recorder};
-use crate::record::{Import, Service};
+use crate::record::{Contents, Import, Service};
 use crate::{Fault, Record};
 
 /// Short, so that epochs expire and logs are cut many times in a run.
@@ -89,9 +91,15 @@ fn import(address: &str, seed: u64, servers: usize) -> anyhow::Result<Import> {
         partitions: servers as u32 + (seed % 3) as u32,
         owners: Default::default(),
     };
-    let contents = import.contents()?;
-    let ids = contents.ids.clone();
-    IMPORT
+    let (contents, dim) = (import.contents()?, import.graph.dim);
+    let x = contents.rows(import.graph.row_bytes());
+    let Contents { src, dst, ids, .. } = contents;
+    let source = Memory { ids, x, dim, dtype: Dtype::Float32, src, dst };
+    let mut options = shoal_import::Options { partitions: Some(import.partitions), ..Default::default() };
+    options.build.directed = import.directed;
+    options.build.repeats = if import.merge { Repeats::Merge } else { Repeats::Keep };
+    shoal_import::import(address, &source, &options).context("cannot import the graph")?;
+    let ids = source.ids;
     let owners = Client::connect(address, Options::default())?.owner(&ids, &Call::default())?;
     import.owners = ids.into_iter().zip(owners).collect();
     Ok(import)

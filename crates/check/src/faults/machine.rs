@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use rand::Rng;
 use rand::seq::SliceRandom;
+use shoal_local::{Cluster, Server};
 
 use super::network;
 use super::platter::{self, Platter};
@@ -47,8 +48,17 @@ pub struct Machine {
 }
 
 impl Machine {
-    /// Keeps its own files in `dir`, for the server `id` whose data folder is `data`.
-    pub fn new(id: usize, dir: PathBuf, data: PathBuf) -> io::Result<Self> {
+    /// Puts each server of a stopped cluster on a machine, and returns them by id.
+    pub fn under(cluster: &mut Cluster) -> io::Result<Vec<Self>> {
+        let of = |server: &Server| Self::new(server.id, server.data.clone());
+        let machines = cluster.servers().iter().map(of).collect::<io::Result<Vec<_>>>()?;
+        cluster.set_environments(machines.iter().map(Self::environment).collect());
+        Ok(machines)
+    }
+
+    /// A machine whose disk is the folder `data`, an absolute path. Its own files go beside that.
+    pub fn new(id: usize, data: PathBuf) -> io::Result<Self> {
+        let dir = data.with_extension("machine");
         fs::create_dir_all(&dir)?;
         fs::write(dir.join("shim.so"), SHIM)?;
         let platter = Platter { dir: dir.join("platter"), data };

@@ -93,12 +93,12 @@ impl Fault {
     }
 }
 
-/// Deals `count` blows of these kinds, none twice before all have come once.
+/// Deals `count` blows of these kinds, none twice before all have come once. Half fall on the leader.
 pub fn deal(kinds: &[Fault], count: usize, random: &mut impl Rng) -> Vec<Blow> {
-    let both = |&fault| [true, false].map(|on_leader| Blow { fault, on_leader });
-    let mut deck: Vec<_> = kinds.iter().flat_map(both).collect();
+    let mut deck = kinds.to_vec();
     deck.shuffle(random);
-    deck.into_iter().cycle().take(count).collect()
+    let blow = |fault| Blow { fault, on_leader: random.random() };
+    deck.into_iter().cycle().take(count).map(blow).collect()
 }
 
 impl Rig<'_> {

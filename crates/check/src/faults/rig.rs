@@ -42,13 +42,10 @@ impl<'a> Rig<'a> {
         let (program, fronts) = (plan.program.clone(), Port::reserve(plan.servers)?);
         plan.advertise = fronts.iter().map(Port::address).collect();
         let (mut cluster, network) = (Cluster::stopped(plan)?, Network::new()?);
-        let mut machines = Vec::new();
         for (server, front) in cluster.servers().iter().zip(&fronts) {
             network.attach(server.id, &front.address(), &server.address)?;
-            let dir = server.data.with_extension("machine");
-            machines.push(Machine::new(server.id, dir, server.data.clone())?);
         }
-        cluster.set_environments(machines.iter().map(Machine::environment).collect());
+        let machines = Machine::under(&mut cluster)?;
         cluster.restart_all()?;
         let status = Status::default();
         Ok(Self { cluster, machines, network, recorder, random, status, program, _fronts: fronts })

@@ -1,0 +1,16 @@
+//! Each promise, against real processes. `faults.rs` tries them all at once, under load.
+
+#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod amnesia;
+mod durable;
+mod forward;
+mod layout;
+mod one_epoch;
+mod traffic;
+mod uniform;
+mod whole;
+mod writes;

@@ -1,0 +1,38 @@
+//! What a batch costs: a call to each server a hop, and no list sent whole.
+
+use shoal_check::record::Contents;
+use shoal_client::{Options, Sample};
+
+use crate::common::*;
+
+fn over_sockets() -> Options {
+    Options { same_host: false, cache_bytes: Some(0), ..Options::default() }
+}
+
+#[test]
+fn a_hop_makes_at_most_one_call_to_each_server() {
+    const SERVERS: u64 = 3;
+    let service = Service::holding(payments(), SERVERS as usize, 24, &[]);
+    let client = service.client_with(over_sockets());
+    for hops in 1..=4 {
+        let (seeds, fanouts) = (&service.graph.ids[..100], &vec![3; hops]);
+        let stats = client.sample(&Sample { seeds, fanouts, seed: 1, features: false }, &CALL).unwrap().stats;
+        // Besides the hops, one round finds the seeds, and one fetches the last hop's ids.
+        assert!(stats.calls - stats.hedges <= SERVERS * (hops as u64 + 2), "{hops} hops: {stats:?}");
+    }
+}
+
+#[test]
+fn a_draw_from_a_long_list_moves_only_what_was_drawn() {
+    const DEGREE: i64 = 100_000;
+    let (src, dst) = (1..=DEGREE).map(|leaf| (leaf, 0)).unzip();
+    let star = Contents { src, dst, ids: (0..=DEGREE).collect(), version: 0 };
+    let service = Service::holding(star, 3, 3, &[]);
+    let client = service.client_with(over_sockets());
+    let received = |fanout| {
+        let sample = Sample { seeds: &[0], fanouts: &[fanout], seed: 1, features: false };
+        client.sample(&sample, &CALL).unwrap().stats.bytes_received
+    };
+    assert!(received(10) < 5000);
+    assert!(received(-1) > 2 * DEGREE as u64, "the count of bytes cannot see a whole list");
+}

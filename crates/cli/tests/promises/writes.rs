@@ -1,0 +1,57 @@
+//! Promise 6: writes are atomic, ordered, and applied once.
+
+use std::thread;
+
+use shoal_client::{At, Sample};
+use shoal_graph::Epoch;
+use shoal_protocol::Error;
+
+use crate::common::*;
+
+#[test]
+fn each_write_appears_whole_in_its_epoch_and_after_those_acknowledged_before() {
+    let service = Service::start(5);
+    let clients = [service.client(), service.client()];
+    let acks: Vec<_> = (0..10).map(|n| service.write(&clients[n % 2], service.nth_write(n))).collect();
+    assert!(acks.is_sorted_by(|a, b| a.position < b.position && a.epoch <= b.epoch));
+
+    let oracle = service.oracle();
+    let sample = Sample { seeds: &service.graph.ids, fanouts: &[-1], seed: 0, features: true };
+    for epoch in (Epoch::IMPORT.0..=acks[9].epoch.0).map(Epoch) {
+        let batch = clients[0].snapshot(At::Epoch(epoch), &CALL).unwrap().sample(&sample, &CALL).unwrap();
+        assert_eq!(batch.epoch, epoch);
+        assert_exact(&oracle, &sample, &batch);
+    }
+}
+
+#[test]
+fn one_edge_to_nowhere_refuses_the_whole_write() {
+    let service = Service::start(3);
+    let (client, mut write) = (service.client(), service.nth_write(0));
+    write.dst[20] = 404;
+    assert_eq!(send(&client, &write, "bad", &CALL), Err(Error::UnknownNode { ids: vec![404] }));
+    service.write(&client, service.nth_write(1));
+    service.assert_nothing_is_lost(&client);
+}
+
+#[test]
+fn a_key_is_applied_once_across_clients_at_the_same_moment_and_across_a_restart() {
+    let mut service = Service::start(3);
+    let write = service.nth_write(0);
+    let key = format!("test:{}", write.version);
+    let acks = thread::scope(|threads| {
+        let race = |_| threads.spawn(|| send(&service.client(), &write, &key, &CALL).unwrap());
+        [0; 8].map(race).map(|thread| thread.join().unwrap())
+    });
+    let first = service.write(&service.client(), write.clone());
+    assert_eq!(acks, [first; 8]);
+
+    service.cut_power();
+    service.cluster.restart_all().unwrap();
+    let client = service.client();
+    assert_eq!(send(&client, &write, &key, &CALL), Ok(first));
+    let other = send(&client, &service.nth_write(1), &key, &CALL);
+    assert!(matches!(other, Err(Error::InvalidArgument(_))), "{other:?}");
+    service.write(&client, service.nth_write(2));
+    service.assert_nothing_is_lost(&client);
+}
