@@ -4,6 +4,7 @@
 //! does the work, and prints. Results go to standard output; logs and errors go to standard error.
 
 mod bench;
+mod check;
 mod down;
 mod generate;
 mod import;
@@ -48,6 +49,8 @@ enum Command {
     Status(status::Args),
     /// Add, drain, replace or remove a server.
     Server(server::Args),
+    /// Inflict faults under load, and check each promise against what clients saw.
+    Check(check::Args),
 }
 
 impl Command {
@@ -61,6 +64,7 @@ impl Command {
             Self::Bench(args) => bench::run(*args),
             Self::Status(args) => status::run(args),
             Self::Server(args) => server::run(args),
+            Self::Check(args) => check::run(args),
         }
     }
 }
