@@ -57,9 +57,20 @@ impl Campaign {
 
     fn try_seed(&self, seed: u64) -> anyhow::Result<Run> {
         let dir = self.dir.join(format!("seed-{seed}"));
-        ensure!(!dir.exists(), "{} is from an earlier run: delete it, or choose another --dir", dir.display());
+        ensure!(
+            !dir.exists(),
+            "{} is from an earlier run: delete it, or choose another --dir",
+            dir.display()
+        );
         let servers = self.servers[(seed % self.servers.len() as u64) as usize];
-        let trial = Trial { program: &self.program, dir: &dir, seed, servers, kinds: &self.kinds, faults: self.faults };
+        let trial = Trial {
+            program: &self.program,
+            dir: &dir,
+            seed,
+            servers,
+            kinds: &self.kinds,
+            faults: self.faults,
+        };
         let record = trial.run()?;
         let mut run = Run::of(&record, self.slack)?;
         run.servers = Some(servers);

@@ -292,13 +292,17 @@ impl Contents {
 impl Write {
     /// The attempt that was first acknowledged, and what it was told.
     pub fn ack(&self) -> Option<(Call, Ack)> {
-        self.attempts.iter().find_map(|attempt| Some((attempt.call, *attempt.outcome.as_ref().ok()?)))
+        self.attempts
+            .iter()
+            .find_map(|attempt| Some((attempt.call, *attempt.outcome.as_ref().ok()?)))
     }
 
     /// Whether it is not known if it was committed. An `Unavailable` after a doubt settles nothing.
     pub fn in_doubt(&self) -> bool {
         let failed = |wanted: fn(&Kind) -> bool| {
-            self.attempts.iter().any(|attempt| attempt.outcome.as_ref().is_err_and(|e| wanted(&e.kind)))
+            self.attempts
+                .iter()
+                .any(|attempt| attempt.outcome.as_ref().is_err_and(|e| wanted(&e.kind)))
         };
         failed(|kind| *kind == Kind::WriteInDoubt)
             && !failed(|kind| matches!(kind, Kind::UnknownNode(_)))

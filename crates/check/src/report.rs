@@ -118,7 +118,11 @@ impl fmt::Display for Report {
             "{} writes were acknowledged; {} were sent again.",
             figures.writes_acknowledged, figures.writes_sent_again
         )?;
-        writeln!(f, "{} calls had to fail for want of a majority, and did.", figures.calls_rightly_refused)?;
+        writeln!(
+            f,
+            "{} calls had to fail for want of a majority, and did.",
+            figures.calls_rightly_refused
+        )?;
         write!(
             f,
             "With at most one server faulty: longest read {:.2} s, longest write stall {:.2} s, \

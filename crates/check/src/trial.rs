@@ -74,10 +74,16 @@ impl Trial<'_> {
 ///
 /// Wrong answers and late errors always count. Calls that fail on time count only if
 /// `single_faults` says that no more than one server is ever faulty.
-pub fn observe(address: &str, seed: u64, duration: Duration, single_faults: bool) -> anyhow::Result<Record> {
+pub fn observe(
+    address: &str,
+    seed: u64,
+    duration: Duration,
+    single_faults: bool,
+) -> anyhow::Result<Record> {
     let import = import(address, seed, address.split(',').count())?;
     let recorder = Recorder::new();
-    recorder.phase("faults from outside", if single_faults { Service::Full } else { Service::Unknown });
+    recorder
+        .phase("faults from outside", if single_faults { Service::Full } else { Service::Unknown });
     load::run(address, &import, &recorder, || std::thread::sleep(duration))?;
     Ok(recorder.finish(import, Duration::ZERO))
 }
@@ -95,7 +101,8 @@ fn import(address: &str, seed: u64, servers: usize) -> anyhow::Result<Import> {
     let x = contents.rows(import.graph.row_bytes());
     let Contents { src, dst, ids, .. } = contents;
     let source = Memory { ids, x, dim, dtype: Dtype::Float32, src, dst };
-    let mut options = shoal_import::Options { partitions: Some(import.partitions), ..Default::default() };
+    let mut options =
+        shoal_import::Options { partitions: Some(import.partitions), ..Default::default() };
     options.build.directed = import.directed;
     options.build.repeats = if import.merge { Repeats::Merge } else { Repeats::Keep };
     shoal_import::import(address, &source, &options).context("cannot import the graph")?;

@@ -70,7 +70,13 @@ fn answer(record: &Record, question: &Question, epoch: u64) -> Answer {
     let mut batch = Oracle::new(history).sample(epoch, seeds, fanouts, *seed).unwrap();
     let whole = batch.digest().0;
     batch.rows.clear();
-    Answer { epoch: Epoch(epoch), lag: seconds(1), structure: batch.digest().0, whole, rows_from_cache: 0 }
+    Answer {
+        epoch: Epoch(epoch),
+        lag: seconds(1),
+        structure: batch.digest().0,
+        whole,
+        rows_from_cache: 0,
+    }
 }
 
 /// Makes the second read a true answer at the first one's epoch, with this lag.
@@ -104,7 +110,9 @@ fn an_honest_record_passes_also_from_a_file() {
 
 #[test]
 fn wrong_batches() {
-    assert_breaks(&[Promise::OneEpoch], |record| record.reads[1].outcome.as_mut().unwrap().whole ^= 1);
+    assert_breaks(&[Promise::OneEpoch], |record| {
+        record.reads[1].outcome.as_mut().unwrap().whole ^= 1
+    });
     assert_breaks(&[Promise::Replayable], |record| {
         record.reads[1].outcome.as_mut().unwrap().structure ^= 1;
     });
@@ -155,8 +163,12 @@ fn writes_out_of_order_or_acknowledged_twice() {
 
 #[test]
 fn service_without_a_majority() {
-    assert_breaks(&[Promise::WholeOrError], |record| from_second(record, 22, Service::Without(vec![ONLY])));
-    assert_breaks(&[Promise::Durable], |record| from_second(record, 18, Service::Unwritable(vec![ONLY])));
+    assert_breaks(&[Promise::WholeOrError], |record| {
+        from_second(record, 22, Service::Without(vec![ONLY]))
+    });
+    assert_breaks(&[Promise::Durable], |record| {
+        from_second(record, 18, Service::Unwritable(vec![ONLY]))
+    });
     assert_breaks(&[Promise::Durable], |record| from_second(record, 18, Service::ReadOnly));
     for (named, broken) in [(vec![ONLY], &[][..]), (vec![], &[Promise::WholeOrError])] {
         assert_breaks(broken, |record| {
@@ -178,9 +190,12 @@ fn errors_that_are_late_untrue_or_uncalled_for() {
     assert_breaks(&[Promise::Availability], |record| {
         record.reads[1].outcome = Err(failure(Kind::Unavailable(Vec::new())));
     });
-    assert_breaks(&[Promise::Availability], |record| record.writes[1].attempts[0].call.began = seconds(17));
+    assert_breaks(&[Promise::Availability], |record| {
+        record.writes[1].attempts[0].call.began = seconds(17)
+    });
     assert_breaks(&[Promise::OneEpoch], |record| {
-        record.reads[1].outcome = Err(failure(Kind::UnknownNode(record.reads[1].question.seeds.clone())));
+        record.reads[1].outcome =
+            Err(failure(Kind::UnknownNode(record.reads[1].question.seeds.clone())));
     });
     assert_breaks(&[Promise::Replayable], |record| {
         record.reads[1].at = At::Epoch(Epoch(2));

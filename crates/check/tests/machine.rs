@@ -72,6 +72,9 @@ fn the_time_of_day_jumps() {
     let shell = Shell::new();
     let year = || shell.run("date +%Y").unwrap().trim().parse::<i64>().unwrap();
     let now = year();
-    shell.machine.set(Switches { clock_offset_s: -3 * 366 * 24 * 3600, ..Switches::default() }).unwrap();
+    shell
+        .machine
+        .set(Switches { clock_offset_s: -3 * 366 * 24 * 3600, ..Switches::default() })
+        .unwrap();
     assert!(year() <= now - 3);
 }

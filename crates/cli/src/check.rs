@@ -67,7 +67,8 @@ struct Running {
 }
 
 fn fault_names() -> impl TypedValueParser<Value = Fault> {
-    PossibleValuesParser::new(Fault::ALL.iter().map(<&str>::from)).try_map(|name| name.parse::<Fault>())
+    PossibleValuesParser::new(Fault::ALL.iter().map(<&str>::from))
+        .try_map(|name| name.parse::<Fault>())
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -87,7 +88,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn observe(address: &str, keep: Option<&Path>, args: &Args, slack: Duration) -> anyhow::Result<Run> {
+fn observe(
+    address: &str,
+    keep: Option<&Path>,
+    args: &Args,
+    slack: Duration,
+) -> anyhow::Result<Run> {
     let Running { duration, single_faults, .. } = args.running;
     let record = shoal_check::observe(address, args.seed, duration.into(), single_faults)?;
     keep.map(|path| record.save(path)).transpose()?;

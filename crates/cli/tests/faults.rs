@@ -7,19 +7,34 @@ use common::shoal;
 /// These machines may be small and busy, so the limits on time are loose here.
 fn check(seed: &str, kinds: &[&str]) {
     let (faults, only) = (kinds.len().to_string(), kinds.join(","));
-    let output = shoal(&["check", "--seed", seed, "--faults", &faults, "--only", &only, "--slack", "10s"]);
+    let output =
+        shoal(&["check", "--seed", seed, "--faults", &faults, "--only", &only, "--slack", "10s"]);
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(output.status.success(), "{said}");
 }
 
 #[test]
 fn processes_and_links_fail() {
-    check("1", &["kill", "pause", "cut", "cut-inbound", "cut-outbound", "loss-and-delay", "clock-jump"]);
+    check(
+        "1",
+        &["kill", "pause", "cut", "cut-inbound", "cut-outbound", "loss-and-delay", "clock-jump"],
+    );
 }
 
 #[test]
 fn disks_fail() {
-    check("2", &["power-loss", "wipe", "rollback", "torn-files", "flip-running", "full-disk", "failed-fsync"]);
+    check(
+        "2",
+        &[
+            "power-loss",
+            "wipe",
+            "rollback",
+            "torn-files",
+            "flip-running",
+            "full-disk",
+            "failed-fsync",
+        ],
+    );
 }
 
 #[test]

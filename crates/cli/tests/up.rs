@@ -68,8 +68,17 @@ fn up_starts_again_what_down_stopped_with_its_graph() {
     let size = ["--nodes", "500", "--edges", "2000", "--dim", "4", "--seed", "1"];
     succeeds(shoal(&[&["generate", "payments", "--out", files], &size[..]].concat()));
     let (nodes, edges) = (format!("{files}/nodes"), format!("{files}/edges"));
-    succeeds(shoal(&["import", "--cluster", &layout.address, "--nodes", &nodes, "--edges", &edges]));
-    let connect = || Client::connect(&layout.address, Options { timeout: PATIENCE, ..Options::default() });
+    succeeds(shoal(&[
+        "import",
+        "--cluster",
+        &layout.address,
+        "--nodes",
+        &nodes,
+        "--edges",
+        &edges,
+    ]));
+    let connect =
+        || Client::connect(&layout.address, Options { timeout: PATIENCE, ..Options::default() });
     let row = shoal_check::record::Contents { ids: vec![7], version: 1, ..Default::default() };
     send(&connect().unwrap(), &row, "row", &CALL).unwrap();
 
@@ -105,7 +114,8 @@ fn a_port_in_use_is_named_and_nothing_changes() {
     let _listener = TcpListener::bind(&taken).unwrap();
     assert_refused(folder.up("3"), &[&taken, "--port"]);
     let data = folder.dir.path().join("data");
-    let serve = ["serve", "--listen", &taken, "--cluster", &taken, "--data", data.to_str().unwrap()];
+    let serve =
+        ["serve", "--listen", &taken, "--cluster", &taken, "--data", data.to_str().unwrap()];
     assert_refused(shoal(&serve), &[&taken]);
     assert_eq!(folder.dir.path().read_dir().unwrap().count(), 0);
     assert_refused(folder.run("down", &[]), &["holds no cluster"]);

@@ -88,7 +88,9 @@ impl Rig<'_> {
         self.recorder.phase(&format!("servers {minority:?} apart"), Service::Unknown);
         self.recorder.avoid(self.status.lost_without(&minority));
         self.network.spoil(Link::Cut, move |from, to| match (from, to) {
-            (Host::Server(from), Host::Server(to)) => minority.contains(&from) != minority.contains(&to),
+            (Host::Server(from), Host::Server(to)) => {
+                minority.contains(&from) != minority.contains(&to)
+            }
             _ => false,
         });
         sleep(OUTAGE);
@@ -131,7 +133,11 @@ impl Rig<'_> {
         let away = [dead, &[forgetful]].concat();
         away.iter().for_each(|&id| self.cluster.kill(id));
         let (machine, wiped) = (&self.machines[forgetful], self.random.random_ratio(1, 3));
-        if wiped { machine.wipe()? } else { machine.roll_back()? };
+        if wiped {
+            machine.wipe()?
+        } else {
+            machine.roll_back()?
+        };
         // What the dead had sent into the cut must not arrive late and spoil the trap.
         self.network.reset_connections();
         sleep(IN_FLIGHT);
@@ -183,7 +189,11 @@ impl Rig<'_> {
         let peers = held.filter_map(|held| {
             held.servers().filter(|&server| server != id).collect::<Vec<_>>().try_into().ok()
         });
-        let mut peers = peers.collect::<Vec<[usize; 2]>>().choose(&mut self.random).copied().unwrap_or_default();
+        let mut peers = peers
+            .collect::<Vec<[usize; 2]>>()
+            .choose(&mut self.random)
+            .copied()
+            .unwrap_or_default();
         peers.shuffle(&mut self.random);
         peers
     }

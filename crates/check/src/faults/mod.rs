@@ -20,8 +20,18 @@ pub use machine::{Machine, Switches};
 pub use rig::Rig;
 
 /// A kind of fault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-#[derive(strum::IntoStaticStr, strum::EnumString, VariantArray)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    strum::IntoStaticStr,
+    strum::EnumString,
+    VariantArray,
+)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Fault {
     /// SIGKILL, and a restart.

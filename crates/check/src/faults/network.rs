@@ -71,10 +71,12 @@ fn host_at(source: IpAddr) -> Host {
 impl Network {
     /// A sound network with no server on it.
     pub fn new() -> io::Result<Self> {
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(THREADS)
+            .enable_all()
+            .build()?;
         let rule = watch::Sender::<Rule>::new(Arc::new(|_, _| Link::Sound));
- Ok(Self { rule, resets: Arc::default(), runtime })
+        Ok(Self { rule, resets: Arc::default(), runtime })
     }
 
     /// Passes what arrives at `front` on to the server that listens at `back`.
@@ -97,13 +99,19 @@ impl Network {
 
     /// Gives each direction, from one host to another, its state. A host always reaches itself.
     pub fn set(&self, rule: impl Fn(Host, Host) -> Link + Send + Sync + 'static) {
-        self.rule.send_replace(Arc::new(move |from, to| {
-            if from == to { Link::Sound } else { rule(from, to) }
-        }));
+        self.rule.send_replace(Arc::new(
+            move |from, to| {
+                if from == to { Link::Sound } else { rule(from, to) }
+            },
+        ));
     }
 
     /// Puts the directions for which `affected` holds in one state, and makes the others sound.
-    pub fn spoil(&self, state: Link, affected: impl Fn(Host, Host) -> bool + Send + Sync + 'static) {
+    pub fn spoil(
+        &self,
+        state: Link,
+        affected: impl Fn(Host, Host) -> bool + Send + Sync + 'static,
+    ) {
         self.set(move |from, to| if affected(from, to) { state } else { Link::Sound });
     }
 

@@ -138,7 +138,10 @@ impl<'a> Rig<'a> {
                 }
             }
             if began.elapsed() > PATIENCE {
-                bail!("after {PATIENCE:?}, still waiting for {what}; the status is {}", self.status.text);
+                bail!(
+                    "after {PATIENCE:?}, still waiting for {what}; the status is {}",
+                    self.status.text
+                );
             }
             sleep(POLL);
         }

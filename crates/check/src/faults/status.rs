@@ -36,9 +36,11 @@ struct Replica {
 
 impl Status {
     pub fn ask(program: &Path, address: &str) -> anyhow::Result<Self> {
-        let output = Command::new(program).args(["status", "--json", "--cluster", address]).output()?;
+        let output =
+            Command::new(program).args(["status", "--json", "--cluster", address]).output()?;
         let complaint = || String::from_utf8_lossy(&output.stderr).into_owned();
-        let json: serde_json::Value = serde_json::from_slice(&output.stdout).with_context(complaint)?;
+        let json: serde_json::Value =
+            serde_json::from_slice(&output.stdout).with_context(complaint)?;
         Ok(Self { text: json.to_string(), ..serde_json::from_value(json)? })
     }
 

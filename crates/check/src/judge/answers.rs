@@ -46,7 +46,8 @@ pub fn check(case: &mut Case, oracle: &Oracle) {
     for read in &case.record.reads {
         match &read.outcome {
             Ok(answer) => {
-                let first = first_answers.entry((&read.question, answer.epoch)).or_insert(answer.whole);
+                let first =
+                    first_answers.entry((&read.question, answer.epoch)).or_insert(answer.whole);
                 if *first != answer.whole {
                     let what = format!("{} gave two batches at {}", name(read), answer.epoch);
                     case.report(Promise::Layout, read.call.ended, what);
@@ -58,7 +59,8 @@ pub fn check(case: &mut Case, oracle: &Oracle) {
             Err(failure) => {
                 case.verdict.figures.reads_failed += 1;
                 if let Some(promise) = unjustified(case, oracle, read, failure) {
-                    let what = format!("{} at {:?} failed: {}", name(read), read.at, failure.message);
+                    let what =
+                        format!("{} at {:?} failed: {}", name(read), read.at, failure.message);
                     case.report(promise, read.call.ended, what);
                 }
             }
@@ -113,7 +115,8 @@ fn unjustified(case: &Case, oracle: &Oracle, read: &Read, failure: &Failure) -> 
                 At::Epoch(epoch) | At::Pin(epoch) => epoch,
                 At::Newest | At::End => case.timeline.floor(read.call),
             };
-            let unknown = |id| read.question.seeds.contains(id) && oracle.rows(oldest.0, &[*id]).is_err();
+            let unknown =
+                |id| read.question.seeds.contains(id) && oracle.rows(oldest.0, &[*id]).is_err();
             (ids.is_empty() || !ids.iter().all(unknown)).then_some(Promise::OneEpoch)
         }
         (Kind::EpochExpired, At::Epoch(epoch)) => {
@@ -128,7 +131,8 @@ fn unjustified(case: &Case, oracle: &Oracle, read: &Read, failure: &Failure) -> 
 /// When the first write of any later epoch was first sent.
 fn replaced_no_sooner(case: &Case, epoch: Epoch) -> Duration {
     let writes = case.record.writes.iter();
-    let later = writes.filter(|w| w.in_doubt() || w.ack().is_some_and(|(_, ack)| ack.epoch > epoch));
+    let later =
+        writes.filter(|w| w.in_doubt() || w.ack().is_some_and(|(_, ack)| ack.epoch > epoch));
     later.map(|write| write.attempts[0].call.began).min().unwrap_or(Duration::MAX)
 }
 

@@ -46,7 +46,8 @@ fn one_order(case: &mut Case) {
     for pair in acks.windows(2) {
         let [((call, ack), write), ((next_call, next_ack), next)] = pair else { continue };
         if ack.position == next_ack.position || ack.epoch > next_ack.epoch {
-            let what = format!("write {} got {ack:?}, but {} got {next_ack:?}", write.key, next.key);
+            let what =
+                format!("write {} got {ack:?}, but {} got {next_ack:?}", write.key, next.key);
             case.report(Promise::Ordered, call.ended.max(next_call.ended), what);
         }
     }

@@ -9,7 +9,9 @@ use shoal_oracle::Oracle;
 use super::answers::name;
 use super::timeline::acknowledged;
 use super::{Case, Promise, raise};
-use crate::record::{Answer, At, Attempt, Call, Failure, Import, Kind, Phase, Read, Service, Write};
+use crate::record::{
+    Answer, At, Attempt, Call, Failure, Import, Kind, Phase, Read, Service, Write,
+};
 
 /// With one server faulty, a writer is answered again within this time.
 const WRITE_STALL: Duration = Duration::from_secs(3);
@@ -61,7 +63,8 @@ fn answered(case: &mut Case, oracle: &Oracle, phase: &Phase, read: &Read, answer
         }
         Service::Without(lost) => {
             if let Some(lost) = touched(lost).first() {
-                let what = format!("{} was answered, with no majority of partition {lost}", name(read));
+                let what =
+                    format!("{} was answered, with no majority of partition {lost}", name(read));
                 case.report(Promise::WholeOrError, read.call.ended, what);
             }
         }
@@ -107,7 +110,13 @@ fn failed(case: &mut Case, phase: &Phase, read: &Read, failure: &Failure) {
 }
 
 /// A call that touched one of `lost` has failed, and must say which.
-fn refused(case: &mut Case, call: Call, named: &[PartitionId], lost: &[PartitionId], why: &Failure) {
+fn refused(
+    case: &mut Case,
+    call: Call,
+    named: &[PartitionId],
+    lost: &[PartitionId],
+    why: &Failure,
+) {
     if named.iter().any(|partition| lost.contains(partition)) {
         case.verdict.figures.calls_rightly_refused += 1;
     } else {
@@ -120,7 +129,9 @@ fn refused(case: &mut Case, call: Call, named: &[PartitionId], lost: &[Partition
 fn stores(import: &Import, write: &Write, partitions: &[PartitionId]) -> bool {
     let contents = &write.contents;
     let src = contents.src.iter().filter(|_| !import.directed);
-    src.chain(&contents.dst).chain(&contents.ids).any(|&id| partitions.contains(&import.owner_of(id)))
+    src.chain(&contents.dst)
+        .chain(&contents.ids)
+        .any(|&id| partitions.contains(&import.owner_of(id)))
 }
 
 fn written(case: &mut Case, write: &Write, attempt: &Attempt) {
@@ -133,7 +144,8 @@ fn written(case: &mut Case, write: &Write, attempt: &Attempt) {
     };
     match (&attempt.outcome, &phase.service) {
         (Ok(_), _) if impossible => {
-            let what = format!("write {key} was acknowledged, when no majority could have saved it");
+            let what =
+                format!("write {key} was acknowledged, when no majority could have saved it");
             case.report(Promise::Durable, attempt.call.ended, what);
         }
         (Err(failure), Service::Without(lost)) => {
@@ -156,7 +168,8 @@ fn stalls(case: &mut Case) {
         by_writer.entry(write.writer).or_default().extend(&write.attempts);
     }
     let settles = |attempt: &&Attempt| {
-        let open = |failure: &Failure| matches!(failure.kind, Kind::Unavailable(_) | Kind::WriteInDoubt);
+        let open =
+            |failure: &Failure| matches!(failure.kind, Kind::Unavailable(_) | Kind::WriteInDoubt);
         !attempt.outcome.as_ref().is_err_and(open)
     };
     for (writer, mut attempts) in by_writer {
@@ -166,7 +179,8 @@ fn stalls(case: &mut Case) {
             let stall = case.timeline.longest_full_service(first.call.began, ended);
             raise(&mut case.verdict.figures.longest_write_stall_s, stall.as_secs_f64());
             if stall > WRITE_STALL + case.slack {
-                let why = first.outcome.as_ref().err().map_or("it was slow", |failure| &failure.message);
+                let why =
+                    first.outcome.as_ref().err().map_or("it was slow", |failure| &failure.message);
                 let what = format!("writer {writer} went {stall:.2?} without an answer: {why}");
                 case.report(Promise::Availability, ended, what);
             }

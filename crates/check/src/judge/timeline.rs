@@ -34,7 +34,9 @@ pub struct Timeline<'a> {
 
 /// When each of these writes was first acknowledged, and in which epoch.
 pub fn acknowledged<'a>(writes: impl IntoIterator<Item = &'a Write>) -> HighWater<Epoch> {
-    HighWater::new(writes.into_iter().filter_map(Write::ack).map(|(call, ack)| (call.ended, ack.epoch)))
+    HighWater::new(
+        writes.into_iter().filter_map(Write::ack).map(|(call, ack)| (call.ended, ack.epoch)),
+    )
 }
 
 impl<'a> Timeline<'a> {
@@ -42,18 +44,23 @@ impl<'a> Timeline<'a> {
         let reads = record.reads.iter().filter(|read| matches!(read.at, At::Newest | At::End));
         let read = reads.filter_map(|read| Some((read.call, read.outcome.as_ref().ok()?.epoch)));
         let attempts = record.writes.iter().flat_map(|write| &write.attempts);
-        let wrote = attempts.filter_map(|sent| Some((sent.call, sent.outcome.as_ref().ok()?.epoch)));
+        let wrote =
+            attempts.filter_map(|sent| Some((sent.call, sent.outcome.as_ref().ok()?.epoch)));
         let mut seen: HashMap<_, Vec<_>> = HashMap::new();
         for (call, epoch) in read.chain(wrote) {
             seen.entry(call.client).or_default().push((call.ended, epoch));
         }
-        let seen = seen.into_iter().map(|(client, marks)| (client, HighWater::new(marks))).collect();
+        let seen =
+            seen.into_iter().map(|(client, marks)| (client, HighWater::new(marks))).collect();
         Self { phases: &record.phases, seen }
     }
 
     /// The newest epoch that a call's client had seen when the call began.
     pub fn floor(&self, call: Call) -> Epoch {
-        self.seen.get(&call.client).and_then(|seen| seen.before(call.began)).unwrap_or(Epoch::IMPORT)
+        self.seen
+            .get(&call.client)
+            .and_then(|seen| seen.before(call.began))
+            .unwrap_or(Epoch::IMPORT)
     }
 
     pub fn name_at(&self, moment: Duration) -> &str {

@@ -57,7 +57,8 @@ struct Load<'a> {
 impl Load<'_> {
     fn connect(&self, cache_bytes: usize, same_host: bool) -> Result<Numbered, Error> {
         let cache_bytes = Some(cache_bytes);
-        let options = Options { timeout: READ_TIMEOUT, cache_bytes, same_host, ..Options::default() };
+        let options =
+            Options { timeout: READ_TIMEOUT, cache_bytes, same_host, ..Options::default() };
         let client = Client::connect(self.address, options)?;
         Ok(Numbered { number: self.recorder.next_client(), client })
     }
@@ -87,7 +88,8 @@ pub fn run(
         load.connect(LARGE_CACHE, true)?,
     ];
     let read_only = [load.connect(LARGE_CACHE, false)?, load.connect(NO_CACHE, false)?];
-    let mut writers: Vec<_> = (0..=shared.len()).map(|number| Writer::new(load, number, shared)).collect();
+    let mut writers: Vec<_> =
+        (0..=shared.len()).map(|number| Writer::new(load, number, shared)).collect();
     writers.iter_mut().for_each(Writer::step);
     let pinned = pin(&shared[0].client).context("cannot pin an epoch")?;
 

@@ -40,7 +40,8 @@ enum Reply {
 
 impl<'a> Reader<'a> {
     pub fn new(load: &'a Load, thread: usize, client: Option<Numbered>, pinned: Epoch) -> Self {
-        let (random, careful, newcomer) = (load.random(thread), is_careful(thread), client.is_none());
+        let (random, careful, newcomer) =
+            (load.random(thread), is_careful(thread), client.is_none());
         Self { load, random, careful, newcomer, client, pinned, remembered: VecDeque::new() }
     }
 
@@ -61,7 +62,8 @@ impl<'a> Reader<'a> {
     /// Reads every list and every row, or up to the first failure.
     pub fn sweep(mut self) {
         for seeds in self.load.nodes.all().chunks(SWEEP_NODES) {
-            let question = Question { seeds: seeds.into(), fanouts: vec![-1], seed: 0, features: true };
+            let question =
+                Question { seeds: seeds.into(), fanouts: vec![-1], seed: 0, features: true };
             if self.read(At::End, &question).is_none() {
                 return;
             }
@@ -71,8 +73,15 @@ impl<'a> Reader<'a> {
     fn next(&mut self) -> (At, Question) {
         let (nodes, random) = (&self.load.nodes, &mut self.random);
         let seed = random.random();
-        let ask = |seeds, fanouts: &[i32], features| Question { seeds, fanouts: fanouts.into(), seed, features };
-        if self.careful && let Some(id) = nodes.spared(&self.load.recorder.avoided(), random) {
+        let ask = |seeds, fanouts: &[i32], features| Question {
+            seeds,
+            fanouts: fanouts.into(),
+            seed,
+            features,
+        };
+        if self.careful
+            && let Some(id) = nodes.spared(&self.load.recorder.avoided(), random)
+        {
             return (At::Newest, ask(vec![id], &[], true));
         }
         let earlier = self.remembered.get(random.random_range(0..self.remembered.len().max(1)));

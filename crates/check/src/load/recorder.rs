@@ -97,7 +97,12 @@ impl Recorder {
     }
 
     /// Makes a call, and times it.
-    pub(super) fn time<T>(&self, client: usize, timeout: Duration, call: impl FnOnce() -> T) -> (Call, T) {
+    pub(super) fn time<T>(
+        &self,
+        client: usize,
+        timeout: Duration,
+        call: impl FnOnce() -> T,
+    ) -> (Call, T) {
         let began = self.began.elapsed();
         let result = call();
         (Call { client, began, ended: self.began.elapsed(), timeout }, result)

@@ -56,11 +56,15 @@ impl<'a> Writer<'a> {
         let avoided = if is_careful(self.number) { load.recorder.avoided() } else { Vec::new() };
         if let Some(id) = load.nodes.spared(&avoided, &mut self.random) {
             let other = load.nodes.spared(&avoided, &mut self.random).unwrap_or(id);
-            return self.begin(Contents { src: vec![id], dst: vec![other], ids: vec![id], version: 0 }, false);
+            return self.begin(
+                Contents { src: vec![id], dst: vec![other], ids: vec![id], version: 0 },
+                false,
+            );
         }
         // Recent writes more often than old ones, since a fault is likelier to have lost them.
         let back = 1 << self.random.random_range(0..12);
-        let earlier = self.writes.len().checked_sub(back).filter(|&at| self.writes[at].ack().is_some());
+        let earlier =
+            self.writes.len().checked_sub(back).filter(|&at| self.writes[at].ack().is_some());
         match (self.random.random_range(0..40), self.in_doubt.last(), earlier) {
             (0..20, Some(&place), _) => self.send(place, false),
             (20..24, _, Some(place)) => self.send(place, false),

@@ -77,7 +77,10 @@ impl Service {
     }
 
     pub fn status(&self) -> Option<ClusterStatus> {
-        serde_json::from_slice(&shoal(&["status", "--json", "--cluster", self.cluster.address()]).stdout).ok()
+        serde_json::from_slice(
+            &shoal(&["status", "--json", "--cluster", self.cluster.address()]).stdout,
+        )
+        .ok()
     }
 
     pub fn wait_until_healthy(&self) {
@@ -88,13 +91,20 @@ impl Service {
     /// The servers that hold each partition.
     pub fn placement(&self) -> Vec<Vec<usize>> {
         let partitions = self.status().unwrap().partitions.into_iter();
-        partitions.map(|held| held.replicas.iter().map(|replica| replica.server.0 as usize).collect()).collect()
+        partitions
+            .map(|held| held.replicas.iter().map(|replica| replica.server.0 as usize).collect())
+            .collect()
     }
 
     /// The partitions that have no majority without these servers.
     pub fn lost_without(&self, away: &[usize]) -> Vec<PartitionId> {
-        let lost = |servers: &Vec<usize>| servers.iter().filter(|id| away.contains(id)).count() >= 2;
-        (0..).zip(self.placement()).filter(|(_, held)| lost(held)).map(|(id, _)| PartitionId(id)).collect()
+        let lost =
+            |servers: &Vec<usize>| servers.iter().filter(|id| away.contains(id)).count() >= 2;
+        (0..)
+            .zip(self.placement())
+            .filter(|(_, held)| lost(held))
+            .map(|(id, _)| PartitionId(id))
+            .collect()
     }
 
     /// Kills every server, and drops what they had not synced.

@@ -23,7 +23,9 @@ fn trap(forget: fn(&Machine)) {
     for _ in 0..3 {
         // A new client, which has seen nothing that would protect it.
         let connect = shoal_client::Client::connect_with;
-        let Ok(client) = connect(service.cluster.address(), Default::default(), &BRIEFLY) else { continue };
+        let Ok(client) = connect(service.cluster.address(), Default::default(), &BRIEFLY) else {
+            continue;
+        };
         if let Ok(rows) = client.features(&service.graph.ids, &BRIEFLY) {
             assert!(rows.epoch >= ack.epoch, "an answer lacks an acknowledged write");
         }

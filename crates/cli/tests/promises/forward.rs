@@ -17,7 +17,8 @@ fn a_replica_that_slept_through_a_write_does_not_take_a_client_back() {
         let ack = service.write(&writer, service.nth_write(n));
         service.cluster.resume(n % 3);
         assert!(writer.features(&ids, &CALL).unwrap().epoch >= ack.epoch);
-        let restarted = service.client_with(Options { min_epoch: Some(ack.epoch), ..Options::default() });
+        let restarted =
+            service.client_with(Options { min_epoch: Some(ack.epoch), ..Options::default() });
         assert!(restarted.features(&ids, &CALL).unwrap().epoch >= ack.epoch);
     }
 }
@@ -25,7 +26,8 @@ fn a_replica_that_slept_through_a_write_does_not_take_a_client_back() {
 #[test]
 fn an_epoch_that_no_server_has_reached_is_an_error_and_not_an_older_answer() {
     let service = Service::start(1);
-    let client = service.client_with(Options { min_epoch: Some(Epoch(1000)), ..Options::default() });
+    let client =
+        service.client_with(Options { min_epoch: Some(Epoch(1000)), ..Options::default() });
     let error = client.features(&service.graph.ids[..1], &BRIEFLY).unwrap_err();
     assert!(matches!(error, Error::Unavailable { .. }), "{error}");
 }
@@ -55,10 +57,15 @@ fn without_a_catalog_majority_reads_go_on_and_the_lag_grows() {
     let spared = service.placement()[0][..2].to_vec();
     let away: Vec<_> = (0..5).filter(|id| !spared.contains(id)).collect();
     let client = service.client();
-    let strict = service.client_with(Options { max_lag: Some(Duration::from_secs(1)), ..Options::default() });
+    let strict = service
+        .client_with(Options { max_lag: Some(Duration::from_secs(1)), ..Options::default() });
     let ids = service.graph.ids.iter().zip(client.owner(&service.graph.ids, &CALL).unwrap());
     let in_first = |id: i64, owner| owner == client.schema().shard_of(shoal_graph::NodeId(id));
-    let id = ids.into_iter().find(|&(&id, owner)| owner.0 == 0 && in_first(id, owner)).map(|(&id, _)| id).unwrap();
+    let id = ids
+        .into_iter()
+        .find(|&(&id, owner)| owner.0 == 0 && in_first(id, owner))
+        .map(|(&id, _)| id)
+        .unwrap();
 
     away.iter().for_each(|&id| service.cluster.kill(id));
     let killed = Instant::now();

@@ -28,7 +28,8 @@ fn the_same_batches_come_from_one_partition_and_from_five_whoever_answers() {
     let (mut five, writer) = written(5, 5);
     for (cache_bytes, same_host) in [(0, false), (2000, false), (1 << 20, false), (1 << 20, true)] {
         let (cache_bytes, min_epoch) = (Some(cache_bytes), Some(writer.seen()));
-        let client = five.client_with(Options { cache_bytes, same_host, min_epoch, ..Options::default() });
+        let client =
+            five.client_with(Options { cache_bytes, same_host, min_epoch, ..Options::default() });
         assert_eq!(batches(&five, &client), right, "{cache_bytes:?} {same_host}");
     }
     for absent in 0..5 {

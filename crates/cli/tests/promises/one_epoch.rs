@@ -11,7 +11,12 @@ use crate::common::*;
 fn batches_read_among_writes_are_exact_with_and_without_a_cache() {
     let service = &Service::start(5);
     // The seeds are the nodes whose rows and lists every write changes.
-    let sample = |seed| Sample { seeds: &service.graph.ids[..40], fanouts: &[4, 3, 2], seed, features: true };
+    let sample = |seed| Sample {
+        seeds: &service.graph.ids[..40],
+        fanouts: &[4, 3, 2],
+        seed,
+        features: true,
+    };
     let readers = [(1 << 20, false), (1 << 20, true), (0, false)].map(|(bytes, same_host)| {
         service.client_with(Options { cache_bytes: Some(bytes), same_host, ..Options::default() })
     });
@@ -25,7 +30,8 @@ fn batches_read_among_writes_are_exact_with_and_without_a_cache() {
         });
         while !writers.iter().all(|writer| writer.is_finished()) {
             let seed = batches.len() as u64;
-            batches.extend(readers.iter().map(|reader| reader.sample(&sample(seed), &CALL).unwrap()));
+            batches
+                .extend(readers.iter().map(|reader| reader.sample(&sample(seed), &CALL).unwrap()));
         }
     });
 

@@ -16,9 +16,15 @@ fn a_hop_makes_at_most_one_call_to_each_server() {
     let client = service.client_with(over_sockets());
     for hops in 1..=4 {
         let (seeds, fanouts) = (&service.graph.ids[..100], &vec![3; hops]);
-        let stats = client.sample(&Sample { seeds, fanouts, seed: 1, features: false }, &CALL).unwrap().stats;
+        let stats = client
+            .sample(&Sample { seeds, fanouts, seed: 1, features: false }, &CALL)
+            .unwrap()
+            .stats;
         // Besides the hops, one round finds the seeds, and one fetches the last hop's ids.
-        assert!(stats.calls - stats.hedges <= SERVERS * (hops as u64 + 2), "{hops} hops: {stats:?}");
+        assert!(
+            stats.calls - stats.hedges <= SERVERS * (hops as u64 + 2),
+            "{hops} hops: {stats:?}"
+        );
     }
 }
 

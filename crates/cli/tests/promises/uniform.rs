@@ -27,7 +27,8 @@ static DRAWN: LazyLock<Vec<[Vec<i64>; 4]>> = LazyLock::new(|| {
         let of_hub = |(hub, imported)| range(imported).map(move |neighbor| (neighbor as i64, hub));
         HUBS.into_iter().zip(IMPORTED_ENTRIES).flat_map(of_hub).unzip()
     };
-    let ((src, dst), ids) = (edges(|imported| 0..imported), (0..DEGREE as i64).chain(HUBS).collect());
+    let ((src, dst), ids) =
+        (edges(|imported| 0..imported), (0..DEGREE as i64).chain(HUBS).collect());
     let service = Service::holding(Contents { src, dst, ids, version: 0 }, 3, 3, &[]);
     let (client, (src, dst)) = (service.client(), edges(|imported| imported..DEGREE));
     service.write(&client, Contents { src, dst, ids: Vec::new(), version: 1 });
@@ -60,7 +61,9 @@ fn assert_even<T: Ord>(what: &str, cells: usize, outcomes: impl Iterator<Item = 
 #[test]
 fn every_pair_of_neighbors_is_as_likely_whether_imported_or_written() {
     for (hub, id) in HUBS.iter().enumerate() {
-        let pair = |drawn: &[Vec<i64>; 4]| (drawn[hub][0].min(drawn[hub][1]), drawn[hub][0].max(drawn[hub][1]));
+        let pair = |drawn: &[Vec<i64>; 4]| {
+            (drawn[hub][0].min(drawn[hub][1]), drawn[hub][0].max(drawn[hub][1]))
+        };
         assert_even(&format!("node {id}"), DEGREE * (DEGREE - 1) / 2, DRAWN.iter().map(pair));
     }
 }
@@ -82,9 +85,10 @@ fn nodes_with_the_same_list_and_the_same_seed_draw_independently() {
 
 #[test]
 fn a_node_draws_independently_under_neighboring_seeds() {
-    let both = DRAWN.chunks_exact(2).enumerate().map(|(turn, drawn)| {
-        (one_of(&drawn[0][2], 2 * turn), one_of(&drawn[1][2], 2 * turn + 1))
-    });
+    let both = DRAWN
+        .chunks_exact(2)
+        .enumerate()
+        .map(|(turn, drawn)| (one_of(&drawn[0][2], 2 * turn), one_of(&drawn[1][2], 2 * turn + 1)));
     assert_even("seeds n and n + 1", DEGREE * DEGREE, both);
 }
 
@@ -100,7 +104,8 @@ fn a_pinned_batch_replays_after_writes_and_a_restart_when_other_epochs_have_expi
     let unpinned = service.write(&client, service.nth_write(1)).epoch;
     service.write(&client, service.nth_write(2));
     let has_expired = |client: &shoal_client::Client, epoch| {
-        let read = client.snapshot(At::Epoch(epoch), &CALL).and_then(|old| old.sample(&sample, &CALL));
+        let read =
+            client.snapshot(At::Epoch(epoch), &CALL).and_then(|old| old.sample(&sample, &CALL));
         matches!(read, Err(Error::EpochExpired(_)))
     };
     eventually("an epoch expires", || has_expired(&client, unpinned));

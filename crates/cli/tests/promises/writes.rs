@@ -12,13 +12,15 @@ use crate::common::*;
 fn each_write_appears_whole_in_its_epoch_and_after_those_acknowledged_before() {
     let service = Service::start(5);
     let clients = [service.client(), service.client()];
-    let acks: Vec<_> = (0..10).map(|n| service.write(&clients[n % 2], service.nth_write(n))).collect();
+    let acks: Vec<_> =
+        (0..10).map(|n| service.write(&clients[n % 2], service.nth_write(n))).collect();
     assert!(acks.is_sorted_by(|a, b| a.position < b.position && a.epoch <= b.epoch));
 
     let oracle = service.oracle();
     let sample = Sample { seeds: &service.graph.ids, fanouts: &[-1], seed: 0, features: true };
     for epoch in (Epoch::IMPORT.0..=acks[9].epoch.0).map(Epoch) {
-        let batch = clients[0].snapshot(At::Epoch(epoch), &CALL).unwrap().sample(&sample, &CALL).unwrap();
+        let batch =
+            clients[0].snapshot(At::Epoch(epoch), &CALL).unwrap().sample(&sample, &CALL).unwrap();
         assert_eq!(batch.epoch, epoch);
         assert_exact(&oracle, &sample, &batch);
     }
