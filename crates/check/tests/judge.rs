@@ -152,7 +152,10 @@ fn writes_out_of_order_or_acknowledged_twice() {
     assert_breaks(&[Promise::Ordered], |record| {
         record.writes[1].attempts[0].outcome.as_mut().unwrap().position = Position(2);
     });
-    assert_breaks(&[Promise::Ordered], |record| record.writes[1].attempts[0].call = call(2, 5));
+    assert_breaks(&[Promise::Ordered], |record| {
+        record.reads.clear();
+        record.writes[1].attempts[0].call = call(2, 5);
+    });
     for (altered, epoch) in [(false, 4), (true, 2)] {
         assert_breaks(&[Promise::Ordered], |record| {
             let again = Attempt { call: call(0, 30), altered, outcome: Ok(ack(epoch)) };
