@@ -66,7 +66,11 @@ async fn serve(member: &Member, envelope: Envelope, call: Call) -> Result<Respon
     let reply = match call {
         Call::PreVote(request) => {
             check_floor(member, &request)?;
-            raft.pre_vote(request).await.map(Reply::Vote)
+            let response = raft.pre_vote(request).await;
+            if member.store.is_electing() {
+                return Err("it has just voted".into());
+            }
+            response.map(Reply::Vote)
         }
         Call::Vote(request) => {
             check_floor(member, &request)?;

@@ -135,7 +135,7 @@ async fn stop_raft(member: &Member) {
 /// Keeps the status up to date, and returns when Raft must be stopped.
 async fn supervise(member: &Member, raft: &Raft) {
     let mut receiver = raft.metrics();
-    let mut not_leading_at = Instant::now();
+    let mut excused_at = Instant::now();
     loop {
         let metrics = receiver.borrow_watched().clone();
         if let Err(error) = &metrics.running_state {
@@ -145,9 +145,9 @@ async fn supervise(member: &Member, raft: &Raft) {
         if member.store.failure().is_some() {
             return;
         }
-        if metrics.state != ServerState::Leader {
-            not_leading_at = Instant::now();
-        } else if not_leading_at.elapsed() > SILENCE && !report::has_majority(&metrics) {
+        if metrics.state != ServerState::Leader || member.store.is_electing() {
+            excused_at = Instant::now();
+        } else if excused_at.elapsed() > SILENCE && !report::has_majority(&metrics) {
             tracing::warn!("no majority has answered for {SILENCE:?}, so this member steps down");
             return;
         }
@@ -169,7 +169,10 @@ fn mind_floor(member: &Member, raft: &Raft, metrics: &Metrics) {
     if may_stand != raft.runtime_config().is_elect_enabled() {
         raft.runtime_config().elect(may_stand);
     }
-    if !caught_up && metrics.last_applied >= floor {
+    // An enlisted member has no floor to speak of, but the entry that seats it is newer than it is.
+    let seats = &metrics.committed_membership_config;
+    let is_seated = seats.get_node(&metrics.id).is_some();
+    if !caught_up && is_seated && metrics.last_applied >= floor.max(*seats.log_id()) {
         member.memory.lock().caught_up = true;
         let birthmark = member.store.birthmark();
         let identity = member.store.contents().identity.clone();

@@ -29,6 +29,12 @@ pub fn write_call(bytes: usize) -> Duration {
     ms(1500 + bytes as u64 / 256)
 }
 
+/// How long an election is left undisturbed by one whose vote took `write` to store. With fixed
+/// timeouts alone, disks that are slow enough make every election overtake the one before.
+pub fn election(write: Duration) -> Duration {
+    (3 * write).min(ms(5000))
+}
+
 /// Between attempts at whatever a member is waiting for.
 pub const RETRY: Duration = ms(100);
 

@@ -6,8 +6,10 @@ use std::ops::{Bound, RangeBounds};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
+use tokio::time::Instant;
 
 use super::{Due, Record, Store};
+use crate::timing::election;
 use crate::types::{Entry, LogId, Types, Vote};
 
 /// Entries are sent in batches of about this size. One larger entry travels alone.
@@ -55,8 +57,15 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let is_new = self.contents().vote.is_none_or(|old| old.leader_id != vote.leader_id);
         self.note([Record::Vote(*vote)]);
-        self.sync().await
+        // That a ballot has won is news, not a promise, so only a new ballot is waited for.
+        if is_new {
+            let began = Instant::now();
+            self.sync().await?;
+            self.0.state.lock().election_ends = Some(Instant::now() + election(began.elapsed()));
+        }
+        Ok(())
     }
 
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {

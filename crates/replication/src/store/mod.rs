@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::applier::{Applier, Machine};
@@ -56,6 +57,7 @@ struct State {
     due: Due,
     failure: Option<String>,
     closed: bool,
+    election_ends: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +107,12 @@ impl Store {
     /// Whether the files were there at the start but could not be read.
     pub fn was_damaged(&self) -> bool {
         self.0.state.lock().damaged
+    }
+
+    /// Whether the election of the last vote may still be under way, if the other members' disks
+    /// are as slow as this one was.
+    pub fn is_electing(&self) -> bool {
+        self.0.state.lock().election_ends.is_some_and(|ends| Instant::now() < ends)
     }
 
     /// The error that has stopped all writes, if any.

@@ -1,0 +1,99 @@
+//! How long commands go unacknowledged when one member fails, in simulated time.
+
+use crate::world::World;
+
+const SEEDS: u64 = 10;
+
+/// The longest time without an acknowledgement in the next `duration_ms`.
+fn longest_gap_ms(world: &mut World, duration_ms: u64) -> u64 {
+    let end_ms = world.now_ms + duration_ms;
+    let mut longest_ms = 0;
+    while world.now_ms < end_ms {
+        let before = world.acknowledged();
+        let gap_ms =
+            world.expect("a command is acknowledged", 30_000, |w| w.acknowledged() > before);
+        longest_ms = longest_ms.max(gap_ms);
+    }
+    longest_ms
+}
+
+type Fault = (&'static str, fn(&mut World, usize));
+
+const FAULTS: [Fault; 9] = [
+    ("killed", World::kill),
+    ("paused", World::pause),
+    ("cut off", |world, server| world.isolate(&[server])),
+    ("deaf", |world, server| world.network.cuts.extend(world.servers().map(|s| (s, server)))),
+    ("mute", |world, server| world.network.cuts.extend(world.servers().map(|s| (server, s)))),
+    ("disk full", |world, server| world.disks[server].platter().failing = true),
+    ("disk hung", |world, server| world.disks[server].platter().latency_ms = 60_000..60_001),
+    ("restarted", |world, server| {
+        world.kill(server);
+        world.start(server);
+    }),
+    ("wiped", |world, server| {
+        world.kill(server);
+        world.disks[server].platter().wipe();
+        world.start(server);
+    }),
+];
+
+fn gaps_ms(fault: &Fault, choose: fn(usize, usize) -> usize) -> Vec<u64> {
+    let runs = [3, 5].into_iter().flat_map(|members| (0..SEEDS).map(move |seed| (members, seed)));
+    let gaps = runs.map(|(members, seed)| {
+        let mut world = World::serving(seed, members, members);
+        let server = choose(world.leader().unwrap(), members);
+        fault.1(&mut world, server);
+        longest_gap_ms(&mut world, 6000)
+    });
+    let mut gaps: Vec<_> = gaps.collect();
+    gaps.sort();
+    gaps
+}
+
+#[test]
+fn a_failed_leader_is_replaced_within_two_seconds() {
+    for fault in &FAULTS {
+        let gaps = gaps_ms(fault, |leader, _| leader);
+        let (median, longest) = (gaps[gaps.len() / 2], gaps[gaps.len() - 1]);
+        println!("leader {}: median {median} ms, longest {longest} ms", fault.0);
+        assert!(longest <= 2000, "leader {}: {gaps:?}", fault.0);
+    }
+}
+
+#[test]
+fn a_failed_follower_holds_nothing_up() {
+    for fault in &FAULTS {
+        let gaps = gaps_ms(fault, |leader, members| (leader + 1) % members);
+        assert!(gaps.iter().all(|gap| *gap <= 200), "follower {}: {gaps:?}", fault.0);
+    }
+}
+
+#[test]
+fn stalls_and_returning_followers_cause_no_election() {
+    let mut world = World::serving(0, 5, 5);
+    let leader = world.leader().unwrap();
+    let term = world.status(leader).unwrap().term;
+    for server in world.servers().cycle().take(20) {
+        world.pause(server);
+        world.run(if server == leader { 600 } else { 3000 });
+        world.resume(server);
+        world.run(300);
+    }
+    world.isolate(&[(leader + 1) % 5]);
+    world.run(10_000);
+    world.network.heal();
+    world.expect_health();
+    assert_eq!((world.leader(), world.status(leader).unwrap().term), (Some(leader), term));
+}
+
+#[test]
+fn slow_disks_everywhere_still_elect_a_leader() {
+    for (seed, latency_ms) in [100..200, 300..500, 600..1200].into_iter().enumerate() {
+        let mut world = World::serving(seed as u64, 5, 5);
+        world.disks.iter().for_each(|disk| disk.platter().latency_ms = latency_ms.clone());
+        world.kill(world.leader().unwrap());
+        world.run(3000);
+        println!("fsyncs of {latency_ms:?} ms: {} ms", 3000 + world.expect_progress(30_000));
+    }
+}

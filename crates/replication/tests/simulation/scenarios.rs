@@ -1,0 +1,260 @@
+//! Founding, returning and changing seats, one story a test.
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use shoal_replication::{Error, Group, Standing, Waiting};
+
+use crate::world::World;
+
+/// The members, starting with the leader.
+fn cast<const N: usize>(world: &World) -> [usize; N] {
+    std::array::from_fn(|place| (world.leader().unwrap() + place) % N)
+}
+
+fn waiting_for(silent: &[usize]) -> Standing {
+    let silent = silent.iter().map(usize::to_string).collect();
+    Standing::Waiting(Waiting::Witnesses { silent })
+}
+
+fn expect_standstill(world: &mut World) {
+    world.run(1000);
+    let before = (world.acknowledged(), world.judge.lock().reads);
+    world.run(15_000);
+    let after = (world.acknowledged(), world.judge.lock().reads);
+    assert_eq!(after, before);
+}
+
+fn at_leader(
+    world: &mut World,
+    call: impl FnOnce(Group) -> BoxFuture<'static, Result<(), Error>>,
+) -> Result<(), Error> {
+    let outcome = world.ask(world.leader().unwrap(), call);
+    world.expect("the call returns", 10_000, |_| outcome.lock().is_some());
+    outcome.lock().take().unwrap()
+}
+
+fn voters(world: &World) -> Vec<usize> {
+    let seats = world.status(world.leader().unwrap()).unwrap().seats;
+    seats.iter().filter(|seat| seat.voter).map(|seat| seat.address.parse().unwrap()).collect()
+}
+
+#[test]
+fn founders_start_in_any_order_and_say_whom_they_wait_for() {
+    for founders in 1..=5 {
+        for last in 0..founders {
+            let mut world = World::new(last as u64, founders, founders);
+            let early = world.servers().filter(|server| *server != last);
+            early.clone().for_each(|server| world.start(server));
+            world.run(3000);
+            let expected = Standing::Waiting(Waiting::Founders { silent: vec![last.to_string()] });
+            early.for_each(|server| assert_eq!(world.standing(server), expected));
+            world.start(last);
+            world.expect_progress(2000);
+            world.expect_health();
+        }
+    }
+}
+
+#[test]
+fn wiped_founders_never_found_a_second_group() {
+    let mut world = World::serving(0, 3, 3);
+    world.servers().for_each(|server| world.kill(server));
+    for server in [0, 1] {
+        world.disks[server].platter().wipe();
+        world.start(server);
+    }
+    expect_standstill(&mut world);
+    world.start(2);
+    expect_standstill(&mut world);
+    assert_eq!(world.standing(0), Standing::Waiting(Waiting::Reseating));
+}
+
+/// C is cut off, A and B acknowledge, A dies, B returns with an old or empty disk, C is back.
+#[test]
+fn the_trap() {
+    for wiped in [false, true] {
+        let mut world = World::serving(1, 3, 3);
+        let [a, b, c] = cast(&world);
+        let old = world.disks[b].platter().clone();
+        world.isolate(&[c]);
+        world.expect_progress(1000);
+        world.kill(a);
+        world.kill(b);
+        world.disks[b].platter().roll_back(&old);
+        if wiped {
+            world.disks[b].platter().wipe();
+        }
+        world.start(b);
+        world.network.heal();
+        expect_standstill(&mut world);
+        let why = if wiped { Standing::Waiting(Waiting::Reseating) } else { waiting_for(&[a]) };
+        assert_eq!(world.standing(b), why);
+        world.start(a);
+        world.expect_health();
+    }
+}
+
+#[test]
+fn two_members_restored_from_copies_wait_for_the_third_holder() {
+    let mut world = World::serving(2, 5, 5);
+    let [a, b, c, d, e] = cast(&world);
+    let copies = [b, c].map(|server| (server, world.disks[server].platter().clone()));
+    world.isolate(&[d, e]);
+    world.expect_progress(1000);
+    world.kill(a);
+    for (server, copy) in copies {
+        world.kill(server);
+        world.disks[server].platter().roll_back(&copy);
+        world.disks[server].platter().birthmark += 1;
+        world.start(server);
+    }
+    world.network.heal();
+    expect_standstill(&mut world);
+    assert_eq!(world.standing(b), waiting_for(&[a]));
+    world.start(a);
+    world.expect_health();
+}
+
+/// The race of `seal`: the leader holds an acknowledgement that its giver has forgotten.
+#[test]
+fn a_forgotten_acknowledgement_does_not_complete_a_majority() {
+    for seed in 0..10 {
+        let mut world = World::serving(seed, 5, 5);
+        let [leader, forgetful, late, d, e] = cast(&world);
+        let old = world.disks[forgetful].platter().clone();
+        world.network.stalls.extend([late, d, e].map(|server| (leader, server)));
+        world.run(80);
+        world.kill(forgetful);
+        world.disks[forgetful].platter().roll_back(&old);
+        world.network.cuts.extend([(leader, forgetful), (forgetful, leader)]);
+        world.start(forgetful);
+        let rejoined = Standing::Waiting(Waiting::NoLeader);
+        world.expect("it has heard three others", 700, |w| w.standing(forgetful) == rejoined);
+        assert_eq!(world.standing(leader), Standing::Leader, "the race is over too early");
+        // The entry now reaches one of the three, and then the other two elect with the forgetful.
+        world.network.heal();
+        world.isolate(&[leader, late]);
+        world.expect_progress(5000);
+        world.network.heal();
+        world.expect_health();
+    }
+}
+
+#[test]
+fn a_cold_start_needs_all_of_three_or_four_of_five() {
+    for (members, needed) in [(1, 1), (2, 2), (3, 3), (4, 3), (5, 4)] {
+        let mut world = World::serving(3, members, members);
+        world.servers().for_each(|server| world.lose_power(server));
+        (1..needed).for_each(|server| world.start(server));
+        expect_standstill(&mut world);
+        world.start(0);
+        world.expect_progress(4000);
+    }
+}
+
+#[test]
+fn a_cold_start_with_a_minority_of_disks_lost_heals_itself() {
+    for members in [3, 5] {
+        let mut world = World::serving(4, members, members);
+        world.servers().for_each(|server| world.lose_power(server));
+        (0..members / 2).for_each(|server| world.disks[server].platter().wipe());
+        world.start_all();
+        world.expect_health();
+        assert_eq!(voters(&world).len(), members);
+    }
+}
+
+#[test]
+fn the_only_holder_of_the_best_log_may_die_during_a_cold_start() {
+    let mut world = World::serving(5, 5, 5);
+    let leader = world.leader().unwrap();
+    world.isolate(&[leader]);
+    world.run(200);
+    world.servers().for_each(|server| world.kill(server));
+    world.network.heal();
+    world.start_all();
+    world.run(200);
+    world.kill(leader);
+    world.expect_progress(6000);
+}
+
+#[test]
+fn a_leader_whose_followers_all_restart_leads_again() {
+    for members in [2, 3, 5] {
+        let mut world = World::serving(6, members, members);
+        let leader = world.leader().unwrap();
+        world.servers().filter(|server| *server != leader).for_each(|server| world.kill(server));
+        world.run(200);
+        world.start_all();
+        world.expect_progress(3000);
+    }
+}
+
+#[test]
+fn full_disks_acknowledge_nothing_and_recover_by_themselves() {
+    let mut world = World::serving(7, 3, 3);
+    let [_, b, c] = cast(&world);
+    [b, c].iter().for_each(|server| world.disks[*server].platter().failing = true);
+    expect_standstill(&mut world);
+    assert!(matches!(world.standing(b), Standing::Waiting(Waiting::Disk(_))));
+    [b, c].iter().for_each(|server| world.disks[*server].platter().failing = false);
+    world.expect_health();
+}
+
+#[test]
+fn files_that_rot_under_running_members_are_written_again() {
+    let mut world = World::new(8, 3, 3);
+    world.snapshot_every_entries = 1 << 20;
+    world.start_all();
+    world.expect_health();
+    world.disks.iter().for_each(|disk| (0..5).for_each(|_| disk.platter().damage()));
+    world.run(11_000);
+    world.servers().for_each(|server| world.lose_power(server));
+    world.start_all();
+    world.expect_health();
+}
+
+#[test]
+fn a_member_behind_the_start_of_the_log_gets_a_snapshot_in_pieces() {
+    let mut world = World::new(9, 3, 3);
+    world.snapshot_padding_bytes = 4 << 20;
+    world.start_all();
+    world.expect_health();
+    let [_, behind, _] = cast(&world);
+    world.kill(behind);
+    world.run(6000);
+    world.start(behind);
+    world.expect_health();
+}
+
+#[test]
+fn a_group_grows_moves_and_shrinks() {
+    let mut world = World::serving(10, 1, 4);
+    assert_eq!(world.standing(1), Standing::Waiting(Waiting::NoSeat));
+    for (server, address) in [(1, "1"), (2, "2")] {
+        at_leader(&mut world, |group| async move { group.add_learner(address).await }.boxed())
+            .unwrap();
+        world.expect_health();
+        assert_eq!(world.standing(server), Standing::Learner);
+        at_leader(&mut world, |group| async move { group.promote(address).await }.boxed()).unwrap();
+    }
+    assert_eq!(voters(&world), [0, 1, 2]);
+
+    world.kill(1);
+    world.run(1000);
+    let refused = at_leader(&mut world, |group| async move { group.remove("2").await }.boxed());
+    assert!(matches!(refused, Err(Error::Refused(_))), "{refused:?}");
+    at_leader(&mut world, |group| async move { group.replace("1", "3").await }.boxed()).unwrap();
+    at_leader(&mut world, |group| async move { group.remove("0").await }.boxed()).unwrap();
+    world.start(1);
+    world.run(5000);
+    assert_eq!(voters(&world), [2, 3]);
+    for server in [0, 1] {
+        assert_eq!(world.standing(server), Standing::Waiting(Waiting::NoSeat));
+    }
+
+    at_leader(&mut world, |group| async move { group.replace("2", "1").await }.boxed()).unwrap();
+    world.run(2000);
+    world.expect_health();
+    assert_eq!(voters(&world), [1, 3]);
+}
