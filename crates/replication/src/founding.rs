@@ -35,7 +35,8 @@ fn founders(member: &Member) -> BTreeSet<String> {
 
 /// Returns once this founder has a charter. For any other server it never returns.
 pub async fn found(member: &Member) {
-    if member.store.was_damaged() {
+    // Other founders know whether the lost files held a group. A lone one must assume so.
+    if member.store.was_damaged() && founders(member).len() == 1 {
         return wait_to_be_seated(member, Waiting::Reseating).await;
     }
     if !member.config.founders.contains(&member.config.address) {

@@ -16,7 +16,7 @@ use crate::member::Member;
 use crate::report::wait_because;
 use crate::store::Record;
 use crate::timing::{RETRY, SLOW_RETRY};
-use crate::types::MemberId;
+use crate::types::{LogId, MemberId};
 use crate::wire::{Request, Response, Testimony};
 use crate::witness::{Word, heard_enough};
 
@@ -31,7 +31,7 @@ pub async fn rejoin(member: &Member) {
                 let votes = survey.witnesses().filter_map(|witness| witness.vote);
                 let highest = votes.max_by_key(|vote| (vote.leader_id, vote.committed));
                 member.store.note(highest.map(Record::Vote));
-                member.memory.lock().floor = survey.best().last_log_id;
+                member.memory.lock().floor = survey.floor();
                 return;
             }
             Err(why) => {
@@ -50,10 +50,10 @@ pub async fn reconsider(member: &Member) -> bool {
     let Some(mut survey) = Survey::new(member) else { return true };
     survey.explore(member).await;
     let floor = member.memory.lock().floor;
-    if survey.best().last_log_id < floor
+    if survey.floor() < floor
         && let Ok(survey) = take_testimony(member).await
     {
-        member.memory.lock().floor = floor.min(survey.best().last_log_id);
+        member.memory.lock().floor = floor.min(survey.floor());
     }
     survey.judge() != Err(Waiting::NoSeat)
 }
@@ -116,12 +116,26 @@ impl Survey {
         self.witnesses().max_by_key(|witness| witness.last_log_id).unwrap_or(&self.own)
     }
 
+    /// The voters of the best log's membership that were heard.
+    fn voters(&self) -> impl Iterator<Item = &Testimony> {
+        let membership = &self.best().membership;
+        self.witnesses().filter(|witness| membership.voter_ids().any(|id| id == witness.member))
+    }
+
+    /// A learner's log does not count: what it alone holds is not committed, and it cannot lead.
+    fn floor(&self) -> Option<LogId> {
+        let logs = self.voters().map(|voter| voter.last_log_id);
+        logs.fold(Some(self.own.charter.first_entry().log_id), Option::max)
+    }
+
     /// Whether enough were heard of each configuration in the best log's membership. Every change
     /// of voters passes through a joint one, so no earlier membership can still decide anything.
     fn judge(&self) -> Result<(), Waiting> {
         let membership = self.best().membership.membership();
         let own = self.own.member;
-        if membership.get_node(&own).is_none() {
+        // A removed member is still needed while some voter has not learned of the removal.
+        let mut believers = self.voters().chain([self.best()]);
+        if believers.all(|witness| witness.membership.get_node(&own).is_none()) {
             let seated = membership.nodes().any(|(_, node)| node.addr == self.own_address);
             return Err(if seated { Waiting::Reseating } else { Waiting::NoSeat });
         }

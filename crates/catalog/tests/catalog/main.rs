@@ -4,6 +4,7 @@ mod commits;
 mod feed;
 mod forgetting;
 mod import;
+mod model;
 mod moves;
 mod placement;
 mod repair;

@@ -1,0 +1,152 @@
+//! A group of one on a real folder: what survives a restart, and what damage is noticed.
+#![allow(clippy::unwrap_used)]
+
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use shoal_replication::*;
+use tempfile::TempDir;
+
+/// Appends each command, and replies with all of them.
+#[derive(Default)]
+struct Tape(Vec<u8>);
+
+impl StateMachine for Tape {
+    fn apply(&mut self, _: LogIndex, command: &[u8]) -> Bytes {
+        self.0.extend(command);
+        self.0.clone().into()
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        self.0.clone()
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
+        self.0 = snapshot.to_vec();
+        Ok(())
+    }
+}
+
+struct Alone;
+
+impl Transport for Alone {
+    fn call(&self, _: &str, _: Bytes) -> BoxFuture<'static, io::Result<Bytes>> {
+        Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) })
+    }
+}
+
+/// Starts the group, and waits until it leads or knows that it cannot.
+async fn start(folder: &Path) -> Group {
+    let config = Config { snapshot_every_entries: 16, ..Config::new("one", vec!["one".into()]) };
+    let group = Group::start(config, Folder::open(folder).unwrap(), Alone, Tape::default());
+    let mut status = group.watch();
+    let settled = status.wait_for(|status| {
+        matches!(
+            status.standing,
+            Standing::Leader | Standing::Waiting(Waiting::Reseating | Waiting::Disk(_))
+        )
+    });
+    tokio::time::timeout(Duration::from_secs(60), settled).await.unwrap().unwrap();
+    group
+}
+
+async fn recorded(commands: u8) -> TempDir {
+    let folder = TempDir::new().unwrap();
+    let group = start(folder.path()).await;
+    for command in 0..commands {
+        group.propose(vec![command].into()).await.unwrap();
+    }
+    group.shutdown().await;
+    folder
+}
+
+/// What a restart finds, or `None` if it treats the disk as lost.
+async fn replay(folder: &Path) -> Option<Vec<u8>> {
+    let group = start(folder).await;
+    let tape = match group.propose(Bytes::new()).await {
+        Ok(applied) => Some(applied.reply.to_vec()),
+        Err(Error::Waiting(Waiting::Reseating)) => None,
+        Err(other) => panic!("{other}"),
+    };
+    group.shutdown().await;
+    tape
+}
+
+fn edit(file: &Path, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(file).unwrap();
+    change(&mut bytes);
+    fs::write(file, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_restart_finds_everything_in_a_snapshot_and_a_short_log() {
+    let folder = recorded(100).await;
+    assert_eq!(replay(folder.path()).await, Some((0..100).collect()));
+    assert!(fs::metadata(folder.path().join("log")).unwrap().len() < 1500);
+}
+
+#[tokio::test]
+async fn a_torn_last_write_leaves_the_earlier_ones() {
+    let folder = recorded(5).await;
+    edit(&folder.path().join("log"), |log| log.truncate(log.len() - 3));
+    assert_eq!(replay(folder.path()).await, Some((0..4).collect()));
+}
+
+#[tokio::test]
+async fn a_flipped_bit_before_the_last_write_loses_the_disk_and_founds_nothing() {
+    let folder = recorded(20).await;
+    // The last write of the log is shorter than this, and its loss is the test above.
+    for (name, spared) in [("log", 100), ("snapshot", 0)] {
+        let file = folder.path().join(name);
+        let intact = fs::read(&file).unwrap();
+        for at in (0..intact.len() - spared).step_by(7) {
+            edit(&file, |bytes| bytes[at] ^= 1 << (at % 8));
+            assert_eq!(replay(folder.path()).await, None, "byte {at} of {name}");
+            fs::write(&file, &intact).unwrap();
+        }
+    }
+    assert_eq!(replay(folder.path()).await, Some((0..20).collect()));
+}
+
+#[tokio::test]
+async fn either_file_alone_is_a_lost_disk() {
+    for name in ["log", "snapshot"] {
+        let folder = recorded(40).await;
+        fs::remove_file(folder.path().join(name)).unwrap();
+        assert_eq!(replay(folder.path()).await, None, "without {name}");
+    }
+}
+
+#[test]
+fn a_copy_of_a_folder_has_another_birthmark() {
+    let (original, copy) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let birthmark = |folder: &TempDir| Folder::open(folder.path()).unwrap().birthmark();
+    let first = birthmark(&original);
+    fs::write(original.path().join("log"), "more").unwrap();
+    assert_eq!(birthmark(&original), first);
+    assert_ne!(birthmark(&copy), first);
+}
+
+#[tokio::test]
+async fn hostile_requests_and_oversized_commands_change_nothing() {
+    use rand::{Rng, SeedableRng};
+
+    let folder = recorded(3).await;
+    let group = start(folder.path()).await;
+    let mut chance = rand::rngs::SmallRng::seed_from_u64(0);
+    for _ in 0..20_000 {
+        // A right version and checksum, and mostly small numbers, so that decoding goes deep.
+        let mut request = vec![1];
+        for _ in 0..chance.random_range(0..60) {
+            request.push(if chance.random_ratio(1, 8) { 0xff } else { chance.random_range(0..4) });
+        }
+        request.extend(xxhash_rust::xxh3::xxh3_64(&request).to_le_bytes());
+        group.handle(request.into()).await;
+    }
+    let oversized = group.propose(vec![0; MAX_COMMAND_BYTES + 1].into()).await;
+    assert!(matches!(oversized, Err(Error::Refused(_))));
+    assert_eq!(group.propose(Bytes::new()).await.unwrap().reply[..], [0, 1, 2]);
+}
