@@ -146,7 +146,7 @@ impl Return {
                 let votes = votes | count(sighting.admits_vote(&ballot));
                 state.campaigns[candidate] = Campaign::Voting(votes);
                 if self.is_majority(votes) {
-state.campaigns[candidate] = Campaign::Won;
+                    state.campaigns[candidate] = Campaign::Won;
                 }
             }
             Campaign::Leading(holders) => {
@@ -237,7 +237,9 @@ impl Model for Return {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let not_begun = (0..CANDIDATES).filter(|c| state.campaigns[*c] == Campaign::NotBegun);
         steps.extend(not_begun.map(Step::Stand));
- steps.extend((0..CANDIDATES).filter(|c| state.campaigns[*c] == Campaign::Won).map(Step::Lead));
+        steps.extend(
+            (0..CANDIDATES).filter(|c| state.campaigns[*c] == Campaign::Won).map(Step::Lead),
+        );
         for (member, Member { disk, phase, .. }) in state.members.iter().enumerate() {
             let others = (0..CANDIDATES).filter(|candidate| *candidate != member);
             steps.extend(others.map(|candidate| Step::Reach { candidate, member }));
@@ -269,11 +271,15 @@ impl Model for Return {
         match step {
             Step::Stand(candidate) => self.stand(&mut state, candidate)?,
             Step::Lead(candidate) => {
-// Raft's first entry of a term commits whatever the leader holds before it.
-let (own, ballot) = (&mut state.members[candidate].disk, ballot(candidate));
-*own = Disk { vote: ballot, log: ballot, command: if own.log > 0 { own.command } else { ballot } };
-state.campaigns[candidate] = Campaign::Leading(1 << candidate);
-}
+                // Raft's first entry of a term commits whatever the leader holds before it.
+                let (own, ballot) = (&mut state.members[candidate].disk, ballot(candidate));
+                *own = Disk {
+                    vote: ballot,
+                    log: ballot,
+                    command: if own.log > 0 { own.command } else { ballot },
+                };
+                state.campaigns[candidate] = Campaign::Leading(1 << candidate);
+            }
             Step::Reach { candidate, member } => self.reach(&mut state, candidate, member)?,
             Step::Restart(member) => {
                 state.restarts -= 1;

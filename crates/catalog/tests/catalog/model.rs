@@ -152,7 +152,7 @@ impl StoreThenCommit {
     fn store(&self, state: &mut State, server: u32) -> Option<()> {
         let (receipt, number) = (state.rig.receipt(server), state.world.attempts.len() - 1);
         let attempt = state.world.attempts.last_mut().filter(|attempt| !attempt.is_proposed)?;
-attempt.holders.contains(&receipt.server).then_some(())?;
+        attempt.holders.contains(&receipt.server).then_some(())?;
         attempt.receipts[server as usize] = Some(receipt);
         if self.has(Bug::AcknowledgeOneCopy) {
             attempt.receipts = [0, 1, 2, 3].map(|server| Some(state.rig.receipt(server)));
@@ -255,8 +255,8 @@ impl Model for StoreThenCommit {
             Step::Attempt => state.world.attempts.push(Attempt {
                 begun: state.rig.state().now,
                 layout: state.rig.state().layout.version,
-holders: state.rig.placement(0).holders().collect(),
-receipts: Default::default(),
+                holders: state.rig.placement(0).holders().collect(),
+                receipts: Default::default(),
                 is_proposed: false,
                 was_refused: false,
             }),
@@ -307,10 +307,15 @@ receipts: Default::default(),
                 let mut attempts = state.world.attempts.iter().enumerate();
                 attempts.all(|(number, a)| !a.was_refused || state.committed() >> number & 1 == 0)
             }),
-            Property::sometimes("a retry commits after all faults", |model: &Self, state: &State| {
-                let has_moved = state.rig.replicas(0).contains(&(SERVERS - 1));
-                state.committed() == 0b10 && state.world.crashes == 0 && (has_moved || model.moves == 0)
-            }),
+            Property::sometimes(
+                "a retry commits after all faults",
+                |model: &Self, state: &State| {
+                    let has_moved = state.rig.replicas(0).contains(&(SERVERS - 1));
+                    state.committed() == 0b10
+                        && state.world.crashes == 0
+                        && (has_moved || model.moves == 0)
+                },
+            ),
         ]
     }
 }
