@@ -129,7 +129,7 @@ pub enum Outcome {
 }
 
 /// What is kept of a batch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are a batch's own")]
 pub struct Held {
     pub epoch: u64,

@@ -1,0 +1,128 @@
+//! Runs whose every batch the oracle passed, and which still must have no number.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_bench::logs::*;
+use shoal_bench::{Moment, PhaseKind, Plan, Report, SeedKind, Share, Writes};
+use shoal_workload::{Pool, Shape, Spec, WriteMix};
+
+fn ms(milliseconds: u64) -> Moment {
+    Moment(milliseconds * 1000)
+}
+
+/// Ten seconds, in each tenth of which a write makes an epoch and a batch then reads it.
+fn sound() -> Run {
+    let length = Duration::from_secs(10);
+    let plan = Plan {
+        run: 1,
+        label: String::new(),
+        commit: String::new(),
+        cluster: String::new(),
+        spec: Spec { shape: Shape::Flat, nodes: 100, edges: 100, dim: 1, seed: 0 },
+        trainers: 1,
+        watchers: 0,
+        writes: Some(Writes { writers: 1, per_second: 10, mix: WriteMix::with_edges(7) }),
+        seeds: SeedKind::Shuffled,
+        hub_edges: 0,
+        cache_share: 0.0,
+        same_host: false,
+        timeout: length,
+        warm_up: Duration::ZERO,
+        phases: vec![(PhaseKind::Throughput, length)],
+        throughput: None,
+    };
+    let phase = Phase {
+        kind: PhaseKind::Throughput,
+        begins: ms(0),
+        measured_from: ms(0),
+        ends: ms(10_000),
+        rate: None,
+    };
+    let ack = |n| Ack { due: ms(100 * n), done: ms(100 * n + 10), epoch: n + 2, position: n };
+    let attempt = |n| {
+        let outcome = Outcome::Held(Held { epoch: n + 2, ..Held::default() });
+        Attempt {
+            number: n,
+            due: ms(100 * n + 20),
+            asked: ms(100 * n + 20),
+            done: ms(100 * n + 50),
+            outcome,
+        }
+    };
+    let stream = StreamLog { acks: (0..100).map(ack).collect(), ..StreamLog::default() };
+    let batches =
+        TrainerPhase { attempts: (0..100).map(attempt).collect(), ..TrainerPhase::default() };
+    Run {
+        conductor: ConductorLog {
+            plan,
+            graph: 0,
+            partitions: 1,
+            servers: 1,
+            began_unix: Duration::ZERO,
+            machines: Vec::new(),
+            phases: vec![phase],
+            steps: vec![0],
+        },
+        trainers: [(0, TrainerLog { rank: 0, pool: Pool::Range(0..100), phases: vec![batches] })]
+            .into(),
+        writers: [(0, WriterLog { rank: 0, streams: vec![stream], usage: Vec::new() })].into(),
+        watchers: BTreeMap::new(),
+        verdicts: [(
+            Share::ALL,
+            Verdict { share: Share::ALL, checked: 100, wrong: 0, first_wrong: None },
+        )]
+        .into(),
+    }
+}
+
+fn batches(run: &mut Run) -> impl Iterator<Item = &mut Held> {
+    let attempts = run.trainers.values_mut().flat_map(|trainer| &mut trainer.phases[0].attempts);
+    attempts.filter_map(
+        |one| if let Outcome::Held(held) = &mut one.outcome { Some(held) } else { None },
+    )
+}
+
+fn streams(run: &mut Run) -> impl Iterator<Item = &mut StreamLog> {
+    run.writers.values_mut().flat_map(|writer| &mut writer.streams)
+}
+
+#[test]
+fn a_sound_run_has_the_figures_worked_out_by_hand() {
+    let report = serde_json::to_value(Report::new(&sound())).unwrap();
+    assert_eq!(report["batches_per_s"], 10.0, "{report}");
+    let phase = &report["phases"][0];
+    assert_eq!(phase["wait_ms"]["p99"], 30.0);
+    assert_eq!(phase["writes"]["edges_per_s"], 70.0);
+    assert_eq!(phase["writes"]["acknowledgement_ms"]["p50"], 10.0);
+    assert_eq!(phase["writes"]["readable_ms"]["worst"], 40.0);
+}
+
+#[test]
+fn each_flaw_takes_the_number_away() {
+    let assert_flaw = |flaw: &str, spoil: fn(&mut Run)| {
+        let mut run = sound();
+        spoil(&mut run);
+        let report = Report::new(&run);
+        assert!(
+            report.flaws.iter().any(|found| found.contains(flaw)),
+            "{flaw}: {:?}",
+            report.flaws
+        );
+        assert!(serde_json::to_value(report).unwrap()["batches_per_s"].is_null());
+    };
+    assert_flaw("2.0 s behind", |run| streams(run).for_each(|stream| stream.acks.truncate(80)));
+    assert_flaw("never acknowledged", |run| {
+        streams(run).for_each(|stream| stream.abandoned = Some("no".into()))
+    });
+    assert_flaw("older than one that it already had", |run| {
+        batches(run).nth(50).unwrap().epoch -= 2
+    });
+    assert_flaw("older than its lag", |run| batches(run).for_each(|held| held.epoch = 1));
+    assert_flaw("0 of 1 writers", |run| run.writers.clear());
+    assert_flaw("cut short", |run| run.conductor.phases.clear());
+    assert_flaw("not been checked", |run| {
+        let half = Share { count: 2, index: 0 };
+        run.verdicts = [(half, run.verdicts[&Share::ALL].clone())].into();
+    });
+}

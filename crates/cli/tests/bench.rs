@@ -1,0 +1,165 @@
+//! `shoal bench` against real servers: it passes a right graph, and fails one that is the least bit wrong.
+//!
+//! A busy machine may fall behind with the writes, which costs a run its number. So these tests look at
+//! what was checked and what was wrong, and never at a speed.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use anyhow::Result;
+use serde_json::Value;
+use shoal_import::source::Memory;
+use shoal_local::{Cluster, Plan, Port};
+use shoal_workload::{Graph, Shape, Spec};
+use tempfile::TempDir;
+
+const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
+const SPEC: Spec = Spec { shape: Shape::Payments, nodes: 3000, edges: 30_000, dim: 8, seed: 5 };
+const WORKLOAD: &str = "--nodes 3000 --edges 30000 --dim 8 --seed 5 --trainers 2 --timeout 60s \
+                        --warm-up 0s --duration 700ms";
+
+fn shoal(arguments: &str) -> Command {
+    let mut command = Command::new(SHOAL);
+    command.args(arguments.split_whitespace());
+    command
+}
+
+fn json(output: &Output) -> Result<Value> {
+    eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+    Ok(serde_json::from_slice(&output.stdout)?)
+}
+
+fn assert_all_right(report: &Value) {
+    assert!(report["batches"].as_u64() > Some(0), "{report}");
+    assert_eq!(report["batches_checked"], report["batches"]);
+    assert_eq!((&report["batches_wrong"], &report["read_errors"]), (&0.into(), &0.into()));
+    let mut flaws = report["flaws"].as_array().into_iter().flatten();
+    assert!(flaws.all(|flaw| flaw.to_string().contains("s behind after")), "{report}");
+}
+
+/// A cluster that holds the generated graph as `alter` leaves it.
+fn cluster(dir: &Path, alter: impl FnOnce(&Graph, &mut Memory)) -> Result<Cluster> {
+    let graph = Graph::new(SPEC)?;
+    let ids: Vec<i64> = graph.node_ids(0..SPEC.nodes).collect();
+    let (src, dst) = graph.edge_ids(0..SPEC.edges).unzip();
+    let dtype = shoal_client::Dtype::Float32;
+    let mut arrays = Memory { x: graph.rows(&ids), ids, dim: SPEC.dim, dtype, src, dst };
+    alter(&graph, &mut arrays);
+    let cluster = Cluster::start(Plan::new(SHOAL, dir.join("cluster"), 3))?;
+    shoal_import::import(cluster.address(), &arrays, &shoal_import::Options::default())?;
+    Ok(cluster)
+}
+
+fn bench(cluster: &Cluster, logs: &Path, more: &str) -> Result<Output> {
+    let (address, logs) = (cluster.address(), logs.display());
+    Ok(shoal(&format!("bench --json --cluster {address} --logs {logs} {WORKLOAD} {more}"))
+        .output()?)
+}
+
+#[test]
+fn one_command_runs_every_phase_and_leaves_nothing_behind() -> Result<()> {
+    let dir = TempDir::new()?;
+    let phases = "throughput,barrier,waits,overload,writes,one-batch,one-seed";
+    let arguments = format!("bench --json --servers 3 --seeds home --phases {phases} {WORKLOAD}");
+    let report = json(&shoal(&arguments).arg("--dir").arg(dir.path()).output()?)?;
+    assert_all_right(&report);
+    assert_eq!(report["phases"].as_array().map(Vec::len), Some(7));
+    for key in
+        ["graph", "size", "servers", "trainers", "seeds", "batches_per_s", "commit", "machines"]
+    {
+        assert!(report.get(key).is_some(), "{key}");
+    }
+    assert_eq!(fs::read_dir(dir.path())?.count(), 0);
+    Ok(())
+}
+
+fn assert_fails_when(alter: impl FnOnce(&Graph, &mut Memory)) -> Result<()> {
+    let dir = TempDir::new()?;
+    let cluster = cluster(dir.path(), alter)?;
+    let output =
+        bench(&cluster, &dir.path().join("logs"), "--phases throughput --edges-per-second 0")?;
+    let report = json(&output)?;
+    assert!(report["batches_wrong"].as_u64() > Some(0), "{report}");
+    assert!(report["batches_per_s"].is_null() && !output.status.success());
+    Ok(())
+}
+
+#[test]
+fn one_wrong_bit_in_one_row_fails_the_run() -> Result<()> {
+    assert_fails_when(|graph, arrays| {
+        let hub = graph.id(graph.hub(u64::MAX));
+        let row = arrays.ids.iter().take_while(|&&id| id != hub).count();
+        arrays.x[row * SPEC.row_bytes() + 4] ^= 1;
+    })
+}
+
+#[test]
+fn one_wrong_neighbor_fails_the_run() -> Result<()> {
+    assert_fails_when(|graph, arrays| {
+        let hub = graph.id(graph.hub(u64::MAX));
+        let edge = arrays.dst.iter().take_while(|&&id| id == hub).count();
+        arrays.dst[edge] = hub;
+    })
+}
+
+#[test]
+fn runs_in_roles_follow_one_another_and_are_checked_in_shares() -> Result<()> {
+    let dir = TempDir::new()?;
+    let cluster = cluster(dir.path(), |_, _| ())?;
+    let (logs, out) = (dir.path().join("logs"), dir.path().join("out"));
+    assert_all_right(&json(&bench(
+        &cluster,
+        &logs.join("first"),
+        "--phases throughput --seeds hub --half-to-hub",
+    )?)?);
+
+    let port = Port::reserve(1)?;
+    let (conductor, second) = (port[0].address(), logs.join("second"));
+    let lead = format!(
+        "conductor --listen {conductor} --cluster {} --label second --writers 2 --seeds one-partition \
+         --phases throughput {WORKLOAD}",
+        cluster.address()
+    );
+    let roles =
+        ["trainer", "writer", "trainer", "writer"].map(|role| format!("{role} --join {conductor}"));
+    let start = |role| shoal(&format!("bench {role} --logs {}", second.display())).spawn();
+    for mut role in roles.into_iter().chain([lead]).map(start).collect::<Result<Vec<_>, _>>()? {
+        assert!(role.wait()?.success());
+    }
+
+    let report = |logs: &Path| -> Result<Value> {
+        shoal(&format!("bench report --logs {} --out {}", logs.display(), out.display()))
+            .status()?;
+        Ok(serde_json::from_slice(&fs::read(out.join("second.json"))?)?)
+    };
+    for share in ["1/2", "2/2"] {
+        assert!(
+            shoal(&format!("bench check --share {share} --logs {}", logs.display()))
+                .status()?
+                .success()
+        );
+    }
+    assert_all_right(&report(&logs)?);
+    assert!(fs::read_to_string(out.join("second.csv"))?.contains("\nthroughput,1,"));
+    // Alone, the second run lacks the first one's writes.
+    assert!(report(&second)?["batches_wrong"].as_u64() > Some(0));
+    Ok(())
+}
+
+#[test]
+fn generated_files_hold_the_graph_that_the_oracle_expects() -> Result<()> {
+    let dir = TempDir::new()?;
+    let out = dir.path().display();
+    let generate =
+        format!("generate payments --nodes 3000 --edges 30000 --dim 8 --seed 5 --out {out}");
+    assert!(shoal(&generate).status()?.success());
+    assert!(String::from_utf8(shoal(&generate).output()?.stderr)?.contains("is not empty"));
+
+    let cluster = Cluster::start(Plan::new(SHOAL, dir.path().join("cluster"), 1))?;
+    let import =
+        format!("import --cluster {} --nodes {out}/nodes --edges {out}/edges", cluster.address());
+    assert!(shoal(&import).status()?.success());
+    assert_all_right(&json(&bench(&cluster, &dir.path().join("logs"), "--phases throughput")?)?);
+    Ok(())
+}
