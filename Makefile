@@ -20,6 +20,9 @@ build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .ve
 	install -C $(OUT)/shoal $(BIN)/shoal
 	install -C $(OUT)/libshoal_python.$(DYLIB) python/shoal/_native.abi3.so
 
+demo: build ## Start five servers, stream writes, feed Python trainers, and check every batch
+	$(BIN)/shoal bench --size S --label demo --python $(BIN)/python --phases throughput,waits --duration 10s
+
 test: test-rust test-python ## Run every test
 
 test-rust: ## With cargo-nextest, which is faster, if it is installed

@@ -17,7 +17,7 @@ mod native {
     use crate::{
         client::{Client, Snapshot, Source},
         loader::Loader,
-        results::Buffer,
+        results::{Buffer, digest},
     };
 
     #[pymodule_export]

@@ -4,17 +4,19 @@ use std::any::Any;
 use std::ops::DerefMut;
 use std::time::Duration;
 
+use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict};
 use shoal_client::{Batch, Lag, Rows, Stats};
+use shoal_oracle::Parts;
 
 /// Bytes that NumPy can lay an array over. The array, and any tensor over it, keeps them alive.
 #[pyclass(frozen, module = "shoal._native")]
 pub struct Buffer {
     address: usize,
     bytes: usize,
-    /// Never read or written again from Rust, so Python is free to do both.
-    _owner: Box<dyn Any + Send + Sync>,
+    /// Rust never writes to it again, and reads it only for [`digest`].
+    owner: Box<dyn Any + Send + Sync>,
 }
 
 impl Buffer {
@@ -22,7 +24,11 @@ impl Buffer {
         let mut owner = Box::new(owner);
         let elements: &mut [T] = &mut owner;
         let bytes = size_of_val(elements);
-        Self { address: elements.as_mut_ptr().expose_provenance(), bytes, _owner: owner }
+        Self { address: elements.as_mut_ptr().expose_provenance(), bytes, owner }
+    }
+
+    fn of_a_batch<T: 'static>(&self) -> PyResult<&shoal_client::Buffer<T>> {
+        self.owner.downcast_ref().ok_or_else(|| PyTypeError::new_err("not a batch's buffer"))
     }
 }
 
@@ -37,6 +43,25 @@ impl Buffer {
         interface.set_item("data", (self.address, read_only))?;
         Ok(interface)
     }
+}
+
+/// The oracle's digest of a batch as Python holds it, for `shoal bench --python`.
+#[pyfunction]
+pub fn digest(
+    n_id: &Buffer,
+    edge_index: &Buffer,
+    x: &Buffer,
+    num_sampled_nodes: Vec<usize>,
+    num_sampled_edges: Vec<usize>,
+) -> PyResult<u64> {
+    let parts = Parts {
+        n_id: n_id.of_a_batch::<i64>()?,
+        edge_index: edge_index.of_a_batch::<i64>()?,
+        x: x.of_a_batch::<u8>()?,
+        num_sampled_nodes: &num_sampled_nodes,
+        num_sampled_edges: &num_sampled_edges,
+    };
+    Ok(shoal_oracle::digest(&parts).0)
 }
 
 pub fn batch(py: Python, batch: Batch) -> PyResult<Bound<PyDict>> {

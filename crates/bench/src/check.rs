@@ -153,7 +153,7 @@ fn judge(run: &Run, share: Share, graph: &Graph, oracle: &Oracle) -> Result<Verd
     let wrong = batches.par_iter().filter_map(|&(rank, phase, number, held)| {
         let mut ids = seeds[&rank].ids(graph, number);
         ids.truncate(phase.seeds());
-        let right = oracle.sample(held.epoch, &ids, &FANOUTS, seeds[&rank].seed(number));
+        let right = oracle.sample(held.epoch, &ids, &FANOUTS, held.seed);
         bar.inc(1);
         let difference = match right {
             Ok(right) if right.digest().0 == held.digest => return None,

@@ -105,7 +105,7 @@ pub struct TrainerPhase {
 /// One batch that a trainer wanted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attempt {
-    /// Gives its seeds and its seed.
+    /// Gives its seeds.
     pub number: u64,
     /// When it was wanted.
     pub due: Moment,
@@ -133,6 +133,7 @@ pub enum Outcome {
 #[allow(missing_docs, reason = "the fields are a batch's own")]
 pub struct Held {
     pub epoch: u64,
+    pub seed: u64,
     pub digest: u64,
     pub lag: Duration,
     pub nodes: u64,

@@ -1,5 +1,6 @@
 //! What a run is to do.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -140,6 +141,8 @@ pub struct Plan {
     pub spec: Spec,
     /// Trainer processes.
     pub trainers: u32,
+    /// The Python in which trainers take their batches from a loader, if they do.
+    pub python: Option<PathBuf>,
     /// Watcher processes.
     pub watchers: u32,
     /// `None` for a run without writes.

@@ -86,9 +86,14 @@ impl Seeds {
         })
     }
 
-    /// The seeds of the batch with this number. A pass leaves out what does not fill a batch.
+    /// A pass leaves out what does not fill a batch.
+    pub fn batches_per_pass(&self) -> u64 {
+        self.len / self.batch_size
+    }
+
+    /// The seeds of the batch with this number.
     pub fn ids(&self, graph: &Graph, batch: u64) -> Vec<i64> {
-        let per_pass = self.len / self.batch_size;
+        let per_pass = self.batches_per_pass();
         let pass = Shuffle::new(self.len, derive(self.key, batch / per_pass));
         let first = batch % per_pass * self.batch_size;
         (first..first + self.batch_size)

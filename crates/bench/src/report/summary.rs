@@ -9,7 +9,8 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { label, graph, nodes, edges, dim, seed, servers, trainers, .. } = self;
         writeln!(f, "{label}: {graph}, {nodes} nodes, {edges} edges, {dim} floats, seed {seed}")?;
-        write!(f, "{servers} servers, {trainers} trainers, ")?;
+        let python = if self.python { " in Python" } else { "" };
+        write!(f, "{servers} servers, {trainers} trainers{python}, ")?;
         serde::Serialize::serialize(&self.seeds, &mut *f)?;
         writeln!(f, " seeds")?;
         self.phases.iter().try_for_each(|phase| write!(f, "\n{phase}"))?;

@@ -1,6 +1,7 @@
 //! The processes that join a conductor. Each runs until the run is over, and leaves its log.
 
 mod pool;
+mod python;
 mod session;
 mod trainer;
 mod usage;

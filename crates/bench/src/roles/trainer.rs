@@ -14,6 +14,7 @@ use shoal_client::{Batch, Call, Client, Sample};
 use shoal_oracle::{Parts, digest};
 use shoal_workload::{Graph, Seeds};
 
+use super::python::Python;
 use super::session::Session;
 use super::{pool, usage};
 use crate::link::{News, Role};
@@ -35,7 +36,11 @@ pub fn train(conductor: &str, home: Option<u32>, logs: &Path) -> Result<()> {
     let seeds = Seeds::new(&graph, &pool, BATCH_SIZE, plan.trainer_key(rank))
         .context("no account is left for this trainer: use fewer trainers, or another --home")?;
 
-    let mut trainer = Trainer { session: &session, client, graph, seeds, first_number: 0 };
+    let source = match &plan.python {
+        Some(python) => Source::Python(Mutex::new(Python::start(python, plan)?)),
+        None => Source::Client(client),
+    };
+    let mut trainer = Trainer { session: &session, source, graph, seeds, first_number: 0 };
     let mut phases = Vec::new();
     session.follow(|phase| {
         let log = trainer.play(phase);
@@ -48,9 +53,15 @@ pub fn train(conductor: &str, home: Option<u32>, logs: &Path) -> Result<()> {
     Log::Trainer(TrainerLog { rank, pool, phases }).save(plan.run, logs)
 }
 
+enum Source {
+    Client(Client),
+    /// One thread asks it, since the batches in flight are its loader's.
+    Python(Mutex<Python>),
+}
+
 struct Trainer<'a> {
     session: &'a Session,
-    client: Client,
+    source: Source,
     graph: Graph,
     seeds: Seeds,
     /// The number of the current phase's first batch.
@@ -60,22 +71,30 @@ struct Trainer<'a> {
 impl Trainer<'_> {
     fn play(&mut self, phase: &Phase) -> TrainerPhase {
         let in_flight = match phase.kind {
-            PhaseKind::Throughput | PhaseKind::Barrier | PhaseKind::Waits => IN_FLIGHT,
+            PhaseKind::Throughput | PhaseKind::Barrier | PhaseKind::Waits => self.threads(),
             PhaseKind::Overload => OVERLOAD_IN_FLIGHT,
             PhaseKind::OneBatch | PhaseKind::OneSeed => u64::from(self.session.part.rank == 0),
             PhaseKind::Writes => 0,
         };
         let (turns, log) = (AtomicU64::new(0), Mutex::default());
+        let mut pids = vec![std::process::id()];
+        if let Source::Python(python) = &self.source {
+            pids.push(python.lock().pid());
+        }
         let usage = thread::scope(|scope| {
             for _ in 0..in_flight {
                 scope.spawn(|| {
                     while self.take_turn(phase, turns.fetch_add(1, Ordering::Relaxed), &log) {}
                 });
             }
-            usage::during(phase, self.session, &[std::process::id()])
+            usage::during(phase, self.session, &pids)
         });
         self.first_number += turns.into_inner();
         TrainerPhase { usage, ..log.into_inner() }
+    }
+
+    fn threads(&self) -> u64 {
+        if matches!(self.source, Source::Python(_)) { 1 } else { IN_FLIGHT }
     }
 
     /// Waits until the phase's batch `turn` is due, and says when that was. `None` if it never is.
@@ -83,7 +102,7 @@ impl Trainer<'_> {
         let Session { part, clock, .. } = self.session;
         if phase.kind == PhaseKind::Barrier {
             // As with a loader that fetches ahead, a batch may begin once there is room for it.
-            self.session.wait_for_steps((turn + 1).saturating_sub(IN_FLIGHT), phase.ends);
+            self.session.wait_for_steps((turn + 1).saturating_sub(self.threads()), phase.ends);
         }
         let place = turn * u64::from(part.plan.trainers) + u64::from(part.rank);
         let due = match phase.rate {
@@ -95,6 +114,25 @@ impl Trainer<'_> {
 
     /// Gets one batch, unless the phase is over.
     fn take_turn(&self, phase: &Phase, turn: u64, log: &Mutex<TrainerPhase>) -> bool {
+        let attempt = match &self.source {
+            Source::Client(client) => self.call(client, phase, turn, log),
+            Source::Python(python) => self.load(&mut python.lock(), phase, turn, log),
+        };
+        let Some(attempt) = attempt else { return false };
+        if matches!(attempt.outcome, Outcome::Failed) && phase.rate.is_none() {
+            self.session.clock.sleep_until(attempt.asked + REST_AFTER_ERROR);
+        }
+        log.lock().attempts.push(attempt);
+        true
+    }
+
+    fn call(
+        &self,
+        client: &Client,
+        phase: &Phase,
+        turn: u64,
+        log: &Mutex<TrainerPhase>,
+    ) -> Option<Attempt> {
         let number = self.first_number + turn;
         let mut seeds = self.seeds.ids(&self.graph, number);
         seeds.truncate(phase.seeds());
@@ -104,18 +142,16 @@ impl Trainer<'_> {
             seed: self.seeds.seed(number),
             features: true,
         };
-        let Some(due) = self.wait_for(phase, turn) else { return false };
+        let due = self.wait_for(phase, turn)?;
 
         let Session { part, clock, .. } = self.session;
         let asked = clock.now();
         let deadline =
             if phase.kind == PhaseKind::Overload { due } else { asked } + part.plan.timeout;
         let call = Call { timeout: Some(deadline - asked), ..Call::default() };
-        let answer = (asked < deadline).then(|| self.client.sample(&sample, &call));
+        let answer = (asked < deadline).then(|| client.sample(&sample, &call));
         let done = clock.now();
-        if phase.kind == PhaseKind::Barrier {
-            self.session.tell(&News::Arrived(turn));
-        }
+        self.arrive(phase, turn);
 
         let outcome = match answer {
             Some(Ok(batch)) => {
@@ -125,23 +161,45 @@ impl Trainer<'_> {
                         *log.bytes_by_server.entry(server.0).or_default() += bytes;
                     }
                 }
-                Outcome::Held(summarize(&batch))
+                Outcome::Held(summarize(&batch, sample.seed))
             }
-            Some(Err(error)) => {
-                log.lock().first_error.get_or_insert_with(|| error.to_string());
-                if phase.rate.is_none() {
-                    clock.sleep_until(asked + REST_AFTER_ERROR);
-                }
-                Outcome::Failed
-            }
+            Some(Err(error)) => failed(&error, log),
             None => Outcome::Skipped,
         };
-        log.lock().attempts.push(Attempt { number, due, asked, done, outcome });
-        true
+        Some(Attempt { number, due, asked, done, outcome })
+    }
+
+    fn load(
+        &self,
+        python: &mut Python,
+        phase: &Phase,
+        turn: u64,
+        log: &Mutex<TrainerPhase>,
+    ) -> Option<Attempt> {
+        let due = self.wait_for(phase, turn)?;
+        let asked = self.session.clock.now();
+        let (number, answer) = python.take(&self.graph, &self.seeds);
+        self.arrive(phase, turn);
+        let (done, outcome) = match answer {
+            Ok((waited, held)) => (asked + waited, Outcome::Held(held)),
+            Err(error) => (self.session.clock.now(), failed(&error, log)),
+        };
+        Some(Attempt { number, due, asked, done, outcome })
+    }
+
+    fn arrive(&self, phase: &Phase, turn: u64) {
+        if phase.kind == PhaseKind::Barrier {
+            self.session.tell(&News::Arrived(turn));
+        }
     }
 }
 
-fn summarize(batch: &Batch) -> Held {
+fn failed(error: &impl ToString, log: &Mutex<TrainerPhase>) -> Outcome {
+    log.lock().first_error.get_or_insert_with(|| error.to_string());
+    Outcome::Failed
+}
+
+fn summarize(batch: &Batch, seed: u64) -> Held {
     let lag = batch.lag();
     let parts = Parts {
         n_id: &batch.n_id,
@@ -152,6 +210,7 @@ fn summarize(batch: &Batch) -> Held {
     };
     Held {
         epoch: batch.epoch.0,
+        seed,
         digest: digest(&parts).0,
         lag,
         nodes: batch.n_id.len() as u64,

@@ -1,6 +1,7 @@
 //! The arguments that say what a run asks of the cluster. The defaults are the reference workload.
 
 use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
@@ -37,6 +38,9 @@ pub struct Workload {
     /// Trainer processes [default: 5, 16 or 200, by --size].
     #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
     trainers: Option<u32>,
+    /// Have each trainer take its batches from a `shoal.Loader` in this Python.
+    #[arg(long, value_name = "PATH")]
+    python: Option<PathBuf>,
     /// Where trainers take their seeds from.
     #[arg(long, default_value = "shuffled")]
     seeds: SeedKind,
@@ -96,6 +100,12 @@ impl Workload {
             "--cache-percent must be from 0 to 100"
         );
 
+        let lone_or_many = [PhaseKind::OneBatch, PhaseKind::OneSeed, PhaseKind::Overload];
+        ensure!(
+            self.python.is_none() || !self.phases.iter().any(|kind| lone_or_many.contains(kind)),
+            "a loader always has two full batches in flight: leave out --python, or those phases"
+        );
+
         let (edges_per_second, per_second) = self.size.write_rates();
         let edges_a_write = self.edges_per_second.unwrap_or(edges_per_second).div_ceil(per_second);
         let mix = WriteMix { half_to_hub: self.half_to_hub, ..WriteMix::with_edges(edges_a_write) };
@@ -118,6 +128,7 @@ impl Workload {
             cluster: String::new(),
             spec,
             trainers: self.trainers.unwrap_or(self.size.processes().1),
+            python: self.python.clone(),
             watchers: 0,
             writes: (edges_a_write > 0).then_some(Writes {
                 writers: self.writers,
