@@ -88,11 +88,15 @@ pub enum Command {
         name: String,
         /// An epoch that is still readable.
         epoch: Epoch,
+        /// Drawn at random for the call, and the same in every copy of it.
+        nonce: u64,
     },
     /// Forgets a pin, if it exists.
     Unpin {
         /// The pin's name.
         name: String,
+        /// Drawn at random for the call, and the same in every copy of it.
+        nonce: u64,
     },
     /// Says from which epochs a server's replicas would restart, so that the log can be cut.
     Checkpointed {

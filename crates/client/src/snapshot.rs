@@ -56,7 +56,8 @@ impl Client {
 
     /// Lets go of a pin, if there is one of this name.
     pub fn unpin(&self, name: &str, call: &Call) -> Result<(), Error> {
-        let request = proto::UnpinRequest { name: checked_name("a pin's name", name)? };
+        let name = checked_name("a pin's name", name)?;
+        let request = proto::UnpinRequest { name, nonce: getrandom::u64().ok() };
         self.ask(self.deadline(call), request, async |mut graph, request| {
             graph.unpin(request).await
         })
@@ -94,7 +95,7 @@ impl Snapshot {
     /// Keeps this epoch readable, across restarts, until the name is unpinned.
     pub fn pin(&self, name: &str, call: &Call) -> Result<(), Error> {
         let name = checked_name("a pin's name", name)?;
-        let request = proto::PinRequest { name, epoch: self.epoch.0 };
+        let request = proto::PinRequest { name, epoch: self.epoch.0, nonce: getrandom::u64().ok() };
         let deadline = self.client.deadline(call);
         self.client
             .ask(deadline, request, async |mut graph, request| graph.pin(request).await)

@@ -6,6 +6,7 @@
 
 mod import;
 mod moves;
+mod pins;
 mod roster;
 
 use std::collections::BTreeSet;
@@ -15,7 +16,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_graph::{Epoch, Position};
 use shoal_protocol::ServerId;
-use shoal_protocol::limits::MAX_NAME_BYTES;
 
 use crate::keys::Keys;
 use crate::retention::{Ages, Checkpoints};
@@ -30,8 +30,6 @@ const COMMIT_WINDOW: Duration = Duration::from_secs(60);
 /// The most that one entry advances time, so that a leader's pause expires nothing.
 const MAX_STEP: Duration = Duration::from_secs(2);
 
-const MAX_PINS: usize = 1_000;
-
 /// The whole catalog, as a member holds it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -41,6 +39,7 @@ pub struct Catalog {
     keys: Keys,
     ages: Ages,
     checkpoints: Checkpoints,
+    decided: pins::Decided,
 }
 
 impl Catalog {
@@ -91,8 +90,8 @@ impl Catalog {
                 self.commit_import(*graph, partitions, *edges)
             }
             Command::AbortImport(graph) => self.abort_import(*graph),
-            Command::Pin { name, epoch } => self.pin(name, *epoch),
-            Command::Unpin { name } => self.unpin(name),
+            Command::Pin { name, epoch, nonce } => self.once(*nonce, |this| this.pin(name, *epoch)),
+            Command::Unpin { name, nonce } => self.once(*nonce, |this| this.unpin(name)),
             Command::Checkpointed { by, checkpoints } => self.checkpointed(*by, checkpoints),
             Command::BeginMove { partition, from, to } => self.begin_move(*partition, *from, *to),
             Command::CancelMove { partition, moving } => self.cancel_move(*partition, *moving),
@@ -130,39 +129,6 @@ impl Catalog {
         let partitions = commit.partitions.clone();
         record.writes.push(WriteRecord { write: commit.write, position: ack.position, partitions });
         Ok(ack)
-    }
-
-    fn pin(&mut self, name: &str, epoch: Epoch) -> Verdict {
-        self.require_graph()?;
-        let (pins, newest) = (&self.state.layout.pins, self.state.newest());
-        match pins.get(name) {
-            Some(&pinned) if pinned == epoch => return Ok(Outcome::Done),
-            Some(pinned) => {
-                return invalid(format!("{name:?} already pins epoch {pinned}; unpin it first"));
-            }
-            None => {}
-        }
-        if name.is_empty() || name.len() > MAX_NAME_BYTES {
-            return invalid(format!("a pin's name must have from 1 to {MAX_NAME_BYTES} bytes"));
-        }
-        if pins.len() >= MAX_PINS {
-            return invalid(format!("there are already {MAX_PINS} pins; unpin one first"));
-        }
-        if epoch < Epoch::IMPORT || epoch > newest {
-            return invalid(format!("epoch {epoch} does not exist; the newest is {newest}"));
-        }
-        if self.state.is_expired(epoch) {
-            return Err(Refusal::Expired(epoch));
-        }
-        self.edit().pins.insert(name.to_owned(), epoch);
-        Ok(Outcome::Done)
-    }
-
-    fn unpin(&mut self, name: &str) -> Verdict {
-        if self.state.layout.pins.contains_key(name) {
-            self.edit().pins.remove(name);
-        }
-        Ok(Outcome::Done)
     }
 
     /// The layout, to be changed. Call it only once the command is known to be accepted.

@@ -1,8 +1,9 @@
 //! Servers joining, starting, falling silent and leaving.
 
 use shoal_protocol::ServerId;
+use shoal_protocol::limits::MAX_NAME_BYTES;
 
-use super::{Catalog, MAX_NAME_BYTES, invalid};
+use super::{Catalog, invalid};
 use crate::placement::REPLICAS;
 use crate::{ClusterId, Incarnation, Outcome, Receipt, Refusal, Server, Standing, Verdict};
 

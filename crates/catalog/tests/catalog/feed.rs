@@ -25,7 +25,7 @@ fn a_mirror_follows_through_writes_pins_and_cuts() {
         let epoch = rig.write(round % 2);
         follow(&mut prompt, rig.state());
         if round % 7 == 0 {
-            rig.must(Command::Pin { name: round.to_string(), epoch });
+            rig.must(Command::Pin { name: round.to_string(), epoch, nonce: round.into() });
             (0..2).for_each(|partition| rig.checkpoint(partition, &[0, 1, 2, 3, 4], epoch));
         }
         rig.wait(30);

@@ -8,7 +8,13 @@ use shoal_graph::{Epoch, PartitionId};
 use crate::rig::{RETENTION, Rig};
 
 fn pin(rig: &mut Rig, name: &str, epoch: Epoch) -> Verdict {
-    rig.send(Command::Pin { name: name.into(), epoch })
+    rig.send(Command::Pin { name: name.into(), epoch, nonce: rig.state().revision })
+}
+
+fn unpin(rig: &mut Rig, name: &str) -> Command {
+    let command = Command::Unpin { name: name.into(), nonce: rig.state().revision };
+    rig.must(command.clone());
+    command
 }
 
 #[test]
@@ -45,10 +51,20 @@ fn a_pin_either_holds_or_is_refused() {
     assert!(pin(&mut rig, "early", early).is_ok() && pin(&mut rig, "again", early).is_ok());
     assert!(matches!(pin(&mut rig, "early", Epoch(4)), Err(Refusal::Invalid(_))));
     assert!(matches!(pin(&mut rig, "future", Epoch(5)), Err(Refusal::Invalid(_))));
-    rig.must(Command::Unpin { name: "early".into() });
+    unpin(&mut rig, "early");
     assert_eq!(rig.state().pinned(), [early]);
-    rig.must(Command::Unpin { name: "again".into() });
+    unpin(&mut rig, "again");
     assert_eq!(pin(&mut rig, "early", early), Err(Refusal::Expired(early)));
+}
+
+#[test]
+fn a_late_copy_of_an_unpin_leaves_the_next_pin_alone() {
+    let mut rig = Rig::imported(5, 5);
+    pin(&mut rig, "run", Epoch::IMPORT).unwrap();
+    let copy = unpin(&mut rig, "run");
+    pin(&mut rig, "run", Epoch::IMPORT).unwrap();
+    rig.must(copy);
+    assert_eq!(rig.state().pinned(), [Epoch::IMPORT]);
 }
 
 #[test]

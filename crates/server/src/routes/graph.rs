@@ -22,18 +22,19 @@ impl Graph for Server {
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
-        let (deadline, PinRequest { name, epoch }) = (deadline(&request), request.into_inner());
-        let command = Command::Pin { name: checked(name)?, epoch: Epoch(epoch) };
+        let (deadline, PinRequest { name, epoch, nonce }) =
+            (deadline(&request), request.into_inner());
+        let nonce = nonce.unwrap_or_else(rand::random);
+        let command = Command::Pin { name: checked(name)?, epoch: Epoch(epoch), nonce };
         self.proposer.propose(command, deadline).await.map_err(Error::from)?;
         Ok(Response::new(PinReply {}))
     }
 
     async fn unpin(&self, request: Request<UnpinRequest>) -> Result<Response<UnpinReply>, Status> {
-        let (deadline, UnpinRequest { name }) = (deadline(&request), request.into_inner());
-        self.proposer
-            .propose(Command::Unpin { name: checked(name)? }, deadline)
-            .await
-            .map_err(Error::from)?;
+        let (deadline, UnpinRequest { name, nonce }) = (deadline(&request), request.into_inner());
+        let command =
+            Command::Unpin { name: checked(name)?, nonce: nonce.unwrap_or_else(rand::random) };
+        self.proposer.propose(command, deadline).await.map_err(Error::from)?;
         Ok(Response::new(UnpinReply {}))
     }
 

@@ -1,0 +1,71 @@
+//! Pins, which keep an epoch readable past the horizon.
+//!
+//! Pinning and unpinning undo each other, so a copy of one that waited out a pause must not act again:
+//! a late unpin would let go of the next pin of that name. Each call has a nonce, and is decided once.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use shoal_graph::Epoch;
+use shoal_protocol::limits::MAX_NAME_BYTES;
+
+use super::{Catalog, invalid};
+use crate::{Outcome, Refusal, Verdict};
+
+const MAX_PINS: usize = 1_000;
+const CALLS_REMEMBERED: usize = 4_096;
+
+/// The latest calls' nonces and verdicts, oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Decided(VecDeque<(u64, Verdict)>);
+
+impl Catalog {
+    pub(super) fn once(
+        &mut self,
+        nonce: u64,
+        decide: impl FnOnce(&mut Self) -> Verdict,
+    ) -> Verdict {
+        if let Some((_, verdict)) = self.decided.0.iter().find(|(known, _)| *known == nonce) {
+            return verdict.clone();
+        }
+        let verdict = decide(self);
+        if self.decided.0.len() == CALLS_REMEMBERED {
+            self.decided.0.pop_front();
+        }
+        self.decided.0.push_back((nonce, verdict.clone()));
+        verdict
+    }
+
+    pub(super) fn pin(&mut self, name: &str, epoch: Epoch) -> Verdict {
+        self.require_graph()?;
+        let (pins, newest) = (&self.state.layout.pins, self.state.newest());
+        match pins.get(name) {
+            Some(&pinned) if pinned == epoch => return Ok(Outcome::Done),
+            Some(pinned) => {
+                return invalid(format!("{name:?} already pins epoch {pinned}; unpin it first"));
+            }
+            None => {}
+        }
+        if name.is_empty() || name.len() > MAX_NAME_BYTES {
+            return invalid(format!("a pin's name must have from 1 to {MAX_NAME_BYTES} bytes"));
+        }
+        if pins.len() >= MAX_PINS {
+            return invalid(format!("there are already {MAX_PINS} pins; unpin one first"));
+        }
+        if epoch < Epoch::IMPORT || epoch > newest {
+            return invalid(format!("epoch {epoch} does not exist; the newest is {newest}"));
+        }
+        if self.state.is_expired(epoch) {
+            return Err(Refusal::Expired(epoch));
+        }
+        self.edit().pins.insert(name.to_owned(), epoch);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn unpin(&mut self, name: &str) -> Verdict {
+        if self.state.layout.pins.contains_key(name) {
+            self.edit().pins.remove(name);
+        }
+        Ok(Outcome::Done)
+    }
+}
