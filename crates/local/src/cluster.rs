@@ -42,7 +42,7 @@ pub struct Cluster {
     children: Vec<Option<Child>>,
     /// By id. Added to this process's own.
     environments: Vec<Vec<(OsString, OsString)>>,
-    _ports: Vec<Port>,
+    ports: Vec<Port>,
 }
 
 impl Cluster {
@@ -62,7 +62,7 @@ impl Cluster {
         let advertise = if plan.advertise.is_empty() { &listen } else { &plan.advertise };
         let layout = Layout::new(&plan.program, &plan.dir, &listen, advertise, &plan.settings);
         let children = layout.servers.iter().map(|_| None).collect();
-        Ok(Self { plan, layout, children, environments: Vec::new(), _ports: ports })
+        Ok(Self { plan, layout, children, environments: Vec::new(), ports })
     }
 
     /// Gives each server more environment variables, from its next start.
@@ -146,6 +146,16 @@ impl Cluster {
         self.layout.servers[id].pid = child.id();
         self.children[id] = Some(child);
         self.layout.write(&self.plan.dir)
+    }
+
+    /// Starts one more server, which is not in the founding list, and gives its id. It is not yet ready.
+    pub fn add(&mut self) -> Result<usize, Error> {
+        let (id, port) = (self.children.len(), Port::reserve(1)?.remove(0));
+        let (Plan { program, dir, settings, .. }, address) = (&self.plan, port.address());
+        self.layout.add(program, dir, &address, &address, settings);
+        self.children.push(None);
+        self.ports.push(port);
+        self.restart(id).map(|()| id)
     }
 
     /// Kills whatever runs, starts every server, and returns when all are ready.

@@ -51,25 +51,44 @@ impl Layout {
         advertise: &[String],
         settings: &[String],
     ) -> Self {
-        let address = advertise.join(",");
-        let server = |(id, (listen, advertise)): (usize, (&String, &String))| {
-            let data = dir.join(format!("server-{id}"));
-            let mut command = vec![program.to_string_lossy().into_owned()];
-            let folder = data.to_string_lossy();
-            command.extend(
-                ["serve", "--listen", listen, "--data", &folder, "--cluster", &address]
-                    .map(String::from),
-            );
-            if advertise != listen {
-                command.extend(["--advertise".to_owned(), advertise.clone()]);
-            }
-            command.extend_from_slice(settings);
-            let metrics = format!("http://{listen}/metrics");
-            let log = data.with_extension("log");
-            Server { id, pid: 0, address: listen.clone(), metrics, data, command, log }
-        };
-        let servers = listen.iter().zip(advertise).enumerate().map(server).collect();
-        Self { address, servers }
+        let mut layout = Self { address: advertise.join(","), servers: Vec::new() };
+        for (listen, advertise) in listen.iter().zip(advertise) {
+            layout.add(program, dir, listen, advertise, settings);
+        }
+        layout
+    }
+
+    /// Lays out the next server.
+    pub(crate) fn add(
+        &mut self,
+        program: &Path,
+        dir: &Path,
+        listen: &str,
+        advertise: &str,
+        settings: &[String],
+    ) {
+        let id = self.servers.len();
+        let data = dir.join(format!("server-{id}"));
+        let mut command = vec![program.to_string_lossy().into_owned()];
+        let folder = data.to_string_lossy();
+        command.extend(
+            ["serve", "--listen", listen, "--data", &folder, "--cluster", &self.address]
+                .map(String::from),
+        );
+        if advertise != listen {
+            command.extend(["--advertise", advertise].map(String::from));
+        }
+        command.extend_from_slice(settings);
+        let (metrics, log) = (format!("http://{listen}/metrics"), data.with_extension("log"));
+        self.servers.push(Server {
+            id,
+            pid: 0,
+            address: listen.to_owned(),
+            metrics,
+            data,
+            command,
+            log,
+        });
     }
 
     /// Reads the layout of the cluster in `dir`, if it holds one.
