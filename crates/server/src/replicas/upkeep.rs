@@ -15,7 +15,8 @@ use super::Replicas;
 use super::slot::Slot;
 
 const TICK: Duration = Duration::from_millis(500);
-/// A write is in a checkpoint about this long after its commit, so a restart replays no more.
+/// A write is in a checkpoint about this long after its commit, so a restart replays no more. With a
+/// shorter retention time, it is there when its epoch has expired.
 const CHECKPOINT_AGE: Duration = Duration::from_secs(60);
 const COMPACTION_BYTES_PER_S: u64 = 128 << 20;
 const COMPACTION_RETRY: Duration = Duration::from_secs(2);
@@ -49,9 +50,9 @@ impl Replicas {
 
     fn needs_compaction(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
         let (applied, checkpointed) = (replica.applied(), replica.checkpointed());
-        let is_old = |at| state.now.since(at) >= CHECKPOINT_AGE;
+        let is_old = |epoch, at| epoch < state.horizon || state.now.since(at) >= CHECKPOINT_AGE;
         let mut old =
-            state.log.after(checkpointed).take_while(|r| r.epoch <= applied && is_old(r.at));
+            state.log.after(checkpointed).take_while(|r| r.epoch <= applied && is_old(r.epoch, r.at));
         // The catalog knows the imported manifest by its digest, so that one is never rewritten.
         applied > Epoch::IMPORT
             && (replica.wants_compaction()
