@@ -110,8 +110,8 @@ impl fmt::Display for Report {
         writeln!(f, "\n{} faults were inflicted, over {} seeds.", self.faults, self.runs.len())?;
         writeln!(
             f,
-            "{} reads were checked, with {} rows from caches; {} failed.",
-            figures.reads_checked, figures.rows_from_cache, figures.reads_failed
+            "{} reads were checked, with {} rows from caches; {} were unavailable.",
+            figures.reads_checked, figures.rows_from_cache, figures.reads_unavailable
         )?;
         writeln!(
             f,

@@ -20,6 +20,9 @@ use crate::{Fault, Record};
 
 /// Short, so that epochs expire and logs are cut many times in a run.
 const RETENTION: Duration = Duration::from_secs(5);
+/// One seed in ten has rows this wide. Its answers come in many chunks, and its writes amount to
+/// enough for segments to be folded, at the price of some gigabytes of disk.
+const WIDE_DIM: u32 = 256;
 /// The load runs undisturbed for so long before the first fault, and after each.
 const CALM: Duration = Duration::from_millis(500);
 
@@ -90,14 +93,15 @@ pub fn observe(
 
 /// The seed also chooses the rules, and how evenly partitions fall on servers.
 fn import(address: &str, seed: u64, servers: usize) -> anyhow::Result<Import> {
+    let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let mut import = Import {
-        graph: Spec { shape: Shape::Payments, nodes: 3000, edges: 20_000, dim: 8, seed },
+        graph: Spec { shape: Shape::Payments, nodes: 3000, edges: 20_000, dim, seed },
         directed: seed % 4 == 3,
         merge: seed % 7 >= 5,
         partitions: servers as u32 + (seed % 3) as u32,
         owners: Default::default(),
     };
-    let (contents, dim) = (import.contents()?, import.graph.dim);
+    let contents = import.contents()?;
     let x = contents.rows(import.graph.row_bytes());
     let Contents { src, dst, ids, .. } = contents;
     let source = Memory { ids, x, dim, dtype: Dtype::Float32, src, dst };

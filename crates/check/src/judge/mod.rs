@@ -75,8 +75,8 @@ pub struct Figures {
     pub reads_checked: u64,
     /// Rows among them that came from a cache.
     pub rows_from_cache: u64,
-    /// Reads that failed, rightly or not.
-    pub reads_failed: u64,
+    /// Reads that failed with `Unavailable`, rightly or not.
+    pub reads_unavailable: u64,
     /// Calls that had to fail for want of a majority, and did.
     pub calls_rightly_refused: u64,
     /// Writes that were acknowledged.
@@ -135,7 +135,7 @@ impl Figures {
     pub fn add(&mut self, other: &Self) {
         self.reads_checked += other.reads_checked;
         self.rows_from_cache += other.rows_from_cache;
-        self.reads_failed += other.reads_failed;
+        self.reads_unavailable += other.reads_unavailable;
         self.calls_rightly_refused += other.calls_rightly_refused;
         self.writes_acknowledged += other.writes_acknowledged;
         self.writes_sent_again += other.writes_sent_again;

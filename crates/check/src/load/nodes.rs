@@ -36,6 +36,11 @@ impl<'a> Nodes<'a> {
         [self.imported.as_slice(), &self.written.read()].concat()
     }
 
+    /// The imported nodes that are not hot.
+    pub fn cold(&self) -> &[i64] {
+        &self.imported[HOT..]
+    }
+
     /// A node that exists.
     pub fn any(&self, random: &mut impl Rng) -> i64 {
         let written = self.written.read();

@@ -17,7 +17,7 @@ use crate::record::{Ack, Attempt, Contents, Write};
 const MAX_PAUSE: Duration = Duration::from_millis(30);
 /// At the end, so long is spent on writes that are still in doubt.
 const SETTLING: Duration = Duration::from_secs(30);
-/// The edges of a large write. They are what makes replicas compact during a run.
+/// The edges of a large write.
 const BULK_EDGES: usize = 3000;
 
 pub struct Writer<'a> {
@@ -85,6 +85,9 @@ impl<'a> Writer<'a> {
     fn compose(&mut self, dangling: bool) -> Contents {
         let newcomer = (derive(self.load.seed, self.serial()) >> 1) as i64;
         let (nodes, random) = (&self.load.nodes, &mut self.random);
+        if !dangling && random.random_ratio(1, 30) {
+            return Contents { ids: nodes.cold().to_vec(), ..Contents::default() };
+        }
         let (edges, rows) = match random.random_range(0..100) {
             0 => (BULK_EDGES, 200),
             1..20 => (0, 1),
