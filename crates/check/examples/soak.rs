@@ -17,7 +17,8 @@ use shoal_local::{Cluster, Plan};
 use shoal_protocol::Dialer;
 use shoal_workload::{Graph, Shape, Spec};
 
-const M: Spec = Spec { shape: Shape::Payments, nodes: 5_000_000, edges: 100_000_000, dim: 64, seed: 0 };
+const M: Spec =
+    Spec { shape: Shape::Payments, nodes: 5_000_000, edges: 100_000_000, dim: 64, seed: 0 };
 const SERVERS: usize = 8;
 const SAMPLE_EVERY: Duration = Duration::from_secs(10);
 /// The pin is made when the writes have reached this epoch, so that it holds some of them.
@@ -26,13 +27,16 @@ const REPLAYED_BATCHES: u64 = 3;
 
 fn main() -> anyhow::Result<()> {
     let args: Vec<_> = std::env::args().skip(1).collect();
-    let [shoal, data, out, duration] = &args[..] else { bail!("usage: soak SHOAL DATA OUT DURATION") };
+    let [shoal, data, out, duration] = &args[..] else {
+        bail!("usage: soak SHOAL DATA OUT DURATION")
+    };
     let out = Path::new(out);
     fs::create_dir_all(out)?;
     let mut cluster = Cluster::start(Plan::new(shoal, data, SERVERS))?;
     let address = cluster.address().to_owned();
     let import = format!("import --generate payments --nodes {} --edges {}", M.nodes, M.edges);
-    let status = Command::new(shoal).args(import.split(' ')).args(["--cluster", &address]).status()?;
+    let status =
+        Command::new(shoal).args(import.split(' ')).args(["--cluster", &address]).status()?;
     ensure!(status.success(), "the import failed");
 
     let mut bench = Command::new(shoal)
@@ -50,9 +54,15 @@ fn main() -> anyhow::Result<()> {
             let (anonymous, resident) = (memory(&cluster, "RssAnon:"), memory(&cluster, "VmRSS:"));
             let (seconds, mapped) = (began.elapsed().as_secs(), resident.saturating_sub(anonymous));
             let disk: u64 = cluster.servers().iter().map(|server| disk(&server.data)).sum();
-            writeln!(csv, "{seconds},{},{},{anonymous},{mapped},{disk}", status.epoch, status.edges)?;
+            writeln!(
+                csv,
+                "{seconds},{},{},{anonymous},{mapped},{disk}",
+                status.epoch, status.edges
+            )?;
             if before.is_none() && status.epoch.0 >= PIN_FROM_EPOCH {
-                connect(&address)?.snapshot(At::Newest, &Call::default())?.pin("soak", &Call::default())?;
+                connect(&address)?
+                    .snapshot(At::Newest, &Call::default())?
+                    .pin("soak", &Call::default())?;
                 before = Some(pinned_bytes(&address)?);
             }
         }
@@ -80,7 +90,10 @@ fn main() -> anyhow::Result<()> {
 }
 
 fn connect(address: &str) -> anyhow::Result<Client> {
-    Ok(Client::connect(address, Options { timeout: Duration::from_secs(60), ..Options::default() })?)
+    Ok(Client::connect(
+        address,
+        Options { timeout: Duration::from_secs(60), ..Options::default() },
+    )?)
 }
 
 /// Every byte of some batches at the pinned epoch, through a client that has nothing cached.

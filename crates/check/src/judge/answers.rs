@@ -58,7 +58,7 @@ pub fn check(case: &mut Case, oracle: &Oracle) {
             }
             Err(failure) => {
                 let unavailable = matches!(failure.kind, Kind::Unavailable(_));
- case.verdict.figures.reads_unavailable += u64::from(unavailable);
+                case.verdict.figures.reads_unavailable += u64::from(unavailable);
                 if let Some(promise) = unjustified(case, oracle, read, failure) {
                     let what =
                         format!("{} at {:?} failed: {}", name(read), read.at, failure.message);

@@ -118,10 +118,13 @@ impl<'a> Reader<'a> {
                 Ok(result) => break Ok(result),
                 // The epoch came from servers that are cut off, or this process slept. Whoever
                 // calls it expired has newer ones.
-                Err(Stop::Failed(Error::EpochExpired(_))) if matches!(wanted, Wanted::Newest(_)) => {
+                Err(Stop::Failed(Error::EpochExpired(_)))
+                    if matches!(wanted, Wanted::Newest(_)) =>
+                {
                     let floor = steps.session.epoch.next();
                     (steps.session.floor, steps.session.epoch) = (floor, floor);
-                    outcome = steps.begin(ids, Wanted::Newest(floor)).and_then(|()| rest(&mut steps));
+                    outcome =
+                        steps.begin(ids, Wanted::Newest(floor)).and_then(|()| rest(&mut steps));
                 }
                 Err(Stop::Failed(error)) => break Err(error),
                 Err(Stop::SettleFor(epoch)) => {

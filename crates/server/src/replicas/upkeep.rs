@@ -51,8 +51,10 @@ impl Replicas {
     fn needs_compaction(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
         let (applied, checkpointed) = (replica.applied(), replica.checkpointed());
         let is_old = |epoch, at| epoch < state.horizon || state.now.since(at) >= CHECKPOINT_AGE;
-        let mut old =
-            state.log.after(checkpointed).take_while(|r| r.epoch <= applied && is_old(r.epoch, r.at));
+        let mut old = state
+            .log
+            .after(checkpointed)
+            .take_while(|r| r.epoch <= applied && is_old(r.epoch, r.at));
         // The catalog knows the imported manifest by its digest, so that one is never rewritten.
         applied > Epoch::IMPORT
             && (replica.wants_compaction()
