@@ -33,6 +33,12 @@ test-rust: ## With cargo-nextest, which is faster, if it is installed
 test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8
 
+test-wheel: wheel .venv/.test .venv/.torch ## Follow the guide with the wheel alone installed
+	$(PYTHON) -m venv --clear target/wheel-venv
+	target/wheel-venv/bin/pip --quiet install --no-deps dist/*.whl
+	printf '%s\n' "$(SITE)" "$(TORCH)" > "$$(echo target/wheel-venv/lib/*/site-packages)/tests.pth"
+	target/wheel-venv/bin/python -m pytest python/tests/test_documents.py
+
 lint: .venv/.test .venv/.torch ## Check formatting, lints and types
 	cargo fmt --all --check
 	cargo clippy --all-targets -- -D warnings

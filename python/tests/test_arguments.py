@@ -21,7 +21,7 @@ WRONG = [
     ("seeds must be an array", lambda g: g.sample([[1], [2, 3]], [1])),
     ("is a NoneType", lambda g: g.sample(None, [1])),
     ("is a set", lambda g: g.sample({1}, [1])),
-    ("seed.* 7 ", lambda g: g.sample([7, 1, 7], [1])),
+    ("7 is among the seeds", lambda g: g.sample([7, 1, 7], [1])),
     ("fanouts must be a list", lambda g: g.sample([1], 5)),
     ("fanout", lambda g: g.sample([1], [-2])),
     ("fanout", lambda g: g.sample([1], [2.5])),

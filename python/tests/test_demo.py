@@ -1,0 +1,65 @@
+"""`make demo`, smaller: `shoal bench` with its trainers in Python."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from cluster import BIN, eventually
+
+
+def demo(folder, python=sys.executable):
+    size = "--nodes 20000 --edges 100000 --dim 8 --servers 3 --trainers 2 --edges-per-second 400"
+    timing = "--phases throughput,barrier --warm-up 0s --timeout 60s"
+    options = ["--python", python, "--dir", folder, "--json"]
+    return [BIN / "shoal", "bench", *size.split(), *timing.split(), *options]
+
+
+def report(argv):
+    return json.loads(subprocess.run([*argv, "--duration", "2s"], stdout=-1).stdout)
+
+
+def test_the_oracle_checks_what_python_holds(tmp_path):
+    right = report(demo(tmp_path))
+    assert right["batches_checked"] == right["batches"] > 0
+    assert (right["python"], right["batches_wrong"], right["read_errors"]) == (True, 0, 0)
+
+    spoiler = tmp_path / "python"
+    spoiler.write_text(f"""#!{sys.executable}
+from shoal import _bench
+def spoil(batch):
+    batch.x[-1, -1] += 1
+    return batch
+Loader = _bench.Loader
+_bench.Loader = lambda *args, **options: map(spoil, Loader(*args, **options))
+_bench.main()
+""")
+    spoiler.chmod(0o755)
+    wrong = report(demo(tmp_path, spoiler))
+    assert wrong["batches_wrong"] == wrong["batches"] > 0
+
+
+@pytest.mark.parametrize("send", [os.killpg, os.kill])
+def test_ctrl_c_leaves_nothing_behind(tmp_path, send):
+    argv = [*demo(tmp_path), "--duration", "10m"]
+    with subprocess.Popen(argv, stderr=-1, text=True, start_new_session=True) as bench:
+        try:
+            assert any(line.startswith("throughput") for line in bench.stderr)
+            family = psutil.Process(bench.pid).children(recursive=True)
+            assert sum("shoal._bench" in process.cmdline() for process in family) == 2
+        finally:
+            send(bench.pid, signal.SIGINT)
+        assert "Traceback" not in bench.stderr.read()
+
+    def alive(process):
+        try:
+            return process.status() != psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return False
+
+    eventually(lambda: not any(map(alive, family)))
+    assert list(tmp_path.iterdir()) == []
