@@ -84,7 +84,12 @@ pub enum Service {
     /// At most one server is faulty: no read fails, and writes stall only briefly.
     Full,
     /// These partitions have no majority. What touches them fails and names them; the rest goes on.
-    Without(Vec<PartitionId>),
+    Without {
+        /// The partitions.
+        lost: Vec<PartitionId>,
+        /// Whether the catalog still has its majority.
+        catalog: bool,
+    },
     /// These partitions have no majority of working disks, so no write to them is acknowledged.
     Unwritable(Vec<PartitionId>),
     /// The catalog has no majority: reads go on, and no new write is acknowledged.

@@ -167,7 +167,7 @@ fn writes_out_of_order_or_acknowledged_twice() {
 #[test]
 fn service_without_a_majority() {
     assert_breaks(&[Promise::WholeOrError], |record| {
-        from_second(record, 22, Service::Without(vec![ONLY]))
+        from_second(record, 22, Service::Without { lost: vec![ONLY], catalog: true })
     });
     assert_breaks(&[Promise::Durable], |record| {
         from_second(record, 18, Service::Unwritable(vec![ONLY]))
@@ -175,7 +175,7 @@ fn service_without_a_majority() {
     assert_breaks(&[Promise::Durable], |record| from_second(record, 18, Service::ReadOnly));
     for (named, broken) in [(vec![ONLY], &[][..]), (vec![], &[Promise::WholeOrError])] {
         assert_breaks(broken, |record| {
-            from_second(record, 22, Service::Without(vec![ONLY]));
+            from_second(record, 22, Service::Without { lost: vec![ONLY], catalog: true });
             record.reads[1].outcome = Err(failure(Kind::Unavailable(named)));
         });
     }

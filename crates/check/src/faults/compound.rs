@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::network::{Host, Link};
 use super::rig::IN_FLIGHT;
@@ -45,7 +45,8 @@ impl Rig<'_> {
             _ => self.cut_off(&gone),
         }
         sleep(IN_FLIGHT);
-        self.recorder.phase(&name, Service::Without(lost));
+        let catalog = self.status.has_catalog_without(&gone);
+        self.recorder.phase(&name, Service::Without { lost, catalog });
         sleep(OUTAGE);
 
         self.recorder.phase(&format!("server {first} returns"), Service::Unknown);
@@ -115,7 +116,7 @@ impl Rig<'_> {
     }
 
     pub(super) fn catalog_trap(&mut self) -> anyhow::Result<()> {
-        let mut members = self.status.catalog.members.clone();
+        let mut members = self.status.members.clone();
         members.shuffle(&mut self.random);
         let (ignorant, majority) = members.split_at(members.len() / 2);
         self.trap(ignorant, majority[0], &majority[1..])
@@ -185,15 +186,10 @@ impl Rig<'_> {
 
     /// The two servers with which this one shares one of its partitions, in either order.
     fn peers_of(&mut self, id: usize) -> [usize; 2] {
-        let held = self.status.partitions.iter().filter(|held| held.servers().any(|s| s == id));
-        let peers = held.filter_map(|held| {
-            held.servers().filter(|&server| server != id).collect::<Vec<_>>().try_into().ok()
-        });
-        let mut peers = peers
-            .collect::<Vec<[usize; 2]>>()
-            .choose(&mut self.random)
-            .copied()
-            .unwrap_or_default();
+        let held = self.status.placement.iter().filter(|held| held.contains(&id));
+        let held = held.choose(&mut self.random).into_iter().flatten().copied();
+        let mut peers = [0; 2];
+        peers.iter_mut().zip(held.filter(|&server| server != id)).for_each(|(peer, id)| *peer = id);
         peers.shuffle(&mut self.random);
         peers
     }

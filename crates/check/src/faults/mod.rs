@@ -6,6 +6,7 @@
 
 mod compound;
 mod machine;
+mod moves;
 mod network;
 mod platter;
 mod rig;
@@ -68,6 +69,10 @@ pub enum Fault {
     FailedFsync,
     /// One server's time of day jumps, by up to ten years either way.
     ClockJump,
+    /// One server is drained, and added again.
+    Drain,
+    /// One server dies, is rebuilt elsewhere, and returns.
+    Replace,
     /// Every server loses power at once.
     PowerLossAll,
     /// Two replicas of a partition die, freeze or are cut off. Then one of them returns.
@@ -84,6 +89,8 @@ pub enum Fault {
     CatalogTrap,
     /// Kills, pauses, power losses and cuts, one on top of another.
     Storm,
+    /// A storm, while a server is being drained.
+    DrainInStorm,
 }
 
 /// A fault, and for one that hits a single server, whether that is to be the catalog's leader.
@@ -118,6 +125,9 @@ impl Rig<'_> {
         let leads = if on_leader && fault.hits_one() { " of the leader" } else { "" };
         self.recorder.next_fault(format!("{}{leads}", <&str>::from(fault)));
         match fault {
+            Fault::Drain => self.drain(victim, false)?,
+            Fault::DrainInStorm => self.drain(victim, true)?,
+            Fault::Replace => self.replace(victim)?,
             Fault::PowerLossAll => self.power_loss_all()?,
             Fault::TwoReplicasGone => self.two_replicas_gone(victim)?,
             Fault::TwoDisksFail => self.two_disks_fail(victim)?,

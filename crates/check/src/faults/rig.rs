@@ -1,14 +1,15 @@
 //! A local cluster on machines and a network that can fail, with the load that runs against it.
 
 use std::fs;
-use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
+use shoal_client::admin::Admin;
 use shoal_local::{Cluster, Plan, Port};
+use shoal_protocol::Dialer;
 
 use super::network::{Host, Link, Network};
 use super::status::Status;
@@ -32,14 +33,14 @@ pub struct Rig<'a> {
     pub(super) random: StdRng,
     /// As of when the cluster was last healthy.
     pub(super) status: Status,
-    program: PathBuf,
+    pub(super) admin: Admin,
     _fronts: Vec<Port>,
 }
 
 impl<'a> Rig<'a> {
     /// Starts the servers of `plan`, and returns when they are ready.
     pub fn start(mut plan: Plan, recorder: &'a Recorder, random: StdRng) -> anyhow::Result<Self> {
-        let (program, fronts) = (plan.program.clone(), Port::reserve(plan.servers)?);
+        let fronts = Port::reserve(plan.servers)?;
         plan.advertise = fronts.iter().map(Port::address).collect();
         let (mut cluster, network) = (Cluster::stopped(plan)?, Network::new()?);
         for (server, front) in cluster.servers().iter().zip(&fronts) {
@@ -47,8 +48,9 @@ impl<'a> Rig<'a> {
         }
         let machines = Machine::under(&mut cluster)?;
         cluster.restart_all()?;
-        let status = Status::default();
-        Ok(Self { cluster, machines, network, recorder, random, status, program, _fronts: fronts })
+        let (status, admin) =
+            (Status::default(), Admin::new(cluster.address(), &Dialer::default())?);
+        Ok(Self { cluster, machines, network, recorder, random, status, admin, _fronts: fronts })
     }
 
     /// What clients connect to.
@@ -66,6 +68,14 @@ impl<'a> Rig<'a> {
 
     /// Undoes whatever is left of a fault, and waits for the cluster to heal.
     pub fn recover(&mut self) -> anyhow::Result<()> {
+        self.undo_harm()?;
+        self.recorder.avoid(Vec::new());
+        self.wait_until_healthy()?;
+        self.recorder.phase("healed", Service::Full);
+        Ok(())
+    }
+
+    pub(super) fn undo_harm(&mut self) -> anyhow::Result<()> {
         self.network.heal();
         for id in self.servers() {
             self.machines[id].set(Switches::default())?;
@@ -74,9 +84,6 @@ impl<'a> Rig<'a> {
                 self.cluster.restart(id)?;
             }
         }
-        self.recorder.avoid(Vec::new());
-        self.wait_until_healthy()?;
-        self.recorder.phase("healed", Service::Full);
         Ok(())
     }
 
@@ -98,7 +105,7 @@ impl<'a> Rig<'a> {
 
     /// The catalog's leader, or any other server.
     pub(super) fn victim(&mut self, leader: bool) -> usize {
-        let fits = |id: &usize| leader == (Some(*id) == self.status.catalog.leader);
+        let fits = |id: &usize| leader == (Some(*id) == self.status.leader);
         self.servers().filter(fits).choose(&mut self.random).unwrap_or_default()
     }
 
@@ -138,10 +145,8 @@ impl<'a> Rig<'a> {
                 }
             }
             if began.elapsed() > PATIENCE {
-                bail!(
-                    "after {PATIENCE:?}, still waiting for {what}; the status is {}",
-                    self.status.text
-                );
+                let amiss = Status::if_settled(&self.admin).err().unwrap_or_default();
+                bail!("after {PATIENCE:?}, still waiting for {what}: {amiss}");
             }
             sleep(POLL);
         }
@@ -156,9 +161,9 @@ impl<'a> Rig<'a> {
     fn wait_until_healthy(&mut self) -> anyhow::Result<()> {
         let mut running = 0;
         self.wait_until("the cluster to be healthy", |rig| {
-            rig.status = Status::ask(&rig.program, rig.address())
-                .unwrap_or_else(|error| Status { text: format!("{error:#}"), ..Status::default() });
-            let healthy = rig.status.healthy && rig.servers().all(|id| rig.is_ready(id));
+            let status = Status::if_settled(&rig.admin);
+            let healthy = status.is_ok() && rig.servers().all(|id| rig.is_ready(id));
+            rig.status = status.unwrap_or_default();
             running = if healthy { running + 1 } else { 0 };
             running == 2
         })

@@ -1,61 +1,50 @@
-//! The cluster as `shoal status --json` shows it to any operator.
+//! The cluster as `shoal status` shows it to any operator.
 
-use std::path::Path;
-use std::process::Command;
-
-use anyhow::Context;
-use serde::Deserialize;
+use shoal_client::admin::{Admin, ClusterStatus};
 use shoal_graph::PartitionId;
 
-#[derive(Debug, Default, Deserialize)]
+/// What faults need to know of a healthy cluster, with servers named by id.
+#[derive(Debug, Default)]
 pub struct Status {
-    pub healthy: bool,
-    pub catalog: Catalog,
-    pub partitions: Vec<Partition>,
-    /// All of it, for a message.
-    #[serde(skip)]
-    pub text: String,
-}
-
-#[derive(Debug, Default, Deserialize)]
-pub struct Catalog {
     pub leader: Option<usize>,
     pub members: Vec<usize>,
-}
-
-#[derive(Debug, Deserialize)]
-pub struct Partition {
-    pub id: PartitionId,
-    replicas: Vec<Replica>,
-}
-
-#[derive(Debug, Deserialize)]
-struct Replica {
-    server: usize,
+    /// The servers of each partition.
+    pub placement: Vec<Vec<usize>>,
 }
 
 impl Status {
-    pub fn ask(program: &Path, address: &str) -> anyhow::Result<Self> {
-        let output =
-            Command::new(program).args(["status", "--json", "--cluster", address]).output()?;
-        let complaint = || String::from_utf8_lossy(&output.stderr).into_owned();
-        let json: serde_json::Value =
-            serde_json::from_slice(&output.stdout).with_context(complaint)?;
-        Ok(Self { text: json.to_string(), ..serde_json::from_value(json)? })
+    /// The status if the cluster is healthy and no replica is about to move, or else what is amiss.
+    pub fn if_settled(admin: &Admin) -> Result<Self, String> {
+        let ClusterStatus { healthy, problems, catalog, servers, partitions, .. } =
+            admin.status().map_err(|error| error.to_string())?;
+        let held = || servers.iter().map(|server| server.replicas);
+        if !healthy || !problems.is_empty() {
+            return Err(problems.join("; "));
+        }
+        if held().max() > held().min().map(|least| least + 1) {
+            return Err(format!("servers hold {:?} replicas", held().collect::<Vec<_>>()));
+        }
+        let placement = partitions.iter().map(|partition| {
+            partition.replicas.iter().map(|replica| replica.server.0 as usize).collect()
+        });
+        Ok(Self {
+            leader: catalog.leader.map(|server| server.0 as usize),
+            members: catalog.members.iter().map(|server| server.0 as usize).collect(),
+            placement: placement.collect(),
+        })
     }
 
     /// The partitions that have no majority without these servers.
     pub fn lost_without(&self, away: &[usize]) -> Vec<PartitionId> {
-        let lost = |partition: &&Partition| {
-            2 * partition.servers().filter(|server| !away.contains(server)).count()
-                <= partition.replicas.len()
-        };
-        self.partitions.iter().filter(lost).map(|partition| partition.id).collect()
+        let partitions = (0..).map(PartitionId).zip(&self.placement);
+        partitions.filter(|(_, held)| !is_majority_left(held, away)).map(|(id, _)| id).collect()
+    }
+
+    pub fn has_catalog_without(&self, away: &[usize]) -> bool {
+        is_majority_left(&self.members, away)
     }
 }
 
-impl Partition {
-    pub fn servers(&self) -> impl Iterator<Item = usize> {
-        self.replicas.iter().map(|replica| replica.server)
-    }
+fn is_majority_left(servers: &[usize], away: &[usize]) -> bool {
+    2 * servers.iter().filter(|server| !away.contains(server)).count() > servers.len()
 }

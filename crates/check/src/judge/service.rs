@@ -61,7 +61,7 @@ fn answered(case: &mut Case, oracle: &Oracle, phase: &Phase, read: &Read, answer
                 raise(&mut figures.greatest_lag_s, answer.lag.as_secs_f64());
             }
         }
-        Service::Without(lost) => {
+        Service::Without { lost, .. } => {
             if let Some(lost) = touched(lost).first() {
                 let what =
                     format!("{} was answered, with no majority of partition {lost}", name(read));
@@ -92,7 +92,13 @@ fn failed(case: &mut Case, phase: &Phase, read: &Read, failure: &Failure) {
     let owed = match &phase.service {
         Service::Full => true,
         Service::ReadOnly => newest,
-        Service::Without(lost) => {
+        // A pin's name is looked up in the catalog, before any partition is touched.
+        Service::Without { catalog: false, .. }
+            if named.is_empty() && matches!(read.at, At::Pin(_)) =>
+        {
+            false
+        }
+        Service::Without { lost, .. } => {
             // Where a draw leads is not known without its epoch, so only a read of rows is surely spared.
             let spared = read.question.fanouts.is_empty()
                 && seeds.iter().all(|&id| case.record.import.spares(id, lost));
@@ -138,7 +144,7 @@ fn written(case: &mut Case, write: &Write, attempt: &Attempt) {
     let Some(phase) = case.timeline.throughout(attempt.call) else { return };
     let (import, contents, key) = (&case.record.import, &write.contents, &write.key);
     let impossible = match &phase.service {
-        Service::Without(lost) | Service::Unwritable(lost) => stores(import, write, lost),
+        Service::Without { lost, .. } | Service::Unwritable(lost) => stores(import, write, lost),
         Service::ReadOnly => true,
         _ => false,
     };
@@ -148,7 +154,7 @@ fn written(case: &mut Case, write: &Write, attempt: &Attempt) {
                 format!("write {key} was acknowledged, when no majority could have saved it");
             case.report(Promise::Durable, attempt.call.ended, what);
         }
-        (Err(failure), Service::Without(lost)) => {
+        (Err(failure), Service::Without { lost, .. }) => {
             let mut nodes = contents.src.iter().chain(&contents.dst).chain(&contents.ids);
             if nodes.all(|&id| import.spares(id, lost)) {
                 let what = format!("write {key} touched none of {lost:?}: {}", failure.message);
