@@ -91,6 +91,7 @@ pub(super) struct PartFile {
     pub file: Arc<File>,
     /// Up to the end of the last whole record.
     pub bytes: u64,
+    /// The parts for whose sake it is kept.
     pub names: Vec<PartName>,
 }
 
@@ -127,6 +128,7 @@ impl PartFile {
                 break;
             }
             let (name, place) = this.admit(&record);
+            this.names.push(name);
             found(name, place);
         }
         Ok(this)
@@ -155,13 +157,18 @@ impl PartFile {
         Ok(records.iter().map(|record| self.admit(record)).collect())
     }
 
+    pub fn delete(self) {
+        if let Err(error) = std::fs::remove_file(&self.path) {
+            tracing::warn!(path = %self.path.display(), %error, "cannot delete a file of parts");
+        }
+    }
+
     /// Steps over the next record.
     fn admit(&mut self, record: &Record) -> (PartName, Place) {
         let write = WriteId { begun: Time(record.begun.get()), nonce: record.nonce.get() };
         let name = PartName { write, partition: PartitionId(record.partition.get()) };
         let (offset, length) = (self.bytes + Checked::<Record>::BYTES, record.length.get());
         self.bytes = offset + u64::from(length);
-        self.names.push(name);
         (name, Place { file: self.file.clone(), offset, length, checksum: record.checksum.get() })
     }
 }

@@ -5,6 +5,8 @@
 //! pages that a second sync would report as safe. Nothing is rewritten. A file is deleted whole, once
 //! none of its parts is needed, and those that are needed longest are needed for minutes.
 //!
+//! A part can be read from the moment that it is queued, since a replica applies it only once it is
+//! committed, and so durable elsewhere. A slow disk thus delays receipts, but not epochs.
 //! A part that is torn or damaged is simply absent, and whoever wants it asks a peer.
 
 mod file;
@@ -78,7 +80,10 @@ struct Put {
 /// The parts on this server's disk.
 pub struct PartStore {
     dir: PathBuf,
+    /// The parts that are synced.
     index: Mutex<HashMap<PartName, Place>>,
+    /// Those on their way there. A part enters `index` before it leaves this.
+    queued: Mutex<HashMap<PartName, SealedPart>>,
     closed: Mutex<Vec<PartFile>>,
     room: Arc<Semaphore>,
     /// Bounded by `room`.
@@ -91,7 +96,9 @@ pub struct Appender {
     store: Arc<PartStore>,
     queue: mpsc::UnboundedReceiver<Put>,
     next_file: u64,
+    /// The file in use, and when it is to be closed.
     open: Option<(PartFile, Instant)>,
+    is_failing: bool,
 }
 
 impl PartStore {
@@ -110,13 +117,14 @@ impl PartStore {
         let store = Arc::new(Self {
             dir,
             index: Mutex::new(index),
+            queued: Mutex::default(),
             closed: Mutex::new(closed),
             room: Arc::new(Semaphore::new(QUEUE_BYTES)),
             queue: sender,
             arrivals: Notify::new(),
         });
         let next_file = numbers.last().map_or(0, |last| last.saturating_add(1));
-        Ok((store.clone(), Appender { store, queue, next_file, open: None }))
+        Ok((store.clone(), Appender { store, queue, next_file, open: None, is_failing: false }))
     }
 
     /// Returns `Ok` only once every one of the parts has been synced.
@@ -132,17 +140,23 @@ impl PartStore {
         let room = self.room.clone().try_acquire_many_owned(charge);
         let room = room.map_err(|_| "it is overloaded: its disk is not keeping up")?;
         let (done, synced) = oneshot::channel();
+        self.queued.lock().extend(parts.iter().cloned());
+        self.arrivals.notify_waiters();
         let _ = self.queue.send(Put { parts, room, done });
         synced.await.map_err(|_| "it is stopping")?
     }
 
     /// Whether [`PartStore::get`] is worth trying.
     pub fn contains(&self, name: PartName) -> bool {
-        self.index.lock().contains_key(&name)
+        let is_queued = self.queued.lock().contains_key(&name);
+        is_queued || self.index.lock().contains_key(&name)
     }
 
     /// Reads a part and checks it. Blocks.
     pub fn get(&self, name: PartName) -> Option<SealedPart> {
+        if let Some(part) = self.queued.lock().get(&name) {
+            return Some(part.clone());
+        }
         let place = self.index.lock().get(&name)?.clone();
         let part = place.read();
         if part.is_none() {
@@ -175,9 +189,7 @@ impl PartStore {
                 }
             }
             drop(index);
-            if let Err(error) = std::fs::remove_file(&file.path) {
-                tracing::warn!(path = %file.path.display(), %error, "cannot delete old parts");
-            }
+            file.delete();
         }
     }
 }
@@ -194,15 +206,21 @@ impl Appender {
                 bytes += put.room.num_permits();
                 group.push(put);
             }
-            let parts = group.iter_mut().flat_map(|put| put.parts.drain(..)).collect();
+            let parts: Vec<_> = group.iter_mut().flat_map(|put| put.parts.drain(..)).collect();
+            let names: Vec<PartName> = parts.iter().map(|(name, _)| *name).collect();
             let result = self.append(&disk, parts).await.map_err(|error| {
                 let dir = self.store.dir.display();
                 format!("cannot write to {dir}: {error}: check the disk's space and health")
             });
-            if let Err(error) = &result {
-                tracing::warn!(error);
-                self.close();
+            if let Err(error) = &result
+                && !self.is_failing
+            {
+                tracing::error!(error);
             }
+            self.is_failing = result.is_err();
+            let mut queued = self.store.queued.lock();
+            names.iter().for_each(|name| drop(queued.remove(name)));
+            drop(queued);
             for put in group {
                 let _ = put.done.send(result.clone());
             }
@@ -218,12 +236,8 @@ impl Appender {
         {
             return put;
         }
-        self.close();
-        self.queue.recv().await
-    }
-
-    fn close(&mut self) {
         self.store.closed.lock().extend(self.open.take().map(|(file, _)| file));
+        self.queue.recv().await
     }
 
     async fn append(
@@ -239,11 +253,27 @@ impl Appender {
                 (disk.run(|| PartFile::create(path)).await?, Instant::now() + FILE_AGE)
             }
         };
-        let (places, file) = disk.run(move || (file.append(&parts), file)).await;
-        let (file, _) = self.open.insert((file, until));
-        // A replica may apply a part before it is synced here: it does so only once it is committed.
-        self.store.index.lock().extend(places?);
-        self.store.arrivals.notify_waiters();
-        disk.sync(&file.path, file.file.clone()).await
+        let (written, mut file) = disk.run(move || (file.append(&parts), file)).await;
+        let synced = match written {
+            Ok(places) => disk.sync(&file.path, file.file.clone()).await.map(|()| places),
+            Err(error) => Err(error),
+        };
+        match synced {
+            Ok(places) => {
+                file.names.extend(places.iter().map(|(name, _)| name));
+                self.store.index.lock().extend(places);
+                self.open = Some((file, until));
+                Ok(())
+            }
+            Err(error) => {
+                // Or a full disk would gather a file for each write that it refuses.
+                if file.names.is_empty() {
+                    disk.run(|| file.delete()).await;
+                } else {
+                    self.store.closed.lock().push(file);
+                }
+                Err(error)
+            }
+        }
     }
 }
