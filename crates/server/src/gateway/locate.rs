@@ -25,6 +25,8 @@ use crate::replicas::messages::{Locate, Located};
 const HEDGE_FACTOR: u32 = 4;
 const MIN_HEDGE: Duration = Duration::from_millis(15);
 const MAX_HEDGE: Duration = Duration::from_millis(500);
+/// And later by this much for each id, so that a very large write is not looked up three times over.
+const ID_TIME: Duration = Duration::from_nanos(250);
 /// How long a server that failed or was hedged past is asked only if no other can be.
 const SHUNNED: Duration = Duration::from_secs(1);
 
@@ -63,7 +65,8 @@ impl Directory {
         let mut handles = vec![None; ids.len()];
         let mut calls = FuturesUnordered::new();
         let mut patience = (*self.usual_wait.lock() * HEDGE_FACTOR).clamp(MIN_HEDGE, MAX_HEDGE);
-        let (mut hedge_at, mut problem) = (Instant::now() + patience, None);
+        let work = ID_TIME * ids.len() as u32;
+        let (mut hedge_at, mut problem) = (Instant::now() + work + patience, None);
         let mut due: Vec<PartitionId> = open.keys().copied().collect();
         while !open.is_empty() {
             for (server, shards) in self.cover(&mut open, std::mem::take(&mut due)) {
@@ -91,7 +94,7 @@ impl Directory {
                     due.push(shard);
                 }
                 patience = (patience * 2).min(MAX_HEDGE);
-                hedge_at = Instant::now() + patience;
+                hedge_at = Instant::now() + work + patience;
                 continue;
             };
             let mut answers = match answer {

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_catalog::Digest;
@@ -16,14 +17,13 @@ use super::messages::{
 };
 use super::parts::PartName;
 use super::slot::Slot;
+use super::staging::PIECE_BYTES;
 
-/// A replica that is more epochs behind than this, two or three seconds' worth under load, no longer
-/// counts towards a write's majority. That is how slow appliers push back on writers.
-const MAX_EPOCHS_BEHIND: u64 = 80;
+/// A replica that has left an epoch unapplied for longer no longer counts towards a write's majority.
+/// That is how slow appliers push back on writers.
+const MAX_BACKLOG: Duration = Duration::from_secs(2);
 /// No further part is added to an answer of this size.
 const FETCH_BYTES: usize = 4 << 20;
-/// How much of a file is sent at a time.
-const PIECE_BYTES: u64 = 2 << 20;
 
 impl Replicas {
     /// Asks any server, this one included. It may never return: callers set their own limits.
@@ -88,8 +88,11 @@ impl Replicas {
     }
 
     pub(super) fn is_keeping_up(&self, slot: &Slot) -> bool {
-        let newest = self.ports.state().newest();
-        slot.serving().is_some_and(|replica| replica.applied().0 + MAX_EPOCHS_BEHIND >= newest.0)
+        let Some(applied) = slot.serving().map(|replica| replica.applied()) else { return false };
+        let state = self.ports.state();
+        let oldest = state.log.after(applied).next();
+        state.log.covers(slot.partition, applied)
+            && oldest.is_none_or(|record| state.now.since(record.at) <= MAX_BACKLOG)
     }
 
     async fn fetch(&self, Fetch { partition, writes }: Fetch) -> Fetched {

@@ -149,7 +149,14 @@ impl<'a> Follower<'a> {
         };
         let mut answers: FuturesUnordered<_> = (0..).zip(peers).map(ask).collect();
         let (mut deadline, mut checkpoint) = (Instant::now() + FETCH_TIMEOUT, None);
-        while let Ok(Some((peer, answer))) = timeout_at(deadline, answers.next()).await {
+        loop {
+            let name = PartName { write: first, partition };
+            let next = tokio::select! {
+                biased;
+                () = replicas.parts.until(|| replicas.parts.contains(name)) => return None,
+                next = timeout_at(deadline, answers.next()) => next,
+            };
+            let Ok(Some((peer, answer))) = next else { break };
             let Ok(answer) = answer else { continue };
             if answer.parts.first().is_some_and(|(write, _)| *write == first) {
                 self.helper = Some(peer);

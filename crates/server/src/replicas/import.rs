@@ -25,7 +25,7 @@ use tonic::{Request, Response, Status, Streaming, async_trait};
 use super::Replicas;
 use super::folder::Home;
 use super::messages::{Survey, Upload};
-use super::staging::Staging;
+use super::staging::{PIECE_BYTES, Staging};
 use crate::routes::deadline;
 
 /// How long this server may take to hear of an import that another has begun.
@@ -36,6 +36,27 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What each server said that it has installed, by partition.
 type Uploads = BTreeMap<PartitionId, Vec<(Receipt, Upload)>>;
+
+/// Chunks that follow one another, gathered up to the next multiple of [`PIECE_BYTES`].
+#[derive(Default)]
+struct Piece {
+    first: Option<UploadChunk>,
+    data: Vec<u8>,
+}
+
+impl Piece {
+    fn is_followed_by(&self, chunk: &UploadChunk) -> bool {
+        self.first.as_ref().is_some_and(|first| {
+            (first.file, first.offset / PIECE_BYTES) == (chunk.file, chunk.offset / PIECE_BYTES)
+                && chunk.offset.checked_sub(first.offset) == Some(self.data.len() as u64)
+        })
+    }
+
+    fn add(&mut self, chunk: UploadChunk) {
+        self.data.extend_from_slice(&chunk.data);
+        self.first.get_or_insert(chunk);
+    }
+}
 
 #[async_trait]
 impl Import for Replicas {
@@ -102,15 +123,19 @@ impl Import for Replicas {
         &self,
         request: Request<Streaming<UploadChunk>>,
     ) -> Result<Response<UploadReply>, Status> {
-        let (mut chunks, mut target) = (request.into_inner(), None);
+        let (mut chunks, mut target, mut piece) = (request.into_inner(), None, Piece::default());
         let silent = |_| Error::unavailable("the upload fell silent: offer the partition again");
         while let Some(chunk) = timeout(CHUNK_TIMEOUT, chunks.message()).await.map_err(silent)?? {
             let (graph, partition) = (GraphId(chunk.graph), PartitionId(chunk.partition));
             if *target.get_or_insert((graph, partition)) != (graph, partition) {
                 return Err(invalid("an upload is for one partition".to_owned()).into());
             }
-            self.accept_chunk(chunk).await?;
+            if !piece.is_followed_by(&chunk) {
+                self.accept_piece(&mut piece).await?;
+            }
+            piece.add(chunk);
         }
+        self.accept_piece(&mut piece).await?;
         let (graph, partition) = target.ok_or_else(|| invalid("the upload is empty".to_owned()))?;
         self.install_upload(graph, partition).await?;
         Ok(Response::new(UploadReply {}))
@@ -219,6 +244,11 @@ impl Replicas {
         }
         let commit = Command::CommitImport { graph: id, partitions, edges: edge_ends / 2 };
         self.decide(commit, deadline).await.map(drop)
+    }
+
+    async fn accept_piece(&self, piece: &mut Piece) -> Result<(), Error> {
+        let Piece { first: Some(first), data } = std::mem::take(piece) else { return Ok(()) };
+        self.accept_chunk(UploadChunk { data: data.into(), ..first }).await
     }
 
     async fn decide(&self, command: Command, deadline: Instant) -> Result<Outcome, Error> {

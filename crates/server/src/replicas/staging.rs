@@ -12,6 +12,9 @@ use shoal_graph::{FileEntry, Manifest, StoreError};
 
 use super::folder;
 
+/// Files are written in aligned pieces of this size, which Linux can later map as huge pages.
+pub(super) const PIECE_BYTES: u64 = 2 << 20;
+
 /// Holds the manifest until the files match it.
 const EXPECTED: &str = ".expected";
 

@@ -12,7 +12,6 @@ use shoal_protocol::{Error, ServerId};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::RETENTION;
-use crate::checks::TIMEOUT;
 use crate::disk::files_under;
 use crate::model::IMPORTED;
 use crate::network::CATALOG;
@@ -345,7 +344,6 @@ fn replicas_that_fall_behind_push_back_on_writers() {
         world.cut(c, a);
         world.cut(c, b);
         world.write_some(gateway).await;
-        sleep(TIMEOUT).await;
         world.network.lock().cuts.remove(&(gateway, c));
         world.kill(a);
         for _ in 0..200 {
