@@ -12,7 +12,7 @@ DYLIB := $(if $(filter Darwin,$(shell uname)),dylib,so)
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel lint format wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel simulate-writes lint format wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -29,6 +29,9 @@ test-rust: ## With cargo-nextest, which is faster, if it is installed
 	if cargo nextest --version >/dev/null 2>&1; \
 	then cargo nextest run --no-fail-fast && cargo test --doc; \
 	else cargo test --no-fail-fast; fi
+
+simulate-writes: ## Simulate 10,000 runs of the write path under faults
+	SHOAL_SEEDS=0..10000 cargo test -p shoal-server --test simulation random_faults -- --nocapture
 
 test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8

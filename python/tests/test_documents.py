@@ -4,7 +4,7 @@ import os
 import re
 import sys
 
-from cluster import BIN, free_ports, run
+from cluster import BIN, ROOT, free_ports, run
 from reference import code_blocks
 
 
@@ -31,3 +31,12 @@ def test_the_reference(own_cluster):
     """Its Python blocks are one program."""
     program = "".join(code for kind, code in code_blocks("docs/python.md") if kind == "python")
     run(sys.executable, "-c", program.replace("graph1:7400,graph2:7400", own_cluster.address))
+
+
+def test_writing_from_any_language(own_cluster, tmp_path):
+    (_, generate), (_, program) = code_blocks("docs/writing.md")
+    generate = generate.replace("python", sys.executable, 1).replace("-I", f"-I{ROOT}/")
+    run("bash", "-euc", generate, cwd=tmp_path)
+    program = program.replace("graph1:7400,graph2:7400", own_cluster.address)
+    run(sys.executable, "-c", program, cwd=tmp_path)
+    assert own_cluster.connect().sample([900_001], [-1]).n_id.tolist() == [900_001, 17]
