@@ -1,0 +1,209 @@
+//! A batch's matrix, as its owner and as a server on the same host see it.
+//!
+//! To its owner a shared array must behave as private memory does, and two things could break that:
+//! a server that was given up on may write late, and a forked child sees the same pages. Both are
+//! met by [`Array::isolate`], which maps the same file copy-on-write at the same addresses. A late
+//! server writes only bytes that are there already, and what the owner writes is then its own.
+
+use std::cell::RefCell;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
+
+use rustix::fs::{MemfdFlags, SealFlags};
+
+use crate::Matrix;
+use crate::mapping::Mapping;
+
+/// Page-aligned bytes, on huge pages where the system allows.
+pub struct Array(Arc<Inner>);
+
+struct Inner {
+    mapping: Mapping,
+    /// What a shared array is mapped from.
+    file: Option<OwnedFd>,
+    state: Mutex<State>,
+    /// A child process may be looking at the file, so it must never hold anything else.
+    forked: AtomicBool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// Idle, or being filled.
+    Open,
+    /// Filled, and in its owner's hands.
+    Filled,
+    /// The same, and copy-on-write.
+    Isolated,
+}
+
+impl Array {
+    /// At least so many zeros, which no other process can reach.
+    pub fn private(bytes: usize) -> io::Result<Self> {
+        Ok(Self::over(Mapping::anonymous(bytes)?, None))
+    }
+
+    /// At least so many zeros, which whoever is sent [`Array::file`] can write.
+    pub fn shared(bytes: usize) -> io::Result<Self> {
+        let mapping = Mapping::anonymous(bytes)?;
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let file = rustix::fs::memfd_create("shoal-batch", flags)?;
+        rustix::fs::ftruncate(&file, mapping.len() as u64)?;
+        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        // SAFETY: the file is sealed at the mapping's length, and nothing points into it yet.
+        unsafe { mapping.replace(file.as_fd(), libc::MAP_SHARED)? };
+        mapping.collapse();
+        let array = Self::over(mapping, Some(file));
+        watch_for_forks(&array.0);
+        Ok(array)
+    }
+
+    fn over(mapping: Mapping, file: Option<OwnedFd>) -> Self {
+        Self(Arc::new(Inner {
+            mapping,
+            file,
+            state: Mutex::new(State::Open),
+            forked: false.into(),
+        }))
+    }
+
+    /// The file behind a shared array.
+    pub fn file(&self) -> Option<BorrowedFd<'_>> {
+        self.0.file.as_ref().map(OwnedFd::as_fd)
+    }
+
+    /// The array as rows to be filled, and the file by which a server can fill some of them.
+    pub fn fill(&mut self, row_bytes: usize) -> (Matrix<'_>, Option<BorrowedFd<'_>>) {
+        let mapping = &self.0.mapping;
+        // SAFETY: the exclusive borrow keeps the memory mapped, and references out of it.
+        (unsafe { Matrix::from_raw(mapping.start(), mapping.len(), row_bytes) }, self.file())
+    }
+
+    /// Says that every row is in place: from here on a fork gives the child a copy of its own.
+    pub fn filled(&mut self) {
+        *lock(&self.0.state) = State::Filled;
+    }
+
+    /// Keeps what this process writes to a filled array apart from what any other does.
+    pub fn isolate(&mut self) -> io::Result<()> {
+        self.0.isolate()
+    }
+
+    /// Makes the array ready to be filled again, if it may be. No server may still be writing to it.
+    pub fn reopen(self) -> Option<Self> {
+        let mut state = lock(&self.0.state);
+        if self.0.forked.load(Ordering::SeqCst) {
+            return None;
+        }
+        if let (State::Isolated, Some(file)) = (*state, self.file()) {
+            // SAFETY: the file is sealed at the mapping's length, and `self` is not borrowed.
+            unsafe { self.0.mapping.replace(file, libc::MAP_SHARED).ok()? };
+        }
+        *state = State::Open;
+        drop(state);
+        Some(self)
+    }
+
+    /// All of its bytes.
+    pub fn bytes(&self) -> &[u8] {
+        // SAFETY: mapped while `self` lives. Outside `fill`, others write only what is already there.
+        unsafe { std::slice::from_raw_parts(self.0.mapping.start(), self.0.mapping.len()) }
+    }
+
+    /// All of its bytes.
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as in `bytes`, and the borrow is exclusive.
+        unsafe { std::slice::from_raw_parts_mut(self.0.mapping.start(), self.0.mapping.len()) }
+    }
+}
+
+impl Inner {
+    fn isolate(&self) -> io::Result<()> {
+        self.isolate_locked(&mut lock(&self.state))
+    }
+
+    fn isolate_locked(&self, state: &mut State) -> io::Result<()> {
+        if let (State::Filled, Some(file)) = (*state, &self.file) {
+            // SAFETY: the file is sealed at the mapping's length, and holds what the mapping shows.
+            unsafe { self.mapping.replace(file.as_fd(), libc::MAP_PRIVATE)? };
+            *state = State::Isolated;
+        }
+        Ok(())
+    }
+}
+
+type Watched = Vec<Weak<Inner>>;
+
+/// This process's shared arrays.
+static WATCHED: Mutex<Watched> = Mutex::new(Vec::new());
+
+thread_local! {
+    /// The lock on `WATCHED`, held across a fork so that the child finds it free.
+    static FORKING: RefCell<Option<MutexGuard<'static, Watched>>> = const { RefCell::new(None) };
+}
+
+fn watch_for_forks(array: &Arc<Inner>) {
+    static HANDLERS: Once = Once::new();
+    // SAFETY: the handlers are plain functions that live as long as the process.
+    HANDLERS.call_once(|| unsafe {
+        libc::pthread_atfork(Some(before_fork), Some(after_fork), Some(after_fork_in_child));
+    });
+    let mut watched = lock(&WATCHED);
+    watched.retain(|array| array.strong_count() > 0);
+    watched.push(Arc::downgrade(array));
+}
+
+extern "C" fn before_fork() {
+    let watched = lock(&WATCHED);
+    for array in watched.iter().filter_map(Weak::upgrade) {
+        let mut state = lock(&array.state);
+        if *state != State::Open {
+            array.forked.store(true, Ordering::SeqCst);
+            // If this fails the two processes share their writes, but the rows are still right.
+            array.isolate_locked(&mut state).ok();
+        }
+    }
+    FORKING.set(Some(watched));
+}
+
+extern "C" fn after_fork() {
+    FORKING.take();
+}
+
+/// The child's copies need no more watching, and their locks may be held by threads now gone.
+extern "C" fn after_fork_in_child() {
+    if let Some(mut watched) = FORKING.take() {
+        watched.clear();
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Another process's shared [`Array`].
+pub struct Destination(Mapping);
+
+impl Destination {
+    /// Maps a file that came from outside, if it is an array of no more than `max_bytes`.
+    pub fn open(file: BorrowedFd, max_bytes: usize) -> io::Result<Self> {
+        // A file that could shrink would let its owner crash this process.
+        let sealed = rustix::fs::fcntl_get_seals(file)?.contains(SealFlags::SHRINK);
+        let bytes = usize::try_from(rustix::fs::fstat(file)?.st_size).unwrap_or(usize::MAX);
+        let in_memory = rustix::fs::fstatfs(file)?.f_type == libc::TMPFS_MAGIC;
+        let mapping = Mapping::anonymous(bytes.min(max_bytes))?;
+        if !sealed || !in_memory || bytes != mapping.len() {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a shared array"));
+        }
+        // SAFETY: the file is as long as the mapping and cannot shrink, and nothing points into it.
+        unsafe { mapping.replace(file, libc::MAP_SHARED)? };
+        Ok(Self(mapping))
+    }
+
+    /// The array as rows.
+    pub fn matrix(&self, row_bytes: usize) -> Matrix<'_> {
+        // SAFETY: mapped while `self` lives, and this type gives out no references.
+        unsafe { Matrix::from_raw(self.0.start(), self.0.len(), row_bytes) }
+    }
+}

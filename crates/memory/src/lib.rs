@@ -1,0 +1,19 @@
+//! Memory that processes on one host share, behind interfaces that need no `unsafe` to use.
+//!
+//! - An [`Array`] is a batch's matrix. A server on the same host maps it as a [`Destination`] and
+//!   gathers rows straight into their places.
+//! - A [`Segment`] holds a cache that all of a host's trainers use.
+//! - A [`Matrix`] is how rows are copied in and out of either, while others may be doing the same.
+//!
+//! Linux only. The system frees all of it when its last user exits, however that happens.
+#![allow(unsafe_code)]
+
+mod array;
+mod mapping;
+mod matrix;
+mod segment;
+
+pub use array::{Array, Destination};
+pub use mapping::HUGE_PAGE_BYTES;
+pub use matrix::Matrix;
+pub use segment::Segment;

@@ -1,0 +1,97 @@
+//! A range of addresses that starts on a huge page, and what is mapped there.
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+
+/// Mappings start on a multiple of this, and are a multiple of it long.
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// Linux 6.1 and later; not every libc names it.
+const MADV_COLLAPSE: libc::c_int = 25;
+const READ_WRITE: libc::c_int = libc::PROT_READ | libc::PROT_WRITE;
+
+/// Always readable and writable, and unmapped on drop.
+pub struct Mapping {
+    start: *mut u8,
+    len: usize,
+}
+
+// SAFETY: a mapping belongs to no thread, and gives out only raw pointers.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    /// At least `bytes` of private zeros, which cost nothing until they are touched.
+    pub fn anonymous(bytes: usize) -> io::Result<Self> {
+        let len = bytes.max(1).checked_next_multiple_of(HUGE_PAGE_BYTES);
+        let len = len.filter(|&len| len < 1 << 46).ok_or(io::ErrorKind::OutOfMemory)?;
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+        // SAFETY: the system chooses addresses that nothing uses. What is trimmed from either end
+        // lies within them, and advice changes no contents.
+        unsafe {
+            let wide =
+                libc::mmap(std::ptr::null_mut(), len + HUGE_PAGE_BYTES, READ_WRITE, flags, -1, 0);
+            if wide == libc::MAP_FAILED {
+                return Err(io::Error::last_os_error());
+            }
+            let skipped = wide.addr().next_multiple_of(HUGE_PAGE_BYTES) - wide.addr();
+            let start = wide.byte_add(skipped);
+            if skipped > 0 {
+                libc::munmap(wide, skipped);
+            }
+            libc::munmap(start.byte_add(len), HUGE_PAGE_BYTES - skipped);
+            libc::madvise(start, len, libc::MADV_HUGEPAGE);
+            Ok(Self { start: start.cast(), len })
+        }
+    }
+
+    /// Puts a file in place of what was mapped, in one step. `flags` says shared or private.
+    ///
+    /// # Safety
+    /// The file must be as long as the mapping for ever, and hold the same bytes wherever a
+    /// reference points.
+    pub unsafe fn replace(&self, file: BorrowedFd, flags: libc::c_int) -> io::Result<()> {
+        let flags = flags | libc::MAP_FIXED | libc::MAP_NORESERVE;
+        // SAFETY: the range is this mapping's own; the rest is the caller's promise.
+        match unsafe {
+            libc::mmap(self.start.cast(), self.len, READ_WRITE, flags, file.as_raw_fd(), 0)
+        } {
+            libc::MAP_FAILED => Err(io::Error::last_os_error()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Asks for shared memory to be moved to huge pages, which it does not get by default. Every
+    /// process that maps it gains. Where the system declines, the memory is slower and as good.
+    pub fn collapse(&self) {
+        for at in (0..self.len).step_by(HUGE_PAGE_BYTES) {
+            // SAFETY: the page is within the mapping, and neither call changes its contents. A
+            // range must have one page before it can be collapsed.
+            unsafe {
+                let page = self.start.add(at).cast();
+                libc::madvise(page, 1, libc::MADV_POPULATE_READ);
+                if libc::madvise(page, HUGE_PAGE_BYTES, MADV_COLLAPSE) != 0
+                    && io::Error::last_os_error().raw_os_error() == Some(libc::EINVAL)
+                {
+                    return;
+                }
+            }
+        }
+    }
+
+    pub fn start(&self) -> *mut u8 {
+        self.start
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: the range is this mapping's own, and every borrow of it has ended.
+        unsafe { libc::munmap(self.start.cast(), self.len) };
+    }
+}

@@ -1,0 +1,116 @@
+//! Copying rows in memory that other processes may be touching.
+
+use std::marker::PhantomData;
+
+const LINE_BYTES: usize = 64;
+/// The hardware follows a longer row by itself.
+const PREFETCHED_BYTES: usize = 512;
+
+/// Rows of one width, end to end.
+///
+/// It never makes a reference to them, since another process may write the same bytes at the same
+/// time. A row read during such a write may be torn: whoever reads must have a way to tell.
+///
+/// Rows are written past the processor's caches where their shape allows: a batch is far larger than
+/// those, and this saves reading each line before it is overwritten. Others are sure to see them
+/// only after [`Matrix::publish`], which dropping the matrix calls.
+pub struct Matrix<'a> {
+    start: *mut u8,
+    rows: usize,
+    row_bytes: usize,
+    whole_lines: bool,
+    memory: PhantomData<&'a [u8]>,
+}
+
+impl<'a> Matrix<'a> {
+    /// Over memory that nobody else can touch.
+    pub fn new(bytes: &'a mut [u8], row_bytes: usize) -> Self {
+        // SAFETY: the borrow lasts as long as the matrix.
+        unsafe { Self::from_raw(bytes.as_mut_ptr(), bytes.len(), row_bytes) }
+    }
+
+    /// # Safety
+    /// The bytes must stay mapped for `'a`, and no reference may point into them meanwhile.
+    pub(crate) unsafe fn from_raw(start: *mut u8, bytes: usize, row_bytes: usize) -> Self {
+        let rows = bytes.checked_div(row_bytes).unwrap_or(usize::MAX);
+        let whole_lines = (start.addr() | row_bytes).is_multiple_of(LINE_BYTES);
+        Self { start, rows, row_bytes, whole_lines, memory: PhantomData }
+    }
+
+    /// How many rows fit.
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// Overwrites a row.
+    #[inline]
+    pub fn put(&self, at: usize, row: &[u8]) {
+        assert_eq!(row.len(), self.row_bytes);
+        // SAFETY: `row` is a row long, and as a reference it lies outside this matrix.
+        unsafe { self.copy(at, row.as_ptr()) }
+    }
+
+    /// Overwrites a row with one of another matrix.
+    #[inline]
+    pub fn put_from(&self, at: usize, source: &Matrix, from: usize) {
+        assert_eq!(source.row_bytes, self.row_bytes);
+        // SAFETY: `row` checks that a whole row is there.
+        unsafe { self.copy(at, source.row(from)) }
+    }
+
+    /// Starts to bring a row into the cache.
+    #[inline]
+    pub fn prefetch(&self, at: usize) {
+        #[cfg(target_arch = "x86_64")]
+        for offset in (0..self.row_bytes.min(PREFETCHED_BYTES)).step_by(LINE_BYTES) {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            // SAFETY: the address is within the row, and a prefetch reads nothing.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(self.row(at).add(offset).cast()) };
+        }
+    }
+
+    /// Puts every row written so far before whatever this thread does next.
+    #[inline]
+    pub fn publish(&self) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every x86-64 processor has SSE.
+        unsafe {
+            std::arch::x86_64::_mm_sfence();
+        }
+    }
+
+    #[inline]
+    fn row(&self, at: usize) -> *mut u8 {
+        assert!(at < self.rows, "row {at} is outside a matrix of {}", self.rows);
+        self.start.wrapping_add(at * self.row_bytes)
+    }
+
+    /// # Safety
+    /// A row's worth of bytes must be readable at `source`.
+    #[inline]
+    unsafe fn copy(&self, at: usize, source: *const u8) {
+        let target = self.row(at);
+        #[cfg(target_arch = "x86_64")]
+        if self.whole_lines {
+            use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_stream_si128};
+            let (source, target) = (source.cast::<__m128i>(), target.cast::<__m128i>());
+            for line in 0..self.row_bytes / LINE_BYTES {
+                for quarter in 4 * line..4 * line + 4 {
+                    // SAFETY: both lie within their rows, and the target is aligned to a line.
+                    unsafe {
+                        _mm_stream_si128(target.add(quarter), _mm_loadu_si128(source.add(quarter)))
+                    };
+                }
+            }
+            return;
+        }
+        // SAFETY: both are a row long.
+        unsafe { std::ptr::copy(source, target, self.row_bytes) }
+    }
+}
+
+impl Drop for Matrix<'_> {
+    fn drop(&mut self) {
+        self.publish();
+    }
+}
