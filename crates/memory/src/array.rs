@@ -16,6 +16,9 @@ use rustix::fs::{MemfdFlags, SealFlags};
 use crate::Matrix;
 use crate::mapping::Mapping;
 
+/// Each shared array holds a file open, and a user who hoards batches must not run out of those.
+const MAX_SHARED: usize = 128;
+
 /// Page-aligned bytes, on huge pages where the system allows.
 pub struct Array(Arc<Inner>);
 
@@ -53,9 +56,9 @@ impl Array {
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
         // SAFETY: the file is sealed at the mapping's length, and nothing points into it yet.
         unsafe { mapping.replace(file.as_fd(), libc::MAP_SHARED)? };
-        mapping.collapse();
         let array = Self::over(mapping, Some(file));
-        watch_for_forks(&array.0);
+        watch_for_forks(&array.0)?;
+        array.0.mapping.collapse();
         Ok(array)
     }
 
@@ -143,7 +146,7 @@ thread_local! {
     static FORKING: RefCell<Option<MutexGuard<'static, Watched>>> = const { RefCell::new(None) };
 }
 
-fn watch_for_forks(array: &Arc<Inner>) {
+fn watch_for_forks(array: &Arc<Inner>) -> io::Result<()> {
     static HANDLERS: Once = Once::new();
     // SAFETY: the handlers are plain functions that live as long as the process.
     HANDLERS.call_once(|| unsafe {
@@ -151,7 +154,11 @@ fn watch_for_forks(array: &Arc<Inner>) {
     });
     let mut watched = lock(&WATCHED);
     watched.retain(|array| array.strong_count() > 0);
+    if watched.len() >= MAX_SHARED {
+        return Err(io::ErrorKind::QuotaExceeded.into());
+    }
     watched.push(Arc::downgrade(array));
+    Ok(())
 }
 
 extern "C" fn before_fork() {

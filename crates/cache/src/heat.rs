@@ -1,0 +1,125 @@
+//! How often a row can be expected to be read.
+//!
+//! A row at the margin of a cache is in one batch of twenty or thirty, so counting its reads would take
+//! hundreds of batches to tell it from one half as hot. But the importer numbers each partition's rows
+//! by descending degree, so rows that are close in one partition are alike, and a *class* of
+//! thousands of them is measured well by a single batch. A row starts with its class's rate. Its own
+//! record then takes over: hits while it is cached, and repeated misses while it is not.
+//!
+//! Time is counted in look-ups, and a *period* is a fixed number of them for each row of capacity.
+//! So nothing here depends on the size of the cache or of a batch, or on how many share it.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use shoal_graph::PartitionId;
+
+use crate::set::WAYS;
+
+/// Look-ups in a period, for each row of capacity.
+const PERIOD: u64 = 16;
+/// Four classes to each doubling of the row's number.
+const CLASSES: usize = 128;
+/// Added to a row's number, so that even the first classes have a few rows.
+const FIRST_ROW: u64 = 16;
+
+/// Reads to be expected in a period, in 32nds. It fits in ten bits.
+#[derive(Clone, Copy, Default)]
+pub struct Score(pub u16);
+
+impl Score {
+    const ONE_READ: u16 = 32;
+    const MAX: u16 = (1 << 10) - 1;
+
+    /// Only by a margin, or rows that are as good as each other would take turns.
+    #[inline]
+    pub fn beats(self, other: Self) -> bool {
+        self.0 > other.0 + other.0 / 4 + 1
+    }
+
+    /// For a row of this class that has been missed so often lately. Twice is mostly chance.
+    #[inline]
+    pub fn given_sightings(self, sightings: u16) -> Self {
+        match sightings {
+            0 | 1 => self,
+            2 => Self((self.0 + self.0 / 2).min(Self::MAX)),
+            _ => Self((2 * self.0).clamp(3 * Self::ONE_READ, Self::MAX)),
+        }
+    }
+
+    /// After a period with so many hits, in which its class was read at the rate `expected`.
+    pub fn aged(self, hits: u16, expected: Self) -> Self {
+        Self(((12 * self.0 + 3 * hits * Self::ONE_READ + expected.0 + 8) / 16).min(Self::MAX))
+    }
+}
+
+/// The class of the row with this number.
+#[inline]
+pub fn class(row: u32) -> usize {
+    let rank = u64::from(row) + FIRST_ROW;
+    4 * (rank.ilog2() - FIRST_ROW.ilog2()) as usize + (rank >> (rank.ilog2() - 2) & 3) as usize
+}
+
+fn rows_in(class: usize) -> u64 {
+    (FIRST_ROW / 4) << (class / 4)
+}
+
+/// The recent reads of every class. They are only hints, so races in updating them do no harm.
+pub struct Heat<'a> {
+    /// Look-ups since the cache was made.
+    clock: &'a AtomicU64,
+    /// The look-ups that `reads` are out of. Both are halved now and then, to follow change.
+    window: &'a AtomicU64,
+    reads: &'a [[AtomicU64; CLASSES]],
+    capacity: u64,
+}
+
+impl<'a> Heat<'a> {
+    pub fn words(partitions: usize) -> usize {
+        2 + partitions * CLASSES
+    }
+
+    pub fn new(words: &'a [AtomicU64], capacity: usize) -> Self {
+        let reads = words[2..].as_chunks().0;
+        Self { clock: &words[0], window: &words[1], reads, capacity: capacity as u64 }
+    }
+
+    /// Counts a request's look-ups, and returns the turns of the sets whose period they end.
+    pub fn advance(&self, lookups: usize) -> std::ops::Range<u64> {
+        let lookups = lookups as u64;
+        let halve = |window| (window > PERIOD / 2 * self.capacity).then_some(window / 2);
+        if self.window.fetch_update(Relaxed, Relaxed, halve).is_ok() {
+            for reads in self.reads.as_flattened() {
+                reads.store(reads.load(Relaxed) / 2, Relaxed);
+            }
+        }
+        self.window.fetch_add(lookups, Relaxed);
+        let before = self.clock.fetch_add(lookups, Relaxed);
+        let turn = |clock| clock / (PERIOD * WAYS as u64);
+        turn(before)..turn(before + lookups.min(PERIOD * self.capacity))
+    }
+
+    /// Counts reads of these rows of a partition, and returns what is now expected of each class.
+    pub fn observe(
+        &self,
+        partition: PartitionId,
+        rows: impl Iterator<Item = u32>,
+    ) -> [Score; CLASSES] {
+        let mut seen = [0; CLASSES];
+        rows.for_each(|row| seen[class(row)] += 1);
+        std::array::from_fn(|class| {
+            if seen[class] == 0 {
+                return Score::default();
+            }
+            self.reads[partition.index()][class].fetch_add(seen[class], Relaxed);
+            self.expected(partition, class)
+        })
+    }
+
+    /// What is expected of one row of a class.
+    pub fn expected(&self, partition: PartitionId, class: usize) -> Score {
+        let reads = self.reads[partition.index()][class].load(Relaxed) as f32;
+        let periods = self.window.load(Relaxed).max(1) as f32 / (PERIOD * self.capacity) as f32;
+        let score = reads / rows_in(class) as f32 / periods * f32::from(Score::ONE_READ);
+        Score((score as u16).min(Score::MAX))
+    }
+}

@@ -1,0 +1,184 @@
+//! One cache line of bookkeeping for four rows.
+//!
+//! | words | what |
+//! | --- | --- |
+//! | 0 to 3 | an [`Entry`] for each way |
+//! | 4 | the version: odd while a writer has the set |
+//! | 5 | the newest epoch of any news about a node that belongs here, cached or not |
+//! | 6 | each way's score, and its hits in this period |
+//! | 7 | four nodes that were missed lately |
+//!
+//! The last two only steer what is kept, so they are updated without care for races.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU64, fence};
+
+use shoal_graph::Epoch;
+
+use crate::heat::Score;
+
+pub const WAYS: usize = 4;
+pub const SET_WORDS: usize = 8;
+
+const VERSION: usize = 4;
+const NEWS: usize = 5;
+const TALLIES: usize = 6;
+const MISSED: usize = 7;
+
+/// A way's tally is its score, above this many bits of hits.
+const HIT_BITS: u32 = 6;
+const MAX_HITS: u16 = (1 << HIT_BITS) - 1;
+
+/// What a way holds: 24 bits of tag, 39 of epoch, and whether it is open. Zero is nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Entry(u64);
+
+impl Entry {
+    const OPEN: u64 = 1;
+    const TAG_SHIFT: u32 = 40;
+
+    /// An open entry, if these fit in one.
+    pub fn new(tag: u32, epoch: Epoch) -> Option<Self> {
+        let key = u64::from(tag) + 1;
+        (key >> (u64::BITS - Self::TAG_SHIFT) == 0 && epoch.0 >> (Self::TAG_SHIFT - 1) == 0)
+            .then_some(Self(key << Self::TAG_SHIFT | epoch.0 << 1 | Self::OPEN))
+    }
+
+    fn tag(self) -> Option<u32> {
+        ((self.0 >> Self::TAG_SHIFT) as u32).checked_sub(1)
+    }
+
+    /// The epoch at which the row was fetched.
+    pub fn epoch(self) -> Epoch {
+        Epoch((self.0 & ((1 << Self::TAG_SHIFT) - 1)) >> 1)
+    }
+
+    /// Whether no news has come of a change since.
+    pub fn is_open(self) -> bool {
+        self.0 & Self::OPEN != 0
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Set<'a>(pub &'a [AtomicU64; SET_WORDS]);
+
+impl Set<'_> {
+    /// To be read before the entries. `None` while a writer has the set.
+    #[inline]
+    pub fn version(self) -> Option<u64> {
+        Some(self.0[VERSION].load(SeqCst)).filter(|version| version.is_multiple_of(2))
+    }
+
+    /// Whether all that was read since [`Set::version`] is whole.
+    #[inline]
+    pub fn is_still(self, version: u64) -> bool {
+        fence(Acquire);
+        self.0[VERSION].load(Relaxed) == version
+    }
+
+    #[inline]
+    pub fn find(self, tag: u32) -> Option<(usize, Entry)> {
+        (0..WAYS).map(|way| (way, self.entry(way))).find(|(_, entry)| entry.tag() == Some(tag))
+    }
+
+    /// Takes the news that a node's row changed, at `epoch` or before.
+    pub fn close(self, tag: u32, epoch: Epoch) {
+        // Either this sees the entry that a writer is putting, or that writer sees this.
+        self.0[NEWS].fetch_max(epoch.0, SeqCst);
+        if let Some((way, entry)) = self.find(tag).filter(|(_, entry)| entry.epoch() < epoch) {
+            // If the way has changed since, it did so after the news was set down.
+            self.0[way].compare_exchange(entry.0, entry.0 & !Entry::OPEN, SeqCst, SeqCst).ok();
+        }
+    }
+
+    /// Puts an entry in place of an older one for the same node, or of one that scores less, having
+    /// `write` fill that way's row. Does nothing if there is neither, or another writer is here.
+    pub fn put(self, entry: Entry, score: Score, write: impl FnOnce(usize)) {
+        let Some(version) = self.version() else { return };
+        let held = entry.tag().and_then(|tag| self.find(tag));
+        let way = match held {
+            Some((_, held)) if held.epoch() == entry.epoch() => return,
+            Some((way, _)) => way,
+            None => match self.victim(score) {
+                Some(way) => way,
+                None => return,
+            },
+        };
+        if self.0[VERSION].compare_exchange(version, version + 1, SeqCst, Relaxed).is_err() {
+            return;
+        }
+        fence(Release);
+        write(way);
+        self.0[way].store(entry.0, SeqCst);
+        // The row may have arrived after the news of its change.
+        if self.0[NEWS].load(SeqCst) > entry.epoch().0 {
+            self.0[way].store(entry.0 & !Entry::OPEN, SeqCst);
+        }
+        if held.is_none() {
+            let mut tallies = self.lanes(TALLIES);
+            tallies[way] = score.0 << HIT_BITS | 1;
+            self.set_lanes(TALLIES, tallies);
+        }
+        self.0[VERSION].store(version + 2, Release);
+    }
+
+    /// The way that a row with this score would take.
+    #[inline]
+    pub fn victim(self, score: Score) -> Option<usize> {
+        // Ways fill in order and are never emptied.
+        if self.entry(WAYS - 1).0 == 0 {
+            return (0..WAYS).find(|&way| self.entry(way).0 == 0);
+        }
+        let tallies = self.lanes(TALLIES);
+        let least = tallies.into_iter().min()?;
+        score.beats(Score(least >> HIT_BITS)).then(|| tallies.iter().position(|&t| t == least))?
+    }
+
+    #[inline]
+    pub fn count_hit(self, way: usize) {
+        let (tallies, shift) = (self.0[TALLIES].load(Relaxed), u16::BITS * way as u32);
+        if (tallies >> shift) as u16 & MAX_HITS < MAX_HITS {
+            self.0[TALLIES].store(tallies + (1 << shift), Relaxed);
+        }
+    }
+
+    /// Remembers a miss, and says how often this node has been missed lately, up to three times.
+    #[inline]
+    pub fn count_miss(self, tag: u32) -> u16 {
+        let mark = (tag as u16).wrapping_add(1) << 2;
+        let missed = self.0[MISSED].load(Relaxed);
+        let earlier = self.lanes(MISSED).into_iter().find(|&lane| lane & !3 == mark);
+        let sightings = earlier.map_or(1, |lane| ((lane & 3) + 1).min(3));
+        self.0[MISSED].store(missed << u16::BITS | u64::from(mark | sightings), Relaxed);
+        sightings
+    }
+
+    /// Ends a period: folds each way's hits into its score, beside what is `expected` of its tag.
+    pub fn age(self, expected: impl Fn(u32) -> Score) {
+        let mut tallies = self.lanes(TALLIES);
+        for (way, tally) in tallies.iter_mut().enumerate() {
+            if let Some(tag) = self.entry(way).tag() {
+                let score = Score(*tally >> HIT_BITS).aged(*tally & MAX_HITS, expected(tag));
+                *tally = score.0 << HIT_BITS;
+            }
+        }
+        self.set_lanes(TALLIES, tallies);
+    }
+
+    #[inline]
+    fn entry(self, way: usize) -> Entry {
+        Entry(self.0[way].load(SeqCst))
+    }
+
+    #[inline]
+    fn lanes(self, word: usize) -> [u16; WAYS] {
+        let word = self.0[word].load(Relaxed);
+        std::array::from_fn(|lane| (word >> (u16::BITS * lane as u32)) as u16)
+    }
+
+    fn set_lanes(self, word: usize, lanes: [u16; WAYS]) {
+        let packed =
+            lanes.into_iter().rfold(0, |packed, lane| packed << u16::BITS | u64::from(lane));
+        self.0[word].store(packed, Relaxed);
+    }
+}
