@@ -2,22 +2,24 @@
 //!
 //! A batch is a hundred megabytes, and fresh pages cost more to fault in than the batch does to
 //! gather. So large arrays live in mappings, on huge pages where the system allows, that are used
-//! again once their owner has let go of them.
+//! again once their owner, and any server that was given up on, has let go of them.
 
 use std::fmt;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
+use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, Weak};
 
-use memmap2::MmapMut;
+use shoal_memory::{Array, HUGE_PAGE_BYTES, Matrix};
 use shoal_protocol::Error;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::process::{Pid, lock};
+use crate::read::Straggler;
 
 /// Smaller arrays come from the allocator.
 const MAPPED_BYTES: usize = 256 << 10;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+
 /// The most idle mappings that a pool keeps: those of a few batches.
 const MAX_IDLE: usize = 24;
 
@@ -35,59 +37,108 @@ pub struct Buffer<T> {
 
 enum Memory {
     Heap(Vec<u64>),
-    Mapped(MmapMut, Weak<Pool>, Pid),
+    Mapped(Mapped, Weak<Pool>, Pid),
+}
+
+struct Mapped {
+    array: Array,
+    /// Servers that may yet write to it.
+    stragglers: Vec<Straggler>,
+}
+
+/// Who fills an array.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Writers {
+    Client,
+    /// Servers on this host too, if the array is large enough and the system allows.
+    Servers,
 }
 
 /// Idle mappings, the longest idle first.
 #[derive(Default)]
-pub(crate) struct Pool(Mutex<Vec<MmapMut>>);
+pub(crate) struct Pool(Mutex<Vec<Mapped>>);
 
 impl Pool {
     /// An array that may hold what an earlier one did: the caller fills all of it.
-    pub fn take<T: Element>(self: &Arc<Self>, len: usize) -> Result<Buffer<T>, Error> {
+    pub fn take<T: Element>(
+        self: &Arc<Self>,
+        len: usize,
+        writers: Writers,
+    ) -> Result<Buffer<T>, Error> {
         let bytes = len * size_of::<T>();
         let memory = if bytes < MAPPED_BYTES {
             Memory::Heap(vec![0; bytes.div_ceil(size_of::<u64>())])
         } else {
-            Memory::Mapped(self.mapping(bytes)?, Arc::downgrade(self), Pid::current())
+            let array = self.array(bytes, writers == Writers::Servers).map_err(no_memory)?;
+            let mapped = Mapped { array, stragglers: Vec::new() };
+            Memory::Mapped(mapped, Arc::downgrade(self), Pid::current())
         };
         Ok(Buffer { memory, len, element: PhantomData })
     }
 
-    fn mapping(&self, bytes: usize) -> Result<MmapMut, Error> {
-        // The next batch will be about as large as this one, and pages never touched cost nothing.
-        let roomy = (bytes + bytes / 4).next_multiple_of(HUGE_PAGE_BYTES);
+    fn array(&self, bytes: usize, shared: bool) -> std::io::Result<Array> {
+        // The next batch will be about as large as this one.
+        let roomy = (bytes + bytes / 8).next_multiple_of(HUGE_PAGE_BYTES);
         let mut idle = lock(&self.0);
-        if let Some(at) = idle.iter().rposition(|map| (bytes..=2 * roomy).contains(&map.len())) {
-            return Ok(idle.remove(at));
-        }
+        let suitable = idle.iter_mut().rposition(|Mapped { array, stragglers }| {
+            stragglers.retain_mut(|straggler| !straggler.has_finished());
+            stragglers.is_empty()
+                && array.file().is_some() == shared
+                && (bytes..=2 * roomy).contains(&array.bytes().len())
+        });
+        let used = suitable.map(|at| idle.remove(at).array);
         drop(idle);
-        let map = MmapMut::map_anon(roomy).map_err(|error| {
-            Error::unavailable(format!("no memory for {bytes} bytes ({error}): ask for less"))
-        })?;
-        // Only advice: without huge pages the array is slower, and just as right.
-        #[cfg(target_os = "linux")]
-        map.advise(memmap2::Advice::HugePage).ok();
-        Ok(map)
+        match used.and_then(Array::reopen) {
+            Some(array) => Ok(array),
+            None if shared => Array::shared(roomy).or_else(|_| self.array(bytes, false)),
+            None => Array::private(roomy),
+        }
     }
 
-    fn give_back(&self, map: MmapMut) {
+    fn give_back(&self, mapped: Mapped) {
         let mut idle = lock(&self.0);
-        idle.push(map);
+        idle.push(mapped);
         let _unmapped_after_unlocking = (idle.len() > MAX_IDLE).then(|| idle.remove(0));
         drop(idle);
+    }
+}
+
+fn no_memory(error: std::io::Error) -> Error {
+    Error::unavailable(format!("no memory for the answer ({error}): ask for less, or keep fewer"))
+}
+
+impl Buffer<u8> {
+    /// The array as rows to be filled, and the file by which a server can fill some of them.
+    pub(crate) fn fill(&mut self, row_bytes: usize) -> (Matrix<'_>, Option<BorrowedFd<'_>>) {
+        match &mut self.memory {
+            Memory::Heap(words) => (Matrix::new(words.as_mut_bytes(), row_bytes), None),
+            Memory::Mapped(mapped, ..) => mapped.array.fill(row_bytes),
+        }
+    }
+
+    /// Ends the filling, whether it went well or not. Calls that were given up on meanwhile are kept
+    /// from touching what the owner writes, and the array is not used again until they have ended.
+    pub(crate) fn filled(&mut self, stragglers: Vec<Straggler>) -> Result<(), Error> {
+        if let Memory::Mapped(mapped, ..) = &mut self.memory {
+            mapped.stragglers = stragglers;
+            mapped.array.filled();
+            if !mapped.stragglers.is_empty() {
+                mapped.array.isolate().map_err(no_memory)?;
+            }
+        }
+        Ok(())
     }
 }
 
 impl<T> Drop for Buffer<T> {
     fn drop(&mut self) {
         // After a fork, a thread that no longer exists may hold the pool's lock.
-        if let Memory::Mapped(map, pool, owner) =
+        if let Memory::Mapped(mapped, pool, owner) =
             std::mem::replace(&mut self.memory, Memory::Heap(Vec::new()))
             && owner == Pid::current()
             && let Some(pool) = pool.upgrade()
         {
-            pool.give_back(map);
+            pool.give_back(mapped);
         }
     }
 }
@@ -98,7 +149,7 @@ impl<T: Element> Deref for Buffer<T> {
     fn deref(&self) -> &[T] {
         let bytes = match &self.memory {
             Memory::Heap(words) => words.as_bytes(),
-            Memory::Mapped(map, ..) => map,
+            Memory::Mapped(mapped, ..) => mapped.array.bytes(),
         };
         <[T]>::ref_from_prefix_with_elems(bytes, self.len).expect("it was made to fit").0
     }
@@ -108,7 +159,7 @@ impl<T: Element> DerefMut for Buffer<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         let bytes = match &mut self.memory {
             Memory::Heap(words) => words.as_mut_bytes(),
-            Memory::Mapped(map, ..) => map,
+            Memory::Mapped(mapped, ..) => mapped.array.bytes_mut(),
         };
         <[T]>::mut_from_prefix_with_elems(bytes, self.len).expect("it was made to fit").0
     }

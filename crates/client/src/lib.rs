@@ -16,6 +16,7 @@
 pub mod admin;
 mod batch;
 mod buffer;
+mod caching;
 mod client;
 mod control;
 mod health;

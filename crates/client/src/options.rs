@@ -11,8 +11,10 @@ use shoal_protocol::Error;
 pub struct Options {
     /// The deadline of every call that sets none of its own.
     pub timeout: Duration,
-    /// Memory for hot rows.
+    /// Memory for hot rows: zero for none, and 256 MiB if not given.
     pub cache_bytes: Option<usize>,
+    /// Whether this user's clients on this host, with the same graph and `cache_bytes`, use one cache.
+    pub share_cache: bool,
     /// No read is older than this: what an earlier run of the same program had seen.
     pub min_epoch: Option<Epoch>,
     /// A read of the newest epoch fails rather than lag by more.
@@ -30,6 +32,7 @@ impl Default for Options {
         Self {
             timeout: Duration::from_secs(5),
             cache_bytes: None,
+            share_cache: true,
             min_epoch: None,
             max_lag: None,
             token: None,

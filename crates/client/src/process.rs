@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use arc_swap::ArcSwap;
 
 use crate::buffer::Pool;
+use crate::caching::Caching;
 use crate::control::Control;
 use crate::health::Health;
-use crate::read::Lane;
+use crate::read::{Doors, Lane};
 
 /// A process's id.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,6 +30,8 @@ pub struct Process {
     pub lanes: Mutex<Vec<Lane>>,
     pub health: Mutex<Health>,
     pub buffers: Arc<Pool>,
+    pub caching: Caching,
+    pub doors: Doors,
     pub control: Control,
 }
 
@@ -39,6 +42,8 @@ impl Default for Process {
             lanes: Mutex::default(),
             health: Mutex::default(),
             buffers: Arc::default(),
+            caching: Caching::default(),
+            doors: Doors::default(),
             control: Control::default(),
         }
     }

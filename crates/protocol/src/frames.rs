@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 /// The first bytes from a reader, by which a server tells it from an HTTP client.
 pub const MAGIC: [u8; 7] = *b"SHOALRD";
 /// The byte after [`MAGIC`]. It changes whenever a head or a body does.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 const PREFIX_BYTES: usize = 8;
 const MAX_HEAD_BYTES: usize = 4 << 20;
@@ -91,13 +91,13 @@ impl Inbox {
         if self.buffer.len() < room {
             self.buffer.resize(room, 0);
         }
-        match stream.read(&mut self.buffer[self.end..room])? {
-            0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            bytes => {
-                self.end += bytes;
-                Ok(bytes)
-            }
-        }
+        let bytes = match stream.read(&mut self.buffer[self.end..room]) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => 0,
+            read => read?,
+        };
+        self.end += bytes;
+        Ok(bytes)
     }
 
     /// The next frame's head and body, if all of it has come.

@@ -17,8 +17,8 @@ use crate::frames::Malformed;
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 use crate::{ClusterMap, ServerId};
 
-/// The longest body of a request: a batch's nodes, all of them written ones.
-pub const MAX_REQUEST_BYTES: usize = 12 * MAX_BATCH_NODES;
+/// The longest body of a request: a batch's nodes, all of them written ones, with their places.
+pub const MAX_REQUEST_BYTES: usize = 16 * MAX_BATCH_NODES;
 /// The longest body of a reply: a batch's edges, all of them to written nodes.
 pub const MAX_REPLY_BYTES: usize = 13 * MAX_BATCH_EDGES;
 
@@ -57,8 +57,10 @@ pub struct Read {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
     /// Turns written handles, which are ids, into the handles that those nodes have if they exist.
-    /// The directory never changes, so this reads any epoch from the one asked for on.
-    Locate,
+    Locate {
+        /// The directory never changes, so any epoch from the one asked for on will do.
+        or_newer: bool,
+    },
     /// A draw from each list, as [`put_drawn`] writes them.
     Draw {
         /// The batch's seed.
@@ -70,14 +72,22 @@ pub enum Work {
     Ids,
     /// Each node's id, followed by its row.
     Rows,
+    /// As [`Work::Rows`], through a [`Door`], with the client's array passed beside the request. Each
+    /// piece's nodes are followed by their places in it, and a chunk holds only their ids.
+    RowsInPlace,
+    /// The rows written up to the epoch, as [`put_changes`] writes them. In place of nodes a piece
+    /// has one epoch, made by [`since`].
+    Changes,
 }
 
 impl Work {
     /// The nodes in every chunk of a piece but the last.
     pub fn chunk_nodes(self, row_bytes: usize) -> usize {
         match self {
-            Self::Rows => (CHUNK_BYTES / (size_of::<NodeId>() + row_bytes)).clamp(1, CHUNK_NODES),
-            Self::Locate | Self::Draw { .. } | Self::Ids => CHUNK_NODES,
+            Self::Rows | Self::RowsInPlace => {
+                (CHUNK_BYTES / (size_of::<NodeId>() + row_bytes)).clamp(1, CHUNK_NODES)
+            }
+            Self::Locate { .. } | Self::Draw { .. } | Self::Ids | Self::Changes => CHUNK_NODES,
         }
     }
 }
@@ -139,6 +149,52 @@ pub struct Report {
     pub newest_lag: Option<Duration>,
     /// Calls under way on this server, apart from this one.
     pub busy: u32,
+    /// The way in for a client on the same host.
+    pub door: Option<Door>,
+}
+
+/// A server's abstract Unix socket. Only a client on the same host finds anything by this name, and
+/// it needs the same greeting there as over TCP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Door {
+    /// Drawn at random each time that the server starts.
+    pub number: u64,
+    /// The user that the server runs as. Anyone else who listens by this name is an impostor.
+    pub user: u32,
+}
+
+impl Door {
+    /// The socket's name.
+    pub fn name(self) -> String {
+        format!("shoal-reads-{:016x}", self.number)
+    }
+}
+
+/// The piece that asks for [`Work::Changes`] after this epoch.
+pub fn since(epoch: Epoch) -> Handle {
+    Handle::written(NodeId(epoch.0 as i64))
+}
+
+/// The epoch in a piece made by [`since`].
+pub fn since_of(piece: Handle) -> Epoch {
+    Epoch(piece.written_id().unwrap_or_default().0 as u64)
+}
+
+/// Appends the nodes whose rows changed, or nothing at all if they are not known.
+pub fn put_changes(out: &mut Vec<u8>, changed: Option<&[Handle]>) {
+    if let Some(changed) = changed {
+        out.extend((changed.len() as u32).to_le_bytes());
+        put_handles(out, changed);
+    }
+}
+
+/// Appends what [`put_changes`] wrote, and says whether the changes were known.
+pub fn take_changes(mut body: &[u8], changed: &mut Vec<Handle>) -> Result<bool, Malformed> {
+    if body.is_empty() {
+        return Ok(false);
+    }
+    let count = u32::from_le_bytes(take_array(&mut body, 1)?[0]);
+    take_handles(&mut body, count as usize, changed).map(|()| true)
 }
 
 /// Appends handles: four bytes for each, then eight more for each written one.

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use shoal_graph::PartitionId;
 use shoal_protocol::ServerId;
+use shoal_protocol::reads::Work;
 
 use super::link::Link;
 
@@ -16,6 +17,7 @@ pub struct Flight {
     pub link: Link,
     /// The link had served an earlier call, so its failure may mean only that it was idle too long.
     pub reused: bool,
+    pub work: Work,
     pub sent: Instant,
     pub asks: Vec<Ask>,
     /// The round no longer counts on it, though it may still win.
@@ -44,11 +46,19 @@ impl Ask {
 }
 
 impl Flight {
-    pub fn new(server: ServerId, link: Link, reused: bool, asks: Vec<Ask>, idle: Duration) -> Self {
+    pub fn new(
+        server: ServerId,
+        link: Link,
+        reused: bool,
+        work: Work,
+        asks: Vec<Ask>,
+        idle: Duration,
+    ) -> Self {
         Self {
             server,
             link,
             reused,
+            work,
             sent: Instant::now(),
             asks,
             overdue: false,

@@ -1,19 +1,28 @@
 //! One connection to one server. Nothing here blocks but [`wait`].
 
-use std::io::{self, ErrorKind, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::io::{self, ErrorKind, IoSlice, Read};
+use std::mem::MaybeUninit;
+use std::net::{Shutdown, ToSocketAddrs};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use shoal_protocol::frames::{self, Inbox, MAGIC, VERSION};
-use shoal_protocol::reads::{MAX_REPLY_BYTES, Request};
-use socket2::{Domain, Socket, Type};
+use shoal_protocol::reads::{Door, MAX_REPLY_BYTES, Request};
+use socket2::{Domain, SockAddr, Socket, Type};
 
+/// Enough for a whole request, so that the server need not wait for the client to be scheduled.
+const LOCAL_SEND_BUFFER_BYTES: usize = 1 << 20;
 /// Buffers that one unusual call made larger than this are not kept for the next.
 const KEPT_BYTES: usize = 4 << 20;
 
 pub struct Link {
-    stream: TcpStream,
+    socket: Socket,
+    /// Whether it goes through a door.
+    local: bool,
+    /// A file to send beside the next bytes.
+    file: Option<OwnedFd>,
     outbox: Vec<u8>,
     /// How much of `outbox` the socket has taken.
     sent: usize,
@@ -33,8 +42,40 @@ impl Link {
             Err(error) if error.raw_os_error() != Some(IN_PROGRESS) => return Err(error),
             _ => {}
         }
+        Ok(Self::over(socket, false))
+    }
+
+    /// Connects to a server on this host.
+    pub fn open_local(door: Door) -> io::Result<Self> {
+        let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+        socket.set_nonblocking(true)?;
+        socket.set_send_buffer_size(LOCAL_SEND_BUFFER_BYTES)?;
+        socket.connect(&SockAddr::unix(format!("\0{}", door.name()))?)?;
+        if rustix::net::sockopt::socket_peercred(&socket)?.uid.as_raw() != door.user {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        Ok(Self::over(socket, true))
+    }
+
+    fn over(socket: Socket, local: bool) -> Self {
         let outbox = [&MAGIC[..], &[VERSION]].concat();
-        Ok(Self { stream: socket.into(), outbox, sent: 0, inbox: Inbox::new(MAX_REPLY_BYTES) })
+        Self { socket, local, file: None, outbox, sent: 0, inbox: Inbox::new(MAX_REPLY_BYTES) }
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.local
+    }
+
+    /// Has a file go with the next request, if it can.
+    pub fn attach(&mut self, file: BorrowedFd) -> bool {
+        self.file = self.local.then(|| file.try_clone_to_owned().ok()).flatten();
+        self.file.is_some()
+    }
+
+    /// Gives up on the call under way, but keeps a way to tell when the server has.
+    pub fn abandon(self) -> Straggler {
+        self.socket.shutdown(Shutdown::Write).ok();
+        Straggler(self.socket)
     }
 
     /// Queues a request, and says how long it is.
@@ -48,8 +89,8 @@ impl Link {
     /// Sends as much as the socket will take.
     pub fn flush(&mut self) -> io::Result<()> {
         while self.sent < self.outbox.len() {
-            match if_ready(self.stream.write(&self.outbox[self.sent..]))? {
-                Some(bytes) => self.sent += bytes,
+            match if_ready(self.send(&self.outbox[self.sent..]))? {
+                Some(bytes) => (self.sent, self.file) = (self.sent + bytes, None),
                 None => return Ok(()),
             }
         }
@@ -61,7 +102,38 @@ impl Link {
 
     /// Reads once into the inbox, and says how much came, if anything did.
     pub fn receive(&mut self) -> io::Result<Option<usize>> {
-        if_ready(self.inbox.fill(&mut self.stream))
+        if_ready(self.inbox.fill(&mut self.socket))
+    }
+
+    fn send(&self, bytes: &[u8]) -> io::Result<usize> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut beside = SendAncillaryBuffer::new(&mut space);
+        let file = self.file.as_ref().map(|file| [file.as_fd()]);
+        if let Some(file) = &file {
+            beside.push(SendAncillaryMessage::ScmRights(file));
+        }
+        Ok(rustix::net::sendmsg(
+            &self.socket,
+            &[IoSlice::new(bytes)],
+            &mut beside,
+            SendFlags::NOSIGNAL,
+        )?)
+    }
+}
+
+/// A server that may still be writing rows into an array.
+pub struct Straggler(Socket);
+
+impl Straggler {
+    /// A server closes its end only after it has stopped writing, or by dying.
+    pub fn has_finished(&mut self) -> bool {
+        loop {
+            match if_ready(self.0.read(&mut [0; 1 << 16])) {
+                Ok(None) => return false,
+                Ok(Some(1..)) => {}
+                Ok(Some(0)) | Err(_) => return true,
+            }
+        }
     }
 }
 
@@ -80,7 +152,7 @@ fn if_ready(result: io::Result<usize>) -> io::Result<Option<usize>> {
 pub fn wait<'a>(links: impl Iterator<Item = &'a Link>, timeout: Duration) -> Vec<bool> {
     let interest = |link: &'a Link| {
         let writing = if link.outbox.is_empty() { PollFlags::empty() } else { PollFlags::OUT };
-        PollFd::new(&link.stream, PollFlags::IN | writing)
+        PollFd::new(&link.socket, PollFlags::IN | writing)
     };
     let mut polled: Vec<_> = links.map(interest).collect();
     // After a signal, nothing is ready and the caller comes round again.

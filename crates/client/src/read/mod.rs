@@ -2,14 +2,17 @@
 //!
 //! 1. **Locate** the seeds in the directory. The answers also say which epoch is widely held.
 //! 2. For each hop, have the owners **draw** from the nodes first reached in the last one.
-//! 3. **Fetch** each node's id and row, once, straight into the arrays that the caller gets, and
-//!    hear from a majority of every partition touched.
+//! 3. **Fetch** each node's id and row, once, from the cache or an owner, straight into the arrays
+//!    that the caller gets, and hear from a majority of every partition touched.
 //!
 //! Each step is one [round](round) of calls. The calling thread does all of it, on a [`Lane`] of its
 //! own, so nothing is handed between threads and nothing is locked but hints.
 
 mod discover;
+
+mod doors;
 mod evidence;
+mod fetch;
 mod flight;
 mod labels;
 mod link;
@@ -27,7 +30,9 @@ use shoal_protocol::Error;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES, MAX_HOPS};
 
 pub use self::discover::discover;
+pub use self::doors::Doors;
 use self::evidence::Evidence;
+pub use self::link::Straggler;
 use self::session::{Links, Session, Stop};
 use self::steps::{Scratch, Steps};
 use crate::client::Cluster;
@@ -109,6 +114,7 @@ impl<'a> Reader<'a> {
             epoch: floor,
             floor,
             stats: Stats::default(),
+            stragglers: Vec::new(),
             last_interruption_check: Instant::now(),
         };
         let mut steps = Steps { session, scratch: &mut lane.scratch };

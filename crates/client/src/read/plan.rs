@@ -11,6 +11,9 @@ const CROWDING: f32 = 0.25;
 /// Of asking a replica that has already vouched for the epoch, when another has yet to.
 const KNOWN_WITNESS: f32 = 0.4;
 
+/// What asking a server on this host costs, against asking one over the network.
+const LOCAL: f32 = 0.1;
+
 /// A replica that could be asked now.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
@@ -19,6 +22,7 @@ pub struct Candidate {
     pub busy: f32,
     /// It has already said that it holds the epoch.
     pub witness: bool,
+    pub local: bool,
 }
 
 /// The calls to send: for each server, its pieces.
@@ -72,8 +76,9 @@ impl Plan {
             let queued = if bytes == 0 { 0 } else { planned.unwrap_or(0) + bytes };
             let work = queued as f32 / BYTES_A_CALL + f32::from(planned.is_none());
             let cost = work * (1.0 + CROWDING * candidate.busy);
+            let cost = cost + KNOWN_WITNESS * f32::from(candidate.witness);
             // The noise keeps clients that know the same things from all choosing alike.
-            (cost + KNOWN_WITNESS * f32::from(candidate.witness)) * (1.0 + 0.3 * fastrand::f32())
+            cost * if candidate.local { LOCAL } else { 1.0 } * (1.0 + 0.3 * fastrand::f32())
         };
         let costs = candidates.iter().map(|candidate| (cost(candidate), candidate.server));
         let (_, server) = costs.min_by(|a, b| a.0.total_cmp(&b.0))?;

@@ -5,11 +5,11 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use shoal_graph::{Epoch, Handle, NodeId, PartitionId};
-use shoal_protocol::reads::Work;
+use shoal_protocol::reads::{Report, Work};
 use shoal_protocol::{ClusterMap, Error, ServerId};
 
 use super::evidence::Evidence;
-use super::link::Link;
+use super::link::{Link, Straggler};
 use super::round::{Round, Sink, Task};
 use crate::Stats;
 use crate::client::Cluster;
@@ -43,15 +43,22 @@ pub struct Session<'a> {
     /// The oldest that the request may settle for.
     pub floor: Epoch,
     pub stats: Stats,
+    /// Calls given up on while they were writing to the request's array.
+    pub stragglers: Vec<Straggler>,
     pub last_interruption_check: Instant,
 }
 
 impl Session<'_> {
     pub fn round(&mut self, task: Task, sink: &mut Sink) -> Result<(), Stop> {
-        for (partition, _) in (0..).zip(task.pieces).filter(|(_, piece)| !piece.is_empty()) {
+        self.touch(task.pieces);
+        Round::new(self, task, &mut |chunk| sink(chunk)).run()
+    }
+
+    /// Notes that the request touches the partitions that have a piece.
+    pub fn touch(&mut self, pieces: &[Vec<Handle>]) {
+        for (partition, _) in (0..).zip(pieces).filter(|(_, piece)| !piece.is_empty()) {
             self.evidence.touch(PartitionId(partition));
         }
-        Round::new(self, task, &mut |partition, nodes, body| sink(partition, nodes, body)).run()
     }
 
     /// Asking may mean taking Python's lock, so it is done only now and then.
@@ -65,24 +72,33 @@ impl Session<'_> {
 
     /// A link to a server, and whether it has been used before.
     pub fn link(&mut self, map: &ClusterMap, server: ServerId) -> io::Result<(Link, bool)> {
-        match (self.links.remove(&server), map.servers.get(&server)) {
-            (Some(link), _) => Ok((link, true)),
+        let doors = &self.process.doors;
+        let kept = self.links.remove(&server);
+        if let Some(link) = kept.filter(|link| link.is_local() || !doors.is_local(server)) {
+            return Ok((link, true));
+        }
+        match (doors.open(server), map.servers.get(&server)) {
+            (Some(link), _) => Ok((link, false)),
             (None, Some(address)) => Ok((Link::open(address)?, false)),
             (None, None) => Err(io::Error::other("it has left the cluster")),
         }
     }
 
-    /// Keeps a link whose call has ended, for the next.
-    pub fn keep(&mut self, server: ServerId, link: Link) {
-        self.links.insert(server, link);
+    /// Takes the report that ended a call, and keeps its link for the next.
+    pub fn ended(&mut self, link: Link, sent: Instant, report: &Report) {
+        self.evidence.note(sent, report);
+        self.links.insert(report.server, link);
+        if let Some(door) = report.door.filter(|_| self.cluster.options.same_host) {
+            self.process.doors.learn(report.server, door);
+        }
     }
 
     /// About what one node's answer costs its server, in bytes sent or their worth in cache misses.
     pub fn answer_bytes(&self, work: Work) -> usize {
         match work {
-            Work::Locate | Work::Ids => size_of::<Handle>(),
+            Work::Locate { .. } | Work::Ids | Work::Changes => size_of::<Handle>(),
             Work::Draw { fanout, .. } => size_of::<Handle>() * fanout.0.min(64) as usize,
-            Work::Rows => size_of::<NodeId>() + self.cluster.schema.row_bytes(),
+            Work::Rows | Work::RowsInPlace => size_of::<NodeId>() + self.cluster.schema.row_bytes(),
         }
     }
 }

@@ -2,17 +2,19 @@
 
 use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId};
 use shoal_protocol::Error;
-use shoal_protocol::frames::Malformed;
-use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES, MAX_IDS};
+
+use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_IDS};
 use shoal_protocol::reads::{self, Work};
 
+use super::fetch::Fetcher;
 use super::labels::Labels;
 use super::pieces::{Drawn, Draws, Pieces};
-use super::round::Task;
+use super::round::{Chunk, Task};
 use super::session::{Session, Stop};
 use super::{PROBE_PATIENCE, Wanted, too_large};
+use crate::buffer::Writers;
 use crate::process::lock;
-use crate::{Batch, Buffer, Rows};
+use crate::{Batch, Rows};
 
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
@@ -20,6 +22,7 @@ pub struct Scratch {
     /// The handles of the ids that the caller gave.
     given: Vec<Handle>,
     pieces: Pieces,
+    fetcher: Fetcher,
     draws: Draws,
     labels: Labels,
     /// One hop's neighbors, in the batch's order.
@@ -36,13 +39,14 @@ pub struct Steps<'a> {
 impl Steps<'_> {
     /// Locates the caller's ids and chooses the epoch.
     pub fn begin(&mut self, ids: &[i64], wanted: Wanted) -> Result<(), Stop> {
-        self.locate(ids)?;
+        let work = Work::Locate { or_newer: matches!(wanted, Wanted::Newest(_)) };
+        self.locate(work, ids)?;
         if ids.is_empty() {
-            self.probe(wanted)?;
+            self.probe(work)?;
         }
         if let Wanted::Newest(floor) = wanted {
             if self.session.evidence.all_stale() {
-                self.second_opinion()?;
+                self.second_opinion(work)?;
             }
             let mut health = lock(&self.session.process.health);
             let now = std::time::Instant::now();
@@ -72,9 +76,10 @@ impl Steps<'_> {
             first = reached;
         }
 
-        let Scratch { labels, pieces, edges, .. } = &mut *self.scratch;
-        let (n_id, x) = fetch(&mut self.session, pieces, labels.nodes(), features)?;
-        let mut edge_index = self.session.process.buffers.take(2 * edges[0].len())?;
+        let Scratch { labels, fetcher, edges, .. } = &mut *self.scratch;
+        let (n_id, x) = fetcher.fetch(&mut self.session, labels.nodes(), features)?;
+        let mut edge_index =
+            self.session.process.buffers.take(2 * edges[0].len(), Writers::Client)?;
         let (neighbors, drawn_by) = edge_index.split_at_mut(edges[0].len());
         for (wide, narrow) in [neighbors, drawn_by].into_iter().zip(edges) {
             wide.iter_mut().zip(&*narrow).for_each(|(wide, &label)| *wide = i64::from(label));
@@ -93,21 +98,21 @@ impl Steps<'_> {
     }
 
     pub fn rows(&mut self) -> Result<Rows, Stop> {
-        let Scratch { given, pieces, .. } = &mut *self.scratch;
-        let (_, x) = fetch(&mut self.session, pieces, given, true)?;
+        let Scratch { given, fetcher, .. } = &mut *self.scratch;
+        let (_, x) = fetcher.fetch(&mut self.session, given, true)?;
         let stats = std::mem::take(&mut self.session.stats);
         Ok(Rows { x, epoch: self.session.epoch, lag: self.session.evidence.lag, stats })
     }
 
     pub fn owners(&mut self) -> Result<(Epoch, Vec<PartitionId>), Stop> {
-        let Scratch { given, pieces, .. } = &mut *self.scratch;
+        let Scratch { given, fetcher, .. } = &mut *self.scratch;
         // Only its owner can say that a node exists.
-        fetch(&mut self.session, pieces, given, false)?;
+        fetcher.fetch(&mut self.session, given, false)?;
         let owners = self.session.cluster.schema.owners();
         Ok((self.session.epoch, given.iter().map(|&node| owners.of(node)).collect()))
     }
 
-    fn locate(&mut self, ids: &[i64]) -> Result<(), Stop> {
+    fn locate(&mut self, work: Work, ids: &[i64]) -> Result<(), Stop> {
         if ids.len() > MAX_IDS {
             let problem = format!("{} ids are over the limit of {MAX_IDS}: split them", ids.len());
             return Err(Error::InvalidArgument(problem).into());
@@ -120,28 +125,30 @@ impl Steps<'_> {
         given.clear();
         given.extend(ids.iter().map(|&id| Handle::written(NodeId(id))));
         pieces.deal(self.session.cluster.schema.partitions, (0..).zip(given.iter().copied()));
-        let task = Task { work: Work::Locate, pieces: &pieces.nodes, confirm: false, probe: None };
-        self.session.round(task, &mut |partition, nodes, mut body| {
-            located.clear();
-            reads::take_handles(&mut body, nodes.len(), located)?;
-            for (&place, &node) in pieces.places[partition.index()][nodes].iter().zip(&*located) {
-                given[place as usize] = node;
-            }
-            Ok(())
-        })
+        self.session.round(
+            Task::new(work, &pieces.nodes),
+            &mut |Chunk { partition, nodes, mut body, .. }| {
+                located.clear();
+                reads::take_handles(&mut body, nodes.len(), located)?;
+                for (&place, &node) in pieces.places[partition.index()][nodes].iter().zip(&*located)
+                {
+                    given[place as usize] = node;
+                }
+                Ok(())
+            },
+        )
     }
 
     /// With no ids to locate, asks any partition at all about the epoch.
-    fn probe(&mut self, wanted: Wanted) -> Result<(), Stop> {
-        let work = if matches!(wanted, Wanted::Newest(_)) { Work::Locate } else { Work::Ids };
+    fn probe(&mut self, work: Work) -> Result<(), Stop> {
         let (deadline, partitions) =
             (self.session.deadline, self.session.cluster.schema.partitions);
         let mut partition = PartitionId(fastrand::u32(..partitions));
         loop {
             let pieces = &self.scratch.pieces.nodes;
-            let task = Task { work, pieces, confirm: false, probe: Some(partition) };
+            let task = Task { probe: Some(partition), ..Task::new(work, pieces) };
             self.session.deadline = deadline.within(PROBE_PATIENCE);
-            let outcome = self.session.round(task, &mut |_, _, _| Ok(()));
+            let outcome = self.session.round(task, &mut |_| Ok(()));
             self.session.deadline = deadline;
             match outcome {
                 Err(Stop::Failed(Error::Unavailable { .. })) if !deadline.passed() => {
@@ -154,11 +161,11 @@ impl Steps<'_> {
 
     /// The few servers asked so far may be cut off from the catalog, so a majority of the touched
     /// partitions is heard before an epoch is chosen. It would have been in the end anyway.
-    fn second_opinion(&mut self) -> Result<(), Stop> {
+    fn second_opinion(&mut self, work: Work) -> Result<(), Stop> {
         let Scratch { pieces, .. } = &mut *self.scratch;
         pieces.deal(self.session.cluster.schema.partitions, []);
-        let task = Task { work: Work::Locate, pieces: &pieces.nodes, confirm: true, probe: None };
-        self.session.round(task, &mut |_, _, _| Ok(()))
+        let task = Task { confirm: true, ..Task::new(work, &pieces.nodes) };
+        self.session.round(task, &mut |_| Ok(()))
     }
 
     /// Expands the nodes from label `first` on, and says how many edges that made.
@@ -168,11 +175,10 @@ impl Steps<'_> {
         let frontier = &labels.nodes()[first..];
         pieces.deal(partitions, (0..).zip(frontier.iter().copied()));
         draws.reset(partitions);
-        let work = Work::Draw { seed, fanout };
-        let task = Task { work, pieces: &pieces.nodes, confirm: false, probe: None };
+        let task = Task::new(Work::Draw { seed, fanout }, &pieces.nodes);
         let room = MAX_BATCH_EDGES - edges[0].len();
         let mut total = 0;
-        self.session.round(task, &mut |partition, nodes, body| {
+        self.session.round(task, &mut |Chunk { partition, nodes, body, .. }| {
             // Past the limit the rest is thrown away as it comes.
             if total > room {
                 return Ok(());
@@ -197,38 +203,4 @@ impl Steps<'_> {
         }
         Ok(total)
     }
-}
-
-/// The last round of a request: the ids of `nodes`, and their rows if `features`.
-fn fetch(
-    session: &mut Session,
-    pieces: &mut Pieces,
-    nodes: &[Handle],
-    features: bool,
-) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
-    let schema = session.cluster.schema;
-    let (work, row_bytes) =
-        if features { (Work::Rows, schema.row_bytes()) } else { (Work::Ids, 0) };
-    if nodes.len().saturating_mul(row_bytes) > MAX_BATCH_ROW_BYTES {
-        return Err(too_large().into());
-    }
-    let mut n_id = session.process.buffers.take(nodes.len())?;
-    let mut x = session.process.buffers.take(nodes.len() * row_bytes)?;
-    let (ids, rows) = (&mut *n_id, &mut *x);
-    pieces.deal(schema.partitions, (0..).zip(nodes.iter().copied()));
-    let task = Task { work, pieces: &pieces.nodes, confirm: true, probe: None };
-    session.round(task, &mut |partition, nodes, body| {
-        let record_bytes = size_of::<NodeId>() + row_bytes;
-        if body.len() != nodes.len() * record_bytes {
-            return Err(Malformed("rows of another width"));
-        }
-        let places = &pieces.places[partition.index()][nodes];
-        for (&place, record) in places.iter().zip(body.chunks_exact(record_bytes)) {
-            let (id, row) = record.split_first_chunk().expect("a record starts with an id");
-            ids[place as usize] = i64::from_le_bytes(*id);
-            rows[place as usize * row_bytes..][..row_bytes].copy_from_slice(row);
-        }
-        Ok(())
-    })?;
-    Ok((n_id, x))
 }

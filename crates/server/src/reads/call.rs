@@ -3,7 +3,8 @@
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use shoal_graph::{Handle, NodeId, PartitionId, ReadError, Schema, View};
+use shoal_graph::{Epoch, Handle, NodeId, PartitionId, ReadError, Schema, View};
+use shoal_memory::{Destination, Matrix};
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::{self, Read, Refusal, Reply, Report, Work};
@@ -18,10 +19,15 @@ const FLUSH_BYTES: usize = 128 << 10;
 /// The most unknown nodes that one refusal names.
 const MAX_UNKNOWN: usize = 1 << 16;
 
+/// A client that has missed more changes to a partition than this starts its cache afresh.
+const MAX_CHANGES: usize = 1 << 18;
+
 /// A connection's working memory, so that a call allocates nothing.
 #[derive(Default)]
 pub struct Scratch {
     nodes: Vec<Handle>,
+    /// For [`Work::RowsInPlace`], where each node's row goes.
+    places: Vec<u32>,
     out: Vec<u8>,
     answer: Answer,
 }
@@ -33,6 +39,15 @@ struct Answer {
     located: Vec<Option<Handle>>,
     counts: Vec<u32>,
     handles: Vec<Handle>,
+    changes: Vec<(Handle, Epoch)>,
+}
+
+/// What one chunk is about.
+struct Chunk<'a> {
+    nodes: &'a [Handle],
+    /// For [`Work::RowsInPlace`].
+    places: &'a [u32],
+    matrix: &'a Matrix<'a>,
 }
 
 impl Scratch {
@@ -46,13 +61,20 @@ impl Scratch {
 pub struct Call<'a> {
     reads: &'a Reads,
     read: &'a Read,
+    /// The array that came with the request.
+    array: Option<&'a Destination>,
     scratch: &'a mut Scratch,
     began: Instant,
 }
 
 impl<'a> Call<'a> {
-    pub fn new(reads: &'a Reads, read: &'a Read, scratch: &'a mut Scratch) -> Self {
-        Self { reads, read, scratch, began: Instant::now() }
+    pub fn new(
+        reads: &'a Reads,
+        read: &'a Read,
+        array: Option<&'a Destination>,
+        scratch: &'a mut Scratch,
+    ) -> Self {
+        Self { reads, read, array, scratch, began: Instant::now() }
     }
 
     pub fn answer(mut self, mut body: &[u8], stream: &mut impl Write) -> io::Result<()> {
@@ -67,6 +89,11 @@ impl<'a> Call<'a> {
         for &(partition, count) in &self.read.pieces {
             self.scratch.nodes.clear();
             reads::take_handles(&mut body, count as usize, &mut self.scratch.nodes)?;
+            self.scratch.places.clear();
+            if self.read.work == Work::RowsInPlace {
+                let places = reads::take_array(&mut body, count as usize)?;
+                self.scratch.places.extend(places.iter().map(|place| u32::from_le_bytes(*place)));
+            }
             let refusal = match map.schema {
                 Some(schema) if schema.graph == self.read.graph => {
                     self.piece(partition, schema.row_bytes(), stream)?.err()
@@ -91,14 +118,24 @@ impl<'a> Call<'a> {
         stream: &mut impl Write,
     ) -> io::Result<Result<(), Refusal>> {
         let Read { work, epoch, patience, .. } = *self.read;
-        let at = if work == Work::Locate { At::AtLeast(epoch) } else { At::Exactly(epoch) };
+        let at = match work {
+            Work::Locate { or_newer: true } => At::AtLeast(epoch),
+            _ => At::Exactly(epoch),
+        };
         let holdings = &self.reads.holdings;
         let view = match holdings.view(partition, at, self.began + patience.min(EPOCH_WAIT)) {
             Ok(view) => view,
             Err(refusal) => return Ok(Err(refusal)),
         };
-        let Scratch { nodes, out, answer } = &mut *self.scratch;
+        let Scratch { nodes, places, out, answer } = &mut *self.scratch;
+        let matrix =
+            &self.array.map_or(Matrix::new(&mut [], row_bytes), |array| array.matrix(row_bytes));
+        if places.iter().any(|&place| place as usize >= matrix.rows()) {
+            return Err(Malformed("a place outside the array").into());
+        }
+        let mut places = places.chunks(work.chunk_nodes(row_bytes));
         for chunk in nodes.chunks(work.chunk_nodes(row_bytes)) {
+            let chunk = Chunk { nodes: chunk, places: places.next().unwrap_or_default(), matrix };
             // Flushing before a chunk, not after, lets the last one travel with the report.
             if out.len() >= FLUSH_BYTES {
                 flush(out, stream)?;
@@ -134,6 +171,7 @@ impl<'a> Call<'a> {
             newest,
             held,
             busy,
+            door: self.reads.door,
         }
     }
 }
@@ -144,14 +182,14 @@ impl Answer {
         &mut self,
         view: &View,
         work: Work,
-        nodes: &[Handle],
+        Chunk { nodes, places, matrix }: Chunk,
         out: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        let Self { ids, located, counts, handles } = self;
+        let Self { ids, located, counts, handles, changes } = self;
         ids.clear();
         handles.clear();
         match work {
-            Work::Locate => {
+            Work::Locate { .. } => {
                 located.clear();
                 ids.extend(nodes.iter().map(|node| node.written_id().unwrap_or_default()));
                 view.locate(ids, located)?;
@@ -172,6 +210,21 @@ impl Answer {
                 out.extend_from_slice(&id.0.to_le_bytes());
                 out.extend_from_slice(row);
             })?,
+            Work::RowsInPlace => {
+                view.rows(nodes, |at, id, row| {
+                    out.extend_from_slice(&id.0.to_le_bytes());
+                    matrix.put(places[at] as usize, row);
+                })?;
+                matrix.publish();
+            }
+            Work::Changes => {
+                changes.clear();
+                let known = view.changed_since(reads::since_of(nodes[0]), MAX_CHANGES, changes);
+                handles.extend(changes.iter().map(|change| change.0));
+                handles.sort_unstable();
+                handles.dedup();
+                reads::put_changes(out, known.then_some(handles));
+            }
         }
         Ok(())
     }

@@ -2,8 +2,10 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
+use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
+use rustix::net::sockopt::{self, Timeout};
 use shoal_protocol::frames::{self, Inbox, MAGIC, Malformed, VERSION};
 use shoal_protocol::reads::{MAX_REQUEST_BYTES, Reply, Request};
 
@@ -18,13 +20,30 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Buffers that one unusual call made larger than this are not kept for the next.
 pub const KEPT_BYTES: usize = 4 << 20;
 
-pub fn run(reads: &Reads, mut stream: TcpStream) -> io::Result<()> {
-    stream.set_nonblocking(false)?;
-    stream.set_nodelay(true)?;
-    stream.set_write_timeout(Some(WRITE_TIMEOUT))?;
-    stream.set_read_timeout(Some(GREETING_TIMEOUT))?;
+/// A way from a client.
+pub trait Stream: Read + Write + AsFd + Send + 'static {
+    /// Sets whatever this kind of socket needs.
+    fn prepare(&self) -> io::Result<()>;
+
+    /// The file that came beside the last request, if one did.
+    fn take_file(&mut self) -> Option<OwnedFd> {
+        None
+    }
+}
+
+impl Stream for TcpStream {
+    fn prepare(&self) -> io::Result<()> {
+        self.set_nonblocking(false)?;
+        self.set_nodelay(true)
+    }
+}
+
+pub fn run(reads: &Reads, mut stream: impl Stream) -> io::Result<()> {
+    stream.prepare()?;
+    sockopt::set_socket_timeout(&stream, Timeout::Send, Some(WRITE_TIMEOUT))?;
+    sockopt::set_socket_timeout(&stream, Timeout::Recv, Some(GREETING_TIMEOUT))?;
     greet(&mut stream)?;
-    stream.set_read_timeout(Some(IDLE_TIMEOUT))?;
+    sockopt::set_socket_timeout(&stream, Timeout::Recv, Some(IDLE_TIMEOUT))?;
 
     let mut inbox = Inbox::new(MAX_REQUEST_BYTES);
     let mut scratch = Scratch::default();
@@ -35,7 +54,9 @@ pub fn run(reads: &Reads, mut stream: TcpStream) -> io::Result<()> {
                 send(&mut stream, &Reply::Map((*reads.holdings.map()).clone()))?;
             }
             Some((Request::Read(read), body)) => {
-                Call::new(reads, &read, &mut scratch).answer(body, &mut stream)?;
+                let array = stream.take_file().map(|file| reads.destinations.get(&file));
+                Call::new(reads, &read, array.transpose()?.as_deref(), &mut scratch)
+                    .answer(body, &mut stream)?;
                 scratch.shrink();
                 inbox.shrink_to(KEPT_BYTES);
             }
@@ -43,7 +64,7 @@ pub fn run(reads: &Reads, mut stream: TcpStream) -> io::Result<()> {
     }
 }
 
-fn greet(stream: &mut TcpStream) -> io::Result<()> {
+fn greet(stream: &mut impl Stream) -> io::Result<()> {
     let mut greeting = [0; MAGIC.len() + 1];
     stream.read_exact(&mut greeting)?;
     let [magic @ .., version] = greeting;
@@ -57,7 +78,7 @@ fn greet(stream: &mut TcpStream) -> io::Result<()> {
         );
         send(stream, &Reply::Rejected(why))?;
         // Closing with the client's request unread would reset the connection, and lose the reason.
-        io::copy(&mut stream.take(KEPT_BYTES as u64), &mut io::sink())?;
+        io::copy(&mut Read::take(stream, KEPT_BYTES as u64), &mut io::sink())?;
         return Err(Malformed("another version").into());
     }
     Ok(())

@@ -7,6 +7,7 @@
 
 mod call;
 mod connection;
+mod door;
 
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -14,8 +15,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Instant;
 
 use shoal_graph::{Epoch, PartitionId, View};
-use shoal_protocol::reads::Refusal;
+use shoal_protocol::reads::{Door, Refusal};
 use shoal_protocol::{ClusterMap, ServerId};
+
+use self::connection::Stream;
+use self::door::Destinations;
 
 /// Each is a thread. A trainer with two batches in flight holds two.
 const MAX_CONNECTIONS: u32 = 8192;
@@ -51,16 +55,34 @@ pub struct Reads {
     holdings: Arc<dyn Holdings>,
     connections: Gauge,
     calls: Gauge,
+    door: Option<Door>,
+    destinations: Arc<Destinations>,
 }
 
 impl Reads {
-    /// Reads of these holdings.
+    /// Reads of these holdings. Clients on this host are let in from now on.
     pub fn new(holdings: Arc<dyn Holdings>) -> Self {
-        Self { holdings, connections: Gauge::default(), calls: Gauge::default() }
+        let opened = door::open()
+            .inspect_err(|error| tracing::warn!(%error, "clients on this host must use sockets"));
+        let reads = Self {
+            holdings,
+            connections: Gauge::default(),
+            calls: Gauge::default(),
+            door: opened.as_ref().ok().map(|(door, _)| *door),
+            destinations: Arc::default(),
+        };
+        if let Ok((_, listener)) = opened {
+            door::attend(listener, reads.clone());
+        }
+        reads
     }
 
     /// Takes over a connection whose first bytes, still unread, are the frames' magic.
     pub fn serve(&self, stream: TcpStream) {
+        self.spawn(stream);
+    }
+
+    fn spawn(&self, stream: impl Stream) {
         let counted = self.connections.enter();
         if counted.others >= MAX_CONNECTIONS {
             return tracing::warn!("refused a reader: {MAX_CONNECTIONS} are connected already");

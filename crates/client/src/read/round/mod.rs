@@ -4,20 +4,23 @@
 //! is overdue, what is left of its pieces goes to other replicas. Chunks are taken in order from
 //! whoever has the next one, and a call that can no longer win is cancelled.
 
+mod dispatch;
+
 use std::io;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use shoal_graph::{Handle, PartitionId};
 use shoal_protocol::frames::Malformed;
-use shoal_protocol::reads::{self, Read, Refusal, Reply, Report, Request, Work};
+use shoal_protocol::reads::{Refusal, Reply, Report, Work};
 use shoal_protocol::{ClusterMap, Error, ServerId};
 
 use super::flight::{Ask, Flight};
 use super::link::{self, Link};
-use super::plan::{Candidate, Plan, Planned};
+
 use super::session::{Session, Stop};
 use crate::options::Deadline;
 use crate::process::lock;
@@ -31,8 +34,17 @@ const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
 /// A link is read this many times in a row, while its inbox is in the core's cache.
 const READS_A_TURN: usize = 16;
 
-/// Takes the body of the chunk that answers for these nodes of a partition's piece.
-pub type Sink<'a> = dyn FnMut(PartitionId, Range<usize>, &[u8]) -> Result<(), Malformed> + 'a;
+/// The answer for some nodes of a partition's piece.
+pub struct Chunk<'a> {
+    pub partition: PartitionId,
+    pub nodes: Range<usize>,
+    /// What the call that brought it asked for.
+    pub work: Work,
+    pub body: &'a [u8],
+}
+
+/// Takes each chunk once, and each partition's in order.
+pub type Sink<'a> = dyn FnMut(Chunk) -> Result<(), Malformed> + 'a;
 
 /// What a round is to do.
 pub struct Task<'a> {
@@ -43,6 +55,14 @@ pub struct Task<'a> {
     pub confirm: bool,
     /// A partition that is asked even though its piece is empty.
     pub probe: Option<PartitionId>,
+    /// The array that a server on this host may write rows into, and the pieces' places in it.
+    pub in_place: Option<(BorrowedFd<'a>, &'a [Vec<u32>])>,
+}
+
+impl<'a> Task<'a> {
+    pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
+        Self { work, pieces, confirm: false, probe: None, in_place: None }
+    }
 }
 
 /// Why a replica is being left alone for a while.
@@ -155,126 +175,6 @@ impl<'r, 's> Round<'r, 's> {
         self.session.evidence.held(partition, server) >= Some(self.session.epoch)
     }
 
-    /// Sends whatever is lacking and that no call in good standing will bring.
-    fn dispatch(&mut self) {
-        let now = Instant::now();
-        self.next_dispatch = now + RETRY_AFTER.0;
-        let mut lacking: Vec<_> = self.lacking().collect();
-        fastrand::shuffle(&mut lacking);
-        let mut plan = Plan::default();
-        let mut asked = vec![None; lacking.len()];
-        for (&partition, asked) in lacking.iter().zip(&mut asked) {
-            let on_its_way = |ask: &Ask| ask.end == self.left(partition).end;
-            if self.lacks_answer(partition) && !self.asks(partition).any(|(_, ask)| on_its_way(ask))
-            {
-                let bytes = self.left(partition).len() * self.session.answer_bytes(self.task.work);
-                *asked = plan.assign(partition, bytes, &self.candidates(partition, now, |_| true));
-            }
-        }
-        for (&partition, asked) in lacking.iter().zip(asked) {
-            let coming = self.asks(partition).map(|(server, _)| server).chain(asked);
-            let mut coming: Vec<_> = coming.filter(|&s| !self.is_witness(partition, s)).collect();
-            while coming.len() < self.witnesses_missing(partition) {
-                let new = |server| !coming.contains(&server) && !self.is_witness(partition, server);
-                let Some(server) = plan.vouch(partition, &self.candidates(partition, now, new))
-                else {
-                    break;
-                };
-                coming.push(server);
-            }
-        }
-        let hedging = self.calls_finished + self.flights.len() + self.setbacks.len() > 0;
-        for planned in plan.calls {
-            self.session.stats.hedges += u64::from(hedging && !planned.pieces.is_empty());
-            self.send(&planned);
-        }
-        if now >= self.next_map_check && self.flights.iter().all(|flight| flight.overdue) {
-            self.next_map_check = now + MAP_CHECK_EVERY;
-            let free = self.map.servers.keys().filter(|&&server| self.flight(server).is_none());
-            if let Some(&server) = fastrand::choice(free.collect::<Vec<_>>()) {
-                self.send(&Planned::empty(server));
-            }
-        }
-    }
-
-    fn flight(&self, server: ServerId) -> Option<&Flight> {
-        self.flights.iter().find(|flight| flight.server == server)
-    }
-
-    /// What calls in good standing are asking of a partition.
-    fn asks(&self, partition: PartitionId) -> impl Iterator<Item = (ServerId, &Ask)> {
-        let trusted = self.flights.iter().filter(|flight| !flight.overdue);
-        trusted.filter_map(move |flight| Some((flight.server, flight.ask(partition)?)))
-    }
-
-    /// The replicas to choose from now. An avoided one is not among them while a better one is
-    /// merely busy with another call of this round.
-    fn candidates(
-        &self,
-        partition: PartitionId,
-        now: Instant,
-        wanted: impl Fn(ServerId) -> bool,
-    ) -> Vec<Candidate> {
-        let health = lock(&self.session.process.health);
-        let usable = self.map.replicas(partition).iter().copied().filter(|&server| {
-            wanted(server)
-                && self
-                    .setbacks
-                    .get(&(partition, server))
-                    .is_none_or(|setback| now >= setback.until)
-                && self.flight(server).is_none_or(|flight| !flight.overdue)
-        });
-        let (avoided, good): (Vec<_>, Vec<_>) = usable.partition(|&s| health.avoids(s, now));
-        let best = if good.is_empty() { avoided } else { good };
-        let free = best.into_iter().filter(|&server| self.flight(server).is_none());
-        free.map(|server| Candidate {
-            server,
-            busy: health.busy(server),
-            witness: self.is_witness(partition, server),
-        })
-        .collect()
-    }
-
-    fn send(&mut self, planned: &Planned) {
-        let ask = |partition, Range { start, end }| Ask {
-            partition,
-            first: start,
-            next: start,
-            end,
-            refused: false,
-        };
-        let pieces = planned.pieces.iter().map(|&partition| ask(partition, self.left(partition)));
-        let vouches = planned.vouches.iter().map(|&partition| ask(partition, 0..0));
-        let asks: Vec<_> = pieces.chain(vouches).collect();
-        let (mut link, reused) = match self.session.link(&self.map, planned.server) {
-            Ok(link) => link,
-            Err(error) => return self.unreachable(planned.server, &asks, &error),
-        };
-        let read = Read {
-            graph: self.session.cluster.schema.graph,
-            map_version: self.map.version,
-            epoch: self.session.epoch,
-            patience: self.session.deadline.left(),
-            work: self.task.work,
-            pieces: asks.iter().map(|ask| (ask.partition, (ask.end - ask.first) as u32)).collect(),
-        };
-        let bytes = link.queue(&Request::Read(read), |body| {
-            for ask in &asks {
-                reads::put_handles(
-                    body,
-                    &self.task.pieces[ask.partition.index()][ask.first..ask.end],
-                );
-            }
-        });
-        self.session.stats.calls += 1;
-        self.session.stats.bytes_sent += bytes as u64;
-        let mut flight = Flight::new(planned.server, link, reused, asks, self.idle);
-        match flight.link.flush() {
-            Ok(()) => self.flights.push(flight),
-            Err(error) => self.broken(&flight, &error),
-        }
-    }
-
     /// Waits until a link is ready, a call falls due or there may be something to send.
     fn wait(&mut self, hedge_delay: Duration) -> Vec<bool> {
         let before = Instant::now();
@@ -296,8 +196,11 @@ impl<'r, 's> Round<'r, 's> {
         match self.receive(&mut flight) {
             Ok(None) => self.flights.push(flight),
             Ok(Some(report)) => self.finish(flight, &report)?,
-            Err(Trouble::Link(error)) => self.broken(&flight, &error),
-            Err(Trouble::Final(error)) => return Err(error.into()),
+            Err(Trouble::Link(error)) => self.broken(flight, &error),
+            Err(Trouble::Final(error)) => {
+                self.cancel(flight);
+                return Err(error.into());
+            }
         }
         Ok(())
     }
@@ -309,10 +212,10 @@ impl<'r, 's> Round<'r, 's> {
             flight.heard(bytes, self.idle);
             self.session.stats.bytes_received += bytes as u64;
             *self.session.stats.bytes_by_server.entry(flight.server).or_default() += bytes as u64;
-            let Flight { server, link: Link { inbox, .. }, asks, .. } = flight;
+            let Flight { server, link: Link { inbox, .. }, work, asks, .. } = flight;
             while let Some((reply, body)) = inbox.take()? {
                 match reply {
-                    Reply::Chunk(partition) => self.chunk(find(asks, partition)?, body)?,
+                    Reply::Chunk(partition) => self.chunk(find(asks, partition)?, *work, body)?,
                     Reply::Refused(partition, why) => {
                         self.refused(*server, find(asks, partition)?, why)?;
                     }
@@ -334,17 +237,17 @@ impl<'r, 's> Round<'r, 's> {
         Ok(None)
     }
 
-    fn chunk(&mut self, ask: &mut Ask, body: &[u8]) -> Result<(), Malformed> {
+    fn chunk(&mut self, ask: &mut Ask, work: Work, body: &[u8]) -> Result<(), Malformed> {
         if !ask.expects_chunks() {
             return Err(Malformed("a chunk too many"));
         }
-        let chunk_nodes = self.task.work.chunk_nodes(self.session.cluster.schema.row_bytes());
+        let chunk_nodes = work.chunk_nodes(self.session.cluster.schema.row_bytes());
         let nodes = ask.next..ask.end.min(ask.next + chunk_nodes);
         ask.next = nodes.end;
         let done = &mut self.done[ask.partition.index()];
         // Otherwise another replica has been quicker.
         if nodes.start == *done {
-            (self.sink)(ask.partition, nodes.clone(), body)?;
+            (self.sink)(Chunk { partition: ask.partition, nodes: nodes.clone(), work, body })?;
             *done = nodes.end;
         }
         Ok(())
@@ -373,7 +276,6 @@ impl<'r, 's> Round<'r, 's> {
     }
 
     fn finish(&mut self, flight: Flight, report: &Report) -> Result<(), Stop> {
-        self.session.evidence.note(flight.sent, report);
         if !flight.overdue && flight.asks.iter().all(|ask| !ask.refused) {
             let mut health = lock(&self.session.process.health);
             health.answered(flight.server, report.busy);
@@ -382,7 +284,7 @@ impl<'r, 's> Round<'r, 's> {
         self.task.probe.take_if(|probe| flight.ask(*probe).is_some());
         self.calls_finished += 1;
         self.next_dispatch = Instant::now();
-        self.session.keep(flight.server, flight.link);
+        self.session.ended(flight.link, flight.sent, report);
         for ask in flight.asks.iter().filter(|ask| ask.refused) {
             let held = self.session.evidence.held(ask.partition, flight.server);
             let held = held.filter(|held| (self.session.floor..self.session.epoch).contains(held));
@@ -396,11 +298,12 @@ impl<'r, 's> Round<'r, 's> {
         Ok(())
     }
 
-    fn broken(&mut self, flight: &Flight, error: &io::Error) {
+    fn broken(&mut self, flight: Flight, error: &io::Error) {
         self.next_dispatch = Instant::now();
         if !flight.reused || flight.received_bytes > 0 {
             self.unreachable(flight.server, &flight.asks, error);
         }
+        self.cancel(flight);
     }
 
     fn unreachable(&mut self, server: ServerId, asks: &[Ask], error: &io::Error) {
@@ -432,43 +335,26 @@ impl<'r, 's> Round<'r, 's> {
                 health.observe_silence(flight.longest_silence(self.idle));
             }
         }
-        let before = self.flights.len();
-        self.flights.retain(|flight| !flight.has_lost(&self.done));
-        if self.flights.len() < before {
+        while let Some(at) = self.flights.iter().position(|flight| flight.has_lost(&self.done)) {
+            let flight = self.flights.swap_remove(at);
+            self.cancel(flight);
             self.next_dispatch = Instant::now();
         }
     }
 
-    fn unavailable(&self) -> Error {
-        // A partition that was merely still arriving is not at fault, if another was stuck.
-        let stuck = |&partition: &PartitionId| {
-            self.asks(partition).all(|(server, _)| self.setbacks.contains_key(&(partition, server)))
-        };
-        let mut partitions: Vec<_> = self.lacking().filter(stuck).collect();
-        if partitions.is_empty() {
-            partitions = self.lacking().collect();
+    /// Cancels a call. One that was writing into the array may not stop at once.
+    fn cancel(&mut self, flight: Flight) {
+        if flight.work == Work::RowsInPlace {
+            self.session.stragglers.push(flight.link.abandon());
         }
-        let first = partitions[0];
-        let replicas = self.map.replicas(first).iter().map(|&server| {
-            let address = self.map.servers.get(&server).map_or("no address", String::as_str);
-            let why = match self.setbacks.get(&(first, server)) {
-                Some(setback) => &setback.why,
-                None if self.flight(server).is_some() => "did not finish answering",
-                None if self.is_witness(first, server) => "is well",
-                None => "was not asked",
-            };
-            format!("server {server} at {address} {why}")
-        });
-        let named: Vec<_> = partitions.iter().take(16).map(PartitionId::to_string).collect();
-        let message = format!(
-            "no majority of partition {} answered for epoch {} within {:?} (of partition {first}: \
-             {}): run `shoal status` to see what is wrong, then try again",
-            named.join(", "),
-            self.session.epoch,
-            self.session.deadline.timeout,
-            replicas.collect::<Vec<_>>().join("; "),
-        );
-        Error::Unavailable { partitions, message }
+    }
+}
+
+impl Drop for Round<'_, '_> {
+    fn drop(&mut self) {
+        while let Some(flight) = self.flights.pop() {
+            self.cancel(flight);
+        }
     }
 }
 

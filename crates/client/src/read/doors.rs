@@ -1,0 +1,39 @@
+//! Which servers are on this host. Every report names a door; the ones that open are here.
+
+use std::sync::Mutex;
+
+use foldhash::HashMap;
+use shoal_protocol::ServerId;
+use shoal_protocol::reads::Door;
+
+use super::link::Link;
+use crate::process::lock;
+
+/// The last door that each server named, and whether it opened.
+#[derive(Default)]
+pub struct Doors(Mutex<HashMap<ServerId, (Door, bool)>>);
+
+impl Doors {
+    pub fn is_local(&self, server: ServerId) -> bool {
+        lock(&self.0).get(&server).is_some_and(|known| known.1)
+    }
+
+    /// Takes the door that a report names, and tries it if it is new.
+    pub fn learn(&self, server: ServerId, door: Door) {
+        if lock(&self.0).get(&server).is_none_or(|known| known.0 != door) {
+            let opens = Link::open_local(door).is_ok();
+            lock(&self.0).insert(server, (door, opens));
+        }
+    }
+
+    /// A link through a server's door, if it is on this host.
+    pub fn open(&self, server: ServerId) -> Option<Link> {
+        let (door, _) = lock(&self.0).get(&server).copied().filter(|known| known.1)?;
+        // The server may have started again. If so, its next report will name another door.
+        let link = Link::open_local(door).ok();
+        if link.is_none() {
+            lock(&self.0).remove(&server);
+        }
+        link
+    }
+}

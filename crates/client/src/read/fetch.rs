@@ -1,0 +1,144 @@
+//! The last step of a request: each node's id and row, into the arrays that the caller gets.
+//!
+//! A row comes by the cheapest of three ways. A server on this host writes it in place. Failing
+//! that, the cache may have it. Failing that, it comes over the network.
+
+use shoal_cache::{Cache, Piece, Visit};
+use shoal_graph::{Handle, NodeId, PartitionId};
+use shoal_memory::Matrix;
+use shoal_protocol::frames::Malformed;
+use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
+use shoal_protocol::reads::{self, Work};
+
+use super::pieces::Pieces;
+use super::round::{Chunk, Task};
+use super::session::{Session, Stop};
+use super::too_large;
+use crate::Buffer;
+use crate::buffer::Writers;
+
+/// Working memory that is kept from one request to the next.
+#[derive(Default)]
+pub struct Fetcher {
+    pieces: Pieces,
+    visit: Visit,
+    changed: Vec<Handle>,
+}
+
+impl Fetcher {
+    /// The ids of `nodes`, and their rows if `features`.
+    pub fn fetch(
+        &mut self,
+        session: &mut Session,
+        nodes: &[Handle],
+        features: bool,
+    ) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
+        let (schema, process) = (session.cluster.schema, session.process);
+        let row_bytes = if features { schema.row_bytes() } else { 0 };
+        if nodes.len().saturating_mul(row_bytes) > MAX_BATCH_ROW_BYTES {
+            return Err(too_large().into());
+        }
+        self.pieces.deal(schema.partitions, (0..).zip(nodes.iter().copied()));
+        // A partition whose rows all come from the cache must still be heard from.
+        session.touch(&self.pieces.nodes);
+        let map = session.cluster.map.load();
+        let (local, remote): (Vec<_>, Vec<_>) = (0..schema.partitions)
+            .map(PartitionId)
+            .filter(|partition| features && !self.pieces.nodes[partition.index()].is_empty())
+            .partition(|&partition| {
+                map.replicas(partition).iter().any(|&s| process.doors.is_local(s))
+            });
+        let writers = if local.is_empty() { Writers::Client } else { Writers::Servers };
+        let mut ids = process.buffers.take(nodes.len(), Writers::Client)?;
+        let mut x = process.buffers.take(nodes.len() * row_bytes, writers)?;
+
+        let (matrix, file) = x.fill(row_bytes);
+        let lookups = self.count(&remote);
+        let cache = process.caching.for_request(session.cluster, lookups);
+        if let Some(cache) = cache {
+            self.hear_changes(session, cache, &remote)?;
+            cache.begin(&mut self.visit, session.epoch, lookups);
+            for &partition in &remote {
+                let nodes = &mut self.pieces.nodes[partition.index()];
+                let places = &mut self.pieces.places[partition.index()];
+                cache.serve(&mut self.visit, Piece { partition, nodes, places }, &mut ids, &matrix);
+            }
+            let hits = lookups - self.count(&remote);
+            session.stats.rows_from_cache = hits as u64;
+            process.caching.observe(lookups, hits);
+        }
+        let Pieces { nodes, places } = &self.pieces;
+        let task = Task {
+            confirm: true,
+            in_place: file.map(|file| (file, &places[..])),
+            ..Task::new(if features { Work::Rows } else { Work::Ids }, nodes)
+        };
+        let outcome = session.round(task, &mut |chunk| {
+            let places = &places[chunk.partition.index()][chunk.nodes.clone()];
+            scatter(&chunk, places, row_bytes, &mut ids, &matrix)
+        });
+        if let (Some(cache), Ok(())) = (cache, &outcome) {
+            matrix.publish();
+            cache.keep(&self.visit, &ids, &matrix);
+        }
+        drop(matrix);
+        x.filled(std::mem::take(&mut session.stragglers))?;
+        outcome.map(|()| (ids, x))
+    }
+
+    fn count(&self, partitions: &[PartitionId]) -> usize {
+        partitions.iter().map(|partition| self.pieces.nodes[partition.index()].len()).sum()
+    }
+
+    /// Brings the cache's news of these partitions up to the epoch, unless another trainer has.
+    fn hear_changes(
+        &mut self,
+        session: &mut Session,
+        cache: &Cache,
+        partitions: &[PartitionId],
+    ) -> Result<(), Stop> {
+        let epoch = session.epoch;
+        let mut pieces = vec![Vec::new(); self.pieces.nodes.len()];
+        for &partition in partitions {
+            match cache.heard_through(partition) {
+                None => cache.start_afresh(partition, epoch),
+                Some(heard) if heard < epoch => pieces[partition.index()].push(reads::since(heard)),
+                Some(_) => {}
+            }
+        }
+        session.round(
+            Task::new(Work::Changes, &pieces),
+            &mut |Chunk { partition, body, .. }| {
+                self.changed.clear();
+                if reads::take_changes(body, &mut self.changed)? {
+                    cache.hear(partition, epoch, &self.changed);
+                } else {
+                    cache.start_afresh(partition, epoch);
+                }
+                Ok(())
+            },
+        )
+    }
+}
+
+/// Puts a chunk's ids, and its rows if it carries any, in their places.
+fn scatter(
+    chunk: &Chunk,
+    places: &[u32],
+    row_bytes: usize,
+    ids: &mut [i64],
+    x: &Matrix,
+) -> Result<(), Malformed> {
+    let record_bytes = size_of::<NodeId>() + if chunk.work == Work::Rows { row_bytes } else { 0 };
+    if chunk.body.len() != places.len() * record_bytes {
+        return Err(Malformed("rows of another width"));
+    }
+    for (&place, record) in places.iter().zip(chunk.body.chunks_exact(record_bytes)) {
+        let (id, row) = record.split_first_chunk().expect("a record starts with an id");
+        ids[place as usize] = i64::from_le_bytes(*id);
+        if !row.is_empty() {
+            x.put(place as usize, row);
+        }
+    }
+    Ok(())
+}

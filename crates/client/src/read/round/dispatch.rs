@@ -1,0 +1,173 @@
+//! What a round sends, and what it says when there is no time left to send more.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use shoal_graph::PartitionId;
+use shoal_protocol::reads::{self, Read, Request, Work};
+use shoal_protocol::{Error, ServerId};
+use zerocopy::IntoBytes;
+
+use super::{MAP_CHECK_EVERY, RETRY_AFTER, Round};
+use crate::process::lock;
+use crate::read::flight::{Ask, Flight};
+use crate::read::plan::{Candidate, Plan, Planned};
+
+impl Round<'_, '_> {
+    /// Sends whatever is lacking and that no call in good standing will bring.
+    pub(super) fn dispatch(&mut self) {
+        let now = Instant::now();
+        self.next_dispatch = now + RETRY_AFTER.0;
+        let mut lacking: Vec<_> = self.lacking().collect();
+        fastrand::shuffle(&mut lacking);
+        let mut plan = Plan::default();
+        let mut asked = vec![None; lacking.len()];
+        for (&partition, asked) in lacking.iter().zip(&mut asked) {
+            let on_its_way = |ask: &Ask| ask.end == self.left(partition).end;
+            if self.lacks_answer(partition) && !self.asks(partition).any(|(_, ask)| on_its_way(ask))
+            {
+                let bytes = self.left(partition).len() * self.session.answer_bytes(self.task.work);
+                *asked = plan.assign(partition, bytes, &self.candidates(partition, now, |_| true));
+            }
+        }
+        for (&partition, asked) in lacking.iter().zip(asked) {
+            let coming = self.asks(partition).map(|(server, _)| server).chain(asked);
+            let mut coming: Vec<_> = coming.filter(|&s| !self.is_witness(partition, s)).collect();
+            while coming.len() < self.witnesses_missing(partition) {
+                let new = |server| !coming.contains(&server) && !self.is_witness(partition, server);
+                let Some(server) = plan.vouch(partition, &self.candidates(partition, now, new))
+                else {
+                    break;
+                };
+                coming.push(server);
+            }
+        }
+        let hedging = self.calls_finished + self.flights.len() + self.setbacks.len() > 0;
+        for planned in plan.calls {
+            self.session.stats.hedges += u64::from(hedging && !planned.pieces.is_empty());
+            self.send(&planned);
+        }
+        if now >= self.next_map_check && self.flights.iter().all(|flight| flight.overdue) {
+            self.next_map_check = now + MAP_CHECK_EVERY;
+            let free = self.map.servers.keys().filter(|&&server| self.flight(server).is_none());
+            if let Some(&server) = fastrand::choice(free.collect::<Vec<_>>()) {
+                self.send(&Planned::empty(server));
+            }
+        }
+    }
+
+    fn flight(&self, server: ServerId) -> Option<&Flight> {
+        self.flights.iter().find(|flight| flight.server == server)
+    }
+
+    /// What calls in good standing are asking of a partition.
+    fn asks(&self, partition: PartitionId) -> impl Iterator<Item = (ServerId, &Ask)> {
+        let trusted = self.flights.iter().filter(|flight| !flight.overdue);
+        trusted.filter_map(move |flight| Some((flight.server, flight.ask(partition)?)))
+    }
+
+    /// The replicas to choose from now. An avoided one is not among them while a better one is
+    /// merely busy with another call of this round.
+    fn candidates(
+        &self,
+        partition: PartitionId,
+        now: Instant,
+        wanted: impl Fn(ServerId) -> bool,
+    ) -> Vec<Candidate> {
+        let health = lock(&self.session.process.health);
+        let usable = self.map.replicas(partition).iter().copied().filter(|&server| {
+            wanted(server)
+                && self
+                    .setbacks
+                    .get(&(partition, server))
+                    .is_none_or(|setback| now >= setback.until)
+                && self.flight(server).is_none_or(|flight| !flight.overdue)
+        });
+        let (avoided, good): (Vec<_>, Vec<_>) = usable.partition(|&s| health.avoids(s, now));
+        let best = if good.is_empty() { avoided } else { good };
+        let free = best.into_iter().filter(|&server| self.flight(server).is_none());
+        free.map(|server| Candidate {
+            server,
+            busy: health.busy(server),
+            witness: self.is_witness(partition, server),
+            local: self.session.process.doors.is_local(server),
+        })
+        .collect()
+    }
+
+    fn send(&mut self, planned: &Planned) {
+        let ask = |partition, Range { start, end }| Ask {
+            partition,
+            first: start,
+            next: start,
+            end,
+            refused: false,
+        };
+        let pieces = planned.pieces.iter().map(|&partition| ask(partition, self.left(partition)));
+        let vouches = planned.vouches.iter().map(|&partition| ask(partition, 0..0));
+        let asks: Vec<_> = pieces.chain(vouches).collect();
+        let (mut link, reused) = match self.session.link(&self.map, planned.server) {
+            Ok(link) => link,
+            Err(error) => return self.unreachable(planned.server, &asks, &error),
+        };
+        let in_place =
+            self.task.in_place.filter(|(file, _)| !planned.pieces.is_empty() && link.attach(*file));
+        let work = if in_place.is_some() { Work::RowsInPlace } else { self.task.work };
+        let read = Read {
+            graph: self.session.cluster.schema.graph,
+            map_version: self.map.version,
+            epoch: self.session.epoch,
+            patience: self.session.deadline.left(),
+            work,
+            pieces: asks.iter().map(|ask| (ask.partition, (ask.end - ask.first) as u32)).collect(),
+        };
+        let bytes = link.queue(&Request::Read(read), |body| {
+            for ask in &asks {
+                let (partition, nodes) = (ask.partition.index(), ask.first..ask.end);
+                reads::put_handles(body, &self.task.pieces[partition][nodes.clone()]);
+                if let Some((_, places)) = in_place {
+                    body.extend_from_slice(places[partition][nodes].as_bytes());
+                }
+            }
+        });
+        self.session.stats.calls += 1;
+        self.session.stats.bytes_sent += bytes as u64;
+        let mut flight = Flight::new(planned.server, link, reused, work, asks, self.idle);
+        match flight.link.flush() {
+            Ok(()) => self.flights.push(flight),
+            Err(error) => self.broken(flight, &error),
+        }
+    }
+
+    pub(super) fn unavailable(&self) -> Error {
+        // A partition that was merely still arriving is not at fault, if another was stuck.
+        let stuck = |&partition: &PartitionId| {
+            self.asks(partition).all(|(server, _)| self.setbacks.contains_key(&(partition, server)))
+        };
+        let mut partitions: Vec<_> = self.lacking().filter(stuck).collect();
+        if partitions.is_empty() {
+            partitions = self.lacking().collect();
+        }
+        let first = partitions[0];
+        let replicas = self.map.replicas(first).iter().map(|&server| {
+            let address = self.map.servers.get(&server).map_or("no address", String::as_str);
+            let why = match self.setbacks.get(&(first, server)) {
+                Some(setback) => &setback.why,
+                None if self.flight(server).is_some() => "did not finish answering",
+                None if self.is_witness(first, server) => "is well",
+                None => "was not asked",
+            };
+            format!("server {server} at {address} {why}")
+        });
+        let named: Vec<_> = partitions.iter().take(16).map(PartitionId::to_string).collect();
+        let message = format!(
+            "no majority of partition {} answered for epoch {} within {:?} (of partition {first}: \
+             {}): run `shoal status` to see what is wrong, then try again",
+            named.join(", "),
+            self.session.epoch,
+            self.session.deadline.timeout,
+            replicas.collect::<Vec<_>>().join("; "),
+        );
+        Error::Unavailable { partitions, message }
+    }
+}
