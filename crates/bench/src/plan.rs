@@ -153,6 +153,8 @@ pub struct Plan {
     pub hub_edges: u64,
     /// Each trainer's cache, as a share of all feature bytes.
     pub cache_share: f64,
+    /// How many trainers are on each host and pool their caches.
+    pub cache_pool: u32,
     /// Whether a server on the same host may be read without a socket.
     pub same_host: bool,
     /// The deadline of each call.

@@ -36,6 +36,7 @@ pub struct Report {
     seeds: SeedKind,
     same_host: bool,
     cache_bytes: u64,
+    cache_pool: u32,
     machines: Vec<Machine>,
 
     /// The number, and the two figures that go beside it. `None` if the run has flaws.
@@ -82,6 +83,7 @@ impl Report {
             seeds: plan.seeds,
             same_host: plan.same_host,
             cache_bytes: plan.cache_bytes(),
+            cache_pool: plan.cache_pool,
             machines: conductor.machines.clone(),
             batches_per_s: first(PhaseKind::Throughput).map(|phase| phase.delivered_per_s),
             steps_per_s: first(PhaseKind::Barrier).and_then(|phase| phase.steps_per_s),

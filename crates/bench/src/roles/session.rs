@@ -85,7 +85,8 @@ impl Session {
         let options = Options {
             timeout,
             same_host,
-            cache_bytes: Some(cache_bytes as usize),
+            cache_bytes: Some(cache_bytes as usize * plan.cache_pool as usize),
+            share_cache: plan.cache_pool > 1,
             ..Options::default()
         };
         Ok(Client::connect(&plan.cluster, options)?)

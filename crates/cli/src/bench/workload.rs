@@ -50,6 +50,9 @@ pub struct Workload {
     /// Each trainer's cache, in percent of all feature bytes.
     #[arg(long, default_value_t = 2.0)]
     cache_percent: f64,
+    /// Have each host's trainers pool their caches, and say how many a host has.
+    #[arg(long, value_name = "TRAINERS", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    cache_pool: u32,
     /// Use sockets even to a server on the same host.
     #[arg(long)]
     sockets_only: bool,
@@ -138,6 +141,7 @@ impl Workload {
             seeds: self.seeds,
             hub_edges: self.hub_edges.unwrap_or(u64::MAX),
             cache_share: self.cache_percent / 100.0,
+            cache_pool: self.cache_pool,
             same_host: !self.sockets_only,
             timeout: self.timeout.into(),
             warm_up: self.warm_up.map_or(warm_up, Into::into),
