@@ -1,0 +1,131 @@
+//! Whatever the cache serves is what the epoch held, however news and rows interleave.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use shoal_cache::{Cache, Piece, Visit};
+use shoal_graph::{Dtype, Epoch, GraphId, Handle, PartitionId, Repeats, Schema};
+use shoal_memory::Matrix;
+
+const ONLY: PartitionId = PartitionId(0);
+const ROW_BYTES: usize = 64;
+
+fn open(graph: u64, bytes: usize, shared: bool) -> Cache {
+    let (graph, dtype, repeats) = (GraphId(graph), Dtype::Float32, Repeats::Keep);
+    let schema = Schema { graph, partitions: 1, dim: 16, dtype, directed: false, repeats };
+    Cache::open(&schema, bytes, shared).expect("shared memory").expect("room for a row")
+}
+
+/// A graph in which node `n` is rewritten at every multiple of `n + 1`.
+fn row(node: u32, epoch: u64) -> Vec<u8> {
+    let version = epoch - epoch % u64::from(node + 1);
+    (version << 32 | u64::from(node)).to_le_bytes().repeat(ROW_BYTES / 8)
+}
+
+fn catch_up(cache: &Cache, nodes: u32, epoch: u64) {
+    match cache.heard_through(ONLY) {
+        None => cache.start_afresh(ONLY, Epoch(epoch)),
+        Some(Epoch(since)) if since < epoch => {
+            let changed = (0..nodes).filter(|&node| row(node, since) != row(node, epoch));
+            cache.hear(ONLY, Epoch(epoch), &changed.map(Handle::imported).collect::<Vec<_>>());
+        }
+        Some(_) => {}
+    }
+}
+
+/// Reads as a client does, checks every row served, and says how many there were.
+fn read(cache: &Cache, wanted: &[u32], epoch: u64, while_fetching: impl FnOnce()) -> usize {
+    let (mut ids, mut x) = (vec![-1; wanted.len()], vec![0; wanted.len() * ROW_BYTES]);
+    let mut nodes: Vec<_> = wanted.iter().copied().map(Handle::imported).collect();
+    let mut places: Vec<_> = (0..wanted.len() as u32).collect();
+    let (mut visit, matrix) = (Visit::default(), Matrix::new(&mut x, ROW_BYTES));
+    cache.begin(&mut visit, Epoch(epoch), wanted.len());
+    let piece = Piece { partition: ONLY, nodes: &mut nodes, places: &mut places };
+    cache.serve(&mut visit, piece, &mut ids, &matrix);
+    while_fetching();
+    for (node, &place) in nodes.iter().zip(&places) {
+        ids[place as usize] = node.0 as i64;
+        matrix.put(place as usize, &row(node.0 as u32, epoch));
+    }
+    cache.keep(&visit, &ids, &matrix);
+    drop(matrix);
+    for ((&node, id), got) in wanted.iter().zip(ids).zip(x.chunks(ROW_BYTES)) {
+        assert_eq!((id, got), (node.into(), &row(node, epoch)[..]), "node {node}, epoch {epoch}");
+    }
+    wanted.len() - nodes.len()
+}
+
+#[test]
+fn a_row_is_served_until_it_changes_and_never_before_it_was_fetched() {
+    let cache = open(1, 1 << 20, false);
+    let hits = [(12, 0), (12, 1), (19, 1), (9, 0), (20, 0), (21, 1), (19, 0)];
+    for (epoch, expected) in hits {
+        catch_up(&cache, 10, epoch);
+        assert_eq!(read(&cache, &[9], epoch, || ()), expected, "at epoch {epoch}");
+    }
+}
+
+#[test]
+fn a_row_that_arrives_after_the_news_of_its_change_answers_only_for_its_own_epoch() {
+    let cache = open(2, 1 << 20, false);
+    catch_up(&cache, 10, 19);
+    read(&cache, &[9], 19, || catch_up(&cache, 10, 20));
+    assert_eq!(read(&cache, &[9], 19, || ()), 1);
+    assert_eq!(read(&cache, &[9], 20, || ()), 0);
+}
+
+#[test]
+fn news_not_heard_is_a_miss() {
+    let cache = open(3, 1 << 20, false);
+    catch_up(&cache, 10, 15);
+    read(&cache, &[9], 15, || ());
+    assert_eq!(read(&cache, &[9], 25, || ()), 0, "no news yet");
+    cache.start_afresh(ONLY, Epoch(35));
+    assert_eq!(read(&cache, &[9], 35, || ()), 0, "a gap in the news");
+}
+
+#[test]
+fn a_cache_is_shared_by_graph_and_dies_with_its_last_user() {
+    let graph = fastrand::u64(..);
+    let first = open(graph, 1 << 20, true);
+    read(&first, &[5], 1, || ());
+    assert_eq!(read(&open(graph, 1 << 20, true), &[5], 1, || ()), 1);
+    assert_eq!(read(&open(graph ^ 2, 1 << 20, true), &[5], 1, || ()), 0);
+    assert_eq!(read(&open(graph, 1 << 20, false), &[5], 1, || ()), 0);
+    drop(first);
+    assert_eq!(read(&open(graph, 1 << 20, true), &[5], 1, || ()), 0);
+}
+
+#[test]
+fn many_trainers_fighting_over_a_tiny_cache_get_exact_rows() {
+    const NODES: u32 = 100;
+    let (graph, newest) = (fastrand::u64(..), AtomicU64::new(10));
+    let trainer = |seed| {
+        let (cache, mut random) = (open(graph, 4 << 10, true), fastrand::Rng::with_seed(seed));
+        let step = |_| {
+            let epoch = newest.fetch_add(u64::from(random.u8(..8) == 0), SeqCst) - random.u64(..3);
+            let wanted: Vec<_> = (0..20).map(|_| random.u32(..NODES)).collect();
+            catch_up(&cache, NODES, epoch);
+            read(&cache, &wanted, epoch, || ())
+        };
+        (0..10_000).map(step).sum::<usize>()
+    };
+    let hits: usize = std::thread::scope(|scope| {
+        let trainers: Vec<_> = (0..8).map(|seed| scope.spawn(move || trainer(seed))).collect();
+        trainers.into_iter().map(|trainer| trainer.join().expect("exact rows")).sum()
+    });
+    assert!(hits > 10_000, "only {hits} hits were checked");
+}
+
+#[test]
+fn it_follows_a_change_to_hot_rows_that_no_class_gives_away() {
+    let (cache, mut random) = (open(4, 200 << 10, false), fastrand::Rng::with_seed(1));
+    for _ in 0..2 {
+        let hot: Vec<_> = (0..cache.capacity() / 4).map(|_| random.u32(..1_000_000)).collect();
+        let mut hits = 0;
+        for _ in 0..100 {
+            let cold = std::iter::repeat_with(|| random.u32(..1_000_000)).take(2 * hot.len());
+            hits = read(&cache, &cold.chain(hot.clone()).collect::<Vec<_>>(), 1, || ());
+        }
+        assert!(hits > hot.len() * 9 / 10, "{hits} hits among {} hot rows", hot.len());
+    }
+}
