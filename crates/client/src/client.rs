@@ -96,7 +96,17 @@ impl Client {
 
     /// Samples a batch from the newest epoch.
     pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
-        let batch = self.reader(call).sample(sample, Wanted::Newest(self.seen()))?;
+        self.read_live(sample, Wanted::Newest(self.seen()), call)
+    }
+
+    /// Samples a batch that is held to `max_lag`, and raises the floor.
+    pub(crate) fn read_live(
+        &self,
+        sample: &Sample,
+        wanted: Wanted,
+        call: &Call,
+    ) -> Result<Batch, Error> {
+        let batch = self.reader(call).sample(sample, wanted)?;
         self.hand_over(batch.epoch, batch.lag).map(|()| batch)
     }
 

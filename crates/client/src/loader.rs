@@ -6,7 +6,9 @@
 //!
 //! Calls that overlap choose their epochs independently, and a batch grows older while it waits.
 //! Both are settled at hand-over: a batch that is older than the one before it, or over `max_lag`,
-//! is fetched again. Which seeds make a batch is the caller's business.
+//! is fetched again. In the first case that is at the epoch of the one before, not at the newest:
+//! a newer one would make every batch behind it too old in its turn, and so on without end.
+//! Which seeds make a batch is the caller's business.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use shoal_protocol::Error;
 
 use crate::options::Deadline;
 use crate::process::Pid;
+use crate::read::Wanted;
 use crate::{Batch, Call, Client, Rows, Sample, Snapshot};
 
 /// Something to read from.
@@ -145,19 +148,22 @@ impl Loader {
         };
         self.idle.push(worker);
         let mut batch = result?;
-        if self.is_stale(&batch) {
-            // Its memory serves for the new one.
-            drop(batch);
-            batch = self.shared.fetch(&order, interrupted)?;
-            batch.stats.refetches = 1;
+        if let Source::Live(client) = &self.shared.source {
+            let over_max_lag = client.options().max_lag.is_some_and(|most| batch.lag() > most);
+            if over_max_lag || batch.epoch < self.floor {
+                // Its memory serves for the new one.
+                drop(batch);
+                let (sample, call) = self.shared.request(&order, interrupted);
+                let level = || client.read_live(&sample, Wanted::Exactly(self.floor), &call);
+                batch = match (!over_max_lag).then(level) {
+                    None | Some(Err(Error::EpochExpired(_))) => client.sample(&sample, &call),
+                    Some(result) => result,
+                }?;
+                batch.stats.refetches = 1;
+            }
         }
         self.advance_to(batch.epoch);
         Ok(batch)
-    }
-
-    fn is_stale(&self, batch: &Batch) -> bool {
-        let Source::Live(client) = &self.shared.source else { return false };
-        batch.epoch < self.floor || client.options().max_lag.is_some_and(|most| batch.lag() > most)
     }
 }
 
@@ -172,10 +178,14 @@ impl Drop for Loader {
 }
 
 impl Shared {
-    fn fetch(&self, order: &Order, interrupted: &dyn Fn() -> bool) -> Result<Batch, Error> {
+    fn request<'a>(
+        &'a self,
+        order: &'a Order,
+        interrupted: &'a dyn Fn() -> bool,
+    ) -> (Sample<'a>, Call<'a>) {
         let Recipe { ref fanouts, features, timeout } = self.recipe;
         let sample = Sample { seeds: &order.seeds, fanouts, seed: order.seed, features };
-        self.source.sample(&sample, &Call { timeout, interrupted: Some(interrupted) })
+        (sample, Call { timeout, interrupted: Some(interrupted) })
     }
 }
 
@@ -185,7 +195,9 @@ impl Worker {
         let ((orders, inbox), (outbox, results)) = (sync_channel(1), sync_channel(1));
         let work = move || {
             inbox.iter().try_for_each(|order| {
-                let result = shared.fetch(&order, &|| shared.stopped.load(Ordering::Relaxed));
+                let stopped = || shared.stopped.load(Ordering::Relaxed);
+                let (sample, call) = shared.request(&order, &stopped);
+                let result = shared.source.sample(&sample, &call);
                 outbox.send((order, result)).ok()
             })
         };
