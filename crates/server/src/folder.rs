@@ -2,6 +2,7 @@
 //!
 //! The file `identity` says whose folder it is. It is written once, when the server learns that. It
 //! only guards against an operator's mistake, so a damaged one is treated as missing and made again.
+//! The file `roster` says whom to ask for the catalog, once the founding servers have been replaced.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
@@ -9,6 +10,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use shoal_catalog::ClusterId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +19,7 @@ use crate::StartError;
 /// Changes with the layout of the folder, or the format of the catalog's entries and snapshots.
 const VERSION: u32 = 1;
 const IDENTITY: &str = "identity";
+const ROSTER: &str = "roster";
 
 /// What never changes about a cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +33,11 @@ pub(crate) struct Charter {
 struct Identity {
     address: String,
     charter: Charter,
+}
+
+#[derive(Deserialize)]
+struct Roster {
+    addresses: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -94,14 +102,28 @@ impl DataFolder {
 
     /// Durably makes the folder that of the server at `address`.
     pub fn claim(&self, address: &str, charter: &Charter) -> io::Result<()> {
-        let json =
-            serde_json::json!({ "version": VERSION, "address": address, "charter": charter })
-                .to_string();
-        let draft = self.path.join(IDENTITY).with_extension("draft");
+        self.write(IDENTITY, json!({ "version": VERSION, "address": address, "charter": charter }))
+    }
+
+    /// The servers' addresses as last remembered, or none.
+    pub fn roster(&self) -> Vec<String> {
+        let contents = fs::read(self.path.join(ROSTER)).unwrap_or_default();
+        let roster = unseal(&contents).and_then(|json| serde_json::from_str(json).ok());
+        roster.map_or_else(Vec::new, |Roster { addresses }| addresses)
+    }
+
+    pub fn remember_roster(&self, addresses: &[String]) -> io::Result<()> {
+        self.write(ROSTER, json!({ "version": VERSION, "addresses": addresses }))
+    }
+
+    /// Durably replaces a file with a line of JSON and a line with its checksum.
+    fn write(&self, name: &str, json: serde_json::Value) -> io::Result<()> {
+        let (json, path) = (json.to_string(), self.path.join(name));
+        let draft = path.with_extension("draft");
         let mut file = File::create(&draft)?;
         file.write_all(format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, self.path.join(IDENTITY))?;
+        fs::rename(draft, path)?;
         self.locked.sync_all()
     }
 

@@ -4,6 +4,7 @@
 //! command serves for all: learn which cluster this is, find this address on its roster or add it, and
 //! take the next incarnation. That voids every receipt of the process before, whose disk this may not be.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -11,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use shoal_catalog::{Command, Outcome, Receipt, Refusal, Standing};
 use shoal_graph::Epoch;
 use shoal_replication::Waiting;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::StartError;
@@ -120,6 +122,25 @@ impl Server {
             }
             (_, Err(ProposeError::Refused(refusal @ Refusal::Invalid(_)))) => Err(refusal.into()),
             _ => Ok(None),
+        }
+    }
+
+    /// Keeps the roster's addresses in the folder, for the next start.
+    pub(crate) async fn remember_roster(self: Arc<Self>) {
+        let (mut remembered, mut version) = (self.folder.roster(), 0);
+        loop {
+            let state = self.mirror.wait_for(|state| state.layout.version > version).await;
+            let addresses =
+                Vec::from_iter(state.layout.roster().map(|(_, server)| server.address.clone()));
+            if addresses != remembered {
+                let (server, saved) = (self.clone(), addresses.clone());
+                let saving = spawn_blocking(move || server.folder.remember_roster(&saved));
+                if !matches!(saving.await, Ok(Ok(()))) {
+                    sleep(ATTEMPT).await;
+                    continue;
+                }
+            }
+            (remembered, version) = (addresses, state.layout.version);
         }
     }
 

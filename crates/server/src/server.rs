@@ -98,26 +98,17 @@ impl Server {
         tasks.spawn(working);
 
         let mirror = Mirror::new(seats);
-        tasks.spawn(catalog::follow(
-            mirror.clone(),
-            peers.clone(),
-            address.clone(),
-            config.cluster.clone(),
-        ));
+        let contacts = [config.cluster.clone(), folder.roster()].concat();
+        tasks.spawn(catalog::follow(mirror.clone(), peers.clone(), address.clone(), contacts));
         let (founders, replace_after) = (founders.to_vec(), config.replace_after);
-        tasks.spawn(
-            Steward { member: member.clone(), peers: peers.clone(), founders, replace_after }.run(),
-        );
+        let steward =
+            Steward { member: member.clone(), peers: peers.clone(), founders, replace_after };
+        tasks.spawn(steward.run());
 
         let proposer = Proposer::new(mirror.clone(), peers.clone());
-        Ok(Arc::new(Self {
-            address,
-            folder,
-            peers,
-            member,
-            mirror,
-            proposer,
-            serving: OnceLock::new(),
-        }))
+        let serving = OnceLock::new();
+        let server = Arc::new(Self { address, folder, peers, member, mirror, proposer, serving });
+        tasks.spawn(server.clone().remember_roster());
+        Ok(server)
     }
 }

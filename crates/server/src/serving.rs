@@ -29,7 +29,7 @@ pub(crate) struct Context {
     pub me: Receipt,
     /// The newest epoch when this run began. A replica answers nothing until it holds it.
     pub floor: Epoch,
-    /// The data folder, of which `identity` and `catalog/` are taken.
+    /// The data folder, of which `identity`, `roster` and `catalog/` are taken.
     pub data: PathBuf,
     /// It already shows this run.
     pub mirror: Mirror,

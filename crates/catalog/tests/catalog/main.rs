@@ -1,5 +1,7 @@
 //! The catalog, driven entry by entry.
 
+#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
+
 mod commits;
 mod feed;
 mod forgetting;

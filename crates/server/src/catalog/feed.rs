@@ -5,6 +5,7 @@
 //! stays with whichever answers first. So a paused member delays its mirrors by a tenth of a second,
 //! and no timeout has to tell a slow member from a dead one.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -68,7 +69,8 @@ fn sources(
 
     let map = mirror.map();
     let others = map.servers.values().chain(contacts).filter(|address| !members.contains(address));
-    let others = others.choose_multiple(&mut rand::rng(), MAX_BYSTANDERS);
+    let others =
+        BTreeSet::from_iter(others).into_iter().choose_multiple(&mut rand::rng(), MAX_BYSTANDERS);
     members.extend(others.into_iter().cloned().collect::<Vec<_>>());
     members
 }
