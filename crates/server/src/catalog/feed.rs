@@ -38,6 +38,8 @@ pub(crate) async fn follow(mirror: Mirror, peers: Peers, own: String, contacts: 
             sleep(HOLD).await;
             continue;
         };
+        (favourite, stale) =
+            if is_fresh(&feed) { (Some(source), None) } else { (None, Some(source)) };
         let whole = feed.update.is_some_and(|update| state.absorb(update));
         if whole && state.revision > mirror.state().revision {
             mirror.show(state.clone());
@@ -48,11 +50,11 @@ pub(crate) async fn follow(mirror: Mirror, peers: Peers, own: String, contacts: 
         {
             mirror.confirm(epoch, asked.min(Instant::now()));
         }
-        match feed.confirmed {
-            Some((_, age)) if age < STALE => favourite = Some(source),
-            _ => stale = Some(source),
-        }
     }
+}
+
+fn is_fresh(feed: &Feed) -> bool {
+    feed.confirmed.is_some_and(|(_, age)| age < STALE)
 }
 
 /// Whom to ask, in order.
@@ -86,7 +88,7 @@ async fn first_answer(
         let sent = Instant::now();
         let feed = peers.ask::<Feed>(&source, &Request::Feed(cursor)).await;
         let feed = feed.inspect_err(|error| tracing::debug!(%error, "no feed")).ok()?;
-        mirror.hear_of(feed.seats.clone());
+        mirror.hear_of(feed.seats.clone(), is_fresh(&feed));
         feed.update.is_some().then_some((source, sent, feed))
     };
     let mut calls = FuturesUnordered::new();

@@ -99,12 +99,15 @@ impl Mirror {
         }
     }
 
-    pub(super) fn hear_of(&self, mut seats: Seats) {
+    /// Takes the later account of the seats, or any from a member that is `fresh`: a candidate may
+    /// have died before anyone but this mirror heard of its term.
+    pub(super) fn hear_of(&self, mut seats: Seats, fresh: bool) {
         self.0.seats.send_if_modified(|known| {
             if seats.term == known.term {
                 seats.leader = seats.leader.take().or_else(|| known.leader.clone());
             }
-            let news = seats.term >= known.term && !seats.members.is_empty() && seats != *known;
+            let believed = fresh || seats.term >= known.term;
+            let news = believed && !seats.members.is_empty() && seats != *known;
             if news {
                 *known = seats;
             }
