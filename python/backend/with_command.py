@@ -14,13 +14,14 @@ import maturin
 
 SCRIPTS = Path("target/wheel-data/scripts")
 
-get_requires_for_build_wheel = maturin.get_requires_for_build_wheel
 
+def with_command(build):
+    def hook(*args, **kwargs):
+        SCRIPTS.mkdir(parents=True, exist_ok=True)
+        shutil.copy(build_command(), SCRIPTS / "shoal")
+        return build(*args, **kwargs)
 
-def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):
-    SCRIPTS.mkdir(parents=True, exist_ok=True)
-    shutil.copy(build_command(), SCRIPTS / "shoal")
-    return maturin.build_wheel(wheel_directory, config_settings, metadata_directory)
+    return hook
 
 
 def build_command():
@@ -29,3 +30,8 @@ def build_command():
     lines = subprocess.run(cargo, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     programs = filter(None, (json.loads(line).get("executable") for line in lines))
     return next(program for program in programs if Path(program).name == "shoal")
+
+
+build_wheel = with_command(maturin.build_wheel)
+build_editable = with_command(maturin.build_editable)
+build_sdist = maturin.build_sdist

@@ -27,6 +27,7 @@ def connect(
     timeout: float = 5.0,
     *,
     cache_bytes: int | None = None,
+    share_cache: bool = True,
     min_epoch: int | None = None,
     max_lag: float | None = None,
     token: str | None = None,
@@ -39,6 +40,8 @@ def connect(
         addresses: `"host:port,host:port"`, or a list. Any one live server is enough.
         timeout: Seconds that a call may take, unless it says otherwise.
         cache_bytes: Memory for cached rows. 0 turns the cache off.
+        share_cache: Whether this user's clients on this host with the same `cache_bytes` use one
+            cache between them.
         min_epoch: Never read an older epoch: pass the newest seen before a restart.
         max_lag: Raise `Unavailable` rather than return a result whose `lag` is over this.
         token: The access token, if the cluster asks for one.
@@ -53,6 +56,7 @@ def connect(
         "addresses": _checks.text("addresses", addresses),
         "timeout": _checks.seconds("timeout", timeout),
         "cache_bytes": None if cache_bytes is None else _checks.integer("cache_bytes", cache_bytes),
+        "share_cache": _checks.flag("share_cache", share_cache),
         "max_lag": _checks.seconds("max_lag", max_lag),
         "token": None if token is None else _checks.text("token", token),
         "tls_ca": None if tls_ca is None else _checks.text("tls_ca", tls_ca),

@@ -19,6 +19,7 @@ struct Settings {
     token: Option<String>,
     tls_ca: Option<PathBuf>,
     same_host: bool,
+    share_cache: bool,
 }
 
 #[derive(FromPyObject)]
@@ -42,6 +43,7 @@ impl Client {
             token: settings.token,
             tls_ca: settings.tls_ca,
             same_host: settings.same_host,
+            share_cache: settings.share_cache,
         };
         call(py, None, |call| {
             shoal_client::Client::connect_with(&settings.addresses, options, call)

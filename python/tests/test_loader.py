@@ -129,6 +129,7 @@ def test_under_writes_batches_never_go_back_and_each_replays(cluster, graph, new
         writing.result()
     epochs = [batch.epoch for batch in batches]
     assert epochs == sorted(epochs)
+    assert sum(batch.stats["refetches"] for batch in batches) <= len(batches) // 50
     for batch in batches[::10]:
         again = graph.snapshot(batch.epoch).sample(ids[batch.input_id], [3, 3], batch.seed)
         assert describe([again]) == describe([batch])
@@ -140,6 +141,16 @@ def test_each_pass_starts_from_what_the_graph_has_seen(graph, new_ids):
     for value in range(10):
         graph.write(ids=ids, x=np.full((1, 6), value, np.float32))
         assert [batch.x[0, 0] for batch in loader] == [value]
+
+
+def test_two_loops_over_one_loader_never_go_back(graph, new_ids):
+    ids = new_ids(4)
+    graph.write(ids=ids, x=np.zeros((4, 6), np.float32))
+    loader = shoal.Loader(graph, [], ids, prefetch=4)
+    earlier = iter(loader)
+    next(earlier)
+    graph.write(ids=ids, x=np.ones((4, 6), np.float32))
+    assert [batch.x[0, 0] for batch in [next(iter(loader)), *earlier]] == [1] * 4
 
 
 def test_lag_counts_the_wait_in_the_loader(cluster, graph, new_ids):

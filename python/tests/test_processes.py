@@ -62,6 +62,28 @@ def test_forks_taken_in_the_middle_of_calls_work(graph, reference, new_ids):
             thread.result()
 
 
+def test_a_large_batch_is_each_sides_own_after_a_fork(graph, reference):
+    """Large rows arrive in memory that is shared with a server, which `fork` does not copy."""
+    ids = np.tile(reference.ids, 100)
+    held, fork = [graph.features(ids), graph.features(ids)], multiprocessing.get_context("fork")
+    reused = fork.Event()
+
+    def child():
+        held[0].x[:] = 0
+        assert reused.wait(PATIENCE)
+        assert np.array_equal(held[1].x, reference.rows(ids))
+
+    process = fork.Process(target=child, daemon=True)
+    process.start()
+    held.pop()
+    for _ in range(5):
+        graph.features(ids[::-1])
+    reused.set()
+    process.join(PATIENCE)
+    assert process.exitcode == 0
+    assert np.array_equal(held[0].x, reference.rows(ids))
+
+
 def test_a_pickled_graph_has_seen_what_the_original_has(graph, reference, new_ids):
     old = graph.snapshot()
     ids = new_ids(1)

@@ -96,17 +96,17 @@ impl Client {
 
     /// Samples a batch from the newest epoch.
     pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
-        self.read_live(sample, Wanted::Newest(self.seen()), call)
+        self.read_live(self.reader(call), sample, Wanted::Newest(self.seen()))
     }
 
     /// Samples a batch that is held to `max_lag`, and raises the floor.
     pub(crate) fn read_live(
         &self,
+        reader: Reader,
         sample: &Sample,
         wanted: Wanted,
-        call: &Call,
     ) -> Result<Batch, Error> {
-        let batch = self.reader(call).sample(sample, wanted)?;
+        let batch = reader.sample(sample, wanted)?;
         self.hand_over(batch.epoch, batch.lag).map(|()| batch)
     }
 

@@ -66,11 +66,18 @@ pub struct Reader<'a> {
     cluster: &'a Cluster,
     process: Arc<Process>,
     deadline: Deadline<'a>,
+    /// Given the epoch that the request would read, says which it is to try first.
+    agree: Option<&'a dyn Fn(Epoch) -> Epoch>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(cluster: &'a Cluster, deadline: Deadline<'a>) -> Self {
-        Self { cluster, process: cluster.process.get(), deadline }
+        Self { cluster, process: cluster.process.get(), deadline, agree: None }
+    }
+
+    /// Lets a loader move the choice of an epoch, though never below the floor.
+    pub fn agreeing(self, agree: &'a dyn Fn(Epoch) -> Epoch) -> Self {
+        Self { agree: Some(agree), ..self }
     }
 
     pub fn sample(self, sample: &Sample, wanted: Wanted) -> Result<Batch, Error> {
@@ -118,7 +125,12 @@ impl<'a> Reader<'a> {
             last_interruption_check: Instant::now(),
         };
         let mut steps = Steps { session, scratch: &mut lane.scratch };
-        let mut outcome = steps.begin(ids, wanted).and_then(|()| rest(&mut steps));
+        let mut outcome = steps.begin(ids, wanted).and_then(|()| {
+            if let Some(agree) = self.agree {
+                steps.choose(agree(steps.session.epoch).max(floor));
+            }
+            rest(&mut steps)
+        });
         let result = loop {
             match outcome {
                 Ok(result) => break Ok(result),

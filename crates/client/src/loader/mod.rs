@@ -4,23 +4,27 @@
 //! result until it is taken. So a loader holds no more batches than were asked for, and each one's
 //! deadline runs from the moment of asking.
 //!
-//! Calls that overlap choose their epochs independently, and a batch grows older while it waits.
-//! Both are settled at hand-over: a batch that is older than the one before it, or over `max_lag`,
+//! Calls that overlap [agree](choices) on epochs that are in order, but a fault can still push one
+//! back, and a batch grows older while it waits. Both are settled at hand-over:
+//! a batch that is older than the one before it, or over `max_lag`,
 //! is fetched again. In the first case that is at the epoch of the one before, not at the newest:
 //! a newer one would make every batch behind it too old in its turn, and so on without end.
 //! Which seeds make a batch is the caller's business.
 
+mod choices;
+
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use shoal_graph::Epoch;
 use shoal_protocol::Error;
 
+use self::choices::Choices;
 use crate::options::Deadline;
-use crate::process::Pid;
+use crate::process::{Pid, lock};
 use crate::read::Wanted;
 use crate::{Batch, Call, Client, Rows, Sample, Snapshot};
 
@@ -71,7 +75,9 @@ pub struct Loader {
     /// In the order of asking.
     busy: VecDeque<Worker>,
     idle: Vec<Worker>,
-    /// The newest epoch handed over.
+    /// How many batches have been asked for.
+    asked: u64,
+    /// No batch handed over from now on is older.
     floor: Epoch,
     pid: Pid,
 }
@@ -79,10 +85,14 @@ pub struct Loader {
 struct Shared {
     source: Source,
     recipe: Recipe,
+    choices: Mutex<Choices>,
     stopped: AtomicBool,
 }
 
 struct Order {
+    number: u64,
+    /// What the loader had seen when it was asked.
+    floor: Epoch,
     seeds: Vec<i64>,
     seed: u64,
 }
@@ -99,15 +109,17 @@ impl Loader {
 
     /// A loader that has been asked for nothing yet.
     pub fn new(source: &Source, recipe: Recipe) -> Self {
-        let source = match source {
-            Source::Live(client) => Source::Live(client.detached()),
-            Source::Snapshot(_) => source.clone(),
+        let (source, floor) = match source {
+            Source::Live(client) => (Source::Live(client.detached()), client.seen()),
+            Source::Snapshot(snapshot) => (source.clone(), snapshot.epoch()),
         };
+        let (choices, stopped) = Default::default();
         Self {
-            shared: Arc::new(Shared { source, recipe, stopped: AtomicBool::new(false) }),
+            shared: Arc::new(Shared { source, recipe, choices, stopped }),
             busy: VecDeque::new(),
             idle: Vec::new(),
-            floor: Epoch::IMPORT,
+            asked: 0,
+            floor,
             pid: Pid::current(),
         }
     }
@@ -128,7 +140,9 @@ impl Loader {
             return Err(Error::InvalidArgument(problem));
         }
         let worker = self.idle.pop().map_or_else(|| Worker::start(&self.shared), Ok)?;
-        worker.orders.send(Order { seeds, seed }).map_err(|_| worker_lost())?;
+        let order = Order { number: self.asked, floor: self.floor, seeds, seed };
+        worker.orders.send(order).map_err(|_| worker_lost())?;
+        self.asked += 1;
         self.busy.push_back(worker);
         Ok(())
     }
@@ -147,6 +161,7 @@ impl Loader {
             }
         };
         self.idle.push(worker);
+        lock(&self.shared.choices).forget_before(order.number + 1);
         let mut batch = result?;
         if let Source::Live(client) = &self.shared.source {
             let over_max_lag = client.options().max_lag.is_some_and(|most| batch.lag() > most);
@@ -154,7 +169,8 @@ impl Loader {
                 // Its memory serves for the new one.
                 drop(batch);
                 let (sample, call) = self.shared.request(&order, interrupted);
-                let level = || client.read_live(&sample, Wanted::Exactly(self.floor), &call);
+                let level =
+                    || client.read_live(client.reader(&call), &sample, Wanted::Exactly(self.floor));
                 batch = match (!over_max_lag).then(level) {
                     None | Some(Err(Error::EpochExpired(_))) => client.sample(&sample, &call),
                     Some(result) => result,
@@ -178,6 +194,18 @@ impl Drop for Loader {
 }
 
 impl Shared {
+    fn fetch_ahead(&self, order: &Order) -> Result<Batch, Error> {
+        let stopped = || self.stopped.load(Ordering::Relaxed);
+        let (sample, call) = self.request(order, &stopped);
+        let Source::Live(client) = &self.source else { return self.source.sample(&sample, &call) };
+        let agree = |wanted| lock(&self.choices).agree(order.number, wanted);
+        client.read_live(
+            client.reader(&call).agreeing(&agree),
+            &sample,
+            Wanted::Newest(order.floor),
+        )
+    }
+
     fn request<'a>(
         &'a self,
         order: &'a Order,
@@ -195,9 +223,7 @@ impl Worker {
         let ((orders, inbox), (outbox, results)) = (sync_channel(1), sync_channel(1));
         let work = move || {
             inbox.iter().try_for_each(|order| {
-                let stopped = || shared.stopped.load(Ordering::Relaxed);
-                let (sample, call) = shared.request(&order, &stopped);
-                let result = shared.source.sample(&sample, &call);
+                let result = shared.fetch_ahead(&order);
                 outbox.send((order, result)).ok()
             })
         };

@@ -1,0 +1,29 @@
+//! The epochs that a loader's batches have chosen, kept in the order of the batches.
+//!
+//! Two batches asked for a moment apart hear from different servers, and the later may well choose
+//! the older epoch. So each choice is moved, if it must be, to lie between those that its neighbors
+//! have made. Nobody waits for anybody. This only saves work: hand-over checks the order again.
+
+use std::collections::BTreeMap;
+
+use shoal_graph::Epoch;
+
+/// By the number of the batch, for those not yet handed over. Never descending.
+#[derive(Default)]
+pub struct Choices(BTreeMap<u64, Epoch>);
+
+impl Choices {
+    /// The epoch that a batch should read, given the one that it would.
+    pub fn agree(&mut self, batch: u64, wanted: Epoch) -> Epoch {
+        let before = self.0.range(..batch).next_back().map_or(wanted, |(_, &epoch)| epoch);
+        let after = self.0.range(batch..).next().map_or(Epoch(u64::MAX), |(_, &epoch)| epoch);
+        let agreed = wanted.max(before).min(after);
+        self.0.insert(batch, agreed);
+        agreed
+    }
+
+    /// Forgets the batches before this one.
+    pub fn forget_before(&mut self, batch: u64) {
+        self.0 = self.0.split_off(&batch);
+    }
+}
