@@ -11,7 +11,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-use shoal_graph::{GraphId, Manifest, NodeId, Owners, PartitionId, Schema, SegmentWriter};
+use shoal_graph::{GraphId, Manifest, NodeId, Owners, PartitionId, Repeats, Schema, SegmentWriter};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::nodes::{self, Ranks};
@@ -24,7 +24,7 @@ const RECORD_EXTRA_BYTES: u64 = 12;
 const DIRECTORY_RECORD_BYTES: usize = 12;
 /// What a segment keeps for a node beside its row: its id, its list's place, checksums, and its
 /// entry in the directory.
-const SEGMENT_NODE_BYTES: u64 = 40;
+const SEGMENT_NODE_BYTES: u64 = 54;
 
 /// One partition's files. They are deleted when the call that is given them returns.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +40,9 @@ impl Plan<'_> {
     pub fn bytes(&self, partition: PartitionId) -> u64 {
         let load = self.report().partitions[partition.index()];
         let node_bytes = self.source.shape().row_bytes() as u64 + SEGMENT_NODE_BYTES;
-        load.nodes * node_bytes + load.entries * 64 / 15
+        // Fifteen entries and a checksum fill a cache line. To merge later repeats takes a sorted copy.
+        let copies = if self.options.repeats == Repeats::Merge { 2 } else { 1 };
+        load.nodes * node_bytes + copies * load.entries * 64 / 15
     }
 
     /// Builds these partitions, several at once, and hands each to `deliver` as soon as it is whole.

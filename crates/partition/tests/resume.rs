@@ -1,0 +1,110 @@
+//! A second run goes on from what the first left, if that is whole and of the same input.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use common::{Steps, build, generated, is_empty, manifests, skewed};
+use shoal_partition::source::{EdgeRun, Memory, NodeRun, Shape, Source};
+use shoal_partition::{Options, Plan, Result, Silent, Step};
+use shoal_workload::Shape::{Flat, Payments};
+
+const ALL: [Step; 4] = [Step::ReadNodes, Step::ReadEdges, Step::SortEdges, Step::Partition];
+
+fn within(scratch: &Path) -> Options {
+    Options { scratch: scratch.to_owned(), ..Options::default() }
+}
+
+fn steps_of<'a>(source: &'a dyn Source, options: &'a Options) -> (Plan<'a>, Vec<Step>) {
+    let steps = Steps::default();
+    (Plan::new(source, 3, options, &steps).unwrap(), steps.0.into_inner())
+}
+
+fn flip_a_bit(path: PathBuf) {
+    let mut bytes = std::fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_suspended_plan_is_taken_up_without_reading_the_input() {
+    let (source, scratch) = (generated(Payments, 30_000, 60_000), tempfile::tempdir().unwrap());
+    let options = within(scratch.path());
+    let (first, steps) = steps_of(&source, &options);
+    let expected = manifests(&first);
+    assert_eq!(steps, ALL);
+    first.suspend().unwrap();
+
+    assert_eq!(steps_of(&generated(Flat, 30_000, 60_000), &options).1, ALL);
+    assert_eq!(steps_of(&source, &Options { directed: true, ..options.clone() }).1, ALL);
+    let (second, steps) = steps_of(&source, &options);
+    assert_eq!((steps, manifests(&second)), (vec![], expected));
+    // The folder is taken, so a third run at the same time must make its own.
+    assert_eq!(steps_of(&source, &options).1, ALL);
+    drop(second);
+    assert!(is_empty(scratch.path()));
+}
+
+#[test]
+fn a_damaged_checkpoint_is_made_again() {
+    let (source, scratch) = (generated(Payments, 30_000, 60_000), tempfile::tempdir().unwrap());
+    let options = within(scratch.path());
+    let (mut plan, _) = steps_of(&source, &options);
+    let expected = manifests(&plan);
+    for (file, redone) in [
+        ("ids", &ALL[..1]),
+        ("degrees", &ALL[1..3]),
+        ("neighbors/0", &ALL[1..3]),
+        ("labels-3", &ALL[3..]),
+    ] {
+        flip_a_bit(plan.suspend().unwrap().join(file));
+        let steps;
+        (plan, steps) = steps_of(&source, &options);
+        assert_eq!((&steps[..], &manifests(&plan)), (redone, &expected), "{file}");
+    }
+}
+
+/// One graph until it is switched, and then another.
+struct Fickle([Memory; 2], AtomicBool);
+
+impl Fickle {
+    fn now(&self) -> &Memory {
+        &self.0[usize::from(self.1.load(Ordering::Relaxed))]
+    }
+}
+
+impl Source for Fickle {
+    fn shape(&self) -> Shape {
+        self.now().shape()
+    }
+    fn identity(&self) -> Option<u64> {
+        None
+    }
+    fn read_nodes(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        self.now().read_nodes(chunk, each)
+    }
+    fn read_edges(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        self.now().read_edges(chunk, each)
+    }
+}
+
+#[test]
+fn rows_that_change_after_they_were_checked_are_not_built() {
+    let mut graphs = [skewed(100, 300), skewed(100, 300)];
+    graphs[1].x[50] ^= 1;
+    let (source, options) = (Fickle(graphs, AtomicBool::new(false)), Options::default());
+    let plan = Plan::new(&source, 2, &options, &Silent).unwrap();
+    source.1.store(true, Ordering::Relaxed);
+    let error = build(&plan, &Silent, |_| panic!("a partition was built")).unwrap_err();
+    assert!(error.to_string().contains("changed while it was being imported"), "{error}");
+}

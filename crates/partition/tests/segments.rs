@@ -1,0 +1,177 @@
+//! What is built holds exactly the input, whatever the limits under which it was built.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use common::{Steps, build, graph, manifests, skewed};
+use shoal_graph::{Epoch, GraphId, Handle, NodeId, PartitionId, Repeats, Replica, View};
+use shoal_partition::source::Memory;
+use shoal_partition::{Error, Options, Partitioner, Plan, Silent, Step};
+
+/// So little that one thread gets the smallest buffer.
+fn least_memory(source: &Memory) -> u64 {
+    let options = Options { memory_bytes: 0, ..Options::default() };
+    match Plan::new(source, 1, &options, &Silent) {
+        Err(Error::Memory { needed_bytes, .. }) => needed_bytes,
+        _ => panic!("no memory at all was enough"),
+    }
+}
+
+/// The contract's lists, and how many edges they make.
+fn expected_lists(source: &Memory, options: &Options) -> (HashMap<i64, Vec<i64>>, u64) {
+    let mut edges: Vec<_> = source.src.iter().copied().zip(source.dst.iter().copied()).collect();
+    if !options.directed {
+        edges.iter_mut().for_each(|(src, dst)| (*src, *dst) = (*src.min(dst), *src.max(dst)));
+    }
+    edges.sort_unstable();
+    if options.repeats == Repeats::Merge {
+        edges.dedup();
+    }
+    let mut lists: HashMap<_, _> = source.ids.iter().map(|&id| (id, Vec::new())).collect();
+    for &(src, dst) in &edges {
+        lists.get_mut(&dst).unwrap().push(src);
+        if !options.directed && src != dst {
+            lists.get_mut(&src).unwrap().push(dst);
+        }
+    }
+    lists.values_mut().for_each(|list| list.sort_unstable());
+    (lists, edges.len() as u64)
+}
+
+fn open_all(plan: &Plan<'_>, home: &std::path::Path) -> Vec<View> {
+    let dir = |partition: PartitionId| home.join(partition.to_string());
+    let built = build(plan, &Silent, |built| {
+        let dir = dir(built.manifest.partition);
+        std::fs::create_dir(&dir).unwrap();
+        for file in &built.manifest.files {
+            std::fs::copy(built.dir.join(&file.name), dir.join(&file.name)).unwrap();
+        }
+        built.manifest.install(&dir).unwrap();
+    });
+    let replicas = built.unwrap().into_iter().map(|built| Replica::open(&dir(built.partition)));
+    replicas.map(|replica| replica.unwrap().view(Epoch::IMPORT).unwrap()).collect()
+}
+
+fn check(source: &Memory, partitions: u32, options: &Options) {
+    let (plan, home) =
+        (Plan::new(source, partitions, options, &Silent).unwrap(), tempfile::tempdir().unwrap());
+    let (views, owners) = (open_all(&plan, home.path()), plan.schema(GraphId(1)).owners());
+    let locate = |&id: &i64| {
+        let mut found = Vec::new();
+        views[owners.shard_of(NodeId(id)).index()].locate(&[NodeId(id)], &mut found).unwrap();
+        (found[0].unwrap(), id)
+    };
+    let ids: HashMap<Handle, i64> = source.ids.iter().map(locate).collect();
+    let rows: HashMap<_, _> = source.ids.iter().zip(source.x.chunks(6)).collect();
+    let (lists, edges) = expected_lists(source, options);
+    assert_eq!(ids.len(), source.ids.len());
+
+    let mut cut_entries = 0;
+    for (&handle, id) in &ids {
+        let (view, mut list) = (&views[owners.of(handle).index()], Vec::new());
+        view.rows(&[handle], |_, held, row| assert_eq!((held.0, row), (*id, rows[id]))).unwrap();
+        view.list(handle, 0, usize::MAX, &mut list).unwrap();
+        assert!(list.iter().map(|other| &ids[other]).eq(&lists[id]), "the list of node {id}");
+        cut_entries += list.iter().filter(|&&other| owners.of(other) != owners.of(handle)).count();
+    }
+    let report = plan.report();
+    assert_eq!((report.nodes, report.edges), (ids.len() as u64, edges));
+    assert_eq!(report.cut_edges as usize, cut_entries / if options.directed { 1 } else { 2 });
+    assert_eq!(report.hubs[0].entries as usize, lists.values().map(Vec::len).max().unwrap());
+}
+
+#[test]
+fn every_row_and_list_is_as_the_contract_says() {
+    for directed in [false, true] {
+        for repeats in [Repeats::Keep, Repeats::Merge] {
+            let options = Options { directed, repeats, ..Options::default() };
+            check(&skewed(10_000, 100_000), 5, &options);
+        }
+    }
+    let by_hash = Options { partitioner: Partitioner::Hash, ..Options::default() };
+    check(&skewed(500, 2_000), 3, &by_hash);
+}
+
+#[test]
+fn the_smallest_graphs_can_be_built() {
+    check(&graph(1, []), 1, &Options::default());
+    check(&graph(1, [(0, 0)]), 4, &Options::default());
+    check(&graph(3, [(0, 1), (1, 2)]), 8, &Options::default());
+}
+
+#[test]
+fn lists_larger_than_a_buffer_are_sorted_in_pieces() {
+    // 24 MB for the hub's list alone, and as much for the others, against a buffer of 16 MiB.
+    let source = graph(1_000, (0..6_000_000).map(|edge| (edge % 1_000, 7)));
+    check(&source, 2, &Options { memory_bytes: least_memory(&source), ..Options::default() });
+}
+
+#[test]
+fn rows_are_numbered_by_descending_degree_and_then_by_id() {
+    let (source, options) = (skewed(2_000, 10_000), Options::default());
+    let (lists, _) = expected_lists(&source, &options);
+    let plan = Plan::new(&source, 3, &options, &Silent).unwrap();
+    for partition in (0..3).map(PartitionId) {
+        assert!(plan.members(partition).is_sorted_by_key(|id| (Reverse(lists[&id.0].len()), id)));
+    }
+}
+
+#[test]
+fn neither_order_nor_threads_nor_limits_change_a_byte() {
+    let (source, roomy) = (skewed(20_000, 200_000), Options::default());
+    let first = Plan::new(&source, 4, &roomy, &Silent).unwrap();
+
+    let mut reversed = source.clone();
+    reversed.x = source.x.rchunks(6).flatten().copied().collect();
+    for column in [&mut reversed.ids, &mut reversed.src, &mut reversed.dst] {
+        column.reverse();
+    }
+    let tight =
+        Options { memory_bytes: least_memory(&source), disk_bytes: Some(1), ..roomy.clone() };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.install(|| {
+        let (second, steps) = (Plan::new(&reversed, 4, &tight, &Silent).unwrap(), Steps::default());
+        assert_eq!(second.fingerprint(), first.fingerprint());
+        assert_eq!(build(&second, &steps, |_| {}).unwrap(), manifests(&first));
+        assert_eq!(*steps.0.lock(), [Step::Scatter, Step::Build].repeat(4));
+    });
+}
+
+#[test]
+fn any_change_to_the_graph_changes_the_fingerprint() {
+    // Under a hash no change moves a node, so the fingerprint must see the change itself.
+    let options = Options { partitioner: Partitioner::Hash, ..Options::default() };
+    let fingerprint = |change: fn(&mut Memory, &mut Options)| {
+        let (mut source, mut options) = (graph(6, [(0, 1), (2, 3)]), options.clone());
+        change(&mut source, &mut options);
+        Plan::new(&source, 2, &options, &Silent).unwrap().fingerprint()
+    };
+    let mut all = vec![
+        fingerprint(|_, _| {}),
+        fingerprint(|source, _| source.x[17] ^= 1),
+        fingerprint(|source, _| source.ids[4] += 2),
+        fingerprint(|source, _| source.dst.swap(0, 1)),
+        fingerprint(|source, _| source.dtype = shoal_graph::Dtype::Bfloat16),
+        fingerprint(|_, options| options.directed = true),
+        fingerprint(|_, options| options.repeats = Repeats::Merge),
+    ];
+    all.sort_unstable();
+    all.dedup();
+    assert_eq!(all.len(), 7);
+}
+
+#[test]
+fn the_size_of_a_partition_is_known_beforehand() {
+    for repeats in [Repeats::Keep, Repeats::Merge] {
+        let (source, options) =
+            (skewed(20_000, 200_000), Options { repeats, ..Options::default() });
+        let plan = Plan::new(&source, 2, &options, &Silent).unwrap();
+        for manifest in manifests(&plan) {
+            let ratio = plan.bytes(manifest.partition) as f64 / manifest.bytes() as f64;
+            assert!((0.97..1.05).contains(&ratio), "the estimate is {ratio} times the size");
+        }
+    }
+}
