@@ -131,13 +131,16 @@ impl<'a> Uploader<'a> {
     }
 }
 
-/// Reads each file from its first offset to its second, until no one listens. A file that has
-/// nothing to send still gets one empty chunk.
+/// Reads each file from its first offset to its second, until no one listens. An upload needs
+/// a chunk to name its partition, so there is an empty one for each file that is whole, or for none.
 fn read_chunks(
     files: Vec<(PathBuf, u64, u64)>,
     blank: &UploadChunk,
     sender: &mpsc::Sender<UploadChunk>,
 ) -> io::Result<()> {
+    if files.is_empty() && sender.blocking_send(blank.clone()).is_err() {
+        return Ok(());
+    }
     for (file, (path, from, end)) in (0..).zip(files) {
         let contents = File::open(path)?;
         for offset in (from..end.max(from.saturating_add(1))).step_by(CHUNK_BYTES as usize) {
