@@ -13,8 +13,8 @@ use crate::{Progress, Result};
 
 /// At most. Fewer once hardly a node moves.
 pub(super) const PASSES: usize = 6;
-/// A pass that moves less than one node in this many is the last.
-const SETTLED: usize = 100;
+/// A pass that moves less than this part of the nodes is the last.
+const SETTLED: f64 = 0.01;
 /// A partition's share, over the largest cluster.
 const CLUSTERS_PER_PARTITION: u64 = 4;
 /// A node with more neighbors goes by an even sample of them.
@@ -46,7 +46,7 @@ pub(super) fn find(
     gatherer.clusters.sizes = (0..graph.nodes() as u32).map(|rank| gatherer.size(rank)).collect();
     for _ in 0..PASSES {
         let moved = sweep::pass(graph, &mut gatherer, progress)?;
-        if moved <= graph.nodes() / SETTLED {
+        if moved <= SETTLED * graph.nodes() as f64 {
             break;
         }
     }
@@ -121,15 +121,15 @@ impl Mover for Gatherer<'_> {
         (best.2 != home).then_some((best.2, (node.rank, best.2)))
     }
 
-    fn decide(&mut self, (rank, cluster): (u32, u32)) -> bool {
+    fn decide(&mut self, (rank, cluster): (u32, u32)) -> Option<f64> {
         let (size, cluster_size) = (self.size(rank), self.clusters.sizes[cluster as usize]);
         // An empty cluster's last node has just left it, perhaps to join this one.
         if cluster_size == 0 || !self.has_room(cluster_size, size) {
-            return false;
+            return None;
         }
         let home = std::mem::replace(&mut self.clusters.of[rank as usize], cluster);
         self.clusters.sizes[home as usize] -= size;
         self.clusters.sizes[cluster as usize] += size;
-        true
+        Some(1.0)
     }
 }

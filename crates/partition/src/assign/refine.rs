@@ -6,10 +6,10 @@ use super::{Label, Weights};
 use crate::adjacency::{Adjacency, Node};
 use crate::{Progress, Result};
 
-/// At most. Fewer once hardly a node moves.
-pub(super) const PASSES: usize = 8;
-/// A pass that moves less than one node in this many is the last.
-const SETTLED: usize = 500;
+/// At most.
+pub(super) const PASSES: usize = 12;
+/// A pass that gains less than this part of the edges' ends, in cut and balance, is the last.
+const SETTLED: f64 = 1e-4;
 /// A move must gain this many edges: the tiny prices near the mean are not worth a move.
 const MIN_GAIN: f64 = 1e-3;
 
@@ -28,8 +28,8 @@ pub(super) fn improve(
     let mut refiner =
         Refiner { labels, weights, balance, partitions: partitions as usize, moves: 0 };
     for _ in 0..PASSES {
-        let moved = sweep::pass(graph, &mut refiner, progress)?;
-        if moved <= graph.nodes() / SETTLED {
+        let gain = sweep::pass(graph, &mut refiner, progress)?;
+        if gain <= SETTLED * graph.work() as f64 {
             break;
         }
     }
@@ -123,21 +123,20 @@ impl Mover for Refiner<'_> {
         (choices[0].partition != home).then_some((choices[0].partition, proposal))
     }
 
-    fn decide(&mut self, Proposal { rank, edges_at_home, choices }: Proposal) -> bool {
+    fn decide(&mut self, Proposal { rank, edges_at_home, choices }: Proposal) -> Option<f64> {
         let (home, weight) = (self.labels[rank as usize], self.weights.of(rank));
         let staying = self.worth(Choice { partition: home, edges: edges_at_home }, &weight, true);
         // A node that only wants to get away will go anywhere that has room by now.
         let roomiest = Choice { partition: self.balance.lightest()[0] as Label, edges: 0 };
-        let gains = |&choice: &Choice| {
-            choice.partition != home && self.worth(choice, &weight, false) > staying + MIN_GAIN
-        };
-        let Some(choice) = choices.into_iter().chain([roomiest]).find(gains) else { return false };
+        let elsewhere = choices.into_iter().chain([roomiest]).filter(|to| to.partition != home);
+        let mut gains = elsewhere.map(|to| (to, self.worth(to, &weight, false) - staying));
+        let (choice, gain) = gains.find(|&(_, gain)| gain > MIN_GAIN)?;
         self.labels[rank as usize] = choice.partition;
         self.balance.shift(&weight, home.into(), choice.partition.into());
         self.moves += 1;
         if self.moves.is_multiple_of(self.partitions.div_ceil(8)) {
             self.balance.find_lightest();
         }
-        true
+        Some(gain)
     }
 }

@@ -32,8 +32,8 @@ pub(super) trait Mover: Sync {
         labels: &Labels<'_, Self::Label>,
         tally: &mut Self::Tally,
     ) -> Option<(Self::Label, Self::Proposal)>;
-    /// Makes the move if it is still a good one, and says whether it did.
-    fn decide(&mut self, proposal: Self::Proposal) -> bool;
+    /// Makes the move if it is still a good one, and says what that was worth, by its own measure.
+    fn decide(&mut self, proposal: Self::Proposal) -> Option<f64>;
 }
 
 /// The labels as one block sees them: its own nodes' as if every proposal had been taken.
@@ -57,15 +57,15 @@ impl<'a, L: Copy> Labels<'a, L> {
     }
 }
 
-/// Offers every node one move, and says how many moved.
+/// Offers every node one move, and says what the moves were worth.
 pub(super) fn pass<M: Mover>(
     graph: &Adjacency,
     mover: &mut M,
     progress: &dyn Progress,
-) -> Result<usize> {
+) -> Result<f64> {
     let blocks = graph.blocks();
     let rounds = blocks.len().div_ceil(ROUND_BLOCKS).max(MIN_ROUNDS).min(blocks.len());
-    let mut moved = 0;
+    let mut worth = 0.0;
     for round in 0..rounds {
         let frozen = &*mover;
         let propose = |(buffer, tally): &mut (Vec<u32>, M::Tally), block| {
@@ -82,9 +82,9 @@ pub(super) fn pass<M: Mover>(
         let proposals: Vec<Vec<_>> =
             chosen().map_init(|| (Vec::new(), frozen.tally()), propose).collect::<Result<_>>()?;
         for proposal in proposals.into_iter().flatten() {
-            moved += usize::from(mover.decide(proposal));
+            worth += mover.decide(proposal).unwrap_or(0.0);
         }
         progress.advance(blocks[round..].iter().step_by(rounds).map(|block| block.work()).sum());
     }
-    Ok(moved)
+    Ok(worth)
 }
