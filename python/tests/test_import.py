@@ -57,7 +57,7 @@ def test_a_folder_as_spark_leaves_it(start_cluster, tmp_path):
     write(tmp_path)
     folder = tmp_path / "edges.parquet"
     folder.unlink()
-    pq.write_to_dataset(pa.table(EDGES | {"day": [1, 1, 2]}), folder, ["day"], flavor="spark")
+    pq.write_to_dataset(pa.table(EDGES | {"day": [1, 1, 2]}), folder, ["day"])
     pq.write_table(pa.table(EDGES).slice(0, 0), folder / "empty.parquet")
     (folder / "_SUCCESS").touch()
     (folder / ".part-0.crc").write_text("not Parquet")
@@ -87,7 +87,7 @@ def refusal(cluster, folder, *options, env=None):
     assert done.returncode == 1, done.stderr
     assert cluster.status()["partitions"] == []
     assert not list(scratch.glob("*"))
-    return done.stderr.splitlines()[-1].replace(f"{folder}/", "")
+    return done.stderr[done.stderr.index("error: ") :].replace(f"{folder}/", "")
 
 
 def rows(*lists):
@@ -95,7 +95,10 @@ def rows(*lists):
 
 
 BAD_INPUT = [
-    ({"nodes": {"node": IDS, "x": NODES["x"]}}, "nodes.parquet: there is no column id, only node, x"),
+    (
+        {"nodes": {"node": IDS, "x": NODES["x"]}},
+        "nodes.parquet: there is no column id, only node, x",
+    ),
     ({"nodes": rows([1, 2], [3, 4], [5, 6], [7])}, "nodes.parquet, row 3: x has 1 features"),
     ({"nodes": rows([1, 2], [3, 4], None, [7, 8])}, "nodes.parquet, row 2: x is null"),
     ({"nodes": rows([1, 2], [3, None], [5, 6], [7, 8])}, "row 1: feature 1 of x is null"),
