@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::folder::{FileEntry, Kind};
 use super::rows::{Cell, Version};
 use crate::envelope::Envelope;
+use crate::machine::{Mapping, memory_bytes};
 use crate::retention::{Retention, TICK_LIMIT};
 use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
 
@@ -22,7 +23,7 @@ const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 1 };
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
 const MAX_BYTES: u64 = 16 << 20;
-const MAX_FILE_BYTES: u64 = 1 << 44;
+const MAX_FILE_BYTES: u64 = (1 << 40) - (1 << 16);
 const MAX_ROW_BYTES: usize = 64 << 20;
 
 /// The most nodes, or versions, in a partition. It leaves room to count past them in 32 bits.
@@ -101,11 +102,17 @@ impl Manifest {
         })
     }
 
-    /// Verifies and fsyncs the files in `dir`, then makes it a replica, atomically.
+    /// Verifies and fsyncs the files in `dir`, then makes it a replica, atomically. Making the name of
+    /// `dir` itself durable is left to the caller.
     pub fn install(&self, dir: &Path) -> Result<(), StoreError> {
-        for file in &self.files {
-            file.verify(dir)?;
-            file.open(dir)?.sync_all().map_err(StoreError::at(&dir.join(&file.name)))?;
+        let fits_in_memory = self.bytes() <= memory_bytes() / 2;
+        for entry in &self.files {
+            entry.verify(dir)?;
+            let file = entry.open(dir)?;
+            file.sync_all().map_err(StoreError::at(&dir.join(&entry.name)))?;
+            if fits_in_memory && let Ok(mapping) = Mapping::new(&file, entry.bytes as usize) {
+                mapping.gather();
+            }
         }
         self.draft(dir)?;
         Self::commit(dir)

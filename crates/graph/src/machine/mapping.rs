@@ -8,9 +8,12 @@ use std::io;
 
 use memmap2::{MmapOptions, MmapRaw};
 
+use super::registry::Registration;
 use super::{LINE_BYTES, prefetch};
 
 pub(crate) struct Mapping {
+    /// First, so that it ends before the memory is unmapped.
+    _registration: Registration,
     memory: MmapRaw,
 }
 
@@ -18,9 +21,21 @@ impl Mapping {
     /// Maps the first `bytes` of a file, at least one.
     pub fn new(file: &File, bytes: usize) -> io::Result<Self> {
         let memory = MmapOptions::new().len(bytes).map_raw_read_only(file)?;
+        // SAFETY: the memory is a read-only mapping that outlives the registration, and no reference
+        // into it is ever made.
+        let _registration = unsafe { Registration::new(memory.as_ptr(), bytes) }?;
+        Ok(Self { _registration, memory })
+    }
+
+    /// Asks the kernel to gather the file's cached pages into huge ones, as it has already if the file
+    /// was written a huge page at a time. Not every kernel can.
+    pub fn gather(&self) {
         #[cfg(target_os = "linux")]
-        let _ = memory.advise(memmap2::Advice::HugePage);
-        Ok(Self { memory })
+        {
+            const MADV_COLLAPSE: libc::c_int = 25;
+            // SAFETY: the range is this mapping, and the advice changes none of its bytes.
+            unsafe { libc::madvise(self.memory.as_mut_ptr().cast(), self.len(), MADV_COLLAPSE) };
+        }
     }
 
     #[inline(always)]

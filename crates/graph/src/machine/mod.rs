@@ -7,9 +7,12 @@
 
 pub(crate) mod crc;
 mod mapping;
+mod memory;
+mod registry;
 mod words;
 
 pub(crate) use mapping::Mapping;
+pub(crate) use memory::memory_bytes;
 pub(crate) use words::Words;
 
 /// The unit in which memory is fetched.
