@@ -9,7 +9,6 @@
 use std::collections::HashSet;
 use std::hint::black_box;
 use std::path::Path;
-use std::time::Instant;
 
 use memmap2::MmapMut;
 use shoal_graph::draw::{self, mix};
@@ -28,6 +27,9 @@ const EPOCH_ROWS: usize = 83;
 /// One partition's share of a batch.
 const DRAWN_NODES: usize = 12_000;
 const READ_ROWS: usize = 44_000;
+
+/// Rows are read in pieces, as by a server that sends each before it reads the next.
+const PIECE_ROWS: usize = 1_000;
 
 struct Random(u64);
 
@@ -110,17 +112,16 @@ impl Plain {
         }
     }
 
-    fn rows(&self, nodes: &[Handle], out: &mut [u8]) {
+    fn rows(&self, nodes: &[Handle], out: &mut Vec<u8>) {
         let row = |node: &Handle| {
             &self.rows[(node.0 / u64::from(PARTITIONS)) as usize * ROW_BYTES..][..ROW_BYTES]
         };
         for (at, node) in nodes.iter().enumerate() {
-            nodes
-                .get(at + 16)
-                .into_iter()
-                .flat_map(|later| row(later).iter().step_by(64))
-                .for_each(prefetch);
-            out[at % 1024 * ROW_BYTES..][..ROW_BYTES].copy_from_slice(row(node));
+            if let Some(later) = nodes.get(at + 16) {
+                row(later).iter().step_by(64).for_each(prefetch);
+            }
+            out.extend_from_slice(&node.0.to_le_bytes());
+            out.extend_from_slice(row(node));
         }
     }
 }
@@ -140,10 +141,18 @@ fn import(dir: &Path, schema: &Schema, partition: u32, random: &mut Random) -> P
     Plain { offsets, neighbors: huge(ENTRIES * 4), rows: huge(NODES * ROW_BYTES) }
 }
 
+/// The processor time that `work` takes, which a busy machine disturbs less than the time on a clock.
+#[allow(unsafe_code)]
 fn nanoseconds(work: impl FnOnce()) -> f64 {
-    let start = Instant::now();
+    let now = || {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: the call only writes to `time`.
+        unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+        time.tv_sec as f64 * 1e9 + time.tv_nsec as f64
+    };
+    let start = now();
     work();
-    start.elapsed().as_secs_f64() * 1e9
+    now() - start
 }
 
 fn quantile(mut values: Vec<f64>, share: f64) -> f64 {
@@ -154,7 +163,7 @@ fn quantile(mut values: Vec<f64>, share: f64) -> f64 {
 /// Times reads at an epoch, taking the replicas and the plain arrays in turn.
 fn read(label: &str, replicas: &[Replica], plain: &[Plain], epoch: Epoch, random: &mut Random) {
     let (mut counts, mut neighbors, mut positions) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut out, mut times) = (vec![0; 1024 * ROW_BYTES], [const { Vec::new() }; 4]);
+    let (mut out, mut times) = (Vec::new(), [const { Vec::new() }; 4]);
     for round in 0..60 {
         let partition = round % PARTITIONS;
         let (view, plain) =
@@ -169,14 +178,16 @@ fn read(label: &str, replicas: &[Replica], plain: &[Plain], epoch: Epoch, random
         black_box(&mut neighbors).clear();
         times[1].push(nanoseconds(|| plain.draw(&drawn, seed, &mut positions, &mut neighbors)));
         black_box(&mut neighbors).clear();
-        times[2].push(nanoseconds(|| {
-            view.rows(&read, |at, _, row| {
-                out[at % 1024 * ROW_BYTES..][..row.len()].copy_from_slice(row)
+        let mut in_pieces = |read_piece: &dyn Fn(&[Handle], &mut Vec<u8>)| {
+            nanoseconds(|| {
+                for piece in read.chunks(PIECE_ROWS) {
+                    read_piece(piece, &mut out);
+                    black_box(&mut out).clear();
+                }
             })
-            .unwrap();
-        }));
-        times[3].push(nanoseconds(|| plain.rows(&read, &mut out)));
-        black_box(&out);
+        };
+        times[2].push(in_pieces(&|piece, out| view.append_rows(piece, out).unwrap()));
+        times[3].push(in_pieces(&|piece, out| plain.rows(piece, out)));
     }
     let [draw, plain_draw, rows, plain_rows] = times.map(|times| quantile(times, 0.5));
     let (nodes, count) = (DRAWN_NODES as f64, READ_ROWS as f64);

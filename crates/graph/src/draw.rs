@@ -5,13 +5,17 @@
 
 use std::collections::HashSet;
 
+use foldhash::fast::RandomState;
+
+use crate::NodeId;
+
 /// The name by which users ask for this draw.
 pub const NAME: &str = "floyd-mix-1";
 
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Up to this many positions, looking through them all is quicker than keeping a set.
-const SCAN_LIMIT: u64 = 64;
+const SCAN_LIMIT: usize = 64;
 
 /// How many entries of each list a hop takes, at most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -32,10 +36,18 @@ pub fn mix(mut x: u64) -> u64 {
 
 /// Appends the `min(fanout, degree)` distinct positions drawn from a list, in the order drawn.
 #[inline]
-pub fn positions(seed: u64, id: crate::NodeId, degree: u64, fanout: Fanout, out: &mut Vec<u64>) {
-    let count = u64::from(fanout.0);
-    if degree <= count {
-        return out.extend(0..degree);
+pub fn positions(seed: u64, id: NodeId, degree: u64, fanout: Fanout, out: &mut Vec<u64>) {
+    let start = out.len();
+    out.resize(start + degree.min(fanout.0.into()) as usize, 0);
+    fill(seed, id, degree, &mut out[start..]);
+}
+
+/// Draws as many positions as `out` holds, which is no more than the degree.
+#[inline(always)]
+pub(crate) fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
+    let first_last = degree - out.len() as u64;
+    if first_last == 0 {
+        return out.iter_mut().zip(0..).for_each(|(place, position)| *place = position);
     }
     let mut state = mix(mix(seed.wrapping_add(GOLDEN)) ^ id.0 as u64);
     let mut up_to = |last: u64| {
@@ -43,18 +55,21 @@ pub fn positions(seed: u64, id: crate::NodeId, degree: u64, fanout: Fanout, out:
         ((u128::from(mix(state)) * u128::from(last + 1)) >> 64) as u64
     };
     // Floyd's algorithm: a position drawn twice is replaced by the one that has just come in range.
-    if count <= SCAN_LIMIT {
-        let start = out.len();
-        for last in degree - count..degree {
+    if out.len() <= SCAN_LIMIT {
+        for at in 0..out.len() {
+            let last = first_last + at as u64;
             let pick = up_to(last);
-            out.push(if out[start..].contains(&pick) { last } else { pick });
+            out[at] = pick;
+            // The search ends at `at` at the latest. It is not `contains`, which is built for long slices.
+            if out.iter().position(|&taken| taken == pick) != Some(at) {
+                out[at] = last;
+            }
         }
     } else {
-        let mut taken = HashSet::with_capacity(count as usize);
-        for last in degree - count..degree {
-            let pick = Some(up_to(last)).filter(|pick| !taken.contains(pick)).unwrap_or(last);
-            taken.insert(pick);
-            out.push(pick);
+        let mut taken = HashSet::with_capacity_and_hasher(out.len(), RandomState::default());
+        for (place, last) in out.iter_mut().zip(first_last..) {
+            *place = Some(up_to(last)).filter(|pick| !taken.contains(pick)).unwrap_or(last);
+            taken.insert(*place);
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::delta::pile::Pile;
 use crate::disk::base::{Base, Node};
 use crate::disk::history::Of;
 use crate::disk::manifest::Tally;
-use crate::disk::rows::{Cell, RowFile, SavedRows, Version, lines_of};
+use crate::disk::rows::{Cells, RowFile, SavedRows, Version};
 use crate::machine::prefetch;
 use crate::retention::Tick;
 use crate::{Damage, Epoch, Handle, NodeId};
@@ -45,21 +45,21 @@ pub(crate) enum Place<'a> {
 
 impl Place<'_> {
     #[inline(always)]
-    pub fn prefetch(self) {
+    pub fn prefetch(self, cells: Cells) {
         match self {
             Self::File(file, index) => file.prefetch(index),
             Self::Memory(cell) => {
-                lines_of(cell.len())
-                    .for_each(|offset| prefetch(cell.as_ptr().wrapping_add(offset)));
+                cells.each_line(|offset| prefetch(cell.as_ptr().wrapping_add(offset)))
             }
         }
     }
 
+    /// Appends the row's cell, checked.
     #[inline(always)]
-    pub fn read(self, cell: &mut Cell) -> Result<(), Damage> {
+    pub fn append(self, out: &mut Vec<u8>) -> Result<(), Damage> {
         match self {
-            Self::File(file, index) => return file.read(index, cell),
-            Self::Memory(bytes) => cell.bytes_mut().copy_from_slice(bytes),
+            Self::File(file, index) => return file.append(index, out),
+            Self::Memory(cell) => out.extend_from_slice(cell),
         }
         Ok(())
     }
@@ -119,11 +119,19 @@ impl State {
     pub fn place_of(&self, slot: u32, version: Version) -> Place<'_> {
         if version == 0 {
             Place::File(&self.base.imported.rows, slot)
-        } else if version <= self.saved.last() {
+        } else {
+            self.place_of_written(version)
+        }
+    }
+
+    /// Where a version from 1 on is.
+    #[inline(always)]
+    pub fn place_of_written(&self, version: Version) -> Place<'_> {
+        if version <= self.saved.last() {
             let (file, index) = self.saved.find(version);
             Place::File(file, index)
         } else {
-            let bytes = Cell::bytes_for(&self.base.schema);
+            let bytes = self.base.cells.bytes;
             Place::Memory(
                 &self.fresh.from((version - self.saved.last() - 1) as usize * bytes)[..bytes],
             )

@@ -82,12 +82,6 @@ impl Tails {
         Tail { tails: self, record, count: head as u32, last_tick: (head >> 32) as Tick }
     }
 
-    /// A tail with no entries.
-    #[inline(always)]
-    pub fn none(&self) -> Tail<'_> {
-        Tail { tails: self, record: &NO_RECORD, count: 0, last_tick: 0 }
-    }
-
     #[inline(always)]
     pub fn prefetch_entry(&self, address: u64) {
         self.blocks.prefetch(address);

@@ -54,6 +54,14 @@ impl RowIndex {
         Current { tick, version }
     }
 
+    /// Prefetches the first step of [`RowIndex::back_to`].
+    #[inline]
+    pub fn prefetch_links(&self, version: Version) {
+        if let Some(index) = version.checked_sub(self.last_of_base + 1) {
+            self.links.prefetch(u64::from(index) * 2);
+        }
+    }
+
     /// Notes a row that the base holds.
     pub fn restore(&self, slot: u32, row: Current) {
         self.current.set(slot.into(), joined(row.tick, row.version));

@@ -10,7 +10,7 @@ use super::folder::{Folder, Kind};
 use super::history::History;
 use super::lists::Lists;
 use super::manifest::{Layout, Manifest};
-use super::rows::{RowFile, Version};
+use super::rows::{Cells, RowFile, Version};
 use super::table::Table;
 use crate::retention::Tick;
 use crate::{Damage, Handle, NodeId, Owners, PartitionId, Schema, StoreError};
@@ -60,6 +60,7 @@ impl Imported {
 pub(crate) struct Base {
     pub schema: Schema,
     pub owners: Owners,
+    pub cells: Cells,
     pub partition: PartitionId,
     pub layout: Layout,
     /// The tick of the base's own epoch.
@@ -96,6 +97,7 @@ impl Base {
         Ok(Self {
             schema: manifest.schema,
             owners: manifest.schema.owners(),
+            cells: Cells::of(&manifest.schema),
             partition: manifest.partition,
             layout: manifest.layout.clone(),
             tick: manifest.layout.kept.tick(manifest.layout.epoch),

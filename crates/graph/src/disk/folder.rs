@@ -153,11 +153,15 @@ impl Folder {
     /// Maps a file; one that was left out reads as empty.
     pub fn map(&self, entry: Option<&FileEntry>) -> Result<MappedFile, StoreError> {
         let Some(entry) = entry else {
-            return Ok(MappedFile { mapping: None, salt: Salt(0), path: self.dir.clone() });
+            return Ok(MappedFile {
+                mapping: Mapping::default(),
+                salt: Salt(0),
+                path: self.dir.clone(),
+            });
         };
         let path = self.dir.join(&entry.name);
         let mapping = Mapping::new(&entry.open(&self.dir)?, entry.bytes as usize);
-        let mapping = Some(mapping.map_err(StoreError::at(&path))?);
+        let mapping = mapping.map_err(StoreError::at(&path))?;
         Ok(MappedFile { mapping, salt: self.salt(&entry.name), path })
     }
 
@@ -179,16 +183,12 @@ impl Folder {
 
 /// A file to read in place.
 pub(crate) struct MappedFile {
-    pub mapping: Option<Mapping>,
+    pub mapping: Mapping,
     pub salt: Salt,
     path: PathBuf,
 }
 
 impl MappedFile {
-    pub fn bytes(&self) -> usize {
-        self.mapping.as_ref().map_or(0, Mapping::len)
-    }
-
     #[cold]
     #[inline(never)]
     pub fn damage_at(&self, offset: usize) -> Damage {

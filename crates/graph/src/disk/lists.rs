@@ -40,8 +40,12 @@ impl Lists {
 
     #[inline(always)]
     pub fn get(&self, position: u64) -> Result<Handle, Damage> {
-        let line = self.lines.get(position / LINE_ENTRIES as u64)?;
-        self.entry(&line, (position % LINE_ENTRIES as u64) as usize)
+        let (line, at) =
+            (position / LINE_ENTRIES as u64, (position % LINE_ENTRIES as u64) as usize);
+        match self.lines.field(line, at * size_of::<u32>())? {
+            WIDE => self.wide_entry(line, at),
+            index => Ok(Handle::imported(index)),
+        }
     }
 
     /// Appends a stretch of entries.
@@ -52,8 +56,8 @@ impl Lists {
             let count = (positions.end - positions.start).min((LINE_ENTRIES - first) as u64);
             let entries = &line.entries[first..first + count as usize];
             if entries.contains(&WIDE) {
-                for at in first..first + count as usize {
-                    out.push(self.entry(&line, at)?);
+                for position in positions.start..positions.start + count {
+                    out.push(self.get(position)?);
                 }
             } else {
                 out.extend(entries.iter().map(|&index| Handle::imported(index)));
@@ -76,16 +80,9 @@ impl Lists {
         Ok(false)
     }
 
-    #[inline(always)]
-    fn entry(&self, line: &Line, at: usize) -> Result<Handle, Damage> {
-        match line.entries[at] {
-            WIDE => self.wide_entry(line, at),
-            index => Ok(Handle::imported(index)),
-        }
-    }
-
     #[inline(never)]
-    fn wide_entry(&self, line: &Line, at: usize) -> Result<Handle, Damage> {
+    fn wide_entry(&self, line: u64, at: usize) -> Result<Handle, Damage> {
+        let line = self.lines.get(line)?;
         let in_line = line.entries[..at].iter().filter(|&&entry| entry == WIDE).count();
         self.wide.get(u64::from(line.wide_before) + in_line as u64)
     }

@@ -11,7 +11,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::folder::{FileEntry, Kind};
-use super::rows::{Cell, Version};
+use super::rows::{Cells, Version};
 use crate::envelope::Envelope;
 use crate::machine::{Mapping, memory_bytes};
 use crate::retention::{Retention, TICK_LIMIT};
@@ -156,7 +156,7 @@ impl Manifest {
         let is_plain = |file: &FileEntry| {
             Kind::of(&file.name).is_some() && (1..=MAX_FILE_BYTES).contains(&file.bytes)
         };
-        let cell_bytes = Cell::bytes_for(schema) as u64;
+        let cell_bytes = Cells::of(schema).bytes as u64;
         let cells = |kind| self.files_of(kind).map(|file| file.bytes / cell_bytes).sum::<u64>();
         (1..=Schema::MAX_PARTITIONS).contains(&schema.partitions)
             && self.partition.0 < schema.partitions

@@ -17,124 +17,94 @@ pub(crate) type Version = u32;
 /// Of a wider row only this much is prefetched: the processor sees the pattern and fetches the rest.
 const PREFETCH_BYTES: usize = 1088;
 
-/// One row in the form in which it is stored: the id, the row, zeros, and four bytes of checksum.
-/// It is a multiple of 16 bytes long, so that it touches few cache lines.
-#[derive(Default)]
-pub(crate) struct Cell {
-    words: Vec<u64>,
-    row_bytes: usize,
+/// The form in which a graph's rows are stored: the id, the row, zeros, and four bytes of checksum.
+#[derive(Clone, Copy)]
+pub(crate) struct Cells {
+    /// A multiple of 16, so that a cell touches few cache lines.
+    pub bytes: usize,
+    /// How much of a cell is the id and the row.
+    pub content_bytes: usize,
 }
 
-impl Cell {
-    pub fn bytes_for(schema: &Schema) -> usize {
-        (8 + schema.row_bytes() + 4).next_multiple_of(16)
+impl Cells {
+    pub fn of(schema: &Schema) -> Self {
+        let content_bytes = size_of::<NodeId>() + schema.row_bytes();
+        Self { bytes: (content_bytes + 4).next_multiple_of(16), content_bytes }
     }
 
-    pub fn new(schema: &Schema) -> Self {
-        Self::default().reused(schema)
+    /// Appends a cell, with no checksum yet.
+    pub fn append(self, id: NodeId, row: &[u8], out: &mut Vec<u8>) {
+        out.extend_from_slice(id.as_bytes());
+        out.extend_from_slice(row);
+        out.resize(out.len() + self.bytes - self.content_bytes, 0);
     }
 
-    /// An empty cell for this schema's rows, in the same allocation.
-    pub fn reused(mut self, schema: &Schema) -> Self {
-        self.words.clear();
-        self.words.resize(Self::bytes_for(schema) / 8, 0);
-        Self { words: self.words, row_bytes: schema.row_bytes() }
-    }
-
-    pub fn set(&mut self, id: NodeId, row: &[u8]) {
-        self.words[0] = id.0 as u64;
-        self.words.as_mut_bytes()[8..][..self.row_bytes].copy_from_slice(row);
-    }
-
+    /// Gives `prefetch` an offset in each line of a cell, wherever in a line it starts.
     #[inline(always)]
-    pub fn id(&self) -> NodeId {
-        NodeId(self.words[0] as i64)
+    pub fn each_line(self, prefetch: impl Fn(usize)) {
+        let (mut offset, last) = (0, self.bytes.min(PREFETCH_BYTES) - 16);
+        while offset < last {
+            prefetch(offset);
+            offset += LINE_BYTES;
+        }
+        prefetch(last);
     }
-
-    #[inline(always)]
-    pub fn row(&self) -> &[u8] {
-        &self.words.as_bytes()[8..][..self.row_bytes]
-    }
-
-    #[inline(always)]
-    pub fn bytes(&self) -> &[u8] {
-        self.words.as_bytes()
-    }
-
-    #[inline(always)]
-    pub fn bytes_mut(&mut self) -> &mut [u8] {
-        self.words.as_mut_bytes()
-    }
-
-    /// Takes the checksum out, leaving zeros, which is the state that it is computed in.
-    #[inline(always)]
-    fn take_checksum(&mut self) -> u32 {
-        let last = self.words.len() - 1;
-        let checksum = (self.words[last] >> 32) as u32;
-        self.words[last] &= u64::from(u32::MAX);
-        checksum
-    }
-}
-
-/// The offsets to prefetch for a cell of this many bytes, wherever in a line it starts.
-#[inline(always)]
-pub(crate) fn lines_of(cell_bytes: usize) -> impl Iterator<Item = usize> {
-    let bytes = cell_bytes.min(PREFETCH_BYTES);
-    (0..(bytes + 48).div_ceil(LINE_BYTES)).map(move |line| (line * LINE_BYTES).min(bytes - 1))
 }
 
 pub(crate) struct RowFile {
     file: MappedFile,
-    cell_bytes: usize,
+    cells: Cells,
 }
 
 impl RowFile {
     pub fn new(file: MappedFile, schema: &Schema) -> Self {
-        Self { file, cell_bytes: Cell::bytes_for(schema) }
+        Self { file, cells: Cells::of(schema) }
     }
 
     pub fn count(&self) -> u32 {
-        (self.file.bytes() / self.cell_bytes) as u32
+        (self.file.mapping.len() / self.cells.bytes) as u32
     }
 
     #[inline(always)]
     pub fn prefetch(&self, index: u32) {
-        if let Some(mapping) = &self.file.mapping {
-            let start = index as usize * self.cell_bytes;
-            lines_of(self.cell_bytes).for_each(|offset| mapping.prefetch(start + offset));
-        }
+        let start = index as usize * self.cells.bytes;
+        self.cells.each_line(|offset| self.file.mapping.prefetch(start + offset));
     }
 
+    /// Appends a cell. If it is damaged, it may have been appended all the same.
     #[inline(always)]
-    pub fn read(&self, index: u32, cell: &mut Cell) -> Result<(), Damage> {
-        let offset = index as usize * self.cell_bytes;
-        let copied =
-            self.file.mapping.as_ref().and_then(|file| file.copy(offset, cell.bytes_mut()));
-        let checksum = cell.take_checksum();
-        if copied.is_none()
-            || checksum != crc::row(self.file.salt.seed(index as usize), &cell.words)
-        {
-            return Err(self.file.damage_at(offset));
+    pub fn append(&self, index: u32, out: &mut Vec<u8>) -> Result<(), Damage> {
+        let (offset, seed) =
+            (index as usize * self.cells.bytes, self.file.salt.seed(index as usize));
+        match self.file.mapping.append(offset, self.cells.bytes, out) {
+            Some(cell) if cell.last_chunk() == Some(&crc::cell(seed, cell).to_le_bytes()) => Ok(()),
+            _ => Err(self.file.damage_at(offset)),
         }
-        Ok(())
     }
 }
 
 pub(crate) struct RowWriter {
     file: FileWriter,
     count: usize,
+    cell: Vec<u8>,
 }
 
 impl RowWriter {
     pub fn new(file: FileWriter) -> Self {
-        Self { file, count: 0 }
+        Self { file, count: 0, cell: Vec::new() }
     }
 
-    pub fn push(&mut self, cell: &Cell) -> Result<(), StoreError> {
-        let checksum = crc::row(self.file.salt.seed(self.count), &cell.words);
+    /// Adds the cell that `append` puts in an empty buffer, with the checksum that it needs here.
+    pub fn push(
+        &mut self,
+        append: impl FnOnce(&mut Vec<u8>) -> Result<(), Damage>,
+    ) -> Result<(), StoreError> {
+        self.cell.clear();
+        append(&mut self.cell)?;
+        let checksum = crc::cell(self.file.salt.seed(self.count), &self.cell);
         self.count += 1;
-        self.file.write(&cell.bytes()[..cell.bytes().len() - 4])?;
-        self.file.write(checksum.as_bytes())
+        self.file.write(&self.cell[..self.cell.len() - 4])?;
+        self.file.write(&checksum.to_le_bytes())
     }
 
     pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<(), StoreError> {

@@ -33,27 +33,27 @@ impl<T: Record> Table<T> {
 
     /// How many records there are, with the padding.
     pub fn capacity(&self) -> u64 {
-        (self.file.bytes() / LINE_BYTES) as u64 * T::PER_LINE
+        (self.file.mapping.len() / LINE_BYTES) as u64 * T::PER_LINE
     }
 
     #[inline(always)]
     pub fn prefetch(&self, index: u64) {
-        if let Some(mapping) = &self.file.mapping {
-            mapping.prefetch(((index / T::PER_LINE) as usize).wrapping_mul(LINE_BYTES));
-        }
+        self.file.mapping.prefetch(((index / T::PER_LINE) as usize).wrapping_mul(LINE_BYTES));
     }
 
     #[inline(always)]
     pub fn get(&self, index: u64) -> Result<T, Damage> {
+        self.field(index, 0)
+    }
+
+    /// One field of a record, by its offset.
+    #[inline(always)]
+    pub fn field<F: FromBytes>(&self, index: u64, offset: usize) -> Result<F, Damage> {
         let line = (index / T::PER_LINE) as usize;
-        match self.file.mapping.as_ref().and_then(|mapping| mapping.line(line)) {
-            Some(words) if crc::line(self.file.salt.seed(line), &words) == 0 => {
-                let offset = (index % T::PER_LINE) as usize * size_of::<T>();
-                let (record, _) =
-                    T::read_from_prefix(&words.as_bytes()[offset..]).expect("it fits");
-                Ok(record)
-            }
-            _ => Err(self.file.damage_at(line.wrapping_mul(LINE_BYTES))),
+        let offset = (index % T::PER_LINE) as usize * size_of::<T>() + offset;
+        match self.file.mapping.checked(line, offset, self.file.salt.seed(line)) {
+            Some(field) => Ok(field),
+            None => Err(self.file.damage_at(line.wrapping_mul(LINE_BYTES))),
         }
     }
 }
@@ -98,7 +98,7 @@ impl<T: Record> TableWriter<T> {
     fn seal(&mut self) -> Result<(), StoreError> {
         let seed = self.file.salt.seed(((self.count - 1) / T::PER_LINE) as usize);
         let mut line = std::mem::take(&mut self.line);
-        crc::seal(seed, &mut line);
+        line[7] |= u64::from(crc::line(seed, &line)) << 32;
         self.file.write(line.as_bytes())
     }
 }

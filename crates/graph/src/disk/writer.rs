@@ -9,7 +9,7 @@ use super::directory::Directory;
 use super::folder::{FileEntry, FileSet, Folder, Kind};
 use super::lists::ListsWriter;
 use super::manifest::{Layout, MAX_COUNT, Manifest, Tally};
-use super::rows::{Cell, RowWriter};
+use super::rows::{Cells, RowWriter};
 use super::table::TableWriter;
 use crate::retention::Retention;
 use crate::{Epoch, Handle, NodeId, PartitionId, Repeats, Schema};
@@ -22,7 +22,6 @@ pub struct SegmentWriter {
     partition: PartitionId,
     set: FileSet,
     files: Vec<FileEntry>,
-    cell: Cell,
     rows: RowWriter,
     lists: ListsWriter,
     members: ListsWriter,
@@ -43,7 +42,6 @@ impl SegmentWriter {
             schema: *schema,
             partition,
             files: Vec::new(),
-            cell: Cell::new(schema),
             rows: RowWriter::new(set.create(Kind::Rows)),
             lists: ListsWriter::new(set.create(Kind::Lists), set.create(Kind::ListsWide)),
             members: ListsWriter::new(set.create(Kind::Members), set.create(Kind::MembersWide)),
@@ -59,8 +57,10 @@ impl SegmentWriter {
     pub fn push_node(&mut self, id: NodeId, row: &[u8]) -> io::Result<()> {
         require(id.0 >= 0, "a node's id is negative")?;
         require(row.len() == self.schema.row_bytes(), "a row is not of the schema's width")?;
-        self.cell.set(id, row);
-        self.rows.push(&self.cell)?;
+        self.rows.push(|cell| {
+            Cells::of(&self.schema).append(id, row, cell);
+            Ok(())
+        })?;
         self.ids.push(id.0 as u64)
     }
 

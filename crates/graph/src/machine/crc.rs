@@ -6,68 +6,69 @@
 
 use zerocopy::IntoBytes;
 
-/// Continues a CRC over `bytes`.
-fn portable(crc: u32, bytes: &[u8]) -> u32 {
-    !crc32c::crc32c_append(!crc, bytes)
-}
-
-/// The CRC of a whole line, which is zero if it ends in the CRC of the rest.
+/// The CRC of a line's first 60 bytes, which belongs in its last four.
 #[inline(always)]
 pub(crate) fn line(seed: u32, words: &[u64; 8]) -> u32 {
     #[cfg(target_arch = "x86_64")]
     if let Some(cpu) = Sse42::detect() {
-        return words.iter().fold(seed.into(), |crc, &word| cpu.step(crc, word)) as u32;
+        let crc = words[..7].iter().fold(seed.into(), |crc, &word| cpu.step(crc, word));
+        return cpu.half_step(crc, words[7] as u32);
     }
-    portable(seed, words.as_bytes())
+    portable_line(seed, *words)
 }
 
-/// Puts the CRC of a line's first 60 bytes in its last four, which are zero.
-#[inline]
-pub(crate) fn seal(seed: u32, words: &mut [u64; 8]) {
-    // Zeros in front change nothing in a CRC that is zero, and a CRC so far is the same as that value
-    // mixed into the bytes that follow. So the 60 bytes can be taken as a whole line that starts late.
-    let mut late = [0; 8];
-    late.as_mut_bytes()[4..].copy_from_slice(&words.as_bytes()[..60]);
-    late[0] ^= u64::from(seed) << 32;
-    words[7] |= u64::from(line(0, &late)) << 32;
-}
-
-/// The checksum of a row: the CRC of the CRCs of four equal stretches,
-/// and of the words left over. One CRC would wait three cycles for each word; four run side by side.
+/// The checksum that belongs in the last four bytes of a cell, whose length is a multiple of 8.
+///
+/// It is the CRC of the CRCs of four equal stretches, and of the bytes left over. One CRC would wait
+/// three cycles for each word; four run side by side.
 #[inline(always)]
-pub(crate) fn row(seed: u32, words: &[u64]) -> u32 {
+pub(crate) fn cell(seed: u32, bytes: &[u8]) -> u32 {
     #[cfg(target_arch = "x86_64")]
     if let Some(cpu) = Sse42::detect() {
-        let ([a, b, c, d], rest) = quarters(words);
+        let ([a, b, c, d], rest, last) = pieces(bytes);
+        let step = |crc, word: &[u8; 8]| cpu.step(crc, u64::from_le_bytes(*word));
         let mut lanes = [u64::from(seed); 4];
-        for (((&a, &b), &c), &d) in a.iter().zip(b).zip(c).zip(d) {
-            lanes = [
-                cpu.step(lanes[0], a),
-                cpu.step(lanes[1], b),
-                cpu.step(lanes[2], c),
-                cpu.step(lanes[3], d),
-            ];
+        for (((a, b), c), d) in a.iter().zip(b).zip(c).zip(d) {
+            lanes = [step(lanes[0], a), step(lanes[1], b), step(lanes[2], c), step(lanes[3], d)];
         }
-        let joined = [lanes[0] | lanes[1] << 32, lanes[2] | lanes[3] << 32];
-        return joined.iter().chain(rest).fold(seed.into(), |crc, &word| cpu.step(crc, word))
-            as u32;
+        let joined =
+            cpu.step(cpu.step(seed.into(), lanes[0] | lanes[1] << 32), lanes[2] | lanes[3] << 32);
+        return cpu.half_step(rest.iter().fold(joined, step), last);
     }
-    portable_row(seed, words)
+    portable_cell(seed, bytes)
 }
 
-fn portable_row(seed: u32, words: &[u64]) -> u32 {
-    let (quarters, rest) = quarters(words);
-    let lanes = quarters.map(|quarter| portable(seed, quarter.as_bytes()));
-    portable(portable(seed, lanes.as_bytes()), rest.as_bytes())
+/// Four stretches, the words left over, and the half of the last word that is not the checksum.
+#[inline(always)]
+#[allow(clippy::type_complexity)]
+fn pieces(cell: &[u8]) -> ([&[[u8; 8]]; 4], &[[u8; 8]], u32) {
+    let (last, words) = cell.as_chunks().0.split_last().expect("a cell is never empty");
+    let length = words.len() / 4;
+    let stretch = |lane: usize| &words[lane * length..][..length];
+    (
+        [stretch(0), stretch(1), stretch(2), stretch(3)],
+        &words[4 * length..],
+        u64::from_le_bytes(*last) as u32,
+    )
+}
+
+fn portable(crc: u32, bytes: &[u8]) -> u32 {
+    !crc32c::crc32c_append(!crc, bytes)
 }
 
 #[inline(always)]
-fn quarters(words: &[u64]) -> ([&[u64]; 4], &[u64]) {
-    let length = words.len() / 4;
-    (std::array::from_fn(|lane| &words[lane * length..][..length]), &words[4 * length..])
+fn portable_line(seed: u32, words: [u64; 8]) -> u32 {
+    portable(seed, &words.as_bytes()[..60])
 }
 
-/// Proof that the processor has the CRC32 instruction.
+fn portable_cell(seed: u32, bytes: &[u8]) -> u32 {
+    let (stretches, rest, last) = pieces(bytes);
+    let lanes = stretches.map(|stretch| portable(seed, stretch.as_bytes()));
+    [lanes.as_bytes(), rest.as_bytes(), last.as_bytes()].into_iter().fold(seed, portable)
+}
+
+/// Proof that the processor has the CRC32 instruction. It is used through assembly, because the
+/// intrinsics cannot be inlined into code built for every x86-64.
 #[cfg(target_arch = "x86_64")]
 #[derive(Clone, Copy)]
 struct Sse42(());
@@ -79,14 +80,28 @@ impl Sse42 {
         std::arch::is_x86_feature_detected!("sse4.2").then_some(Self(()))
     }
 
-    /// Assembly, because the intrinsic cannot be inlined into code built for every x86-64.
     #[inline(always)]
     fn step(self, mut crc: u64, word: u64) -> u64 {
         // SAFETY: `self` shows that the instruction exists, and it touches only its two registers.
         unsafe {
-            std::arch::asm!("crc32 {}, {}", inout(reg) crc, in(reg) word, options(pure, nomem, nostack, preserves_flags));
+            std::arch::asm!(
+                "crc32 {}, {}", inout(reg) crc, in(reg) word,
+                options(pure, nomem, nostack, preserves_flags)
+            );
         }
         crc
+    }
+
+    #[inline(always)]
+    fn half_step(self, mut crc: u64, half: u32) -> u32 {
+        // SAFETY: as in `step`.
+        unsafe {
+            std::arch::asm!(
+                "crc32 {:e}, {:e}", inout(reg) crc, in(reg) half,
+                options(pure, nomem, nostack, preserves_flags)
+            );
+        }
+        crc as u32
     }
 }
 
@@ -98,10 +113,11 @@ mod tests {
     #[test]
     fn every_processor_computes_the_same() {
         let words: Vec<u64> = (1..100).map(crate::draw::mix).collect();
-        for length in 0..words.len() {
-            assert_eq!(row(77, &words[..length]), portable_row(77, &words[..length]));
+        for bytes in (1..words.len()).map(|length| words[..length].as_bytes()) {
+            assert_eq!(cell(77, bytes), portable_cell(77, bytes));
         }
-        assert_eq!(line(77, words.first_chunk().unwrap()), portable(77, words[..8].as_bytes()));
+        let first = words.first_chunk().unwrap();
+        assert_eq!(line(77, first), portable_line(77, *first));
         assert_eq!(!portable(!0, b"123456789"), 0xe306_9283);
     }
 }

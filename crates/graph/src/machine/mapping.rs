@@ -1,20 +1,27 @@
 //! A file in memory, whose bytes are not to be trusted.
 //!
-//! A disk may rot, or someone may write to the file, while it is mapped. So bytes are only ever copied
-//! out, and it is the copy that callers check and use.
+//! A disk may rot, or someone may write to the file, while it is mapped. So no reference into it is ever
+//! made. Bytes are first copied out and then checked, never the other way round: damage that arrives
+//! between the two steps can then only fail a good copy, not pass a bad one.
 
 use std::fs::File;
 use std::io;
+use std::sync::atomic::{Ordering, fence};
 
 use memmap2::{MmapOptions, MmapRaw};
+use zerocopy::FromBytes;
 
 use super::registry::Registration;
-use super::{LINE_BYTES, prefetch};
+use super::{LINE_BYTES, crc, prefetch};
 
+/// The default is an empty file.
+#[derive(Default)]
 pub(crate) struct Mapping {
-    /// First, so that it ends before the memory is unmapped.
-    _registration: Registration,
-    memory: MmapRaw,
+    /// Copies of the memory's address and length, or zeros, so that reads need not ask if there is any.
+    start: usize,
+    bytes: usize,
+    /// In this order, so that the registration ends first.
+    _owned: Option<(Registration, MmapRaw)>,
 }
 
 impl Mapping {
@@ -23,8 +30,12 @@ impl Mapping {
         let memory = MmapOptions::new().len(bytes).map_raw_read_only(file)?;
         // SAFETY: the memory is a read-only mapping that outlives the registration, and no reference
         // into it is ever made.
-        let _registration = unsafe { Registration::new(memory.as_ptr(), bytes) }?;
-        Ok(Self { _registration, memory })
+        let registration = unsafe { Registration::new(memory.as_ptr(), bytes) }?;
+        Ok(Self {
+            start: memory.as_ptr().expose_provenance(),
+            bytes,
+            _owned: Some((registration, memory)),
+        })
     }
 
     /// Asks the kernel to gather the file's cached pages into huge ones, as it has already if the file
@@ -34,42 +45,58 @@ impl Mapping {
         {
             const MADV_COLLAPSE: libc::c_int = 25;
             // SAFETY: the range is this mapping, and the advice changes none of its bytes.
-            unsafe { libc::madvise(self.memory.as_mut_ptr().cast(), self.len(), MADV_COLLAPSE) };
+            unsafe { libc::madvise(self.address(0).cast_mut().cast(), self.bytes, MADV_COLLAPSE) };
         }
     }
 
     #[inline(always)]
     pub fn len(&self) -> usize {
-        self.memory.len()
+        self.bytes
     }
 
     #[inline(always)]
     pub fn prefetch(&self, offset: usize) {
-        prefetch(self.memory.as_ptr().wrapping_add(offset));
+        prefetch(self.address(offset));
     }
 
-    /// A copy of one line, unless it is past the end.
+    /// The value at `offset` in a line, if the line is there and ends in its CRC.
     #[inline(always)]
-    pub fn line(&self, index: usize) -> Option<[u64; 8]> {
-        (index < self.len() / LINE_BYTES).then(|| {
-            let words = self.memory.as_ptr().cast::<u64>();
-            // SAFETY: the line is inside the mapping, which is page-aligned. The reads are volatile so
-            // that each word is read once: what is checked is what is used.
-            std::array::from_fn(|word| unsafe { words.add(index * 8 + word).read_volatile() })
-        })
+    pub fn checked<T: FromBytes>(&self, line: usize, offset: usize, seed: u32) -> Option<T> {
+        if line >= self.bytes / LINE_BYTES || offset > LINE_BYTES - size_of::<T>() {
+            return None;
+        }
+        let start = self.address(line * LINE_BYTES);
+        // SAFETY: the value is inside the line, the line is inside the mapping, and any bytes are a `T`.
+        let value = unsafe { start.add(offset).cast::<T>().read_unaligned() };
+        fence(Ordering::Acquire);
+        // SAFETY: the line is inside the mapping, which is page-aligned.
+        let words = unsafe { start.cast::<[u64; 8]>().read() };
+        (crc::line(seed, &words) == (words[7] >> 32) as u32).then_some(value)
     }
 
-    /// Fills `copy` from `offset`, unless that passes the end.
+    /// Appends `bytes` from `offset`, unless that passes the end, and returns the copy to be checked.
     #[inline(always)]
-    pub fn copy(&self, offset: usize, copy: &mut [u8]) -> Option<()> {
-        (offset.checked_add(copy.len())? <= self.len()).then(|| {
-            // SAFETY: the range is inside the mapping, which `copy` cannot overlap: it is read-only.
-            unsafe {
-                self.memory
-                    .as_ptr()
-                    .add(offset)
-                    .copy_to_nonoverlapping(copy.as_mut_ptr(), copy.len())
-            }
-        })
+    pub fn append<'a>(
+        &self,
+        offset: usize,
+        bytes: usize,
+        out: &'a mut Vec<u8>,
+    ) -> Option<&'a [u8]> {
+        if offset.checked_add(bytes)? > self.bytes {
+            return None;
+        }
+        let length = out.len();
+        out.reserve(bytes);
+        // SAFETY: the source is inside the mapping, and the copy fills the room that was just reserved.
+        unsafe {
+            self.address(offset).copy_to_nonoverlapping(out.as_mut_ptr().add(length), bytes);
+            out.set_len(length + bytes);
+        }
+        Some(&out[length..])
+    }
+
+    #[inline(always)]
+    fn address(&self, offset: usize) -> *const u8 {
+        std::ptr::with_exposed_provenance(self.start.wrapping_add(offset))
     }
 }

@@ -3,85 +3,81 @@
 //! It is a few anonymous mappings, each twice the size of the last, made when first written. A word
 //! that was never written reads as zero and takes no memory.
 
-use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicPtr, AtomicU64};
 
 use memmap2::{MmapMut, MmapRaw};
+use parking_lot::Mutex;
 
-use super::{HUGE_PAGE_BYTES, prefetch};
+use super::prefetch;
 
-/// The first mapping holds this many words: 1 MiB, on small pages, for small graphs.
+/// The first mapping holds this many words: 1 MiB, which is no huge page, for small graphs.
 const FIRST_WORDS: u64 = 1 << 17;
 
-/// Enough for 2^37 words.
-const MAPPINGS: usize = 20;
-
 /// One thread writes and any number read. Whoever reads a word also sees all that was written before it.
-#[derive(Default)]
 pub(crate) struct Words {
-    mappings: [OnceLock<MmapRaw>; MAPPINGS],
+    /// At `k`, null or the start of a mapping of `2^k` words. An index's is found by adding `FIRST_WORDS`.
+    starts: [AtomicPtr<AtomicU64>; 64],
+    mappings: Mutex<Vec<MmapRaw>>,
+}
+
+impl Default for Words {
+    fn default() -> Self {
+        Self {
+            starts: [const { AtomicPtr::new(std::ptr::null_mut()) }; 64],
+            mappings: Mutex::default(),
+        }
+    }
 }
 
 impl Words {
     #[inline(always)]
     pub fn get(&self, index: u64) -> u64 {
-        self.find(index).map_or(0, |word| word.load(Acquire))
+        self.group(index).map_or(0, |[word]| word.load(Acquire))
     }
 
     #[inline(always)]
     pub fn set(&self, index: u64, value: u64) {
-        self.find(index).unwrap_or_else(|| self.grow(index)).store(value, Release);
+        let [word] = self.group(index).unwrap_or_else(|| self.grow(index));
+        word.store(value, Release);
     }
 
     #[inline(always)]
     pub fn prefetch(&self, index: u64) {
-        if let Some(word) = self.find(index) {
+        if let Some([word]) = self.group(index) {
             prefetch(word);
         }
     }
 
-    /// `N` words that follow each other, from a multiple of `N`, which is a power of two up to 8.
+    /// The `group`th `N` words, unless they were never written.
     #[inline(always)]
     pub fn group<const N: usize>(&self, group: u64) -> Option<&[AtomicU64; N]> {
-        let (mapping, offset) = Self::place(group * N as u64);
-        self.words(mapping)?.get(offset..)?.first_chunk()
-    }
-
-    #[inline(always)]
-    pub fn find(&self, index: u64) -> Option<&AtomicU64> {
-        let (mapping, offset) = Self::place(index);
-        self.words(mapping)?.get(offset)
+        const { assert!(FIRST_WORDS.is_multiple_of(N as u64)) };
+        let (size, offset) = Self::place(group.wrapping_mul(N as u64));
+        let start = self.starts[size].load(Acquire);
+        // SAFETY: the offset is a multiple of `N` below the mapping's size, which is one too. The mapping
+        // starts as zeros, lives as long as `self`, and is only ever reached through these atomics.
+        (!start.is_null()).then(|| unsafe { &*start.add(offset).cast() })
     }
 
     #[inline(always)]
     fn place(index: u64) -> (usize, usize) {
-        let shifted = index + FIRST_WORDS;
-        let top = shifted.ilog2();
-        ((top - FIRST_WORDS.ilog2()) as usize, (shifted ^ (1 << top)) as usize)
-    }
-
-    #[inline(always)]
-    fn words(&self, mapping: usize) -> Option<&[AtomicU64]> {
-        let mapping = self.mappings.get(mapping)?.get()?;
-        // SAFETY: the mapping is page-aligned, starts as zeros, lives as long as `self`, and is only
-        // ever reached through these atomics.
-        Some(unsafe { std::slice::from_raw_parts(mapping.as_ptr().cast(), mapping.len() / 8) })
+        let shifted = index.wrapping_add(FIRST_WORDS);
+        let size = (shifted | FIRST_WORDS).ilog2();
+        (size as usize, (shifted & ((1 << size) - 1)) as usize)
     }
 
     #[cold]
-    fn grow(&self, index: u64) -> &AtomicU64 {
-        let (mapping, _) = Self::place(index);
-        self.mappings[mapping].get_or_init(|| {
-            let bytes = (FIRST_WORDS as usize * 8) << mapping;
-            let memory = MmapMut::map_anon(bytes).expect("out of memory");
-            #[cfg(target_os = "linux")]
-            if bytes >= HUGE_PAGE_BYTES {
-                // Only advice: small pages are slower, and as right.
-                let _ = memory.advise(memmap2::Advice::HugePage);
-            }
-            memory.into()
-        });
-        self.find(index).expect("its mapping was just made")
+    fn grow(&self, index: u64) -> &[AtomicU64; 1] {
+        let (size, _) = Self::place(index);
+        let bytes = (1_usize << size).checked_mul(8);
+        let memory = bytes.and_then(|bytes| MmapMut::map_anon(bytes).ok()).expect("out of memory");
+        // Only advice: small pages are slower, and as right.
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise(memmap2::Advice::HugePage);
+        let memory = MmapRaw::from(memory);
+        self.starts[size].store(memory.as_mut_ptr().cast(), Release);
+        self.mappings.lock().push(memory);
+        self.group(index).expect("its mapping was just made")
     }
 }

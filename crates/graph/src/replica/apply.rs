@@ -9,7 +9,6 @@ use std::sync::Arc;
 use super::Replica;
 use crate::disk::changes::Changes;
 use crate::disk::manifest::MAX_COUNT;
-use crate::disk::rows::Cell;
 use crate::retention::TICK_LIMIT;
 use crate::state::State;
 use crate::{Epoch, Handle, NodeId, Part, Repeats, StoreError};
@@ -114,8 +113,7 @@ impl<'a> Draft<'a> {
             + self.changes.rows.len()
             + part.nodes.len();
         self.require(most <= MAX_COUNT as usize, || "the partition is full".into())?;
-        let mut cell = Cell::new(schema);
-        self.cells.reserve(part.nodes.len() * cell.bytes().len());
+        self.cells.reserve(part.nodes.len() * state.base.cells.bytes);
         part.nodes.iter().take(AHEAD).for_each(|&node| self.prefetch(node));
         for (at, &node) in part.nodes.iter().enumerate() {
             if let Some(&later) = part.nodes.get(at + AHEAD) {
@@ -129,8 +127,7 @@ impl<'a> Draft<'a> {
                 }
                 (None, _) => return Err(self.unknown(node)),
             };
-            cell.set(id, &part.rows[at * width..][..width]);
-            self.cells.extend_from_slice(cell.bytes());
+            state.base.cells.append(id, &part.rows[at * width..][..width], &mut self.cells);
             self.changes.rows.push(slot);
             self.recent.push((node, self.changes.epoch));
         }

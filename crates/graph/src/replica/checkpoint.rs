@@ -10,7 +10,7 @@ use super::Replica;
 use super::compact::{Compactor, Pacer, SMALL_FILE_BYTES};
 use crate::disk::changes::Changes;
 use crate::disk::folder::{FileSet, Kind};
-use crate::disk::rows::{Cell, RowWriter};
+use crate::disk::rows::RowWriter;
 use crate::state::State;
 use crate::{FileEntry, Manifest, StoreError};
 
@@ -83,14 +83,12 @@ fn save_rows(
     files: &mut Vec<FileEntry>,
     pacer: &mut Pacer,
 ) -> Result<(), StoreError> {
-    let (mut file, mut cell) =
-        (RowWriter::new(set.create(Kind::Versions)), Cell::new(&state.base.schema));
-    let cell_bytes = cell.bytes().len();
+    let (mut file, cell_bytes) =
+        (RowWriter::new(set.create(Kind::Versions)), state.base.cells.bytes);
     let small = take_small(files, Kind::Versions, state.fresh.len() as u64);
     let again = (small.iter().map(|file| file.bytes).sum::<u64>() / cell_bytes as u64) as u32;
     for version in state.saved.last() - again + 1..=state.tally.versions {
-        state.place_of(0, version).read(&mut cell)?;
-        file.push(&cell)?;
+        file.push(|cell| state.place_of_written(version).append(cell))?;
         pacer.add(cell_bytes);
     }
     file.finish(files)

@@ -12,7 +12,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Replica;
 use crate::disk::folder::FileSet;
-use crate::disk::rows::Cell;
 use crate::retention::TICK_LIMIT;
 use crate::state::State;
 use crate::{Epoch, Manifest, StoreError};
@@ -26,6 +25,11 @@ const LEAST_FOLD_BYTES: u64 = 8 << 20;
 /// A fold is due when the delta is this many hundredths of the base. Each folder takes its own value in
 /// the range, so that replicas written to alike do not all fold at once.
 const FOLD_PERCENT: std::ops::Range<u64> = 35..55;
+
+/// Opening replays the delta, and this much of it takes a few seconds. Only a base over
+/// `LARGEST_AMPLIFICATION` times as large may have more, so that the cost of folds stays proportional.
+const REPLAY_BYTES: u64 = 512 << 20;
+const LARGEST_AMPLIFICATION: u64 = 16;
 
 /// Written rows wait for a fold on disk, not in memory, so they count for this many times less.
 const ROW_DISCOUNT: u64 = 4;
@@ -117,9 +121,9 @@ impl Replica {
         let percent =
             FOLD_PERCENT.start + xxh3_64(self.folder.dir.as_os_str().as_encoded_bytes()) % spread;
         let versions = u64::from(state.tally.versions - base.layout.tally.versions);
-        let written =
-            state.delta_bytes + versions * Cell::bytes_for(&self.schema) as u64 / ROW_DISCOUNT;
-        written >= LEAST_FOLD_BYTES.max(base.bytes / 100 * percent)
+        let written = state.delta_bytes + versions * base.cells.bytes as u64 / ROW_DISCOUNT;
+        let most = REPLAY_BYTES.max(base.bytes / LARGEST_AMPLIFICATION);
+        written >= (base.bytes / 100 * percent).clamp(LEAST_FOLD_BYTES, most)
             || state.applied.0 - base.layout.epoch.0 > u64::from(TICK_LIMIT / 4)
     }
 

@@ -5,7 +5,7 @@
 
 use super::compact::{Pacer, SMALL_FILE_BYTES};
 use crate::disk::folder::{FileSet, Kind};
-use crate::disk::rows::{Cell, RowWriter, Version};
+use crate::disk::rows::{RowWriter, Version};
 use crate::state::State;
 use crate::{FileEntry, StoreError};
 
@@ -43,13 +43,11 @@ impl Renumbering {
                 moving.push(versions);
             }
         }
-        let (mut file, mut cell) =
-            (RowWriter::new(set.create(Kind::Versions)), Cell::new(&state.base.schema));
+        let mut file = RowWriter::new(set.create(Kind::Versions));
         for version in moving.into_iter().flatten().filter(|&version| alive[version]) {
-            state.place_of(0, version as Version).read(&mut cell)?;
-            file.push(&cell)?;
+            file.push(|cell| state.place_of_written(version as Version).append(cell))?;
             new.add(version);
-            pacer.add(cell.bytes().len());
+            pacer.add(state.base.cells.bytes);
         }
         file.finish(files)?;
         Ok(new)

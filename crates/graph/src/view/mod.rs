@@ -1,21 +1,31 @@
 //! Reading a partition at one epoch.
 //!
 //! A read names thousands of nodes at random, and each costs a chain of two or three cache misses. So
-//! the kernels work in stages over a stretch of nodes: one stage asks for the memory that the next will
-//! need, and by the time that it is used it has arrived. They take no lock and allocate nothing but
-//! their output. Handles come from the network, so each is checked.
+//! while a kernel works on one node it prefetches for those some way ahead, a link of the chain at each
+//! distance. The prefetches are spread through the work, because a processor drops those of a burst that
+//! it has no room for. Kernels take no lock, and keep their scratch space from call to call. Handles come
+//! from the network, so each is checked.
 
 mod lists;
+mod picks;
 mod rows;
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use crate::retention::Tick;
 use crate::state::State;
 use crate::{Epoch, Handle, NodeId, ReadError};
 
-/// How many nodes pass through a stage at a time.
-const STRETCH: usize = 64;
+/// How many nodes lie between two links of a chain.
+const AHEAD: usize = 12;
+
+/// A thread keeps room for this many slots between calls.
+const KEPT_SLOTS: usize = 1 << 16;
+
+thread_local! {
+    static SLOTS: Cell<Vec<u32>> = const { Cell::new(Vec::new()) };
+}
 
 /// One partition at one epoch. Every call appends to its outputs.
 ///
@@ -45,31 +55,34 @@ impl View {
         handles: &mut Vec<Option<Handle>>,
     ) -> Result<(), ReadError> {
         let directory = &self.state.base.imported.directory;
-        for ids in ids.chunks(STRETCH) {
-            ids.iter().for_each(|&id| directory.prefetch(id));
-            for &id in ids {
+        prefetching(
+            ids,
+            |id| directory.prefetch(id),
+            |_| (),
+            |id| {
                 handles.push(match directory.get(id)? {
                     Some(index) => Some(Handle::imported(index)),
                     None if id.0 < 0 => None,
                     None => self.slot_of(Handle::written(id))?.map(|_| Handle::written(id)),
                 });
-            }
-        }
-        Ok(())
+                Ok(())
+            },
+        )
     }
 
     /// The id of each node.
     pub fn ids(&self, nodes: &[Handle], ids: &mut Vec<NodeId>) -> Result<(), ReadError> {
-        let (state, mut slots) = (&*self.state, [0; STRETCH]);
+        let state = &*self.state;
         ids.reserve(nodes.len());
-        for first in (0..nodes.len()).step_by(STRETCH) {
-            for &slot in
-                self.slots(nodes, first, &mut slots, |slot| state.base.nodes.prefetch(slot.into()))?
-            {
-                ids.push(state.node(slot)?.id);
-            }
-        }
-        Ok(())
+        self.with_slots(nodes, |slots| {
+            let prefetch = |slot: u32| state.base.nodes.prefetch(slot.into());
+            prefetching(
+                slots,
+                prefetch,
+                |_| (),
+                |slot| Ok(state.node(slot).map(|node| ids.push(node.id))?),
+            )
+        })
     }
 
     /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no more.
@@ -98,37 +111,65 @@ impl View {
         }
     }
 
-    /// The first stage of every kernel: the slots of the stretch of `nodes` from `first`, which may be
-    /// past the end. Each is given to `prefetch` as soon as it is known.
+    /// The first step of every kernel: checks the handles, and gives their slots to the rest.
     #[inline(always)]
-    fn slots<'a>(
+    fn with_slots(
         &self,
         nodes: &[Handle],
-        first: usize,
-        slots: &'a mut [u32; STRETCH],
-        prefetch: impl Fn(u32),
-    ) -> Result<&'a [u32], ReadError> {
-        let state = &*self.state;
-        let nodes = &nodes[first.min(nodes.len())..(first + STRETCH).min(nodes.len())];
-        let any_written = nodes.iter().fold(false, |any, node| any | node.index().is_none());
-        if any_written {
-            nodes
-                .iter()
-                .filter_map(|node| node.written_id())
-                .for_each(|id| state.base.written.prefetch(id));
-        }
+        rest: impl FnOnce(&[u32]) -> Result<(), ReadError>,
+    ) -> Result<(), ReadError> {
+        let mut slots = SLOTS.take();
+        let result = self.find_slots(nodes, &mut slots).and_then(|()| rest(&slots));
+        slots.clear();
+        slots.shrink_to(KEPT_SLOTS);
+        SLOTS.set(slots);
+        result
+    }
+
+    fn find_slots(&self, nodes: &[Handle], slots: &mut Vec<u32>) -> Result<(), ReadError> {
+        let (state, mut any_written) = (&*self.state, false);
+        slots.resize(nodes.len(), 0);
         for (at, (&node, slot)) in nodes.iter().zip(&mut *slots).enumerate() {
-            *slot = state.slot_of(node)?.ok_or(ReadError::Unknown(first + at))?;
-            prefetch(*slot);
+            if node.index().is_none() {
+                any_written = true;
+                if let Some(id) = nodes.get(at + AHEAD).and_then(|later| later.written_id()) {
+                    state.base.written.prefetch(id);
+                }
+            }
+            *slot = state.slot_of(node)?.ok_or(ReadError::Unknown(at))?;
         }
-        let slots = &slots[..nodes.len()];
-        if any_written {
+        // Slots are given out in order of creation, so if the greatest exists then they all do.
+        if any_written
+            && let Some(&greatest) = slots.iter().max()
+            && !state.exists(greatest, self.tick)?
+        {
             for (at, &slot) in slots.iter().enumerate() {
                 if !state.exists(slot, self.tick)? {
-                    return Err(ReadError::Unknown(first + at));
+                    return Err(ReadError::Unknown(at));
                 }
             }
         }
-        Ok(slots)
+        Ok(())
     }
+}
+
+/// Calls `work` for each item, having called `far` for it well before, and `near` halfway between.
+#[inline(always)]
+fn prefetching<T: Copy>(
+    items: &[T],
+    far: impl Fn(T),
+    near: impl Fn(T),
+    mut work: impl FnMut(T) -> Result<(), ReadError>,
+) -> Result<(), ReadError> {
+    items.iter().take(2 * AHEAD).copied().for_each(&far);
+    for (at, &item) in items.iter().enumerate() {
+        if let Some(&later) = items.get(at + 2 * AHEAD) {
+            far(later);
+        }
+        if let Some(&later) = items.get(at + AHEAD) {
+            near(later);
+        }
+        work(item)?;
+    }
+    Ok(())
 }

@@ -1,60 +1,86 @@
 //! Reading feature rows, and telling which have changed.
 //!
-//! The stages are: fetch the word that says which version a node has; find that version and fetch its
-//! cell; copy the cell, check the copy and hand it over.
+//! The chain of misses is the word that says which version a node has, then that version's cell. The cell
+//! is copied straight to the caller's buffer and checked there.
 
-use super::{STRETCH, View};
-use crate::disk::rows::Cell;
+use super::{View, prefetching};
+use crate::disk::history::Of;
 use crate::state::Place;
 use crate::{Epoch, Handle, NodeId, ReadError};
 
-/// How many rows are on their way from memory while one is read.
-const AHEAD: usize = 16;
-
-thread_local! {
-    static CELL: std::cell::Cell<Cell> = std::cell::Cell::default();
-}
+/// How many rows are on their way from memory while one is copied.
+const ROWS_AHEAD: usize = 16;
 
 impl View {
+    /// Appends each node's id, as 8 little-endian bytes, and its row. This is the quickest way to read rows.
+    pub fn append_rows(&self, nodes: &[Handle], out: &mut Vec<u8>) -> Result<(), ReadError> {
+        let cells = self.state.base.cells;
+        self.places(nodes, |place| {
+            let end = out.len() + cells.content_bytes;
+            place.append(out)?;
+            out.truncate(end);
+            Ok(())
+        })
+    }
+
     /// Calls `each` with every node's place in `nodes`, its id and its row, in order.
     pub fn rows(
         &self,
         nodes: &[Handle],
         mut each: impl FnMut(usize, NodeId, &[u8]),
     ) -> Result<(), ReadError> {
-        let state = &*self.state;
-        let looks_back = self.tick < state.base.tick;
-        let prefetch = |slot: u32| {
-            state.delta.rows.prefetch(slot);
+        let (row_bytes, mut cell, mut at) = (self.state.base.schema.row_bytes(), Vec::new(), 0);
+        self.places(nodes, |place| {
+            cell.clear();
+            place.append(&mut cell)?;
+            let (id, rest) = cell.split_first_chunk().expect("a cell starts with an id");
+            each(at, NodeId(i64::from_le_bytes(*id)), &rest[..row_bytes]);
+            at += 1;
+            Ok(())
+        })
+    }
+
+    /// Gives `read` the place of each node's row, once it has had time to arrive in the cache.
+    #[inline(always)]
+    fn places(
+        &self,
+        nodes: &[Handle],
+        mut read: impl FnMut(Place) -> Result<(), ReadError>,
+    ) -> Result<(), ReadError> {
+        let (state, base) = (&*self.state, &*self.state.base);
+        let (rows, looks_back) = (&state.delta.rows, self.tick < base.tick);
+        let far = |slot| {
+            rows.prefetch(slot);
             if looks_back {
-                state.base.history.prefetch(slot);
+                base.history.prefetch(slot);
             }
         };
-        let mut cell = CELL.take().reused(&state.base.schema);
-        let mut hand_over = |at: usize, place: Place| {
-            place.read(&mut cell).map(|()| each(at, cell.id(), cell.row()))
+        let near = |slot| {
+            let current = rows.current(slot);
+            if current.tick > self.tick {
+                rows.prefetch_links(current.version);
+                if looks_back {
+                    base.history.prefetch_marks(slot, Of::Row);
+                }
+            }
         };
-        let mut places = [Place::Memory(&[]); AHEAD];
-        let (mut slots, mut next_slots) = ([0; STRETCH], [0; STRETCH]);
-        self.slots(nodes, 0, &mut next_slots, prefetch)?;
-        for at in 0..nodes.len() {
-            if at % STRETCH == 0 {
-                slots = next_slots;
-                self.slots(nodes, at + STRETCH, &mut next_slots, prefetch)?;
-            }
-            let slot = slots[at % STRETCH];
-            let place = state.place_of(slot, state.version_at(slot, self.tick)?);
-            place.prefetch();
-            let arrived = std::mem::replace(&mut places[at % AHEAD], place);
-            if at >= AHEAD {
-                hand_over(at - AHEAD, arrived)?;
-            }
-        }
-        for at in nodes.len().saturating_sub(AHEAD)..nodes.len() {
-            hand_over(at, places[at % AHEAD])?;
-        }
-        CELL.set(cell);
-        Ok(())
+        let (mut places, mut count) = ([Place::Memory(&[]); ROWS_AHEAD], 0);
+        self.with_slots(nodes, |slots| {
+            prefetching(
+                slots,
+                far,
+                near,
+                #[inline(always)]
+                |slot| {
+                    let place = state.place_of(slot, state.version_at(slot, self.tick)?);
+                    place.prefetch(base.cells);
+                    let arrived = std::mem::replace(&mut places[count % ROWS_AHEAD], place);
+                    count += 1;
+                    if count > ROWS_AHEAD { read(arrived) } else { Ok(()) }
+                },
+            )
+        })?;
+        (count.saturating_sub(ROWS_AHEAD)..count).try_for_each(|at| read(places[at % ROWS_AHEAD]))
     }
 
     /// Every writing of a row after `since` and up to this epoch, oldest first: the node, and when.
