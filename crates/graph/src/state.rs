@@ -11,8 +11,7 @@ use crate::delta::pile::Pile;
 use crate::disk::base::{Base, Node};
 use crate::disk::history::Of;
 use crate::disk::manifest::Tally;
-use crate::disk::rows::{Cells, RowFile, SavedRows, Version};
-use crate::machine::prefetch;
+use crate::disk::rows::{RowFile, SavedRows, Version};
 use crate::retention::Tick;
 use crate::{Damage, Epoch, Handle, NodeId};
 
@@ -45,12 +44,10 @@ pub(crate) enum Place<'a> {
 
 impl Place<'_> {
     #[inline(always)]
-    pub fn prefetch(self, cells: Cells) {
+    pub fn address(self) -> *const u8 {
         match self {
-            Self::File(file, index) => file.prefetch(index),
-            Self::Memory(cell) => {
-                cells.each_line(|offset| prefetch(cell.as_ptr().wrapping_add(offset)))
-            }
+            Self::File(file, index) => file.address(index),
+            Self::Memory(cell) => cell.as_ptr(),
         }
     }
 

@@ -66,9 +66,8 @@ impl RowFile {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, index: u32) {
-        let start = index as usize * self.cells.bytes;
-        self.cells.each_line(|offset| self.file.mapping.prefetch(start + offset));
+    pub fn address(&self, index: u32) -> *const u8 {
+        self.file.mapping.address(index as usize * self.cells.bytes)
     }
 
     /// Appends a cell. If it is damaged, it may have been appended all the same.

@@ -96,7 +96,7 @@ impl Mapping {
     }
 
     #[inline(always)]
-    fn address(&self, offset: usize) -> *const u8 {
+    pub fn address(&self, offset: usize) -> *const u8 {
         std::ptr::with_exposed_provenance(self.start.wrapping_add(offset))
     }
 }

@@ -34,36 +34,25 @@ impl View {
         };
         let (mut picks, mut room) = (Picks::new(&self.state, neighbors), limit);
         counts.reserve(nodes.len());
-        self.with_slots(nodes, |slots| {
-            prefetching(
-                slots,
-                far,
-                near,
-                #[inline(always)]
-                |slot| {
-                    let (node, degree) = self.list_of(slot)?;
-                    let count = degree.min(fanout.0.into()) as usize;
-                    room = room.checked_sub(count).ok_or(ReadError::TooLarge)?;
-                    counts.push(count as u32);
-                    if count <= CAPACITY {
-                        picks.add(
-                            slot,
-                            node,
-                            count,
-                            #[inline(always)]
-                            |out| draw::fill(seed, node.id, degree, out),
-                        )?;
-                    } else if count as u64 == degree {
-                        picks.extend(slot, node, (0..count).map(|position| position as u64))?;
-                    } else {
-                        let mut positions = Vec::new();
-                        draw::positions(seed, node.id, degree, fanout, &mut positions);
-                        picks.extend(slot, node, positions.into_iter())?;
-                    }
-                    Ok(())
-                },
-            )
-        })?;
+        let work = |slots: &[u32]| {
+            for &slot in slots {
+                let (node, degree) = self.list_of(slot)?;
+                let count = degree.min(fanout.0.into()) as usize;
+                room = room.checked_sub(count).ok_or(ReadError::TooLarge)?;
+                counts.push(count as u32);
+                if count <= CAPACITY {
+                    picks.add(slot, node, count, |out| draw::fill(seed, node.id, degree, out))?;
+                } else if count as u64 == degree {
+                    picks.extend(slot, node, (0..count).map(|position| position as u64))?;
+                } else {
+                    let mut positions = Vec::new();
+                    draw::positions(seed, node.id, degree, fanout, &mut positions);
+                    picks.extend(slot, node, positions.into_iter())?;
+                }
+            }
+            Ok(())
+        };
+        self.with_slots(nodes, |slots| prefetching(slots, far, near, work))?;
         Ok(picks.read()?)
     }
 

@@ -2,9 +2,9 @@
 //!
 //! A read names thousands of nodes at random, and each costs a chain of two or three cache misses. So
 //! while a kernel works on one node it prefetches for those some way ahead, a link of the chain at each
-//! distance. The prefetches are spread through the work, because a processor drops those of a burst that
-//! it has no room for. Kernels take no lock, and keep their scratch space from call to call. Handles come
-//! from the network, so each is checked.
+//! distance. Prefetches go out a few dozen at a time: one that misses the TLB holds the processor up, so
+//! several should miss together, but those of a long burst are dropped for want of room. Kernels take no
+//! lock, and keep their scratch space from call to call. Handles come from the network, so each is checked.
 
 mod lists;
 mod picks;
@@ -17,8 +17,11 @@ use crate::retention::Tick;
 use crate::state::State;
 use crate::{Epoch, Handle, NodeId, ReadError};
 
+/// How many nodes are prefetched for together.
+const GROUP: usize = 8;
+
 /// How many nodes lie between two links of a chain.
-const AHEAD: usize = 12;
+const AHEAD: usize = 2 * GROUP;
 
 /// A thread keeps room for this many slots between calls.
 const KEPT_SLOTS: usize = 1 << 16;
@@ -55,34 +58,28 @@ impl View {
         handles: &mut Vec<Option<Handle>>,
     ) -> Result<(), ReadError> {
         let directory = &self.state.base.imported.directory;
-        prefetching(
-            ids,
-            |id| directory.prefetch(id),
-            |_| (),
-            |id| {
-                handles.push(match directory.get(id)? {
-                    Some(index) => Some(Handle::imported(index)),
-                    None if id.0 < 0 => None,
-                    None => self.slot_of(Handle::written(id))?.map(|_| Handle::written(id)),
-                });
-                Ok(())
-            },
-        )
+        let locate = |id: NodeId| match directory.get(id)? {
+            Some(index) => Ok(Some(Handle::imported(index))),
+            None if id.0 < 0 => Ok(None),
+            None => self.slot_of(Handle::written(id)).map(|slot| slot.map(|_| Handle::written(id))),
+        };
+        let work = |ids: &[NodeId]| {
+            ids.iter().try_for_each(|&id| locate(id).map(|found| handles.push(found)))
+        };
+        prefetching(ids, |id| directory.prefetch(id), |_| (), work)
     }
 
     /// The id of each node.
     pub fn ids(&self, nodes: &[Handle], ids: &mut Vec<NodeId>) -> Result<(), ReadError> {
         let state = &*self.state;
-        ids.reserve(nodes.len());
-        self.with_slots(nodes, |slots| {
-            let prefetch = |slot: u32| state.base.nodes.prefetch(slot.into());
-            prefetching(
-                slots,
-                prefetch,
-                |_| (),
-                |slot| Ok(state.node(slot).map(|node| ids.push(node.id))?),
-            )
-        })
+        let prefetch = |slot: u32| state.base.nodes.prefetch(slot.into());
+        let work = |slots: &[u32]| {
+            for &slot in slots {
+                ids.push(state.node(slot)?.id);
+            }
+            Ok(())
+        };
+        self.with_slots(nodes, |slots| prefetching(slots, prefetch, |_| (), work))
     }
 
     /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no more.
@@ -153,23 +150,21 @@ impl View {
     }
 }
 
-/// Calls `work` for each item, having called `far` for it well before, and `near` halfway between.
+/// Calls `work` for each group of items, having called `far` for each of them well before, and `near`
+/// halfway between.
 #[inline(always)]
 fn prefetching<T: Copy>(
     items: &[T],
     far: impl Fn(T),
     near: impl Fn(T),
-    mut work: impl FnMut(T) -> Result<(), ReadError>,
+    mut work: impl FnMut(&[T]) -> Result<(), ReadError>,
 ) -> Result<(), ReadError> {
+    let group = |first: usize| &items[first.min(items.len())..(first + GROUP).min(items.len())];
     items.iter().take(2 * AHEAD).copied().for_each(&far);
-    for (at, &item) in items.iter().enumerate() {
-        if let Some(&later) = items.get(at + 2 * AHEAD) {
-            far(later);
-        }
-        if let Some(&later) = items.get(at + AHEAD) {
-            near(later);
-        }
-        work(item)?;
+    for first in (0..items.len()).step_by(GROUP) {
+        group(first + 2 * AHEAD).iter().copied().for_each(&far);
+        group(first + AHEAD).iter().copied().for_each(&near);
+        work(group(first))?;
     }
     Ok(())
 }

@@ -13,6 +13,9 @@ use crate::{Damage, Handle};
 /// How many positions are gathered: few enough that their lines stay in the first-level cache.
 pub(super) const CAPACITY: usize = 256;
 
+/// How many entries are prefetched together.
+const BURST: usize = 30;
+
 pub(super) struct Picks<'a> {
     state: &'a State,
     neighbors: &'a mut Vec<Handle>,
@@ -23,12 +26,25 @@ pub(super) struct Picks<'a> {
     in_tails: [u8; CAPACITY],
     in_base: [u8; CAPACITY],
     tail_count: usize,
+    /// How many of each kind have been prefetched. The value of such a one in a tail is its address.
+    asked_of_tails: usize,
+    asked_of_base: usize,
 }
 
 impl<'a> Picks<'a> {
     pub fn new(state: &'a State, neighbors: &'a mut Vec<Handle>) -> Self {
         let (values, in_tails, in_base) = ([0; CAPACITY], [0; CAPACITY], [0; CAPACITY]);
-        Self { state, neighbors, values, count: 0, in_tails, in_base, tail_count: 0 }
+        Self {
+            state,
+            neighbors,
+            values,
+            count: 0,
+            in_tails,
+            in_base,
+            tail_count: 0,
+            asked_of_tails: 0,
+            asked_of_base: 0,
+        }
     }
 
     /// Adds `count` positions of a node's list, at most [`CAPACITY`], which `fill` chooses.
@@ -43,7 +59,7 @@ impl<'a> Picks<'a> {
         if self.count + count > CAPACITY {
             self.read()?;
         }
-        let (lists, degree, start) = (&self.state.base.lists, u64::from(node.degree), node.start);
+        let (degree, start) = (u64::from(node.degree), node.start);
         let (values, mut tail_count) = (&mut self.values[self.count..][..count], self.tail_count);
         fill(values);
         for (at, value) in (self.count..).zip(values) {
@@ -51,12 +67,14 @@ impl<'a> Picks<'a> {
             let (in_base, in_tail) =
                 (start.wrapping_add(*value), u64::from(slot) << 32 | value.wrapping_sub(degree));
             *value = select_unpredictable(is_in_tail, in_tail, in_base);
-            lists.prefetch(select_unpredictable(is_in_tail, 0, in_base));
             self.in_tails[tail_count % CAPACITY] = at as u8;
             self.in_base[(at - tail_count) % CAPACITY] = at as u8;
             tail_count += usize::from(is_in_tail);
         }
         (self.count, self.tail_count) = (self.count + count, tail_count);
+        if self.count >= self.asked_of_base + self.asked_of_tails + BURST {
+            self.ask();
+        }
         Ok(())
     }
 
@@ -78,24 +96,38 @@ impl<'a> Picks<'a> {
         Ok(())
     }
 
+    /// Prefetches the entries that have not been yet.
+    #[inline(never)]
+    fn ask(&mut self) {
+        let (lists, tails) = (&self.state.base.lists, &self.state.delta.tails);
+        let base_count = self.count - self.tail_count;
+        let in_tails = &self.in_tails[self.asked_of_tails..self.tail_count];
+        for &at in in_tails {
+            let value = &mut self.values[usize::from(at)];
+            *value = tails.of((*value >> 32) as u32).address(*value as u32);
+        }
+        in_tails.iter().for_each(|&at| tails.prefetch_entry(self.values[usize::from(at)]));
+        for &at in &self.in_base[self.asked_of_base..base_count] {
+            lists.prefetch(self.values[usize::from(at)]);
+        }
+        (self.asked_of_tails, self.asked_of_base) = (self.tail_count, base_count);
+    }
+
     /// Appends the neighbors at the positions added so far.
     #[inline(never)]
     pub fn read(&mut self) -> Result<(), Damage> {
-        let (lists, tails, values) =
-            (&self.state.base.lists, &self.state.delta.tails, &mut self.values);
-        let in_tails = self.in_tails[..self.tail_count].iter().map(|&at| usize::from(at));
-        for at in in_tails.clone() {
-            values[at] = tails.of((values[at] >> 32) as u32).address(values[at] as u32);
-            tails.prefetch_entry(values[at]);
+        self.ask();
+        let (lists, tails) = (&self.state.base.lists, &self.state.delta.tails);
+        for &at in &self.in_base[..self.asked_of_base] {
+            let value = &mut self.values[usize::from(at)];
+            *value = lists.get(*value)?.0;
         }
-        for at in self.in_base[..self.count - self.tail_count].iter().map(|&at| usize::from(at)) {
-            values[at] = lists.get(values[at])?.0;
+        for &at in &self.in_tails[..self.asked_of_tails] {
+            let value = &mut self.values[usize::from(at)];
+            *value = tails.neighbor(*value).0;
         }
-        for at in in_tails {
-            values[at] = tails.neighbor(values[at]).0;
-        }
-        self.neighbors.extend(values[..self.count].iter().copied().map(Handle));
-        (self.count, self.tail_count) = (0, 0);
+        self.neighbors.extend(self.values[..self.count].iter().copied().map(Handle));
+        (self.count, self.tail_count, self.asked_of_tails, self.asked_of_base) = (0, 0, 0, 0);
         Ok(())
     }
 }

@@ -3,24 +3,29 @@
 //! The chain of misses is the word that says which version a node has, then that version's cell. The cell
 //! is copied straight to the caller's buffer and checked there.
 
-use super::{View, prefetching};
+use super::{GROUP, View, prefetching};
 use crate::disk::history::Of;
+use crate::machine::prefetch;
 use crate::state::Place;
 use crate::{Epoch, Handle, NodeId, ReadError};
 
-/// How many rows are on their way from memory while one is copied.
-const ROWS_AHEAD: usize = 16;
+/// How many rows are on their way from memory while others are copied.
+const ROWS_AHEAD: usize = 2 * GROUP;
 
 impl View {
     /// Appends each node's id, as 8 little-endian bytes, and its row. This is the quickest way to read rows.
     pub fn append_rows(&self, nodes: &[Handle], out: &mut Vec<u8>) -> Result<(), ReadError> {
         let cells = self.state.base.cells;
-        self.places(nodes, |place| {
-            let end = out.len() + cells.content_bytes;
-            place.append(out)?;
-            out.truncate(end);
-            Ok(())
-        })
+        self.places(
+            nodes,
+            #[inline(always)]
+            |place| {
+                let end = out.len() + cells.content_bytes;
+                place.append(out)?;
+                out.truncate(end);
+                Ok(())
+            },
+        )
     }
 
     /// Calls `each` with every node's place in `nodes`, its id and its row, in order.
@@ -64,23 +69,32 @@ impl View {
                 }
             }
         };
-        let (mut places, mut count) = ([Place::Memory(&[]); ROWS_AHEAD], 0);
+        let (mut places, mut placed, mut done) = ([Place::Memory(&[]); 2 * ROWS_AHEAD], 0, 0);
         self.with_slots(nodes, |slots| {
             prefetching(
                 slots,
                 far,
                 near,
                 #[inline(always)]
-                |slot| {
-                    let place = state.place_of(slot, state.version_at(slot, self.tick)?);
-                    place.prefetch(base.cells);
-                    let arrived = std::mem::replace(&mut places[count % ROWS_AHEAD], place);
-                    count += 1;
-                    if count > ROWS_AHEAD { read(arrived) } else { Ok(()) }
+                |group| {
+                    let mut addresses = [std::ptr::null(); GROUP];
+                    for (&slot, address) in group.iter().zip(&mut addresses) {
+                        let place = state.place_of(slot, state.version_at(slot, self.tick)?);
+                        (*address, places[placed % places.len()]) = (place.address(), place);
+                        placed += 1;
+                    }
+                    for address in &addresses[..group.len()] {
+                        base.cells.each_line(|offset| prefetch(address.wrapping_add(offset)));
+                    }
+                    let still_coming = if placed == slots.len() { 0 } else { ROWS_AHEAD };
+                    while done + still_coming < placed {
+                        read(places[done % places.len()])?;
+                        done += 1;
+                    }
+                    Ok(())
                 },
             )
-        })?;
-        (count.saturating_sub(ROWS_AHEAD)..count).try_for_each(|at| read(places[at % ROWS_AHEAD]))
+        })
     }
 
     /// Every writing of a row after `since` and up to this epoch, oldest first: the node, and when.

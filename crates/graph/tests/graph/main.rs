@@ -1,5 +1,10 @@
 //! The crate through its public interface, mostly against a plain model of a partition.
 #![allow(clippy::unwrap_used)]
 
+mod concurrency;
+mod damage;
+mod drawing;
+mod hostile;
 mod model;
 mod random_histories;
+mod upkeep;

@@ -196,6 +196,13 @@ impl Model {
             rows += 1;
         })?;
         assert_eq!(rows, present.len());
+        let (mut packed, mut expected) = (vec![42], vec![42]);
+        view.append_rows(&present, &mut packed)?;
+        for (&node, id) in present.iter().zip(&ids) {
+            expected.extend(id.0.to_le_bytes());
+            expected.extend_from_slice(self.row(node, epoch).unwrap());
+        }
+        assert!(packed == expected);
 
         self.check_lists(view, &present)?;
         for &node in absent.iter().take(2) {
@@ -214,7 +221,7 @@ impl Model {
     fn check_lists(&self, view: &View, nodes: &[Handle]) -> Result<(), ReadError> {
         let (epoch, mut positions) = (view.epoch(), Vec::new());
         let lists: Vec<_> = nodes.iter().map(|&node| self.list(node, epoch)).collect();
-        for fanout in [Fanout(5), Fanout::ALL] {
+        for fanout in [Fanout(5), Fanout(if epoch.0 % 2 == 0 { 70 } else { 300 }), Fanout::ALL] {
             let (mut counts, mut neighbors) = (Vec::new(), Vec::new());
             view.draw(nodes, epoch.0, fanout, usize::MAX, &mut counts, &mut neighbors)?;
             assert_eq!(counts.len(), nodes.len());

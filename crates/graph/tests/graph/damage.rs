@@ -1,0 +1,166 @@
+//! Whatever happens to a file, at rest or while it is mapped, a read is right or an error.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use shoal_graph::*;
+
+use crate::model::{Pair, check_all, copy, schema};
+
+/// A replica with every kind of file: folded with history, and checkpointed since.
+pub fn with_every_file() -> Pair {
+    let mut pair = Pair::new(schema(5, Repeats::Merge), &[200, 60, 9, 4, 4, 1, 0], 7);
+    for epoch in 0..6 {
+        pair.write(2, 4, 40);
+        if epoch == 3 {
+            pair.replica.compact_fully(&mut |_| ()).unwrap();
+        }
+    }
+    pair.replica.compact(&mut |_| ()).unwrap();
+    let manifest = pair.replica.checkpoint().manifest().clone();
+    let kinds: std::collections::HashSet<_> =
+        manifest.files.iter().map(|it| it.name.split('.').next()).collect();
+    assert_eq!(kinds.len(), 13);
+    pair
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()).collect()
+}
+
+fn flip(path: &Path, bit: u64) {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, bit / 8).unwrap();
+    file.write_all_at(&[byte[0] ^ 1 << (bit % 8)], bit / 8).unwrap();
+}
+
+/// The model panics at a wrong answer. Returns whether a read met the damage; a scrub always must.
+fn read_damaged(pair: &Pair, replica: &Replica) -> bool {
+    assert!(matches!(replica.scrub(&mut |_| ()), Err(StoreError::Damaged(_))));
+    match check_all(&pair.model, replica) {
+        Ok(()) => false,
+        Err(ReadError::Damaged(_)) => true,
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_never_served() {
+    let mut pair = with_every_file();
+    for path in files(pair.dir.path()) {
+        let (bits, mut met) = (fs::metadata(&path).unwrap().len() * 8, 0);
+        for _ in 0..24 {
+            let bit = pair.random.next() % bits;
+            flip(&path, bit);
+            met += usize::from(read_damaged(&pair, &pair.replica));
+            match Replica::open(pair.dir.path()) {
+                Ok(reopened) => drop(read_damaged(&pair, &reopened)),
+                Err(StoreError::Damaged(_)) => met += 1,
+                Err(error) => panic!("{error}"),
+            }
+            flip(&path, bit);
+        }
+        // Only applying and folding read the members.
+        assert!(met > 0 || path.to_str().unwrap().contains("members"), "{}", path.display());
+    }
+    pair.check_all();
+}
+
+#[test]
+fn a_file_that_is_cut_zeroed_shifted_or_missing_is_never_served() {
+    let pair = with_every_file();
+    let harms: [fn(&Path, Vec<u8>); 5] = [
+        |path, _| drop(File::create(path).unwrap()),
+        |path, bytes| {
+            File::options().write(true).open(path).unwrap().set_len(bytes.len() as u64 / 2).unwrap()
+        },
+        |path, bytes| fs::write(path, vec![0; bytes.len()]).unwrap(),
+        |path, mut bytes| {
+            let by = if bytes.len() > 64 { 64 } else { 1 };
+            bytes.rotate_left(by);
+            fs::write(path, bytes).unwrap();
+        },
+        |path, _| fs::remove_file(path).unwrap(),
+    ];
+    for file in &pair.replica.checkpoint().manifest().files {
+        for harm in harms {
+            let dir = copy(&pair.replica.checkpoint());
+            let (mapped, path) = (Replica::open(dir.path()).unwrap(), dir.path().join(&file.name));
+            harm(&path, fs::read(&path).unwrap());
+            read_damaged(&pair, &mapped);
+            match Replica::open(dir.path()) {
+                Ok(reopened) => drop(read_damaged(&pair, &reopened)),
+                Err(error) => assert!(matches!(error, StoreError::Damaged(_)), "{error}"),
+            }
+            let installed = pair.replica.checkpoint().manifest().install(dir.path());
+            assert!(matches!(installed, Err(StoreError::Damaged(_))));
+        }
+    }
+}
+
+#[test]
+fn readers_survive_a_file_being_cut_beneath_them() {
+    for kind in ["rows", "lists", "nodes"] {
+        let pair = Pair::new(schema(64, Repeats::Keep), &[20; 2000], 8);
+        let passes = AtomicUsize::new(0);
+        std::thread::scope(|scope| {
+            let read = || loop {
+                match check_all(&pair.model, &pair.replica) {
+                    Ok(()) => passes.fetch_add(1, Ordering::Relaxed),
+                    Err(error) => return assert!(matches!(error, ReadError::Damaged(_))),
+                };
+            };
+            let readers = [(); 4].map(|()| scope.spawn(read));
+            while passes.load(Ordering::Relaxed) < 4 && !readers.iter().all(|it| it.is_finished()) {
+                std::thread::yield_now();
+            }
+            File::create(pair.dir.path().join(format!("{kind}.1.0"))).unwrap();
+        });
+        assert!(passes.into_inner() >= 4);
+    }
+}
+
+#[test]
+fn another_graphs_file_is_damage() {
+    let [ours, theirs] = [1, 2].map(|id| {
+        Pair::new(Schema { graph: GraphId(id), ..schema(3, Repeats::Keep) }, &[5; 9], id)
+    });
+    fs::copy(theirs.dir.path().join("rows.1.0"), ours.dir.path().join("rows.1.0")).unwrap();
+    assert!(read_damaged(&ours, &ours.replica));
+}
+
+#[test]
+fn compaction_and_applying_never_make_damage_look_sound() {
+    for kind in ["nodes.", "lists.", "lists-wide.", "members.", "marks.", "past.", "versions."] {
+        let mut pair = with_every_file();
+        let path = files(pair.dir.path())
+            .into_iter()
+            .find(|it| it.file_name().unwrap().to_str().unwrap().starts_with(kind));
+        flip(path.as_ref().unwrap(), 9);
+        assert!(
+            matches!(pair.replica.compact_fully(&mut |_| ()), Err(StoreError::Damaged(_))),
+            "{kind}"
+        );
+
+        // An apply that meets damage changes nothing, so the same epoch can be applied once it is gone.
+        let (epoch, part) =
+            (pair.replica.applied().next(), pair.model.part(&mut pair.random, 2, 9, 300));
+        let first_try = pair.replica.apply(epoch, [&part]);
+        assert!(first_try.is_err() || kind != "nodes.");
+        flip(&path.unwrap(), 9);
+        first_try.or_else(|_| pair.replica.apply(epoch, [&part])).unwrap();
+        pair.model.apply(epoch, &part);
+        pair.replica.compact_fully(&mut |_| ()).unwrap();
+        pair.check_all();
+    }
+}
+
+#[test]
+fn a_folder_with_no_manifest_is_no_replica() {
+    let pair = with_every_file();
+    fs::remove_file(pair.dir.path().join("manifest")).unwrap();
+    assert!(matches!(Replica::open(pair.dir.path()), Err(StoreError::Absent(_))));
+    assert!(!read_damaged(&pair, &pair.replica));
+}
