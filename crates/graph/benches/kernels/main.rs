@@ -1,19 +1,23 @@
 //! What a replica's operations cost on one thread, beside plain arrays that hold the same graph with no
-//! epochs, checksums or checks: `cargo bench -p shoal-graph [-- merge]`.
+//! epochs, checksums or checks:
+//! `cargo bench -p shoal-graph --bench kernels [-- merge | soak]`.
 //!
 //! Four partitions of the size of M's are built in the temporary folder (2 GB). Two nodes in a hundred
 //! hold 40% of the entries, one of them far more than the rest. Reads and writes name nodes in
 //! proportion to their degree, and reads are three epochs behind.
 #![allow(clippy::unwrap_used)]
 
+mod plain;
+mod soak;
+
 use std::collections::HashSet;
 use std::hint::black_box;
 use std::path::Path;
 
-use memmap2::MmapMut;
-use shoal_graph::draw::{self, mix};
+use shoal_graph::draw::mix;
 use shoal_graph::*;
-use zerocopy::FromBytes;
+
+use crate::plain::Plain;
 
 const PARTITIONS: u32 = 4;
 const NODES: usize = 625_000;
@@ -52,6 +56,13 @@ impl Random {
         Handle::imported(self.row() * PARTITIONS + partition)
     }
 
+    /// What one epoch changes in a partition.
+    fn part(&mut self, partition: u32) -> Part {
+        let entries = (0..EPOCH_ENTRIES).map(|_| (self.node(partition), self.node(0))).collect();
+        let nodes = (0..EPOCH_ROWS).map(|_| self.node(partition)).collect();
+        Part { entries, nodes, rows: vec![self.next() as u8; EPOCH_ROWS * ROW_BYTES] }
+    }
+
     fn distinct(&mut self, partition: u32, count: usize) -> Vec<Handle> {
         let mut seen = HashSet::new();
         std::iter::repeat_with(|| self.node(partition))
@@ -61,72 +72,8 @@ impl Random {
     }
 }
 
-/// The floor: offsets, neighbors and rows, on huge pages.
-struct Plain {
-    offsets: Vec<u32>,
-    neighbors: MmapMut,
-    rows: MmapMut,
-}
-
-fn huge(bytes: usize) -> MmapMut {
-    let mut memory = MmapMut::map_anon(bytes).unwrap();
-    #[cfg(target_os = "linux")]
-    memory.advise(memmap2::Advice::HugePage).unwrap();
-    memory.fill(1);
-    memory
-}
-
-#[allow(unsafe_code)]
-fn prefetch<T>(item: &T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is only a hint.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<3>((item as *const T).cast());
-    }
-    let _ = item;
-}
-
-impl Plain {
-    fn draw(&self, nodes: &[Handle], seed: u64, positions: &mut Vec<u64>, out: &mut Vec<Handle>) {
-        let neighbors = <[u32]>::ref_from_bytes(&self.neighbors).unwrap();
-        let row = |node: &Handle| (node.0 / u64::from(PARTITIONS)) as usize;
-        for nodes in nodes.chunks(64) {
-            nodes.iter().for_each(|node| prefetch(&self.offsets[row(node)]));
-            let unread = out.len();
-            for node in nodes {
-                let (start, end) = (self.offsets[row(node)], self.offsets[row(node) + 1]);
-                positions.clear();
-                draw::positions(
-                    seed,
-                    NodeId(node.0 as i64),
-                    (end - start).into(),
-                    Fanout(5),
-                    positions,
-                );
-                let addresses = positions.iter().map(|position| u64::from(start) + position);
-                out.extend(addresses.inspect(|&at| prefetch(&neighbors[at as usize])).map(Handle));
-            }
-            out[unread..]
-                .iter_mut()
-                .for_each(|at| *at = Handle::imported(neighbors[at.0 as usize]));
-        }
-    }
-
-    fn rows(&self, nodes: &[Handle], out: &mut Vec<u8>) {
-        let row = |node: &Handle| {
-            &self.rows[(node.0 / u64::from(PARTITIONS)) as usize * ROW_BYTES..][..ROW_BYTES]
-        };
-        for (at, node) in nodes.iter().enumerate() {
-            if let Some(later) = nodes.get(at + 16) {
-                row(later).iter().step_by(64).for_each(prefetch);
-            }
-            out.extend_from_slice(&node.0.to_le_bytes());
-            out.extend_from_slice(row(node));
-        }
-    }
-}
-
-fn import(dir: &Path, schema: &Schema, partition: u32, random: &mut Random) -> Plain {
+/// Builds a partition, and returns where each list starts.
+fn import(dir: &Path, schema: &Schema, partition: u32, random: &mut Random) -> Vec<u32> {
     let mut offsets = vec![0; NODES + 1];
     (0..ENTRIES).for_each(|_| offsets[random.row() as usize + 1] += 1);
     let mut writer = SegmentWriter::create(dir, schema, PartitionId(partition)).unwrap();
@@ -138,7 +85,7 @@ fn import(dir: &Path, schema: &Schema, partition: u32, random: &mut Random) -> P
         offsets[row + 1] += offsets[row];
     }
     writer.finish().unwrap().install(dir).unwrap();
-    Plain { offsets, neighbors: huge(ENTRIES * 4), rows: huge(NODES * ROW_BYTES) }
+    offsets
 }
 
 /// The processor time that `work` takes, which a busy machine disturbs less than the time on a clock.
@@ -207,10 +154,7 @@ fn write(replicas: &[Replica], epochs: u64, random: &mut Random) {
     let (mut applying, mut saving) = (Vec::new(), Vec::new());
     for _ in 0..epochs {
         for (partition, replica) in (0..).zip(replicas) {
-            let entries =
-                (0..EPOCH_ENTRIES).map(|_| (random.node(partition), random.node(0))).collect();
-            let nodes = (0..EPOCH_ROWS).map(|_| random.node(partition)).collect();
-            let part = Part { entries, nodes, rows: vec![7; EPOCH_ROWS * ROW_BYTES] };
+            let part = random.part(partition);
             applying
                 .push(nanoseconds(|| replica.apply(replica.applied().next(), [&part]).unwrap()));
             if replica.wants_compaction() {
@@ -252,10 +196,16 @@ fn main() {
     let (graph, dim, dtype) = (GraphId(1), ROW_BYTES as u32 / 4, Dtype::Float32);
     let schema = Schema { graph, partitions: PARTITIONS, dim, dtype, directed: false, repeats };
     let (root, random) = (tempfile::tempdir().unwrap(), &mut Random(0));
+    if std::env::args().any(|it| it == "soak") {
+        import(root.path(), &schema, 0, random);
+        return soak::run(root.path(), random);
+    }
     let dirs: Vec<_> =
         (0..PARTITIONS).map(|partition| root.path().join(partition.to_string())).collect();
-    let plain: Vec<_> =
-        (0..).zip(&dirs).map(|(partition, dir)| import(dir, &schema, partition, random)).collect();
+    let plain: Vec<_> = (0..)
+        .zip(&dirs)
+        .map(|(partition, dir)| Plain::new(import(dir, &schema, partition, random)))
+        .collect();
     let replicas: Vec<_> = dirs.iter().map(|dir| Replica::open(dir).unwrap()).collect();
     let behind = |epochs| Epoch(replicas[0].applied().0 - epochs);
 
