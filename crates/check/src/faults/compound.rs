@@ -11,7 +11,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::network::{Host, Link};
 use super::rig::IN_FLIGHT;
-use super::{Fault, Rig};
+use super::{Fault, Rig, Switches};
 use crate::load::WRITE_TIMEOUT;
 use crate::record::Service;
 
@@ -23,11 +23,11 @@ const SPELL: Duration = Duration::from_secs(4);
 const SERVERS_TO_SPARE_TWO: usize = 5;
 /// A trap is baited with at least so many writes.
 const BAIT: usize = 40;
-const STORM_BLOWS: usize = 10;
+const STORM_BLOWS: usize = 12;
 
 impl Rig<'_> {
     pub(super) fn power_loss_all(&mut self) -> anyhow::Result<()> {
-        self.recorder.phase("every server", Service::Unknown);
+        self.recorder.phase("every server has lost power", Service::Unknown);
         self.cluster.kill_all();
         Ok(self.machines.iter().try_for_each(|machine| machine.lose_power())?)
     }
@@ -156,9 +156,21 @@ impl Rig<'_> {
     pub(super) fn storm(&mut self) -> anyhow::Result<()> {
         self.recorder.phase("any server", Service::Unknown);
         let count = self.servers().len();
-        for _ in 0..STORM_BLOWS {
+        // One disk at most may forget, since two could take a write's only copies with them.
+        let amnesia = self.random.random_range(0..2 * STORM_BLOWS);
+        for blow in 0..STORM_BLOWS {
             let id = self.random.random_range(0..count);
-            match self.random.random_range(0..6) {
+            match self.random.random_range(0..9) {
+                _ if blow == amnesia => {
+                    self.cluster.kill(id);
+                    let machine = &self.machines[id];
+                    if self.random.random() {
+                        machine.wipe()?
+                    } else {
+                        machine.roll_back()?
+                    };
+                    self.cluster.restart(id)?;
+                }
                 0 => self.cluster.restart(id)?,
                 1 => {
                     self.cluster.kill(id);
@@ -168,7 +180,15 @@ impl Rig<'_> {
                 2 => self.cluster.pause(id),
                 3 => self.servers().for_each(|id| self.cluster.resume(id)),
                 4 => self.network.heal(),
-                _ => self.scramble_links(),
+                5 => self.scramble_links(),
+                6 => self.switch(Fault::FailedFsync, id)?,
+                7 => {
+                    self.machines.iter().try_for_each(|machine| machine.set(Switches::default()))?
+                }
+                _ => {
+                    self.power_loss_all()?;
+                    self.servers().try_for_each(|id| self.cluster.restart(id))?;
+                }
             }
             sleep(Duration::from_millis(self.random.random_range(0..1200)));
         }

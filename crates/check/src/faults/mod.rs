@@ -87,7 +87,7 @@ pub enum Fault {
     Trap,
     /// Of the members that saved some catalog entries, one forgets them and the others die.
     CatalogTrap,
-    /// Kills, pauses, power losses and cuts, one on top of another.
+    /// Kills, pauses, power losses, cuts, failed fsyncs and one lost disk, one on top of another.
     Storm,
     /// A storm, while a server is being drained.
     DrainInStorm,

@@ -1,6 +1,7 @@
 //! An operator's commands, which move replicas and catalog seats from one server to others.
 
-use shoal_protocol::ServerId;
+use anyhow::ensure;
+use shoal_protocol::{Error, ServerId};
 
 use super::Rig;
 use crate::record::Service;
@@ -13,6 +14,14 @@ impl Rig<'_> {
     pub(super) fn drain(&mut self, id: usize, stormy: bool) -> anyhow::Result<()> {
         self.recorder.phase(&format!("server {id} is drained"), Service::Full);
         let server = ServerId(id as u32);
+        if self.servers().len() <= REPLICAS {
+            let outcome = self.admin.drain(server);
+            ensure!(
+                matches!(outcome, Err(Error::InvalidArgument(_))),
+                "a drain to nowhere: {outcome:?}"
+            );
+            return if stormy { self.storm() } else { Ok(()) };
+        }
         self.wait_until("a drain to be accepted", |rig| rig.admin.drain(server).is_ok())?;
         if stormy {
             self.storm()?;
