@@ -89,6 +89,8 @@ pub enum Service {
         lost: Vec<PartitionId>,
         /// Whether the catalog still has its majority.
         catalog: bool,
+        /// Whether the replicas are only cut off, which a client on their own host does not notice.
+        cut: bool,
     },
     /// These partitions have no majority of working disks, so no write to them is acknowledged.
     Unwritable(Vec<PartitionId>),
@@ -127,6 +129,8 @@ pub struct Call {
 pub struct Read {
     /// Who and when.
     pub call: Call,
+    /// Whether the client reads servers on its own host without the network.
+    pub same_host: bool,
     /// At which epoch.
     pub at: At,
     /// What was asked.

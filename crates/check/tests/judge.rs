@@ -54,7 +54,13 @@ fn honest() -> Record {
     let question = Question { seeds: vec![node], fanouts: vec![3], seed: 1, features: true };
     for (call, epoch) in [(call(0, 15), 2), (call(1, 25), 3)] {
         let outcome = Ok(answer(&record, &question, epoch));
-        record.reads.push(Read { call, at: At::Newest, question: question.clone(), outcome });
+        record.reads.push(Read {
+            call,
+            same_host: false,
+            at: At::Newest,
+            question: question.clone(),
+            outcome,
+        });
     }
     record
 }
@@ -167,7 +173,7 @@ fn writes_out_of_order_or_acknowledged_twice() {
 #[test]
 fn service_without_a_majority() {
     assert_breaks(&[Promise::WholeOrError], |record| {
-        from_second(record, 22, Service::Without { lost: vec![ONLY], catalog: true })
+        from_second(record, 22, Service::Without { lost: vec![ONLY], catalog: true, cut: false })
     });
     assert_breaks(&[Promise::Durable], |record| {
         from_second(record, 18, Service::Unwritable(vec![ONLY]))
@@ -175,7 +181,11 @@ fn service_without_a_majority() {
     assert_breaks(&[Promise::Durable], |record| from_second(record, 18, Service::ReadOnly));
     for (named, broken) in [(vec![ONLY], &[][..]), (vec![], &[Promise::WholeOrError])] {
         assert_breaks(broken, |record| {
-            from_second(record, 22, Service::Without { lost: vec![ONLY], catalog: true });
+            from_second(
+                record,
+                22,
+                Service::Without { lost: vec![ONLY], catalog: true, cut: false },
+            );
             record.reads[1].outcome = Err(failure(Kind::Unavailable(named)));
         });
     }

@@ -46,7 +46,7 @@ impl Rig<'_> {
         }
         sleep(IN_FLIGHT);
         let catalog = self.status.has_catalog_without(&gone);
-        self.recorder.phase(&name, Service::Without { lost, catalog });
+        self.recorder.phase(&name, Service::Without { lost, catalog, cut: how == 2 });
         sleep(OUTAGE);
 
         self.recorder.phase(&format!("server {first} returns"), Service::Unknown);

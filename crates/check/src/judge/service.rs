@@ -22,6 +22,8 @@ pub fn check(case: &mut Case, oracle: &Oracle) {
     for read in &case.record.reads {
         on_time(case, read.call);
         match (case.timeline.throughout(read.call), &read.outcome) {
+            (Some(Phase { service: Service::Without { cut: true, .. }, .. }), Ok(_))
+                if read.same_host => {}
             (Some(phase), Ok(answer)) => answered(case, oracle, phase, read, answer),
             (Some(phase), Err(failure)) => failed(case, phase, read, failure),
             (None, _) => {}

@@ -33,7 +33,7 @@ pub const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The name under which an early epoch is pinned.
 const PIN: &str = "check";
 
-/// Caches that hold every row, a few rows, and none.
+/// Caches that hold every row, a few rows, and none. Clients that ask for the same size share one.
 const LARGE_CACHE: usize = 16 << 20;
 const SMALL_CACHE: usize = 16 << 10;
 const NO_CACHE: usize = 0;

@@ -109,7 +109,8 @@ impl<'a> Reader<'a> {
         call.client = self.client.as_ref().map_or(call.client, |client| client.number);
         let outcome = reply.map(|reply| reply.summary(question)).map_err(Into::into);
         let epoch = outcome.as_ref().ok().map(|answer| answer.epoch);
-        load.recorder.read(Read { call, at, question: question.clone(), outcome });
+        let same_host = self.client.as_ref().is_some_and(|own| own.client.options().same_host);
+        load.recorder.read(Read { call, same_host, at, question: question.clone(), outcome });
         epoch
     }
 }
