@@ -16,7 +16,9 @@ pub(super) const PASSES: usize = 6;
 /// A pass that moves less than this part of the nodes is the last.
 const SETTLED: f64 = 0.01;
 /// A partition's share, over the largest cluster.
-const CLUSTERS_PER_PARTITION: u64 = 4;
+const CLUSTERS_PER_PARTITION: u64 = 3;
+/// Modularity's resolution. Above one it keeps clusters smaller and purer, and METIS joins them.
+const RESOLUTION: f64 = 4.0;
 /// A node with more neighbors goes by an even sample of them.
 const MAX_NEIGHBORS: usize = 1024;
 
@@ -41,7 +43,7 @@ pub(super) fn find(
         clusters: Clusters { of: (0..graph.nodes() as u32).collect(), sizes: Vec::new() },
         node_size,
         max_size,
-        chance: 1.0 / total as f64,
+        chance: RESOLUTION / total as f64,
     };
     gatherer.clusters.sizes = (0..graph.nodes() as u32).map(|rank| gatherer.size(rank)).collect();
     for _ in 0..PASSES {

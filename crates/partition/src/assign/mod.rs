@@ -56,9 +56,7 @@ pub(crate) fn by_streaming(
     partitions: u32,
     progress: &dyn Progress,
 ) -> Result<Vec<Label>> {
-    progress.begin(Step::Partition, 3 * refine::PASSES as u64 * graph.work());
+    progress.begin(Step::Partition, refine::PASSES as u64 * graph.work());
     let weights = Weights::new(graph, partitions);
-    (0..3).try_fold(by_hash(ids, partitions), |labels, _| {
-        refine::improve(graph, labels, &weights, partitions, progress)
-    })
+    refine::improve(graph, by_hash(ids, partitions), &weights, partitions, progress)
 }

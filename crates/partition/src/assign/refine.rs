@@ -7,7 +7,7 @@ use crate::adjacency::{Adjacency, Node};
 use crate::{Progress, Result};
 
 /// At most.
-pub(super) const PASSES: usize = 12;
+pub(super) const PASSES: usize = 24;
 /// A pass that gains less than this part of the edges' ends, in cut and balance, is the last.
 const SETTLED: f64 = 1e-4;
 /// A move must gain this many edges: the tiny prices near the mean are not worth a move.
