@@ -7,6 +7,7 @@ import subprocess
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.fs
 import pyarrow.parquet as pq
 import pytest
 
@@ -155,40 +156,63 @@ def test_too_little_memory_is_refused_with_what_would_do(empty_cluster, tmp_path
 
 @pytest.fixture
 def s3(tmp_path):
-    """An S3 server that checks signatures, whose buckets are the folders in `tmp_path`."""
-    port = free_ports(1)
-    serve = [BIN / "rclone", "serve", "s3", tmp_path, "--addr", f"127.0.0.1:{port}"]
+    """A SeaweedFS server that checks signatures: a way to upload, and a client's environment."""
+    first, keys = free_ports(8), {"AWS_ACCESS_KEY_ID": "tester", "AWS_SECRET_ACCESS_KEY": "secret"}
+    kinds = [
+        f"{part}.port{grpc}"
+        for part in ("s3", "master", "volume", "filer")
+        for grpc in ("", ".grpc")
+    ]
+    ports = [f"-{kind}={port}" for port, kind in enumerate(kinds, first)]
+    quiet = [
+        "-ip=127.0.0.1",
+        "-ip.bind=127.0.0.1",
+        "-master.telemetry=false",
+        "-s3.port.iceberg=0",
+        "-s3.port.lance=0",
+    ]
+    serve = [BIN / "weed", "server", "-s3", f"-dir={tmp_path}", *quiet, *ports]
+    url = f"http://127.0.0.1:{first}"
+    env = {name: value for name, value in os.environ.items() if "AWS_" not in name} | keys
 
     def listens():
         with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", port)) == 0
+            return probe.connect_ex(("127.0.0.1", first)) == 0
 
-    with subprocess.Popen([*serve, "--auth-key", "tester,secret", "--config", ""]) as server:
+    with subprocess.Popen(serve, cwd=tmp_path, env=env) as server:
         try:
             eventually(listens)
-            yield {name: value for name, value in os.environ.items() if "AWS_" not in name} | {
-                "AWS_ENDPOINT_URL": f"http://127.0.0.1:{port}",
-                "AWS_ALLOW_HTTP": "true",
-                "AWS_ACCESS_KEY_ID": "tester",
-                "AWS_SECRET_ACCESS_KEY": "secret",
-            }
+            store = pyarrow.fs.S3FileSystem(
+                access_key="tester",
+                secret_key="secret",
+                region="us-east-1",
+                endpoint_override=url,
+                allow_bucket_creation=True,
+            )
+            yield store, env | {"AWS_ENDPOINT_URL": url, "AWS_ALLOW_HTTP": "true"}
         finally:
             server.kill()
 
 
 def test_from_s3(start_cluster, tmp_path, s3):
+    store, env = s3
     # Files of many row groups, and larger than what is fetched at a time.
     size = ["--nodes", 50_000, "--edges", 1_200_000, "--dim", 64, "--seed", 3]
-    run(BIN / "shoal", "generate", "payments", *size, "--out", tmp_path / "bucket" / "graph")
-    (tmp_path / "bucket/graph/edges/_SUCCESS").touch()
+    run(BIN / "shoal", "generate", "payments", *size, "--out", tmp_path / "graph")
+    (tmp_path / "graph/edges/_SUCCESS").touch()
+    for table in ("nodes", "edges"):
+        store.create_dir(f"bucket/graph/{table}")
+        pyarrow.fs.copy_files(
+            tmp_path / "graph" / table, f"bucket/graph/{table}", destination_filesystem=store
+        )
     cluster = start_cluster(1)
-    wrong_key = s3 | {"AWS_SECRET_ACCESS_KEY": "guess"}
+    wrong_key = env | {"AWS_SECRET_ACCESS_KEY": "guess"}
     assert "error: cannot read" in refusal(cluster, "s3://bucket/graph", env=wrong_key)
-    assert "nodes.parquet: there are no files" in refusal(cluster, "s3://bucket/graph", env=s3)
+    assert "nodes.parquet: there are no files" in refusal(cluster, "s3://bucket/graph", env=env)
 
     command = [BIN / "shoal", "import", "--cluster", cluster.address, "--json"]
     nodes, edges = "s3://bucket/graph/nodes/part-00000.parquet", "s3://bucket/graph/edges"
-    report = json.loads(run(*command, "--nodes", nodes, "--edges", edges, env=s3))
+    report = json.loads(run(*command, "--nodes", nodes, "--edges", edges, env=env))
     assert (report["nodes"], report["edges"], report["built"]) == (50_000, 1_200_000, 1)
     # A cluster takes a second import only if every id, row and edge is as in the first.
     assert json.loads(run(*command, "--generate", "payments", *size))["built"] == 0
