@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::compact::{Compactor, Pacer};
-use super::versions::Renumbering;
+use super::versions::{Need, Renumbering};
 use crate::delta::Appender;
 use crate::delta::rows::Current;
 use crate::disk::base::{Base, Newest, Node};
@@ -46,16 +46,26 @@ impl Replica {
 
         let mut manifest = Manifest::clone(&self.manifest.load());
         manifest.files.retain(|file| file.is(Kind::Rows) || file.is(Kind::Directory));
-        let numbers =
-            Renumbering::new(state, &fold.living_versions()?, &set, &mut manifest.files, pacer)?;
+        let second_set = self.next_files(compactor, state.applied);
+        let numbers = Renumbering::new(
+            state,
+            &fold.needs()?,
+            [&set, &second_set],
+            &mut manifest.files,
+            pacer,
+        )?;
         fold.write_base(&numbers, &set, &mut manifest.files, pacer)?;
         let tally = Tally { versions: numbers.last, ..state.tally };
         manifest.layout = Layout { epoch: state.applied, kept, imported: old.imported, tally };
-        manifest.serial = set.serial;
+        manifest.serial = second_set.serial;
 
         let base = Base::open(&self.folder, &manifest, state.base.imported.clone())?;
-        let saved =
-            state.saved.reopened(&self.folder, &self.schema, manifest.files_of(Kind::Versions))?;
+        // Files that stay are mapped afresh too, which lets go of the pages that are no longer read.
+        let saved = SavedRows::default().reopened(
+            &self.folder,
+            &self.schema,
+            manifest.files_of(Kind::Versions),
+        )?;
         let appender = Appender::new(&base)?;
         self.commit(compactor, manifest)?;
         self.switch_to(base, saved, appender);
@@ -104,15 +114,15 @@ struct Fold<'a> {
 }
 
 impl Fold<'_> {
-    /// For each version, whether some kept epoch has it.
-    fn living_versions(&self) -> Result<Vec<bool>, Damage> {
-        let (mut alive, mut marks) =
-            (vec![false; self.state.tally.versions as usize + 1], Vec::new());
+    /// Who needs each version.
+    fn needs(&self) -> Result<Vec<Need>, Damage> {
+        let (mut needs, mut marks) =
+            (vec![Need::None; self.state.tally.versions as usize + 1], Vec::new());
         for slot in 0..self.state.tally.nodes {
-            alive[self.row(slot, &mut marks)?.version as usize] = true;
-            marks.iter().for_each(|mark| alive[mark.before as usize] = true);
+            needs[self.row(slot, &mut marks)?.version as usize] = Need::Current;
+            marks.iter().for_each(|mark| needs[mark.before as usize] = Need::Past);
         }
-        Ok(alive)
+        Ok(needs)
     }
 
     fn write_base(

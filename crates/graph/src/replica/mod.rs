@@ -181,8 +181,11 @@ impl Replica {
             [Kind::Rows, Kind::Directory, Kind::Nodes, Kind::Lists, Kind::ListsWide, Kind::Written];
         let files =
             read.into_iter().flat_map(|kind| manifest.files_of(kind)).map(|file| file.bytes);
-        let written_rows =
-            (nodes - u64::from(state.base.layout.imported)) * self.schema.row_bytes() as u64;
+        // At a fold, files that are under half current leave memory.
+        let of_base = u64::from(state.base.layout.tally.versions);
+        let versions =
+            u64::from(state.saved.last()) - of_base + of_base.min(2 * state.base.newest.capacity());
+        let written_rows = versions * state.base.cells.bytes as u64;
         let delta = nodes * (Tails::NODE_BYTES + RowIndex::NODE_BYTES) + state.delta_bytes;
         let unsaved = state.unsaved_bytes + state.fresh.len() as u64;
         Stats {

@@ -1,7 +1,11 @@
-//! Dropping the row versions that no readable epoch needs.
+//! Dropping the row versions that no readable epoch needs, and keeping the current ones together.
 //!
-//! A file that is at least half alive stays as it is. The living versions of the others move to one
-//! new file, which costs less than the dead ones did to write. Either way the numbers close up.
+//! A file of versions ages in two steps. First its rows are replaced. Once under half are current, those
+//! move to a new file, so that the rest, which only reads of old epochs touch, can leave memory. Then
+//! they expire, and once under half are needed at all, those move too and the file goes. Each move costs
+//! less than the rows left behind did to write. Either way the numbers close up.
+
+use std::ops::Range;
 
 use super::compact::{Pacer, SMALL_FILE_BYTES};
 use crate::disk::folder::{FileSet, Kind};
@@ -9,47 +13,67 @@ use crate::disk::rows::{RowWriter, Version};
 use crate::state::State;
 use crate::{FileEntry, StoreError};
 
-/// A file is also moved if it holds less than one in this many of the versions, which bounds their count.
+/// A file also goes if it holds less than one in this many of the versions, which bounds their count.
 const MOST_FILES: u64 = 256;
+
+/// Who needs a version.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    None,
+    /// Only epochs before the fold's.
+    Past,
+    Current,
+}
 
 /// The number that each version has after a fold.
 pub(super) struct Renumbering {
-    /// By old number. Zero for the dead, and for version zero.
+    /// By old number. Version zero stays zero.
     numbers: Vec<Version>,
     pub last: Version,
 }
 
 impl Renumbering {
-    /// Adds to `files` those that hold the versions marked `alive`, which is indexed by old number.
+    /// Adds to `files` those that hold the versions in need. `needs` is indexed by old number, and
+    /// `sets` are for the past versions that move and the current ones.
     pub fn new(
         state: &State,
-        alive: &[bool],
-        set: &FileSet,
+        needs: &[Need],
+        sets: [&FileSet; 2],
         files: &mut Vec<FileEntry>,
         pacer: &mut Pacer,
     ) -> Result<Self, StoreError> {
-        let mut new = Self { numbers: vec![0; alive.len()], last: 0 };
+        let mut new = Self { numbers: vec![0; needs.len()], last: 0 };
         let all_bytes: u64 = state.saved.files.iter().map(|(entry, _)| entry.bytes).sum();
         let small = SMALL_FILE_BYTES.max(all_bytes / MOST_FILES);
-        let (mut first, mut moving) = (1, Vec::new());
+        let (mut first, mut moving): (_, Vec<(Need, Range<usize>)>) = (1, Vec::new());
         for (entry, file) in &state.saved.files {
             let versions = first..first + file.count() as usize;
             first = versions.end;
-            let living = alive[versions.clone()].iter().filter(|&&alive| alive).count();
-            if 2 * living >= versions.len() && entry.bytes >= small {
+            let is_mostly = |need: &Need| {
+                let count = needs[versions.clone()].iter().filter(|&it| it == need).count();
+                entry.bytes >= small && 2 * count >= versions.len()
+            };
+            let leaving: &[Need] = match [Need::Current, Need::Past].into_iter().find(is_mostly) {
+                Some(Need::Current) => &[],
+                Some(_) => &[Need::Current],
+                None => &[Need::Current, Need::Past],
+            };
+            if !leaving.contains(&Need::Past) {
                 files.push(entry.clone());
-                versions.for_each(|version| new.add(version));
-            } else {
-                moving.push(versions);
+                versions.clone().for_each(|version| new.add(version));
             }
+            moving.extend(leaving.iter().map(|&need| (need, versions.clone())));
         }
-        let mut file = RowWriter::new(set.create(Kind::Versions));
-        for version in moving.into_iter().flatten().filter(|&version| alive[version]) {
-            file.push(|cell| state.place_of_written(version as Version).append(cell))?;
-            new.add(version);
-            pacer.add(state.base.cells.bytes);
+        for (need, set) in [Need::Past, Need::Current].into_iter().zip(sets) {
+            let mut file = RowWriter::new(set.create(Kind::Versions));
+            let versions = moving.iter().filter(|it| it.0 == need).flat_map(|it| it.1.clone());
+            for version in versions.filter(|&version| needs[version] == need) {
+                file.push(|cell| state.place_of_written(version as Version).append(cell))?;
+                new.add(version);
+                pacer.add(state.base.cells.bytes);
+            }
+            file.finish(files)?;
         }
-        file.finish(files)?;
         Ok(new)
     }
 

@@ -79,7 +79,7 @@ fn rewriting_rows_for_ever_takes_bounded_room_and_a_pin_stays_exact() {
     }
     // 160 MB were written.
     assert!(
-        most.memory_bytes < 20 << 20 && most.disk_bytes < 60 << 20 && made < 220 << 20,
+        most.memory_bytes < 60 << 20 && most.disk_bytes < 60 << 20 && made < 220 << 20,
         "{most:?} {made}"
     );
     assert_eq!(names(pair.dir.path()), listed(&pair.replica));
@@ -114,6 +114,30 @@ fn a_fold_leaves_files_of_living_rows_where_they_are() {
     pair.check_all();
     pair.replica = Replica::open(pair.dir.path()).unwrap();
     pair.check_all();
+}
+
+#[test]
+fn current_rows_leave_a_file_that_is_mostly_past_and_the_rest_follow_when_it_expires() {
+    let mut pair = Pair::new(schema(2048, Repeats::Keep), &[], 11);
+    let nodes = pair.write(1100, 0, 0).nodes;
+    pair.replica.compact(&mut |_| ()).unwrap();
+    let first = pair.replica.checkpoint().manifest().files.last().cloned().unwrap();
+    for (rewritten, horizon, stays) in
+        [(0..700, 1, true), (700..800, 1, true), (800..810, 3, false)]
+    {
+        let rows = pair.random.bytes(rewritten.len() * 4096);
+        pair.apply(&Part { nodes: nodes[rewritten].to_vec(), rows, entries: Vec::new() });
+        pair.replica.retain(Epoch(horizon), &[]);
+        pair.replica.compact_fully(&mut |_| ()).unwrap();
+        assert_eq!(pair.replica.checkpoint().manifest().files.contains(&first), stays);
+        pair.check_all();
+        if stays {
+            let copied = copy(&pair.replica.checkpoint());
+            let replica = Replica::open(copied.path()).unwrap();
+            fs::File::create(copied.path().join(&first.name)).unwrap();
+            pair.model.check(&replica.view(replica.applied()).unwrap()).unwrap();
+        }
+    }
 }
 
 #[test]
