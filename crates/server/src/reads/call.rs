@@ -206,10 +206,7 @@ impl Answer {
                 view.ids(nodes, ids)?;
                 out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
             }
-            Work::Rows => view.rows(nodes, |_, id, row| {
-                out.extend_from_slice(&id.0.to_le_bytes());
-                out.extend_from_slice(row);
-            })?,
+            Work::Rows => view.append_rows(nodes, out)?,
             Work::RowsInPlace => {
                 view.rows(nodes, |at, id, row| {
                     out.extend_from_slice(&id.0.to_le_bytes());
