@@ -74,6 +74,10 @@ impl Tails {
         self.records.prefetch(u64::from(slot) * RECORD_WORDS as u64);
     }
 
+    pub fn reserve(&self, nodes: u32) {
+        self.records.reserve(u64::from(nodes) * RECORD_WORDS as u64);
+    }
+
     /// A node's tail as it is now.
     #[inline(always)]
     pub fn of(&self, slot: u32) -> Tail<'_> {

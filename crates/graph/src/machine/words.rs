@@ -49,6 +49,11 @@ impl Words {
         }
     }
 
+    /// Has the kernel supply the memory for the first `count` words now, a huge page at a time.
+    pub fn reserve(&self, count: u64) {
+        (0..count).step_by(FIRST_WORDS as usize).for_each(|index| self.set(index, self.get(index)));
+    }
+
     /// The `group`th `N` words, unless they were never written.
     #[inline(always)]
     pub fn group<const N: usize>(&self, group: u64) -> Option<&[AtomicU64; N]> {

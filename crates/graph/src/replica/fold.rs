@@ -67,6 +67,8 @@ impl Replica {
             manifest.files_of(Kind::Versions),
         )?;
         let appender = Appender::new(&base)?;
+        // Or the applier would clear a huge page for nearly every entry of its next epochs.
+        appender.delta.tails.reserve(tally.nodes);
         self.commit(compactor, manifest)?;
         self.switch_to(base, saved, appender);
         self.leave(state.base.clone());

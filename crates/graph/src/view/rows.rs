@@ -29,20 +29,26 @@ impl View {
     }
 
     /// Calls `each` with every node's place in `nodes`, its id and its row, in order.
+    ///
+    /// The row is a copy that has been checked, so `each` may put it where others can already see it.
     pub fn rows(
         &self,
         nodes: &[Handle],
         mut each: impl FnMut(usize, NodeId, &[u8]),
     ) -> Result<(), ReadError> {
         let (row_bytes, mut cell, mut at) = (self.state.base.schema.row_bytes(), Vec::new(), 0);
-        self.places(nodes, |place| {
-            cell.clear();
-            place.append(&mut cell)?;
-            let (id, rest) = cell.split_first_chunk().expect("a cell starts with an id");
-            each(at, NodeId(i64::from_le_bytes(*id)), &rest[..row_bytes]);
-            at += 1;
-            Ok(())
-        })
+        self.places(
+            nodes,
+            #[inline(always)]
+            |place| {
+                cell.clear();
+                place.append(&mut cell)?;
+                let (id, rest) = cell.split_first_chunk().expect("a cell starts with an id");
+                each(at, NodeId(i64::from_le_bytes(*id)), &rest[..row_bytes]);
+                at += 1;
+                Ok(())
+            },
+        )
     }
 
     /// Gives `read` the place of each node's row, once it has had time to arrive in the cache.
