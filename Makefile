@@ -12,7 +12,7 @@ DYLIB := $(if $(filter Darwin,$(shell uname)),dylib,so)
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel simulate-writes lint format wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel simulate simulate-writes model-check lint format wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -41,6 +41,16 @@ test-wheel: wheel .venv/.test .venv/.torch ## Follow the guide with the wheel al
 	target/wheel-venv/bin/pip --quiet install --no-deps dist/*.whl
 	printf '%s\n' "$(SITE)" "$(TORCH)" > "$$(echo target/wheel-venv/lib/*/site-packages)/tests.pth"
 	target/wheel-venv/bin/python -m pytest python/tests/test_documents.py
+
+# The setting lets tokio's own choices be seeded, so that a failing seed replays exactly.
+SEEDS ?= 0..10000
+simulate: ## Put the catalog's Raft group through 10,000 simulated storms, or SEEDS=17..18
+	SHOAL_SEEDS=$(SEEDS) RUSTFLAGS="--cfg tokio_unstable" cargo test --package shoal-replication \
+		--test simulation --target-dir target/simulate -- storm --nocapture
+
+model-check: ## Explore larger models of a member's return and of store-then-commit than `test` does
+	cargo test --package shoal-replication --test return_model -- --ignored --nocapture
+	cargo test --package shoal-catalog --test catalog -- model --ignored --nocapture
 
 lint: .venv/.test .venv/.torch ## Check formatting, lints and types
 	cargo fmt --all --check

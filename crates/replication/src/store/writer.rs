@@ -2,7 +2,7 @@
 
 use std::{io, mem};
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::format::{self, LOG, SNAPSHOT};
@@ -15,7 +15,16 @@ struct Writer {
     log_checksum: Xxh3,
 }
 
+/// Runs until the store is closed.
 pub async fn run(store: Store) {
+    tokio::select! {
+        biased;
+        () = write_log(&store) => {}
+        () = scrub_snapshot(&store) => {}
+    }
+}
+
+async fn write_log(store: &Store) {
     let mut writer = Writer { store: store.clone(), log_checksum: Xxh3::new() };
     let mut next_scrub = Instant::now() + SCRUB;
     loop {
@@ -90,19 +99,27 @@ impl Writer {
     }
 
     async fn scrub(&mut self) {
-        let store = self.store.clone();
-        if store.0.state.lock().due == Due::BothFiles {
-            return;
+        if self.store.0.state.lock().due != Due::BothFiles {
+            verify(&self.store, LOG, self.log_checksum.digest()).await;
         }
-        let Ok(snapshot_checksum) = store.0.snapshot_file.try_lock() else { return };
-        let checksum_of =
-            async |name| store.0.disk.read(name).await.ok().flatten().map(|file| xxh3_64(&file));
-        if checksum_of(LOG).await != Some(self.log_checksum.digest())
-            || checksum_of(SNAPSHOT).await != *snapshot_checksum
-        {
-            tracing::warn!("the group's files have changed on the disk, and are written again");
-            store.0.state.lock().due = Due::BothFiles;
-            store.when_durable(Box::new(drop));
+    }
+}
+
+/// The snapshot may be large, so writes to the log do not wait for this.
+async fn scrub_snapshot(store: &Store) {
+    loop {
+        sleep(SCRUB).await;
+        if let Some(checksum) = *store.0.snapshot_file.lock().await {
+            verify(store, SNAPSHOT, checksum).await;
         }
+    }
+}
+
+async fn verify(store: &Store, name: &'static str, checksum: u64) {
+    let file = store.0.disk.read(name).await.ok().flatten();
+    if file.is_none_or(|file| xxh3_64(&file) != checksum) {
+        tracing::warn!("the group's {name} file has changed on the disk, and is written again");
+        store.0.state.lock().due = Due::BothFiles;
+        store.when_durable(Box::new(drop));
     }
 }
