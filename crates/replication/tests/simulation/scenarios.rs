@@ -153,6 +153,18 @@ fn a_cold_start_needs_all_of_three_or_four_of_five() {
 }
 
 #[test]
+fn power_lost_everywhere_in_the_middle_of_a_write_loses_nothing_acknowledged() {
+    let mut world = World::serving(11, 3, 3);
+    world.disks.iter().for_each(|disk| disk.platter().latency_ms = 100..200);
+    for _ in 0..10 {
+        world.expect_progress(10_000);
+        world.servers().for_each(|server| world.lose_power(server));
+        world.start_all();
+    }
+    world.expect_health();
+}
+
+#[test]
 fn a_cold_start_with_a_minority_of_disks_lost_heals_itself() {
     for members in [3, 5] {
         let mut world = World::serving(4, members, members);
