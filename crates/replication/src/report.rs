@@ -69,10 +69,11 @@ pub fn is_answering(metrics: &Metrics, id: MemberId) -> bool {
     id == metrics.id || answered.is_some_and(|at| at.elapsed() <= SILENCE)
 }
 
-/// Whether a member answers this leader, and holds the membership and nearly all of the log.
+/// Whether a member answers this leader, and holds nearly all of the log. It must hold the very
+/// last membership, or it would fall back on lost members if the leader were lost too.
 pub fn is_keeping_up(metrics: &Metrics, id: MemberId) -> bool {
     let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&id)?);
-    let holds_enough = matched >= *metrics.committed_membership_config.log_id()
+    let holds_enough = matched >= *metrics.membership_config.log_id()
         && matched.next_index() + MAX_LAG_ENTRIES >= metrics.last_log_index.next_index();
     id == metrics.id || (is_answering(metrics, id) && holds_enough)
 }
