@@ -45,7 +45,7 @@ test-wheel: wheel .venv/.test .venv/.torch ## Follow the guide with the wheel al
 # The setting lets tokio's own choices be seeded, so that a failing seed replays exactly.
 SEEDS ?= 0..10000
 simulate: ## Put the catalog's Raft group through 10,000 simulated storms, or SEEDS=17..18
-	SHOAL_SEEDS=$(SEEDS) RUSTFLAGS="--cfg tokio_unstable" CARGO_PROFILE_DEV_OPT_LEVEL=3 \
+	SHOAL_SEEDS=$(SEEDS) RUSTFLAGS="--cfg tokio_unstable" \
 		cargo test --package shoal-replication --test simulation --target-dir target/simulate \
 		-- storm --nocapture
 
