@@ -16,7 +16,7 @@ use crate::lifecycle::make_durable;
 use crate::member::Member;
 use crate::report::wait_because;
 use crate::store::{Identity, Record};
-use crate::timing::RETRY;
+use crate::timing::{LISTENING, RETRY};
 use crate::types::{Charter, GroupId, MemberId};
 use crate::wire::{Request, Response};
 
@@ -49,6 +49,10 @@ pub async fn found(member: &Member) {
     member.store.note([Record::Identity(Identity { member: id, charter: None, birthmark })]);
     make_durable(member).await;
 
+    // A lone founder has nobody to ask. If its group exists and has grown, some member will call.
+    if founders(member).len() == 1 {
+        sleep(LISTENING).await;
+    }
     let charter = loop {
         let caller = member.memory.lock().caller.clone();
         let answers = member.ask_all(founders(member).into_iter().chain(caller), &Request::Hello);

@@ -1,6 +1,6 @@
 //! Every duration of the protocol, side by side because they depend on each other.
 //!
-//! None of them matters to safety. A follower stands for election 0.8 to 1 s after it last heard
+//! No commit depends on any of them. A follower stands for election 0.8 to 1 s after it last heard
 //! its leader (a lease of `ELECTION_MAX`, then a timeout), and only if a majority has not heard it
 //! either. So a busy machine may miss seven heartbeats in a row without causing an election.
 
@@ -43,6 +43,9 @@ pub const SLOW_RETRY: Duration = ms(1000);
 
 /// A member without a leader for this long asks the others whether it has missed something.
 pub const LEADERLESS: Duration = ms(2500);
+
+/// How long a lone founder listens before it founds: long enough for an election to begin.
+pub const LISTENING: Duration = ms(1500);
 
 /// How long a proposal or a read may take before its outcome is called unknown.
 pub const DECISION: Duration = ms(3000);

@@ -69,6 +69,24 @@ fn wiped_founders_never_found_a_second_group() {
     assert_eq!(world.standing(0), Standing::Waiting(Waiting::Reseating));
 }
 
+#[test]
+fn a_lone_founder_that_is_wiped_after_its_group_has_grown_joins_it_again() {
+    let mut world = World::serving(12, 1, 3);
+    for address in ["1", "2"] {
+        let seat = |group: Group| async move {
+            group.add_learner(address).await?;
+            group.promote(address).await
+        };
+        at_leader(&mut world, |group| seat(group).boxed()).unwrap();
+    }
+    world.expect_health();
+    world.kill(0);
+    world.disks[0].platter().wipe();
+    world.start(0);
+    world.expect_health();
+    assert_eq!(voters(&world), [0, 1, 2]);
+}
+
 /// C is cut off, A and B acknowledge, A dies, B returns with an old or empty disk, C is back.
 #[test]
 fn the_trap() {
