@@ -4,23 +4,35 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use rayon::prelude::*;
-use shoal_oracle::{History, Oracle, Parts, digest};
-use shoal_workload::{Graph, Pool, Seeds, Shape, Spec};
+use shoal_oracle::{History, Oracle, Parts, Write, digest};
+use shoal_workload::{Graph, Pool, Seeds, Shape, Spec, Stream, WriteMix};
 
 const BATCHES: u32 = 256;
+/// A hundred seconds of the reference load.
+const WRITES: u64 = 10_000;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let nodes = std::env::args().nth(1).ok_or("give the number of nodes")?.parse()?;
     let graph =
         Graph::new(Spec { shape: Shape::Payments, nodes, edges: 20 * nodes, dim: 64, seed: 1 })?;
     let began = Instant::now();
-    let oracle = Oracle::new(History::generated(&graph));
+    let mut history = History::generated(&graph);
+    for number in 0..WRITES {
+        let write = Stream { name: 0, mix: WriteMix::with_edges(2000) }.write(&graph, number);
+        let x = write.rows(&graph);
+        history.apply(
+            2 + number,
+            &Write { src: &write.src, dst: &write.dst, ids: &write.ids, x: &x },
+        )?;
+    }
+    let oracle = Oracle::new(history);
     println!("built in {:.1?} on {} threads", began.elapsed(), rayon::current_num_threads());
 
     let seeds =
         Seeds::new(&graph, &Pool::Range(0..graph.accounts()), 1024, 0).ok_or("no accounts")?;
-    let sample =
-        |batch: u32| oracle.sample(1, &seeds.ids(&graph, batch.into()), &[15, 10, 5], batch.into());
+    let sample = |batch: u32| {
+        oracle.sample(WRITES, &seeds.ids(&graph, batch.into()), &[15, 10, 5], batch.into())
+    };
     let began = Instant::now();
     (0..BATCHES)
         .into_par_iter()

@@ -11,6 +11,7 @@
 mod digest;
 mod draw;
 mod history;
+mod labels;
 mod lists;
 mod row_hash;
 mod sample;

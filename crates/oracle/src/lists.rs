@@ -4,8 +4,11 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 
+use prefetch_index::prefetch_index;
 use rayon::prelude::*;
 
+/// How many look-ups ahead memory is prefetched.
+pub(crate) const AHEAD: usize = 24;
 /// Items that one thread turns into entries at a time.
 const CHUNK: u64 = 4096;
 /// Up to this many entries, one thread sorts a run of lists.
@@ -71,22 +74,43 @@ impl Lists {
         Self { bounds, values }
     }
 
-    /// Where a node's list is, for [`Lists::values`].
-    #[inline]
-    pub(crate) fn span(&self, node: u32) -> Range<usize> {
-        self.bounds[node as usize]..self.bounds[node as usize + 1]
+    /// Where the lists of these nodes are among [`Lists::values`].
+    pub(crate) fn spans<'a>(&'a self, nodes: &'a [u32]) -> impl Iterator<Item = Range<usize>> + 'a {
+        let starts = prefetched(&self.bounds, nodes, |&node| node as usize);
+        starts.map(|(&node, &start)| start..self.bounds[node as usize + 1])
     }
 
-    /// The part of `span` that is below `limit`, in lists that ascend by value.
-    #[inline]
-    pub(crate) fn below(&self, span: Range<usize>, limit: u32) -> Range<usize> {
-        span.start..span.start + self.values[span].partition_point(|&value| value < limit)
+    /// The parts of those spans that are below `limit`, in lists that ascend by value.
+    pub(crate) fn spans_below(&self, nodes: &[u32], limit: u32) -> Vec<Range<usize>> {
+        let mut spans: Vec<_> = self.spans(nodes).collect();
+        for at in 0..spans.len() {
+            if let Some(later) = spans.get(at + AHEAD).filter(|later| !later.is_empty()) {
+                prefetch_index(&self.values, later.start);
+            }
+            let below = self.values[spans[at].clone()].partition_point(|&value| value < limit);
+            spans[at].end = spans[at].start + below;
+        }
+        spans
     }
 
     #[inline]
     pub(crate) fn values(&self) -> &[u32] {
         &self.values
     }
+}
+
+/// Each of `keys` with its element of `table`, which was prefetched.
+pub(crate) fn prefetched<'a, K, T>(
+    table: &'a [T],
+    keys: &'a [K],
+    place: impl Fn(&K) -> usize,
+) -> impl Iterator<Item = (&'a K, &'a T)> {
+    keys.iter().enumerate().map(move |(at, key)| {
+        if let Some(later) = keys.get(at + AHEAD) {
+            prefetch_index(table, place(later));
+        }
+        (key, &table[place(key)])
+    })
 }
 
 fn sort_each(bounds: &[usize], values: &mut [u32], key: &(impl Fn(u32) -> i64 + Sync)) {

@@ -1,15 +1,14 @@
 //! Batches and rows at any epoch.
 //!
 //! Each step of a hop is a loop of its own over the whole frontier. Nearly every look-up misses the
-//! cache, and short loops let the processor wait for many at once.
+//! cache, and short loops can prefetch.
 
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
-
 use crate::digest::digest_with;
 use crate::history::Extent;
-use crate::lists::{Entry, Lists};
+use crate::labels::label;
+use crate::lists::{Entry, Lists, prefetched};
 use crate::{Digest, History, Parts, RowHash, UnknownNode, positions};
 
 /// A batch, with the hashes of its rows in place of `x`.
@@ -45,10 +44,10 @@ pub struct Oracle {
     rewritten: Lists,
 }
 
-/// One drawn entry, before it is looked up.
-enum Pick {
-    Imported(usize),
-    Written(usize),
+/// A drawn entry: its place among the values of some [`Lists`], and its own among a hop's edges.
+struct Pick {
+    place: usize,
+    edge: usize,
 }
 
 impl Oracle {
@@ -114,24 +113,19 @@ impl Oracle {
         let extent = self.history.at(epoch);
         let mut nodes = self.find(extent, seeds)?;
         let mut n_id = seeds.to_vec();
-        let mut labels: FxHashMap<u32, u32> = nodes.iter().copied().zip(0..).collect();
         let (mut neighbors, mut drawers) = (Vec::new(), Vec::new());
         let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![seeds.len()], Vec::new());
 
         let mut frontier = 0..nodes.len();
         for &fanout in fanouts {
-            let drawn = self.hop(extent, &nodes, frontier.clone(), fanout, seed, &mut drawers);
-            labels.reserve(drawn.len());
-            neighbors.extend(drawn.iter().map(|&node| {
-                i64::from(*labels.entry(node).or_insert_with(|| {
-                    nodes.push(node);
-                    nodes.len() as u32 - 1
-                }))
-            }));
+            let drawn =
+                self.hop(extent, &nodes, &n_id, frontier.clone(), (fanout, seed), &mut drawers);
+            neighbors.reserve(drawn.len());
+            label(&mut nodes, &drawn, |position| neighbors.push(i64::from(position)));
             frontier = frontier.end..nodes.len();
-            n_id.extend(
-                nodes[frontier.clone()].iter().map(|&node| self.history.ids[node as usize]),
-            );
+            let ids =
+                prefetched(&self.history.ids, &nodes[frontier.clone()], |&node| node as usize);
+            n_id.extend(ids.map(|(_, &id)| id));
             num_sampled_nodes.push(frontier.len());
             num_sampled_edges.push(drawn.len());
         }
@@ -145,51 +139,59 @@ impl Oracle {
         &self,
         extent: Extent,
         nodes: &[u32],
+        n_id: &[i64],
         frontier: Range<usize>,
-        fanout: i32,
-        seed: u64,
+        (fanout, seed): (i32, u64),
         drawers: &mut Vec<i64>,
     ) -> Vec<u32> {
-        let mut lists: Vec<_> = nodes[frontier.clone()]
-            .iter()
-            .map(|&node| {
-                (self.history.ids[node as usize], self.imported.span(node), self.written.span(node))
-            })
-            .collect();
-        for (_, _, written) in &mut lists {
-            *written = self.written.below(written.clone(), extent.written_edges);
-        }
-
-        let (first, mut picks, mut drawn) = (drawers.len(), Vec::new(), Vec::new());
-        for (drawer, (id, imported, written)) in frontier.zip(lists) {
-            positions(seed, id, (imported.len() + written.len()) as u64, fanout, &mut drawn);
-            picks.extend(drawn.iter().map(|&position| {
-                match (position as usize).checked_sub(imported.len()) {
-                    None => Pick::Imported(imported.start + position as usize),
-                    Some(position) => Pick::Written(written.start + position),
+        let written = self.written.spans_below(&nodes[frontier.clone()], extent.written_edges);
+        let lists = self.imported.spans(&nodes[frontier.clone()]).zip(written);
+        let (first, mut drawn) = (drawers.len(), Vec::new());
+        let (mut of_import, mut of_writes) = (Vec::new(), Vec::new());
+        for (drawer, (imported, written)) in frontier.zip(lists) {
+            positions(
+                seed,
+                n_id[drawer],
+                (imported.len() + written.len()) as u64,
+                fanout,
+                &mut drawn,
+            );
+            for &position in &drawn {
+                let (position, edge) = (position as usize, drawers.len() - first);
+                match position.checked_sub(imported.len()) {
+                    None => of_import.push(Pick { place: imported.start + position, edge }),
+                    Some(beyond) => of_writes.push(Pick { place: written.start + beyond, edge }),
                 }
-            }));
-            drawers.resize(drawers.len() + drawn.len(), drawer as i64);
+                drawers.push(drawer as i64);
+            }
         }
 
-        let neighbor = |(pick, &drawer): (Pick, &i64)| match pick {
-            Pick::Imported(place) => self.imported.values()[place],
-            Pick::Written(place) => {
-                let (src, dst) = self.history.written_edges[self.written.values()[place] as usize];
-                if dst == nodes[drawer as usize] { src } else { dst }
-            }
-        };
-        picks.into_iter().zip(&drawers[first..]).map(neighbor).collect()
+        let mut neighbors = vec![0; drawers.len() - first];
+        for (pick, &neighbor) in prefetched(self.imported.values(), &of_import, |pick| pick.place) {
+            neighbors[pick.edge] = neighbor;
+        }
+        let of_writes: Vec<_> =
+            prefetched(self.written.values(), &of_writes, |pick| pick.place).collect();
+        let ends =
+            prefetched(&self.history.written_edges, &of_writes, |&(_, &number)| number as usize);
+        for ((pick, _), &(src, dst)) in ends {
+            let drawer = nodes[drawers[first + pick.edge] as usize];
+            neighbors[pick.edge] = if dst == drawer { src } else { dst };
+        }
+        neighbors
     }
 
     fn rows_of(&self, extent: Extent, nodes: &[u32]) -> Vec<RowHash> {
-        let mut rows: Vec<_> =
-            nodes.iter().map(|&node| self.history.first_rows[node as usize]).collect();
-        let spans: Vec<_> = nodes.iter().map(|&node| self.rewritten.span(node)).collect();
-        for (row, span) in rows.iter_mut().zip(spans) {
-            if let Some(latest) = self.rewritten.below(span, extent.written_rows).last() {
-                *row = self.history.written_rows[self.rewritten.values()[latest] as usize].1;
-            }
+        let first_rows = prefetched(&self.history.first_rows, nodes, |&node| node as usize);
+        let mut rows: Vec<RowHash> = first_rows.map(|(_, &row)| row).collect();
+        let spans = self.rewritten.spans_below(nodes, extent.written_rows).into_iter().enumerate();
+        let latest: Vec<_> = spans
+            .filter_map(|(at, span)| Some((at, self.rewritten.values()[span.last()?])))
+            .collect();
+        for (&(at, _), &(_, row)) in
+            prefetched(&self.history.written_rows, &latest, |&(_, row)| row as usize)
+        {
+            rows[at] = row;
         }
         rows
     }
