@@ -37,6 +37,12 @@ pub fn conduct(plan: &Plan, listener: &TcpListener, logs: &Path) -> Result<()> {
     let members = gather(plan, listener)?;
     log.machines = members.iter().map(|member| member.join.machine.clone()).collect();
     log.machines.dedup();
+    let trainers: Vec<_> =
+        members.iter().filter(|member| member.join.role == Role::Trainer).collect();
+    for host in trainers.chunk_by(|one, other| one.join.machine.host == other.join.machine.host) {
+        let (name, count) = (&host[0].join.machine.host, host.len() as u32);
+        ensure!(count >= plan.cache_pool, "{name} has only {count} trainers: lower --cache-pool");
+    }
     log.began_unix = SystemTime::UNIX_EPOCH.elapsed()?;
     // Saved before any write is made, since later runs cannot be checked without this one's writes.
     Log::Conductor(Box::new(log.clone())).save(plan.run, logs)?;

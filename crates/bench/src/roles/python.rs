@@ -54,7 +54,8 @@ impl Python {
             "connect": {
                 "addresses": plan.cluster,
                 "timeout": plan.timeout.as_secs_f64(),
-                "cache_bytes": plan.cache_bytes(),
+                "cache_bytes": plan.cache_bytes() * u64::from(plan.cache_pool),
+                "share_cache": plan.cache_pool > 1,
                 "same_host": plan.same_host,
             },
             "loader": { "fanouts": FANOUTS, "prefetch": IN_FLIGHT },
