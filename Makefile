@@ -12,7 +12,7 @@ DYLIB := $(if $(filter Darwin,$(shell uname)),dylib,so)
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel simulate simulate-writes model-check lint format wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel simulate simulate-writes model-check lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -64,6 +64,10 @@ format: .venv/.test ## Format Rust and Python
 	cargo fmt --all
 	$(BIN)/ruff check --fix-only
 	$(BIN)/ruff format
+
+plots: .venv/.run ## Redraw benchmarks/plots from the raw results
+	$(PIP) install --requirement python/requirements/plots.txt
+	$(BIN)/python benchmarks/plot.py
 
 wheel: .venv/.run ## Build one wheel, with the `shoal` command in it, in dist/
 	rm -rf dist

@@ -1,0 +1,128 @@
+"""Redraws every plot from the raw results: `make plots`.
+
+For each folder here that holds reports of `shoal bench`, `plots/FOLDER.svg` compares their
+batches/s. Runs whose labels differ only in a final number are repeats of one bar.
+`plots/headline.svg` sets the peers and the baseline beside the folder `one-machine`.
+
+For each timeline, LABEL.csv or LABEL.csv.gz beside LABEL.json, `plots/FOLDER-LABEL.svg` shows waits
+and throughput over time. If there is a LABEL.events, each line of it, `UNIX_TIME what happened`, is
+marked.
+"""
+
+import csv
+import gzip
+import json
+import re
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+from matplotlib import rcParams
+from matplotlib.figure import Figure
+
+HERE = Path(__file__).parent
+BLUE, ORANGE, RED, GREY = "#0072b2", "#e69f00", "#d55e00", "#8c8c8c"
+HEADLINE = {"peers": GREY, "baseline": ORANGE, "one-machine": BLUE}
+# A fixed salt keeps a redrawn file the same, byte for byte.
+rcParams.update({"svg.hashsalt": "shoal", "svg.fonttype": "none", "font.size": 9})
+
+
+def save(figure: Figure, name: str) -> None:
+    for axes in figure.axes:
+        axes.spines[["top", "right"]].set_visible(False)
+    (HERE / "plots").mkdir(exist_ok=True)
+    figure.savefig(HERE / "plots" / f"{name}.svg", metadata={"Date": None})
+
+
+def rates(folder: Path) -> dict[str, list[float]]:
+    """The batches/s of the runs in a folder that have a number, by label."""
+    found = defaultdict(list)
+    for path in sorted(folder.glob("*.json")):
+        content = json.loads(path.read_text())
+        for run in content if isinstance(content, list) else [content]:
+            if run.get("batches_per_s"):
+                found[re.sub(r"-\d+$", "", run["label"])].append(run["batches_per_s"])
+    return found
+
+
+def draw_bars(name: str, bars: list[tuple[str, list[float], str]]) -> None:
+    figure = Figure(figsize=(7, 0.8 + 0.3 * len(bars)), layout="constrained")
+    axes = figure.subplots()
+    for row, (_, runs, color) in enumerate(bars):
+        median = float(np.median(runs))
+        axes.barh(row, median, color=color)
+        axes.plot(runs, [row] * len(runs), "k|")
+        axes.text(max(runs), row, f"  {median:.0f}", va="center")
+    axes.set_yticks(range(len(bars)), [label for label, _, _ in bars])
+    axes.invert_yaxis()
+    axes.margins(x=0.08)
+    axes.set_xlabel("batches/s: the median, with a mark for each run")
+    save(figure, name)
+
+
+def draw_timeline(path: Path) -> None:
+    label = path.name.removesuffix(".gz").removesuffix(".csv")
+    raw = path.read_bytes()
+    text = (gzip.decompress(raw) if path.suffix == ".gz" else raw).decode()
+    if not text.startswith("what,trainer,due_s,done_s,outcome"):
+        return
+    rows = list(csv.DictReader(text.splitlines()))
+    due, done = (np.array([float(row[key]) for row in rows]) for key in ("due_s", "done_s"))
+    write = np.array([row["what"] == "write" for row in rows])
+    failed = np.array([row["outcome"] != "ok" for row in rows])
+    batch = ~write & ~failed
+    seconds = np.arange(int(due[~write].max()) + 1)
+
+    def each_second(chosen: np.ndarray, percentile: float) -> list[float]:
+        waits = (1e3 * (done - due)[chosen & (due // 1 == second)] for second in seconds)
+        return [np.percentile(some, percentile) if len(some) else np.nan for some in waits]
+
+    figure = Figure(figsize=(8, 4.5), layout="constrained")
+    waits, counts = figure.subplots(2, sharex=True, height_ratios=[3, 2])
+    waits.plot(seconds, each_second(batch, 100), color=ORANGE, label="slowest batch")
+    waits.plot(seconds, each_second(batch, 50), color=BLUE, label="median batch")
+    if write.any():
+        waits.plot(seconds, each_second(write, 100), color=GREY, lw=0.8, label="slowest write")
+    waits.set(title=label, ylabel="wait, ms, by when due", ylim=(0, None))
+    for chosen, color, name in [(batch, BLUE, "delivered"), (failed, RED, "failed")]:
+        if chosen.any():
+            counts.plot(seconds[:-1], np.histogram(done[chosen], seconds)[0], color, label=name)
+    counts.set(xlabel="seconds", ylabel="batches/s", ylim=(0, None))
+
+    events = path.with_name(f"{label}.events")
+    if events.exists():
+        began = json.loads(path.with_name(f"{label}.json").read_text())["began_unix_s"]
+        for line in events.read_text().splitlines():
+            unix, what = line.split(maxsplit=1)
+            for axes in (waits, counts):
+                axes.axvline(float(unix) - began, color="k", lw=0.6, ls=":")
+            at = waits.get_xaxis_transform()
+            waits.text(
+                float(unix) - began, 1, what, transform=at, rotation=90, va="top", ha="right"
+            )
+    for axes in (waits, counts):
+        axes.legend(frameon=False, loc="upper left", bbox_to_anchor=(1, 1))
+    save(figure, f"{path.parent.name}-{label}")
+
+
+def main() -> None:
+    for folder in sorted(path for path in HERE.iterdir() if path.is_dir()):
+        bars = [(label, runs, BLUE) for label, runs in rates(folder).items()]
+        if len(bars) > 1 and folder.name not in HEADLINE:
+            draw_bars(folder.name, bars)
+        for path in sorted([*folder.glob("*.csv"), *folder.glob("*.csv.gz")]):
+            draw_timeline(path)
+
+    prefixes = {"peers": "", "baseline": "Shoal's baseline, ", "one-machine": "Shoal, "}
+    draw_bars(
+        "headline",
+        [
+            (prefixes[folder] + label, runs, color)
+            for folder, color in HEADLINE.items()
+            for label, runs in rates(HERE / folder).items()
+        ],
+    )
+
+
+if __name__ == "__main__":
+    main()
