@@ -15,7 +15,7 @@ use crate::{EpochRecord, Layout, State, Time};
 const MAX_WRITES: usize = 5_000;
 
 /// What a mirror has.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     /// Its [`State::revision`].
     pub revision: u64,
@@ -39,6 +39,16 @@ pub struct Update {
     last_cut: Option<Arc<BTreeMap<PartitionId, Epoch>>>,
     records: Vec<Arc<EpochRecord>>,
     newest: Epoch,
+}
+
+impl Update {
+    /// What a mirror at `before` has once it has absorbed this.
+    pub fn advance(&self, before: Cursor) -> Cursor {
+        let newest =
+            self.records.last().map_or(before.newest.max(self.base), |record| record.epoch);
+        let layout = self.layout.as_ref().map_or(before.layout, |layout| layout.version);
+        Cursor { revision: self.revision, newest, layout, base: self.base }
+    }
 }
 
 impl State {

@@ -9,7 +9,7 @@ use shoal_replication::Folder;
 use tokio::task::JoinSet;
 
 use crate::catalog::steward::Steward;
-use crate::catalog::{self, Member, Mirror, Peers, Proposer};
+use crate::catalog::{Feeder, Member, Mirror, Peers, Proposer};
 use crate::folder::DataFolder;
 use crate::serving::{Context, Serving};
 use crate::{Config, StartError, joining, listener};
@@ -99,7 +99,8 @@ impl Server {
 
         let mirror = Mirror::new(seats);
         let contacts = [config.cluster.clone(), folder.roster()].concat();
-        tasks.spawn(catalog::follow(mirror.clone(), peers.clone(), address.clone(), contacts));
+        let own = address.clone();
+        tasks.spawn(Feeder { mirror: mirror.clone(), peers: peers.clone(), own, contacts }.run());
         let (founders, replace_after) = (founders.to_vec(), config.replace_after);
         let steward =
             Steward { member: member.clone(), peers: peers.clone(), founders, replace_after };

@@ -9,8 +9,12 @@ use crate::rig::Rig;
 /// Gives the number of updates that it took.
 fn follow(mirror: &mut State, member: &State) -> usize {
     let mut whole = |_: &usize| {
-        let update = postcard::to_stdvec(&member.update_for(mirror.cursor()).unwrap()).unwrap();
-        mirror.absorb(postcard::from_bytes(&update).unwrap())
+        let update = member.update_for(mirror.cursor()).unwrap();
+        let expected = update.advance(mirror.cursor());
+        let whole =
+            mirror.absorb(postcard::from_bytes(&postcard::to_stdvec(&update).unwrap()).unwrap());
+        assert_eq!(mirror.cursor(), expected);
+        whole
     };
     let updates = (1..100).find(|count| whole(count)).unwrap();
     assert_eq!(mirror, member);

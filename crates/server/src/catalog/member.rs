@@ -1,28 +1,30 @@
 //! This server's end of the Raft group, and what it answers for mirrors and proposers.
 //!
-//! Ten times a second each member asks the leader for the newest epoch, and a majority confirms the
-//! answer. The member remembers when it *asked*. However long the answer took, and whoever has been
-//! deposed since, no write acknowledged before that moment is missing from that epoch.
+//! Ten times a second the leader has a majority confirm the newest epoch, and remembers when it
+//! *asked*. However long the answer took, and whoever has been deposed since, no write acknowledged
+//! before that moment is missing from that epoch. The other members get each round's result from the
+//! leader, and mirrors get it from them.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures::Stream;
 use shoal_catalog::{Command, Cursor, State, Verdict};
-use shoal_graph::Epoch;
-use shoal_replication::{Folder, Group};
+use shoal_replication::{Folder, Group, Standing};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Peers;
 use super::committer::Committer;
 use super::machine::Machine;
-use super::wire::{Feed, Led, Newest, Request, Seats};
+use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats};
 
-const CONFIRM_EVERY: Duration = Duration::from_millis(100);
-const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a mirror's request waits for news.
-pub(super) const HOLD: Duration = Duration::from_millis(100);
+const ROUND: Duration = Duration::from_millis(100);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+/// A mirror is sent a message this often even if there is no news.
+pub(super) const BEAT: Duration = Duration::from_millis(100);
+/// This bounds what piles up for a paused mirror, and how far its clock drifts from this one.
+const STREAM_LIFE: Duration = Duration::from_secs(5);
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -30,8 +32,8 @@ pub(crate) struct Member {
     group: Group,
     state: watch::Receiver<Arc<State>>,
     committer: Committer,
-    /// The newest confirmed epoch that this member holds, and when it asked.
-    confirmed: Arc<Mutex<Option<(Epoch, Instant)>>>,
+    /// The latest round whose result this member holds, and when its question was asked.
+    round: watch::Sender<Option<(Newest, Instant)>>,
 }
 
 impl Member {
@@ -45,7 +47,7 @@ impl Member {
         let (machine, state) = Machine::new();
         let group = Group::start(config, disk, peers.apart(), machine);
         let (committer, committing) = Committer::new(group.clone(), retention);
-        let member = Self { group, state, committer, confirmed: Arc::default() };
+        let member = Self { group, state, committer, round: watch::Sender::default() };
         let confirming = member.clone().keep_confirming(peers.clone());
         (member, async {
             tokio::join!(committing, confirming);
@@ -73,51 +75,70 @@ impl Member {
         Ok(Newest { revision: state.revision, epoch: state.newest() })
     }
 
-    /// What a mirror lacks, unless this server takes no part in the group.
-    pub async fn feed(&self, cursor: Cursor) -> Option<Feed> {
-        let arrived = Instant::now();
-        if !self.group.status().standing.is_serving() {
-            return None;
-        }
-        let mut news = self.state.clone();
+    /// The result of the next round, or of the last if the next is late.
+    pub async fn next_round(&self) -> Option<Confirmed> {
+        let (arrived, mut rounds) = (Instant::now(), self.round.subscribe());
+        timeout(2 * ROUND, rounds.changed()).await.ok();
+        self.round.borrow().map(|round| Confirmed::new(round, arrived))
+    }
+
+    /// What a mirror lacks, and goes on to lack. None if this server takes no part in the group.
+    pub fn feed(&self, cursor: Cursor) -> Option<impl Stream<Item = Feed> + use<>> {
+        let (member, arrived) = (self.clone(), Instant::now());
+        let messages = futures::stream::unfold(Some(cursor), move |cursor| {
+            let member = member.clone();
+            async move {
+                let cursor = cursor.filter(|_| arrived.elapsed() < STREAM_LIFE)?;
+                let feed = member.next_message(cursor, arrived).await;
+                let cursor = feed.update.as_ref().map(|update| update.advance(cursor));
+                Some((feed, cursor))
+            }
+        });
+        self.group.status().standing.is_serving().then_some(messages)
+    }
+
+    async fn next_message(mut self, cursor: Cursor, arrived: Instant) -> Feed {
         let has_news =
             |state: &Arc<State>| state.revision > cursor.revision || state.newest() > cursor.newest;
-        timeout(HOLD, news.wait_for(has_news)).await.ok();
-
+        timeout(BEAT, self.state.wait_for(has_news)).await.ok();
         let status = self.group.status();
         let members = status.seats.into_iter().map(|seat| seat.address).collect();
         let seats = Seats { term: status.term, leader: status.leader, members };
-        let confirmed = *self.confirmed.lock();
-        let now = Instant::now();
-        let confirmed = confirmed.map(|(epoch, asked)| (epoch, now - asked));
-        Some(Feed {
-            seats,
-            update: self.state().update_for(cursor),
-            confirmed,
-            held: now - arrived,
-        })
+        let confirmed = self.round.borrow().map(|round| Confirmed::new(round, arrived));
+        let update = self.state().update_for(cursor).filter(|_| status.standing.is_serving());
+        Feed { seats, update, confirmed }
     }
 
-    async fn keep_confirming(mut self, peers: Peers) {
-        let mut status = self.group.watch();
+    async fn keep_confirming(self, peers: Peers) {
+        let mut statuses = self.group.watch();
         loop {
-            let asked = Instant::now();
-            if let Some(leader) = self.group.status().leader {
-                let ask = async {
-                    let newest =
-                        peers.ask::<Led<Newest>>(&leader, &Request::Confirm).await.ok()?.ok()?;
-                    // A member that falls behind must look stale, so that mirrors leave it.
-                    self.state.wait_for(|state| state.revision >= newest.revision).await.ok()?;
-                    *self.confirmed.lock() = Some((newest.epoch, asked));
-                    Some(())
-                };
-                let replaced = status.wait_for(|status| status.leader.as_ref() != Some(&leader));
-                tokio::select! {
-                    _ = timeout(CONFIRM_TIMEOUT, ask) => {}
-                    _ = replaced => {}
+            let (began, status) = (Instant::now(), self.group.status());
+            let round = async {
+                match (&status.standing, &status.leader) {
+                    (Standing::Leader, _) => Some((self.confirm().await.ok()?, began)),
+                    (_, leader) => self.follow_round(&peers, leader.as_ref()?).await,
                 }
+            };
+            let round = tokio::select! {
+                round = timeout(ROUND_TIMEOUT, round) => round.ok().flatten(),
+                _ = statuses.wait_for(|new| new.leader != status.leader) => continue,
+            };
+            if round.is_some() {
+                self.round.send_replace(round);
             }
-            sleep_until(asked + CONFIRM_EVERY).await;
+            // A follower keeps the leader's pace by waiting for its answer.
+            let follows = round.is_some() && status.standing != Standing::Leader;
+            sleep_until(began + if follows { ROUND / 2 } else { ROUND }).await;
         }
+    }
+
+    async fn follow_round(&self, peers: &Peers, leader: &str) -> Option<(Newest, Instant)> {
+        let sent = Instant::now();
+        let confirmed =
+            peers.ask::<Option<Confirmed>>(leader, &Request::NextRound).await.ok()??;
+        // A member that falls behind must look stale, so that mirrors leave it.
+        let holds = |state: &Arc<State>| state.revision >= confirmed.newest.revision;
+        self.state.clone().wait_for(holds).await.ok()?;
+        Some((confirmed.newest, confirmed.asked(sent)?))
     }
 }

@@ -17,7 +17,7 @@ mod proposer;
 pub(crate) mod steward;
 pub(crate) mod wire;
 
-pub(crate) use feed::follow;
+pub(crate) use feed::Feeder;
 pub(crate) use member::Member;
 pub(crate) use mirror::Mirror;
 pub(crate) use peers::Peers;

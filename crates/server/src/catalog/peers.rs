@@ -6,16 +6,18 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::StreamExt;
+use futures::future::{BoxFuture, ready};
+use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use shoal_catalog::ClusterId;
+use shoal_catalog::{ClusterId, Cursor};
 use shoal_protocol::proto::Envelope;
 use shoal_protocol::proto::catalog_client::CatalogClient;
 use shoal_protocol::{Channel, Dialer};
 use tonic::Status;
 
-use super::wire::{self, Request};
+use super::wire::{self, Feed, Request};
 use crate::folder::Charter;
 
 /// Connections to other servers, apart from those that carry graph data. Clones share them.
@@ -79,6 +81,20 @@ impl Peers {
                 maybe_sent,
             }
         })
+    }
+
+    /// Opens a mirror's stream, which ends at its first fault.
+    pub async fn feed(
+        &self,
+        address: &str,
+        cursor: Cursor,
+    ) -> Result<BoxStream<'static, Feed>, Status> {
+        let (peers, envelope) = (self.clone(), self.seal(wire::encode(&cursor)));
+        let messages = self.client(address)?.feed(envelope).await?.into_inner();
+        let open = move |message: Result<Envelope, Status>| {
+            wire::decode(&peers.unseal(message.ok()?, false).ok()?).ok()
+        };
+        Ok(messages.scan((), move |(), message| ready(open(message))).boxed())
     }
 
     pub fn seal(&self, body: Bytes) -> Envelope {

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::wire::{Greeting, Request};
 use super::{Member, Peers};
 
-const ROUND: Duration = Duration::from_millis(500);
+const ROUND: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A server is silent once it has missed this many probes in a row. Counting probes and not seconds
 /// keeps a leader that was itself paused from blaming everyone else.
@@ -71,7 +71,7 @@ impl Steward {
             if status.standing == Standing::Leader && self.member.confirm().await.is_ok() {
                 return (status.term, self.member.state());
             }
-            sleep(ROUND / 5).await;
+            sleep(ROUND / 10).await;
         }
     }
 

@@ -5,27 +5,31 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_catalog::{Command, Cursor, Update};
+use shoal_catalog::{Command, Update};
 use shoal_graph::Epoch;
+use tokio::time::Instant;
 
 use crate::folder::Charter;
 
 /// Changes whenever anything here does, or anything that it carries.
-pub(crate) const VERSION: u32 = 1;
+pub(crate) const VERSION: u32 = 2;
 
 /// No request or answer is longer.
 pub(crate) const MAX_BYTES: usize = 32 << 20;
+
+/// The rates of two machines' clocks differ by less than one part in so many.
+const DRIFT_ONE_IN: u32 = 1_000;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Any server answers with a [`Greeting`], also one of another cluster.
     Hello,
-    /// Any server answers with a [`Feed`], as soon as it has news or else after a moment.
-    Feed(Cursor),
     /// The leader answers with `Led<Verdict>`.
     Propose(Command),
     /// The leader answers with `Led<Newest>`.
     Confirm,
+    /// The leader answers with `Option<Confirmed>`, after its next regular round.
+    NextRound,
     /// Any server answers with a [`Report`](crate::admin::Report), after waiting a moment for its
     /// replicas to reach the epoch.
     Report(Epoch),
@@ -49,15 +53,40 @@ pub(crate) struct Seats {
     pub members: Vec<String>,
 }
 
+/// One message of a mirror's stream.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Feed {
     pub seats: Seats,
-    /// None from a server that is no member, or has less than the mirror.
+    /// None from a server that is no member, or has less than the mirror. The stream then ends.
     pub update: Option<Update>,
-    /// An epoch that a majority confirmed as the newest, and how long before this answer it was asked.
-    pub confirmed: Option<(Epoch, Duration)>,
-    /// How long the request had been at the server before this answer.
-    pub held: Duration,
+    pub confirmed: Option<Confirmed>,
+}
+
+/// A confirmation, passed on between machines whose clocks have nothing in common but their rate.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Confirmed {
+    pub newest: Newest,
+    /// How long before this answer the majority was asked.
+    pub age: Duration,
+    /// How long before this answer the request for it arrived.
+    held: Duration,
+}
+
+impl Confirmed {
+    /// An answer, made now, to a request that `arrived`, about a question that was `asked`.
+    pub fn new((newest, asked): (Newest, Instant), arrived: Instant) -> Self {
+        let now = Instant::now();
+        Self { newest, age: now - asked, held: now - arrived }
+    }
+
+    /// A moment on the receiver's clock that is no later than when the majority was asked.
+    ///
+    /// The answer was made no earlier than `held` after the request was `sent`, whatever the network did.
+    pub fn asked(&self, sent: Instant) -> Option<Instant> {
+        let drift = self.held.checked_add(self.age)? / DRIFT_ONE_IN;
+        let asked = sent.checked_add(self.held)?.checked_sub(self.age.checked_add(drift)?)?;
+        Some(asked.min(Instant::now()))
+    }
 }
 
 /// The catalog at some moment after a request arrived, as a majority confirmed.

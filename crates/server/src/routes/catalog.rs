@@ -1,7 +1,7 @@
 //! The calls that other servers make about the catalog.
 
-use std::time::Duration;
-
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use shoal_protocol::proto::Envelope;
 use shoal_protocol::proto::catalog_server::Catalog;
 use tonic::{Response, Status};
@@ -11,10 +11,25 @@ use crate::server::Server;
 
 #[tonic::async_trait]
 impl Catalog for Server {
+    type FeedStream = BoxStream<'static, Result<Envelope, Status>>;
+
     async fn raft(&self, request: tonic::Request<Envelope>) -> Result<Response<Envelope>, Status> {
         let reply =
             self.member.group().handle(self.peers.unseal(request.into_inner(), false)?).await;
         Ok(Response::new(self.peers.seal(reply)))
+    }
+
+    async fn feed(
+        &self,
+        request: tonic::Request<Envelope>,
+    ) -> Result<Response<Self::FeedStream>, Status> {
+        let cursor = wire::decode(&self.peers.unseal(request.into_inner(), false)?)?;
+        let messages = self.member.feed(cursor).map(StreamExt::boxed).unwrap_or_else(|| {
+            let seats = self.mirror.seats().borrow().clone();
+            stream::iter([Feed { seats, update: None, confirmed: None }]).boxed()
+        });
+        let peers = self.peers.clone();
+        Ok(Response::new(messages.map(move |feed| Ok(peers.seal(wire::encode(&feed)))).boxed()))
     }
 
     async fn ask(&self, request: tonic::Request<Envelope>) -> Result<Response<Envelope>, Status> {
@@ -23,12 +38,7 @@ impl Catalog for Server {
                 charter: self.peers.charter().cloned(),
                 started: self.serving.get().is_some(),
             }),
-            Request::Feed(cursor) => {
-                wire::encode(&self.member.feed(cursor).await.unwrap_or_else(|| {
-                    let seats = self.mirror.seats().borrow().clone();
-                    Feed { seats, update: None, confirmed: None, held: Duration::ZERO }
-                }))
-            }
+            Request::NextRound => wire::encode(&self.member.next_round().await),
             Request::Propose(command) => wire::encode(&self.member.propose(command).await),
             Request::Confirm => wire::encode(&self.member.confirm().await),
             Request::Report(epoch) => wire::encode(&self.report_at(epoch).await),
