@@ -14,6 +14,7 @@ mod doors;
 mod evidence;
 mod fetch;
 mod flight;
+mod grpc;
 mod labels;
 mod link;
 mod pieces;

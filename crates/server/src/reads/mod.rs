@@ -8,6 +8,7 @@
 mod call;
 mod connection;
 mod door;
+mod grpc;
 
 use std::net::TcpStream;
 use std::sync::Arc;
