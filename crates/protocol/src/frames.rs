@@ -68,14 +68,12 @@ pub struct Inbox {
     start: usize,
     end: usize,
     max_body_bytes: usize,
-    /// Whole frames that came some other way, and how much of them has been taken.
-    lent: (bytes::Bytes, usize),
 }
 
 impl Inbox {
     /// An inbox that refuses any longer body.
     pub fn new(max_body_bytes: usize) -> Self {
-        Self { buffer: Vec::new(), start: 0, end: 0, max_body_bytes, lent: Default::default() }
+        Self { buffer: Vec::new(), start: 0, end: 0, max_body_bytes }
     }
 
     /// Reads once from `stream`, and says how much came. The end of the stream is an error.
@@ -102,22 +100,8 @@ impl Inbox {
         Ok(bytes)
     }
 
-    /// Makes these whole frames the next, without copying them.
-    pub fn lend(&mut self, frames: bytes::Bytes) {
-        self.lent = (frames, 0);
-    }
-
     /// The next frame's head and body, if all of it has come.
     pub fn take<H: DeserializeOwned>(&mut self) -> Result<Option<(H, &[u8])>, Malformed> {
-        if let ([head, body, ..], _) = self.lent.0[self.lent.1..].as_chunks() {
-            let [head, body] = [head, body].map(|length| u32::from_le_bytes(*length) as usize);
-            let frame = self.lent.0[self.lent.1 + PREFIX_BYTES..].get(..head + body);
-            let frame = frame.ok_or(Malformed("cut short"))?;
-            self.lent.1 += PREFIX_BYTES + frame.len();
-            let (head, body) = frame.split_at(head);
-            let head = postcard::from_bytes(head).map_err(|_| Malformed("unreadable head"))?;
-            return Ok(Some((head, body)));
-        }
         let Some((head, body)) = self.lengths()? else { return Ok(None) };
         let Some(frame) = self.buffer[self.start + PREFIX_BYTES..self.end].get(..head + body)
         else {

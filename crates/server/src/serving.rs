@@ -58,12 +58,9 @@ impl Serving {
         let peers = ReplicasServer::from_arc(replicas.clone());
         let routes = Routes::new(peers.max_decoding_message_size(MAX_MESSAGE_BYTES))
             .add_service(ImportServer::from_arc(replicas.clone()));
-        let reads = Reads::new(Arc::new(Held { replicas: replicas.clone(), mirror }));
-        let reader = shoal_protocol::proto::reader_server::ReaderServer::new(reads.clone());
-        let routes = routes.add_service(reader.max_decoding_message_size(MAX_MESSAGE_BYTES));
         let serving = Self {
             gateway: Gateway::new(replicas.clone()),
-            reads,
+            reads: Reads::new(Arc::new(Held { replicas: replicas.clone(), mirror })),
             routes: routes.prepare().into_axum_router(),
             replicas,
         };

@@ -27,7 +27,6 @@ pub struct Link {
     /// How much of `outbox` the socket has taken.
     sent: usize,
     pub inbox: Inbox,
-    grpc: Option<super::grpc::Grpc>,
 }
 
 impl Link {
@@ -46,15 +45,6 @@ impl Link {
         Ok(Self::over(socket, false))
     }
 
-    /// As [`Link::open`], but through gRPC if the environment asks for it.
-    pub fn open_for_reads(address: &str) -> io::Result<Self> {
-        if !*super::grpc::WANTED {
-            return Self::open(address);
-        }
-        let (grpc, ear) = super::grpc::Grpc::open(address)?;
-        Ok(Self { grpc: Some(grpc), outbox: Vec::new(), ..Self::over(ear.into(), false) })
-    }
-
     /// Connects to a server on this host.
     pub fn open_local(door: Door) -> io::Result<Self> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
@@ -69,15 +59,7 @@ impl Link {
 
     fn over(socket: Socket, local: bool) -> Self {
         let outbox = [&MAGIC[..], &[VERSION]].concat();
-        Self {
-            socket,
-            local,
-            file: None,
-            outbox,
-            sent: 0,
-            grpc: None,
-            inbox: Inbox::new(MAX_REPLY_BYTES),
-        }
+        Self { socket, local, file: None, outbox, sent: 0, inbox: Inbox::new(MAX_REPLY_BYTES) }
     }
 
     pub fn is_local(&self) -> bool {
@@ -106,9 +88,6 @@ impl Link {
 
     /// Sends as much as the socket will take.
     pub fn flush(&mut self) -> io::Result<()> {
-        if let Some(grpc) = self.grpc.as_ref().filter(|_| !self.outbox.is_empty()) {
-            grpc.call(std::mem::take(&mut self.outbox));
-        }
         while self.sent < self.outbox.len() {
             match if_ready(self.send(&self.outbox[self.sent..]))? {
                 Some(bytes) => (self.sent, self.file) = (self.sent + bytes, None),
@@ -123,13 +102,6 @@ impl Link {
 
     /// Reads once into the inbox, and says how much came, if anything did.
     pub fn receive(&mut self) -> io::Result<Option<usize>> {
-        if let Some(grpc) = &mut self.grpc {
-            let Some(_) = if_ready(self.socket.read(&mut [0]))? else { return Ok(None) };
-            let frames = grpc.messages.try_recv().map_err(io::Error::other)??;
-            let bytes = frames.len();
-            self.inbox.lend(frames);
-            return Ok(Some(bytes));
-        }
         if_ready(self.inbox.fill(&mut self.socket))
     }
 

@@ -14,7 +14,6 @@ mod doors;
 mod evidence;
 mod fetch;
 mod flight;
-mod grpc;
 mod labels;
 mod link;
 mod pieces;

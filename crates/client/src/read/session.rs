@@ -79,7 +79,7 @@ impl Session<'_> {
         }
         match (doors.open(server), map.servers.get(&server)) {
             (Some(link), _) => Ok((link, false)),
-            (None, Some(address)) => Ok((Link::open_for_reads(address)?, false)),
+            (None, Some(address)) => Ok((Link::open(address)?, false)),
             (None, None) => Err(io::Error::other("it has left the cluster")),
         }
     }

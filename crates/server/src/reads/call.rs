@@ -1,6 +1,6 @@
 //! One call: each piece in chunks, then a report.
 
-use std::io;
+use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use shoal_graph::{Epoch, Handle, NodeId, PartitionId, ReadError, Schema, View};
@@ -77,11 +77,7 @@ impl<'a> Call<'a> {
         Self { reads, read, array, scratch, began: Instant::now() }
     }
 
-    pub fn answer(
-        mut self,
-        mut body: &[u8],
-        stream: &mut impl super::grpc::Sink,
-    ) -> io::Result<()> {
+    pub fn answer(mut self, mut body: &[u8], stream: &mut impl Write) -> io::Result<()> {
         if self.read.pieces.len() > Schema::MAX_PARTITIONS as usize {
             return Err(Malformed("too many pieces").into());
         }
@@ -119,7 +115,7 @@ impl<'a> Call<'a> {
         &mut self,
         partition: PartitionId,
         row_bytes: usize,
-        stream: &mut impl super::grpc::Sink,
+        stream: &mut impl Write,
     ) -> io::Result<Result<(), Refusal>> {
         let Read { work, epoch, patience, .. } = *self.read;
         let at = match work {
@@ -241,8 +237,8 @@ fn unknown(view: &View, nodes: &[Handle]) -> Refusal {
     Refusal::Unknown(unknown.take(MAX_UNKNOWN).collect())
 }
 
-fn flush(out: &mut Vec<u8>, stream: &mut impl super::grpc::Sink) -> io::Result<()> {
-    stream.put(out)?;
+fn flush(out: &mut Vec<u8>, stream: &mut impl Write) -> io::Result<()> {
+    stream.write_all(out)?;
     out.clear();
     Ok(())
 }

@@ -8,7 +8,6 @@
 mod call;
 mod connection;
 mod door;
-mod grpc;
 
 use std::net::TcpStream;
 use std::sync::Arc;
