@@ -8,7 +8,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::directory::Directory;
 use super::folder::{Folder, Kind};
 use super::history::History;
-use super::lists::Lists;
+use super::lists::{Lists, middle};
 use super::manifest::{Layout, Manifest};
 use super::rows::{Cells, RowFile, Version};
 use super::table::Table;
@@ -16,7 +16,10 @@ use crate::retention::Tick;
 use crate::{Damage, Handle, NodeId, Owners, PartitionId, Schema, StoreError};
 
 /// A list no longer than this is searched as it is, so that its sorted copy stays out of memory.
-const SCAN_ENTRIES: u32 = 42;
+const SCAN_ENTRIES: u32 = 28;
+
+/// How many lists are searched side by side.
+const SEARCHES: usize = 32;
 
 /// All that a draw needs to know of a node.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
@@ -112,22 +115,40 @@ impl Base {
         })
     }
 
-    /// Whether a node's list holds `neighbor`, in a graph that merges repeats.
-    pub fn has_entry(
-        &self,
-        slot: u32,
-        neighbor: Handle,
-        scratch: &mut Vec<Handle>,
-    ) -> Result<bool, Damage> {
-        if slot >= self.layout.tally.nodes {
-            return Ok(false);
+    /// For each `(slot, neighbor)`, whether the list holds it, in a graph that merges repeats.
+    ///
+    /// The searches of a group take their steps in turn, so that their cache misses overlap.
+    pub fn holds(&self, entries: &[(u32, Handle)]) -> Result<Vec<bool>, Damage> {
+        let (mut held, mut searches, mut short, mut scratch) =
+            (vec![false; entries.len()], vec![], vec![], vec![]);
+        for (entries, held) in entries.chunks(SEARCHES).zip(held.chunks_mut(SEARCHES)) {
+            entries.iter().for_each(|&(slot, _)| self.nodes.prefetch(slot.into()));
+            for (at, &(slot, _)) in
+                entries.iter().enumerate().filter(|(_, it)| it.0 < self.layout.tally.nodes)
+            {
+                let node = self.nodes.get(slot.into())?;
+                if node.degree > SCAN_ENTRIES {
+                    self.members.prefetch(middle(&node.positions()));
+                    searches.push((at, node.positions()));
+                } else {
+                    [node.start, node.positions().end]
+                        .into_iter()
+                        .for_each(|it| self.lists.prefetch(it));
+                    short.push((at, node.positions()));
+                }
+            }
+            while !searches.is_empty() {
+                for (at, positions) in &mut searches {
+                    held[*at] = self.members.halve(positions, entries[*at].1)?;
+                }
+                searches.retain(|(_, positions)| !positions.is_empty());
+            }
+            for (at, positions) in short.drain(..) {
+                scratch.clear();
+                self.lists.read(positions, &mut scratch)?;
+                held[at] = scratch.contains(&entries[at].1);
+            }
         }
-        let node = self.nodes.get(slot.into())?;
-        if node.degree > SCAN_ENTRIES {
-            return self.members.search(node.positions(), neighbor);
-        }
-        scratch.clear();
-        self.lists.read(node.positions(), scratch)?;
-        Ok(scratch.contains(&neighbor))
+        Ok(held)
     }
 }

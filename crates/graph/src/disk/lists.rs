@@ -67,17 +67,15 @@ impl Lists {
         Ok(())
     }
 
-    /// Whether a stretch of ascending entries holds `wanted`.
-    pub fn search(&self, mut positions: Range<u64>, wanted: Handle) -> Result<bool, Damage> {
-        while !positions.is_empty() {
-            let middle = positions.start + (positions.end - positions.start) / 2;
-            match self.get(middle)?.cmp(&wanted) {
-                std::cmp::Ordering::Less => positions.start = middle + 1,
-                std::cmp::Ordering::Equal => return Ok(true),
-                std::cmp::Ordering::Greater => positions.end = middle,
-            }
-        }
-        Ok(false)
+    /// Halves a stretch of ascending entries in search of `wanted`, and prefetches the next probe.
+    /// True if it was found, which also empties the stretch.
+    pub fn halve(&self, positions: &mut Range<u64>, wanted: Handle) -> Result<bool, Damage> {
+        let probe = middle(positions);
+        let order = self.get(probe)?.cmp(&wanted);
+        positions.start = if order.is_le() { probe + 1 } else { positions.start };
+        positions.end = if order.is_ge() { probe } else { positions.end };
+        self.prefetch(middle(positions));
+        Ok(order.is_eq())
     }
 
     #[inline(never)]
@@ -86,6 +84,11 @@ impl Lists {
         let in_line = line.entries[..at].iter().filter(|&&entry| entry == WIDE).count();
         self.wide.get(u64::from(line.wide_before) + in_line as u64)
     }
+}
+
+/// Where a search of these positions looks first.
+pub(crate) fn middle(positions: &Range<u64>) -> u64 {
+    positions.start.midpoint(positions.end)
 }
 
 pub(crate) struct ListsWriter {

@@ -42,12 +42,18 @@ impl Replica {
             draft.add_rows(part)?;
             draft.add_entries(part)?;
         }
-        let Draft { mut changes, cells, recent, entries, .. } = draft;
+        let Draft { mut changes, cells, recent, entries, self_loops, .. } = draft;
+        let repeats = match self.schema.repeats {
+            Repeats::Merge => state.base.holds(&entries)?,
+            Repeats::Keep => vec![false; entries.len()],
+        };
 
         changes.lists.reserve_exact(entries.len());
         changes.neighbors.reserve_exact(entries.len());
-        for Entry { slot, neighbor, is_loop } in entries {
-            if applier.appender.admit(slot, neighbor) {
+        for (((slot, neighbor), is_loop), is_repeat) in
+            entries.into_iter().zip(self_loops).zip(repeats)
+        {
+            if !is_repeat && applier.appender.admit(slot, neighbor) {
                 changes.lists.push(slot);
                 changes.neighbors.push(neighbor);
                 changes.self_loops += u32::from(is_loop);
@@ -72,12 +78,6 @@ impl Replica {
     }
 }
 
-struct Entry {
-    slot: u32,
-    is_loop: bool,
-    neighbor: Handle,
-}
-
 /// An epoch's changes, while they are being checked.
 struct Draft<'a> {
     state: &'a State,
@@ -86,13 +86,15 @@ struct Draft<'a> {
     created: HashMap<Handle, u32>,
     cells: Vec<u8>,
     recent: Vec<(Handle, Epoch)>,
-    /// Those that are not repeats of the base's.
-    entries: Vec<Entry>,
+    /// `(slot, neighbor)`, repeats included.
+    entries: Vec<(u32, Handle)>,
+    /// Whether each entry names its own node.
+    self_loops: Vec<bool>,
 }
 
 impl<'a> Draft<'a> {
     fn new(state: &'a State, epoch: Epoch) -> Self {
-        let (created, cells, recent, entries) = Default::default();
+        let (created, cells, recent, entries, self_loops) = Default::default();
         Self {
             state,
             changes: Changes { epoch, ..Changes::default() },
@@ -100,6 +102,7 @@ impl<'a> Draft<'a> {
             cells,
             recent,
             entries,
+            self_loops,
         }
     }
 
@@ -135,22 +138,13 @@ impl<'a> Draft<'a> {
     }
 
     fn add_entries(&mut self, part: &Part) -> Result<(), StoreError> {
-        let base = &*self.state.base;
-        let (merges, mut scratch) = (base.schema.repeats == Repeats::Merge, Vec::new());
         self.entries.reserve(part.entries.len());
-        for (at, &(list, neighbor)) in part.entries.iter().enumerate() {
+        for &(list, neighbor) in &part.entries {
             let slot = self.slot_of(list)?.ok_or_else(|| self.unknown(list))?;
             let is_handle = neighbor.index().is_some() || neighbor.written_id().is_some();
             self.require(is_handle, || format!("{neighbor} is not a handle"))?;
-            if merges {
-                if let Some(&(later, _)) = part.entries.get(at + AHEAD) {
-                    self.prefetch(later);
-                }
-                if base.has_entry(slot, neighbor, &mut scratch)? {
-                    continue;
-                }
-            }
-            self.entries.push(Entry { slot, neighbor, is_loop: list == neighbor });
+            self.entries.push((slot, neighbor));
+            self.self_loops.push(list == neighbor);
         }
         Ok(())
     }
