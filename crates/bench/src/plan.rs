@@ -155,6 +155,8 @@ pub struct Plan {
     pub cache_share: f64,
     /// How many trainers are on each host and pool their caches.
     pub cache_pool: u32,
+    /// Whether a slow call is sent to a second replica.
+    pub hedging: bool,
     /// Whether a server on the same host may be read without a socket.
     pub same_host: bool,
     /// The deadline of each call.

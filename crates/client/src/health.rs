@@ -21,11 +21,22 @@ const UNUSUAL_SHARE: f32 = 0.05;
 const SILENCE_STEP: f32 = 0.1;
 const HEDGE_DELAYS: (f32, f32) = (0.003, 0.4);
 
+/// Hedges are at most this share of calls, after a burst of so many.
+const HEDGE_BUDGET: (f32, f32) = (0.05, 40.0);
+/// With the budget spent everyone is slow, and only a server that seems dead is worth a hedge.
+const HEDGE_DELAY_WHEN_SPENT: Duration = Duration::from_secs(1);
+
+/// What is known of a server's pace fades by half in this long, so that it is tried again.
+const PACE_HALF_LIFE: Duration = Duration::from_secs(10);
+/// The most that one call says of a server's slowness.
+const MAX_SLOWNESS: f32 = 16.0;
+
 /// The standing of every server.
 pub struct Health {
     servers: HashMap<ServerId, Standing>,
     /// The 95th percentile of a call's longest silence, in seconds.
     usual_silence: f32,
+    hedges_left: f32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -34,17 +45,31 @@ struct Standing {
     avoided_until: Option<Instant>,
     /// A moving average of the calls that it said were under way.
     busy: f32,
+    /// By how many times its large answers took longer than others', less one, as of when.
+    slowness: Option<(f32, Instant)>,
+}
+
+impl Standing {
+    fn slowness(&self, now: Instant) -> f32 {
+        self.slowness.map_or(0.0, |(slowness, then)| {
+            slowness
+                * (-now.saturating_duration_since(then).div_duration_f32(PACE_HALF_LIFE)).exp2()
+        })
+    }
 }
 
 impl Default for Health {
     fn default() -> Self {
-        Self { servers: HashMap::default(), usual_silence: 0.05 }
+        Self { servers: HashMap::default(), usual_silence: 0.05, hedges_left: HEDGE_BUDGET.1 }
     }
 }
 
 impl Health {
     /// How long a call may be silent before another replica is asked.
     pub fn hedge_delay(&self) -> Duration {
+        if self.hedges_left < 1.0 {
+            return HEDGE_DELAY_WHEN_SPENT;
+        }
         Duration::from_secs_f32(SILENCE_FACTOR * self.usual_silence)
     }
 
@@ -58,8 +83,30 @@ impl Health {
         self.servers.get(&server).map_or(0.0, |standing| standing.busy)
     }
 
+    /// How many times longer than others' this server's large answers have been taking.
+    pub fn pace(&self, server: ServerId, now: Instant) -> f32 {
+        1.0 + self.servers.get(&server).map_or(0.0, |standing| standing.slowness(now))
+    }
+
+    /// A large answer took, or was going to take, so many times as long as the rest of its round.
+    pub fn observe_pace(&mut self, server: ServerId, pace: f32, now: Instant) {
+        let standing = self.servers.entry(server).or_default();
+        let slowness = (pace - 1.0).clamp(0.0, MAX_SLOWNESS);
+        standing.slowness = Some((standing.slowness(now).midpoint(slowness), now));
+    }
+
+    /// A call is overdue.
+    pub fn hedge(&mut self, server: ServerId, now: Instant) {
+        // One silent server is no sign of overload, however many calls it has swallowed.
+        if !self.avoids(server, now) {
+            self.hedges_left = (self.hedges_left - 1.0).max(0.0);
+        }
+        self.strike(server, now);
+    }
+
     /// A server answered in good time.
     pub fn answered(&mut self, server: ServerId, busy: u32) {
+        self.hedges_left = (self.hedges_left + HEDGE_BUDGET.0).min(HEDGE_BUDGET.1);
         let standing = self.servers.entry(server).or_default();
         standing.strikes = (standing.strikes - 1.0 / CALLS_TO_FORGIVE).max(0.0);
         standing.busy += (busy as f32 - standing.busy) / 2.0;

@@ -14,6 +14,7 @@
 //! ```
 
 pub mod admin;
+mod admission;
 mod batch;
 mod buffer;
 mod caching;

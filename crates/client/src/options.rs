@@ -25,6 +25,9 @@ pub struct Options {
     pub tls_ca: Option<PathBuf>,
     /// Whether a server on this host is read through shared memory.
     pub same_host: bool,
+    /// Whether a read asks a second replica when the first is slow. Without it, a silent server
+    /// holds up or fails every batch that asks it: turn it off only to measure what it is worth.
+    pub hedging: bool,
 }
 
 impl Default for Options {
@@ -38,6 +41,7 @@ impl Default for Options {
             token: None,
             tls_ca: None,
             same_host: true,
+            hedging: true,
         }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use arc_swap::ArcSwap;
 
+use crate::admission::Admission;
 use crate::buffer::Pool;
 use crate::caching::Caching;
 use crate::control::Control;
@@ -29,6 +30,7 @@ pub struct Process {
     /// Lanes that no call is using.
     pub lanes: Mutex<Vec<Lane>>,
     pub health: Mutex<Health>,
+    pub admission: Admission,
     pub buffers: Arc<Pool>,
     pub caching: Caching,
     pub doors: Doors,
@@ -41,6 +43,7 @@ impl Default for Process {
             pid: Pid::current(),
             lanes: Mutex::default(),
             health: Mutex::default(),
+            admission: Admission::default(),
             buffers: Arc::default(),
             caching: Caching::default(),
             doors: Doors::default(),

@@ -86,6 +86,7 @@ impl Session {
             timeout,
             same_host,
             cache_bytes: Some(cache_bytes as usize * plan.cache_pool as usize),
+            hedging: plan.hedging,
             share_cache: plan.cache_pool > 1,
             ..Options::default()
         };

@@ -56,6 +56,9 @@ pub struct Workload {
     /// Use sockets even to a server on the same host.
     #[arg(long)]
     sockets_only: bool,
+    /// Never send a slow call to a second replica.
+    #[arg(long)]
+    no_hedging: bool,
     /// The deadline of each call.
     #[arg(long, default_value = "5s")]
     timeout: humantime::Duration,
@@ -142,6 +145,7 @@ impl Workload {
             hub_edges: self.hub_edges.unwrap_or(u64::MAX),
             cache_share: self.cache_percent / 100.0,
             cache_pool: self.cache_pool,
+            hedging: !self.no_hedging,
             same_host: !self.sockets_only,
             timeout: self.timeout.into(),
             warm_up: self.warm_up.map_or(warm_up, Into::into),

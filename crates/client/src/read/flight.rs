@@ -12,6 +12,9 @@ use shoal_protocol::reads::Work;
 
 use super::link::Link;
 
+/// A call that has done less than this share, when most others have ended, is handed over.
+const CRAWLING: f32 = 0.5;
+
 pub struct Flight {
     pub server: ServerId,
     pub link: Link,
@@ -98,10 +101,15 @@ impl Flight {
         expected.peek().is_some() && expected.all(lost)
     }
 
-    /// Whether it is answering, but has kept the client waiting and is not a third done.
-    pub fn crawls(&self, idle: Duration, hedge_delay: Duration) -> bool {
+    /// The share of its nodes that it has answered for.
+    pub fn progress(&self) -> f32 {
         let done: usize = self.asks.iter().map(|ask| ask.next - ask.first).sum();
         let all: usize = self.asks.iter().map(|ask| ask.end - ask.first).sum();
-        idle - self.began > 2 * hedge_delay && 3 * done < all
+        if all == 0 { 1.0 } else { done as f32 / all as f32 }
+    }
+
+    /// Whether it is answering, but has kept the client waiting and is far from done.
+    pub fn crawls(&self, idle: Duration, hedge_delay: Duration) -> bool {
+        idle - self.began > 2 * hedge_delay && self.progress() < CRAWLING
     }
 }

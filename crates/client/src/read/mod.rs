@@ -22,9 +22,11 @@ mod round;
 mod session;
 mod steps;
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use foldhash::fast::FixedState;
 use shoal_graph::{Epoch, Fanout, PartitionId};
 use shoal_protocol::Error;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES, MAX_HOPS};
@@ -83,9 +85,14 @@ impl<'a> Reader<'a> {
     pub fn sample(self, sample: &Sample, wanted: Wanted) -> Result<Batch, Error> {
         let fanouts = checked_fanouts(sample.fanouts)?;
         check_distinct(sample.seeds)?;
+        let process = Arc::clone(&self.process);
+        let shape =
+            FixedState::default().hash_one((sample.seeds.len(), sample.fanouts, sample.features));
+        let admitted = process.admission.admit(shape, &self.deadline)?;
         self.read(sample.seeds, wanted, |steps| {
             steps.sample(&fanouts, sample.seed, sample.features)
         })
+        .inspect(|_| admitted.delivered())
     }
 
     pub fn features(self, ids: &[i64], wanted: Wanted) -> Result<Rows, Error> {

@@ -20,6 +20,8 @@ pub struct Candidate {
     pub server: ServerId,
     /// Calls that it is likely to have under way.
     pub busy: f32,
+    /// How many times longer than others' its large answers have been taking.
+    pub pace: f32,
     /// It has already said that it holds the epoch.
     pub witness: bool,
     pub local: bool,
@@ -75,7 +77,11 @@ impl Plan {
             let planned = place(candidate.server).map(|at| self.calls[at].bytes);
             let queued = if bytes == 0 { 0 } else { planned.unwrap_or(0) + bytes };
             let work = queued as f32 / BYTES_A_CALL + f32::from(planned.is_none());
-            let cost = work * (1.0 + CROWDING * candidate.busy);
+            let cost = if blind() {
+                work
+            } else {
+                work * candidate.pace * (1.0 + CROWDING * candidate.busy)
+            };
             let cost = cost + KNOWN_WITNESS * f32::from(candidate.witness);
             // The noise keeps clients that know the same things from all choosing alike.
             cost * if candidate.local { LOCAL } else { 1.0 } * (1.0 + 0.3 * fastrand::f32())
@@ -88,4 +94,11 @@ impl Plan {
         }
         Some(&mut self.calls[at])
     }
+}
+
+/// For comparing policies: with `SHOAL_BLIND_CHOICE` set, neither latency nor load counts.
+fn blind() -> bool {
+    static BLIND: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var_os("SHOAL_BLIND_CHOICE").is_some());
+    *BLIND
 }

@@ -16,6 +16,9 @@ use super::{At, Reads};
 const EPOCH_WAIT: Duration = Duration::from_millis(250);
 /// Chunks are gathered until there is this much to write.
 const FLUSH_BYTES: usize = 128 << 10;
+/// With so many calls under way, no new batch is started here. With twice as many, none goes on.
+/// Refusing a batch's first call wastes nothing, and refusing a later one wastes the rest.
+const MAX_CALLS: u32 = 1024;
 /// The most unknown nodes that one refusal names.
 const MAX_UNKNOWN: usize = 1 << 16;
 
@@ -82,6 +85,8 @@ impl<'a> Call<'a> {
             return Err(Malformed("too many pieces").into());
         }
         let counted = self.reads.calls.enter();
+        let starts = matches!(self.read.work, Work::Locate { .. });
+        let overloaded = counted.others >= if starts { MAX_CALLS } else { 2 * MAX_CALLS };
         let map = self.reads.holdings.map();
         if map.version > self.read.map_version {
             frames::put(&mut self.scratch.out, &Reply::Map((*map).clone()), |_| ());
@@ -95,6 +100,7 @@ impl<'a> Call<'a> {
                 self.scratch.places.extend(places.iter().map(|place| u32::from_le_bytes(*place)));
             }
             let refusal = match map.schema {
+                _ if overloaded => Some(Refusal::Overloaded),
                 Some(schema) if schema.graph == self.read.graph => {
                     self.piece(partition, schema.row_bytes(), stream)?.err()
                 }

@@ -112,7 +112,10 @@ impl Disk for Threads {
         };
         match bytes_per_s {
             None => drop(spawn_blocking(work)),
-            Some(_) => drop(std::thread::spawn(work)),
+            Some(_) => drop(std::thread::spawn(|| {
+                crate::priority::lower(crate::priority::UPKEEP);
+                work();
+            })),
         }
         if let Ok(Err(panic)) = ended.await {
             resume_unwind(panic);

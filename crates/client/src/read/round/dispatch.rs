@@ -89,6 +89,7 @@ impl Round<'_, '_> {
         free.map(|server| Candidate {
             server,
             busy: health.busy(server),
+            pace: health.pace(server, now),
             witness: self.is_witness(partition, server),
             local: self.session.process.doors.is_local(server),
         })

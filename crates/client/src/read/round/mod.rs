@@ -34,6 +34,9 @@ const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
 /// A link is read this many times in a row, while its inbox is in the core's cache.
 const READS_A_TURN: usize = 16;
 
+/// An answer this long says something of its server's pace.
+const LARGE_ANSWER_BYTES: usize = 256 << 10;
+
 /// The answer for some nodes of a partition's piece.
 pub struct Chunk<'a> {
     pub partition: PartitionId,
@@ -81,6 +84,8 @@ pub struct Round<'r, 's> {
     done: Vec<usize>,
     flights: Vec<Flight>,
     calls_finished: usize,
+    /// When half of the calls had ended.
+    half_done: Option<Instant>,
     setbacks: HashMap<(PartitionId, ServerId), Setback>,
     unknown: Vec<Handle>,
     began: Instant,
@@ -99,6 +104,7 @@ impl<'r, 's> Round<'r, 's> {
             done: vec![0; task.pieces.len()],
             flights: Vec::new(),
             calls_finished: 0,
+            half_done: None,
             setbacks: HashMap::default(),
             unknown: Vec::new(),
             began,
@@ -112,7 +118,10 @@ impl<'r, 's> Round<'r, 's> {
     }
 
     pub fn run(mut self) -> Result<(), Stop> {
-        let hedge_delay = lock(&self.session.process.health).hedge_delay();
+        let hedge_delay = match self.session.cluster.options.hedging {
+            true => lock(&self.session.process.health).hedge_delay(),
+            false => self.session.deadline.timeout,
+        };
         while !self.is_over() {
             self.session.check_interrupted()?;
             if self.session.deadline.passed() {
@@ -280,9 +289,21 @@ impl<'r, 's> Round<'r, 's> {
             let mut health = lock(&self.session.process.health);
             health.answered(flight.server, report.busy);
             health.observe_silence(flight.longest_silence(self.idle));
+            if flight.received_bytes >= LARGE_ANSWER_BYTES {
+                let now = Instant::now();
+                let usual = self.half_done.unwrap_or(now) - self.began;
+                health.observe_pace(
+                    flight.server,
+                    (now - flight.sent).div_duration_f32(usual),
+                    now,
+                );
+            }
         }
         self.task.probe.take_if(|probe| flight.ask(*probe).is_some());
         self.calls_finished += 1;
+        if self.calls_finished >= self.flights.len() {
+            self.half_done.get_or_insert_with(Instant::now);
+        }
         self.next_dispatch = Instant::now();
         self.session.ended(flight.link, flight.sent, report);
         for ask in flight.asks.iter().filter(|ask| ask.refused) {
@@ -323,7 +344,7 @@ impl<'r, 's> Round<'r, 's> {
 
     /// Stops counting on calls that are late, and cancels those that others have overtaken.
     fn judge(&mut self, hedge_delay: Duration) {
-        let mostly_done = self.calls_finished >= self.flights.len();
+        let mostly_done = self.half_done.is_some();
         for flight in self.flights.iter_mut().filter(|flight| !flight.overdue) {
             if flight.silence(self.idle) >= hedge_delay
                 || (mostly_done && flight.crawls(self.idle, hedge_delay))
@@ -331,7 +352,14 @@ impl<'r, 's> Round<'r, 's> {
                 flight.overdue = true;
                 self.next_dispatch = Instant::now();
                 let mut health = lock(&self.session.process.health);
-                health.strike(flight.server, self.next_dispatch);
+                health.hedge(flight.server, self.next_dispatch);
+                if flight.received_bytes > 0 {
+                    health.observe_pace(
+                        flight.server,
+                        flight.progress().recip(),
+                        self.next_dispatch,
+                    );
+                }
                 health.observe_silence(flight.longest_silence(self.idle));
             }
         }
