@@ -8,7 +8,9 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shoal_catalog::ClusterId;
@@ -20,6 +22,7 @@ use crate::StartError;
 const VERSION: u32 = 1;
 const IDENTITY: &str = "identity";
 const ROSTER: &str = "roster";
+const DISK_RETRY: Duration = Duration::from_secs(1);
 
 /// What never changes about a cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -138,4 +141,25 @@ impl DataFolder {
 fn unseal(contents: &[u8]) -> Option<&str> {
     let (json, checksum) = std::str::from_utf8(contents).ok()?.trim_end().split_once('\n')?;
     (u64::from_str_radix(checksum, 16).ok()? == xxh3_64(json.as_bytes())).then_some(json)
+}
+
+/// Does a step of starting, again and again for as long as the disk under `path` is full or failing.
+/// A server that is running outlasts such a spell, so one that restarts during it must too.
+pub(crate) async fn once_disk_works<T, F: Future<Output = io::Result<T>>>(
+    path: &Path,
+    mut step: impl FnMut() -> F,
+) -> Result<T, StartError> {
+    let passing =
+        [Errno::NOSPC, Errno::DQUOT, Errno::IO].map(|errno| io::Error::from(errno).kind());
+    loop {
+        match step().await {
+            Err(cause) if passing.contains(&cause.kind()) => {
+                tracing::error!(folder = %path.display(), %cause, "waiting for the disk: free some space, or replace it");
+                tokio::time::sleep(DISK_RETRY).await;
+            }
+            result => {
+                return result.map_err(|cause| StartError::Folder { path: path.to_owned(), cause });
+            }
+        }
+    }
 }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::StartError;
 use crate::catalog::wire::{Greeting, Request};
 use crate::catalog::{Peers, ProposeError};
-use crate::folder::{Charter, DataFolder};
+use crate::folder::{Charter, DataFolder, once_disk_works};
 use crate::server::Server;
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -96,8 +96,8 @@ impl Server {
         };
         let charter = self.peers.adopt(Charter { cluster, founders: founders.to_vec() });
         if self.folder.charter(&self.address)?.is_none() {
-            let failed = |cause| StartError::Folder { path: self.folder.path().to_owned(), cause };
-            self.folder.claim(&self.address, charter).map_err(failed)?;
+            let claim = || async { self.folder.claim(&self.address, charter) };
+            once_disk_works(self.folder.path(), claim).await?;
         }
         let server = state.layout.server_at(&self.address);
         let command = match server {

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 
 use crate::catalog::steward::Steward;
 use crate::catalog::{Feeder, Member, Mirror, Peers, Proposer};
-use crate::folder::DataFolder;
+use crate::folder::{DataFolder, once_disk_works};
 use crate::serving::{Context, Serving};
 use crate::{Config, StartError, joining, listener};
 
@@ -45,9 +45,15 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     joining::greet(&peers, &folder, &address, &config.cluster).await?;
     let founders = peers.charter().map_or(&config.cluster, |charter| &charter.founders).clone();
 
+    let catalog = folder.path().join("catalog");
+    let mut stop = std::pin::pin!(stop);
+    let disk = tokio::select! {
+        disk = once_disk_works(&catalog, || async { Folder::open(&catalog) }) => disk?,
+        () = &mut stop => return Ok(()),
+    };
     let listening = port.listen(listener::BACKLOG).map_err(no_port)?;
     let mut tasks = JoinSet::new();
-    let server = Server::start(&config, address, folder, peers, &founders, &mut tasks)?;
+    let server = Server::start(&config, address, folder, disk, peers, &founders, &mut tasks);
     tasks.spawn(listener::serve(listening, server.clone()));
     tracing::info!(listen = config.listen, address = server.address, "listening");
 
@@ -56,9 +62,7 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         let (data, mirror, proposer) =
             (server.folder.path().to_owned(), server.mirror.clone(), server.proposer.clone());
         let context = Context { me, floor, data: data.clone(), mirror, proposer, dialer };
-        let (serving, working) = Serving::start(context)
-            .await
-            .map_err(|cause| StartError::Folder { path: data, cause })?;
+        let (serving, working) = once_disk_works(&data, || Serving::start(context.clone())).await?;
         server.serving.get_or_init(|| serving);
         tracing::info!(server = %me.server, incarnation = me.incarnation.0, epoch = %floor, "started");
         tokio::select! {
@@ -86,13 +90,12 @@ impl Server {
         config: &Config,
         address: String,
         folder: DataFolder,
+        disk: Folder,
         peers: Peers,
         founders: &[String],
         tasks: &mut JoinSet<()>,
-    ) -> Result<Arc<Self>, StartError> {
+    ) -> Arc<Self> {
         let seats: Vec<String> = founders.iter().take(SEATS).cloned().collect();
-        let path = folder.path().join("catalog");
-        let disk = Folder::open(&path).map_err(|cause| StartError::Folder { path, cause })?;
         let group = shoal_replication::Config::new(&address, seats.clone());
         let (member, working) = Member::start(group, disk, config.retention, &peers);
         tasks.spawn(working);
@@ -110,6 +113,6 @@ impl Server {
         let serving = OnceLock::new();
         let server = Arc::new(Self { address, folder, peers, member, mirror, proposer, serving });
         tasks.spawn(server.clone().remember_roster());
-        Ok(server)
+        server
     }
 }

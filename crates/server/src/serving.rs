@@ -24,6 +24,7 @@ use crate::replicas::live::{Catalog, Network};
 use crate::replicas::{Ports, Replicas, Threads};
 
 /// What those parts are given.
+#[derive(Clone)]
 pub(crate) struct Context {
     /// This server and this run of it.
     pub me: Receipt,
