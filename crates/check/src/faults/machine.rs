@@ -102,7 +102,7 @@ impl Machine {
         platter::copy_folder(&self.platter.data, &self.dir.join("backup"))
     }
 
-    /// Puts the last copy in place of the stopped server's disk.
+    /// Puts the last copy in place of the stopped server's disk, as restoring an image would.
     pub fn roll_back(&self) -> io::Result<()> {
         platter::copy_folder(&self.dir.join("backup"), &self.platter.data)?;
         self.platter.settle()

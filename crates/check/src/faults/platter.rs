@@ -1,8 +1,9 @@
 //! What a server's disk would hold if the power went now. `shim.c` writes it, and explains it.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -34,7 +35,6 @@ impl Platter {
     pub fn lose_power(&self) -> io::Result<()> {
         if self.data.exists() {
             let root = key(&self.data)?;
-            remove(&self.data)?;
             self.restore(&root, &self.data)?;
         }
         self.settle()
@@ -58,10 +58,11 @@ impl Platter {
         if key.starts_with('f') {
             return if copy.exists() { copy_file(&copy, path) } else { fs::write(path, []) };
         }
-        fs::create_dir(path)?;
-        fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
         let names = if copy.exists() { fs::read_to_string(copy)? } else { String::new() };
         let mut children = names.lines().filter_map(|line| line.split_once(' '));
+        clear(path, |folder| {
+            children.clone().any(|(key, name)| key.starts_with('d') && name == folder)
+        })?;
         children.try_for_each(|(key, name)| self.restore(key, &path.join(name)))
     }
 }
@@ -90,11 +91,20 @@ pub fn remove(dir: &Path) -> io::Result<()> {
     }
 }
 
-/// Replaces the folder `to` by a copy of `from`.
+/// Makes a folder that is empty but for the folders to `keep`. Those, like itself, keep their inodes,
+/// as they would on a real disk, so that a server cannot tell by them that anything has happened.
+fn clear(dir: &Path, keep: impl Fn(&OsStr) -> bool) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    entries(dir)?.iter().try_for_each(|entry| match entry.path() {
+        path if !path.is_dir() => fs::remove_file(path),
+        _ if keep(&entry.file_name()) => Ok(()),
+        path => remove(&path),
+    })
+}
+
+/// Gives the folder `to` the contents of `from`, and no others.
 pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
-    remove(to)?;
-    fs::create_dir(to)?;
-    fs::set_permissions(to, fs::metadata(from)?.permissions())?;
+    clear(to, |folder| from.join(folder).is_dir())?;
     entries(from)?.iter().try_for_each(|entry| {
         let (from, to) = (entry.path(), to.join(entry.file_name()));
         if from.is_dir() { copy_folder(&from, &to) } else { copy_file(&from, &to) }
