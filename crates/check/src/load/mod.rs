@@ -5,6 +5,7 @@
 //! protect them from a replica that has forgotten. A few hot rows are read and rewritten all the time.
 
 mod nodes;
+mod prober;
 mod reader;
 mod recorder;
 mod writer;
@@ -103,6 +104,7 @@ pub fn run(
         for reader in readers {
             threads.spawn(move || reader.run());
         }
+        threads.spawn(|| prober::run(load));
         meanwhile();
         load.stopping.store(true, Ordering::Relaxed);
     });

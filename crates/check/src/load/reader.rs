@@ -33,7 +33,7 @@ pub struct Reader<'a> {
 }
 
 /// What `sample` or `features` returned.
-enum Reply {
+pub enum Reply {
     Batch(Batch),
     Rows(Rows),
 }
@@ -133,7 +133,7 @@ fn ask(client: &Client, at: At, question: &Question) -> Result<Reply, Error> {
 }
 
 impl Reply {
-    fn summary(&self, question: &Question) -> Answer {
+    pub fn summary(&self, question: &Question) -> Answer {
         let (epoch, lag, stats, parts) = match self {
             Self::Batch(batch) => (
                 batch.epoch,

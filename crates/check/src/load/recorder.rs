@@ -84,6 +84,10 @@ impl Recorder {
         self.acknowledged.load(Relaxed)
     }
 
+    pub(super) fn service(&self) -> Option<Service> {
+        self.phases.lock().last().map(|phase| phase.service.clone())
+    }
+
     pub(super) fn avoided(&self) -> Vec<PartitionId> {
         self.avoided.lock().clone()
     }

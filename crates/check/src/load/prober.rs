@@ -1,0 +1,49 @@
+//! The thread that springs traps.
+//!
+//! A replica that answers from a forgetful disk can fool only a client that has seen nothing newer, and
+//! only until the epoch that it remembers has expired. Ordinary readers spend that time waiting out
+//! their deadlines. This one is a new client for each call, asks only the partitions at risk, and
+//! gives up at once.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use shoal_client::{Call, Client, Options};
+
+use super::reader::Reply;
+use super::{Load, NO_CACHE};
+use crate::record::{At, Question, Read, Service};
+
+const TIMEOUT: Duration = Duration::from_millis(400);
+const PAUSE: Duration = Duration::from_millis(20);
+
+pub fn run(load: &Load) {
+    let (import, mut turn) = (load.nodes.import, 0);
+    while load.is_running() {
+        sleep(PAUSE);
+        let Some(Service::Forgetful(at_risk)) = load.recorder.service() else { continue };
+        turn += 1;
+        let partition = at_risk.get(turn % at_risk.len().max(1));
+        let within = |id: &&i64| {
+            [import.owner_of(**id), import.shard_of(**id)].iter().all(|p| Some(p) == partition)
+        };
+        if let Some(&id) = import.owners.keys().find(within) {
+            probe(load, id);
+        }
+    }
+}
+
+fn probe(load: &Load, id: i64) {
+    let question = Question { seeds: vec![id], fanouts: Vec::new(), seed: 0, features: true };
+    let options = Options {
+        timeout: TIMEOUT,
+        cache_bytes: Some(NO_CACHE),
+        same_host: false,
+        ..Options::default()
+    };
+    let (call, rows) = load.recorder.time(load.recorder.next_client(), 2 * TIMEOUT, || {
+        Client::connect(load.address, options)?.features(&[id], &Call::default())
+    });
+    let outcome = rows.map(|rows| Reply::Rows(rows).summary(&question)).map_err(Into::into);
+    load.recorder.read(Read { call, same_host: false, at: At::Newest, question, outcome });
+}
