@@ -12,7 +12,7 @@ DYLIB := $(if $(filter Darwin,$(shell uname)),dylib,so)
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel simulate simulate-writes model-check lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel simulate simulate-writes model-check faults planted soak lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -48,6 +48,19 @@ simulate: ## Put the catalog's Raft group through 10,000 simulated storms, or SE
 	SHOAL_SEEDS=$(SEEDS) RUSTFLAGS="--cfg tokio_unstable" \
 		cargo test --package shoal-replication --test simulation --target-dir target/simulate \
 		-- storm --nocapture
+
+# A cluster under this load wants about four cores to keep its time limits.
+JOBS ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 3) / 4)))
+faults: ## Inflict 700 faults on 50 real clusters, JOBS at a time, and check every promise
+	cargo run --profile $(PROFILE) --package shoal-cli -- check --seeds 50 --faults 14 --servers 5,3,5,7 \
+		--jobs $(JOBS) --json benchmarks/faults/one-machine.json
+
+planted: ## Plant ten bugs, one at a time, and demand that `shoal check` catches each
+	crates/check/planted/run
+
+soak: ## Write to graph M for 30 minutes. Needs 25 GB of memory and 40 GB under target/
+	cargo build --release --package shoal-cli --package shoal-check --bin shoal --example soak
+	target/release/examples/soak target/release/shoal target/soak benchmarks/soak 30m
 
 model-check: ## Explore larger models of a member's return and of store-then-commit than `test` does
 	cargo test --package shoal-replication --test return_model -- --ignored --nocapture

@@ -43,6 +43,20 @@ fn one_working_disk_of_three_acknowledges_nothing() {
 }
 
 #[test]
+fn a_server_that_starts_on_a_failing_disk_waits_for_it() {
+    let mut service = Service::start(1);
+    service.write(&service.client(), service.nth_write(0));
+    service.machines[0].set(Switches { fsync_fails: true, ..Switches::default() }).unwrap();
+    service.cluster.restart(0).unwrap();
+    eventually("it says so", || {
+        service.cluster.servers()[0].log_tail().contains("waiting for the disk")
+    });
+    service.machines[0].set(Switches::default()).unwrap();
+    service.wait_until_healthy();
+    service.assert_nothing_is_lost(&service.client());
+}
+
+#[test]
 fn reads_and_writes_go_on_with_any_one_server_down_and_it_catches_up() {
     let mut service = Service::start(5);
     let client = service.client();
