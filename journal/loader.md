@@ -1,0 +1,67 @@
+# The loader: fetching ahead without going back
+
+A loader keeps several batches in flight, and must hand them over in order, none from an older epoch
+than the one before. Each call chooses its epoch from what the servers tell it in its first round, so two
+calls begun a moment apart can choose in the wrong order.
+
+## Three ways to keep the order, all built
+
+The measure is the share of batches fetched twice (`stats["refetches"]`): 100,000 nodes on five servers,
+batches of 256 seeds, a loop that takes them as fast as they come, and four writers that make a new epoch
+about as often as a batch is drawn. The machine was badly overloaded, which makes races common, so these
+are counts and not timings. 391 or 782 batches each.
+
+| batches in flight | 2 | 4 | 8 |
+| --- | --- | --- | --- |
+| 1. fetch a late batch again, at the newest epoch | 2.0% | 91% | 98% |
+| 2. fetch it again at the epoch of the one before | 1.5% | 5.8% | 8.4% |
+| 3. the same, and calls agree on their epochs as they choose | 0 | 0 | 0 |
+
+The first (commit a6ba5d9) rested on the guess that an inversion is rare and costs one batch. It is rare, but
+it does not cost one batch: the batch fetched again is newer than all that wait behind it, so each of those
+is fetched again too, and the loader never recovers. Every answer was right; only the counter showed it.
+Commit 77b4fec replaced it with the second, and f6d8187 added the third: a call moves its choice to lie
+between those of its neighbors, under a lock that is held for a look-up. The second remains underneath,
+since a fault can still push a call back to an older epoch. A test now bounds the counter.
+
+Only reasoned about:
+
+- *Choose the epoch in a call of its own, then read exactly it.* One more round trip a batch, and a batch
+  could no longer settle for an older epoch when the newest turns out not to be held widely enough.
+- *Each call waits until the one before has chosen.* One stalled call would then use up the deadlines of
+  all behind it.
+- *Hand batches over in the order of their epochs.* Then a place in a pass would not be one number.
+
+## A batch grows old in the queue
+
+`lag` is as of hand-over. Fetching again every batch that had waited over 5 s would make a slow trainer
+wait for each batch, which is what a loader is there to prevent. So such a batch is handed over with a
+`LagWarning`, and only one over the user's own `max_lag` is fetched again: failing there would blame the
+cluster for the loader's queue.
+
+## What is in Rust and what in Python
+
+Rust has the threads, one for each batch in flight, so memory is bounded by `prefetch` and a lost majority
+fails every waiting batch within one deadline. Python decides which seeds make a batch, as a pure function
+of the arguments and the pass. So the whole state is two numbers, and an error, Ctrl-C, a `fork` and
+`load_state_dict` are all mended by starting to fetch from them again.
+
+Worker processes, as in PyTorch, were not built: they would copy each 90 MB batch once more, to escape a GIL
+that the client does not hold. Nor does a loader fetch across the end of a pass, which would save one batch's
+wait a pass and break the rule that a pass starts from what `graph` has seen.
+
+## Ranks fail together
+
+Ranks meet a lost majority at different steps, because each holds a few batches already. One that still
+has a batch would enter the gradient's all-reduce and get a transport error from its departed peer, or wait,
+in place of our error. A collective inside the loader would hang every script that evaluates on rank 0
+alone. So it is a visible wrapper, `in_step`.
+
+## The epoch through PyG's interfaces
+
+PyG's loaders call the sampler and then the feature store, perhaps in another process, and pass only the
+tensor of node ids between them. Binding both to one snapshot would stop the graph from being live, and
+expire after ten minutes. A "last epoch" kept in the store is wrong as soon as there are workers. So the
+tensor carries the epoch as an attribute, which the sampler's output restores after pickling. That leans
+on PyG passing the same tensor along; if it ever stops, the store raises an error, since it is asked
+for `epoch` too, and does not quietly read the newest rows.
