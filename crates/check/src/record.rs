@@ -33,6 +33,8 @@ pub struct Record {
     pub phases: Vec<Phase>,
     /// What went wrong with the servers, as seen from outside them.
     pub incidents: Vec<Incident>,
+    /// The most by which a sleeping thread of the recorder woke late: how busy its machine was.
+    pub own_delay: Duration,
     /// Every read.
     pub reads: Vec<Read>,
     /// Every write.

@@ -123,6 +123,7 @@ impl fmt::Display for Report {
             "{} calls had to fail for want of a majority, and did.",
             figures.calls_rightly_refused
         )?;
+        writeln!(f, "This machine held the checker up for at most {:.2} s.", figures.own_delay_s)?;
         write!(
             f,
             "With at most one server faulty: longest read {:.2} s, longest write stall {:.2} s, \

@@ -48,6 +48,7 @@ fn honest() -> Record {
         faults: Vec::new(),
         phases: vec![Phase { began: seconds(0), name: "calm".into(), service: Service::Full }],
         incidents: Vec::new(),
+        own_delay: Duration::ZERO,
         reads: Vec::new(),
         writes: vec![write(1), write(2)],
     };

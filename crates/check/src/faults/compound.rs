@@ -118,7 +118,7 @@ impl Rig<'_> {
     pub(super) fn catalog_trap(&mut self) -> anyhow::Result<()> {
         let mut members = self.status.members.clone();
         members.shuffle(&mut self.random);
-        let (ignorant, majority) = members.split_at(members.len() / 2);
+        let (ignorant, majority) = members.split_at((members.len() - 1) / 2);
         self.trap(ignorant, majority[0], &majority[1..])
     }
 

@@ -89,6 +89,8 @@ pub struct Figures {
     pub longest_write_stall_s: f64,
     /// With at most one server faulty, the greatest lag.
     pub greatest_lag_s: f64,
+    /// The longest that the checker itself was kept waiting for a core. It excuses nothing.
+    pub own_delay_s: f64,
 }
 
 /// What [`judge`] found.
@@ -122,6 +124,7 @@ pub fn judge(record: &Record, slack: Duration) -> anyhow::Result<Verdict> {
     for incident in &record.incidents {
         case.report(Promise::Healing, incident.at, incident.what.clone());
     }
+    case.verdict.figures.own_delay_s = record.own_delay.as_secs_f64();
     order::check(&mut case);
     let oracle = answers::oracle(&mut case)?;
     answers::check(&mut case, &oracle);
@@ -142,6 +145,7 @@ impl Figures {
         raise(&mut self.longest_read_s, other.longest_read_s);
         raise(&mut self.longest_write_stall_s, other.longest_write_stall_s);
         raise(&mut self.greatest_lag_s, other.greatest_lag_s);
+        raise(&mut self.own_delay_s, other.own_delay_s);
     }
 }
 

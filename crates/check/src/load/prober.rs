@@ -5,7 +5,6 @@
 //! their deadlines. This one is a new client for each call, asks only the partitions at risk, and
 //! gives up at once.
 
-use std::thread::sleep;
 use std::time::Duration;
 
 use shoal_client::{Call, Client, Options};
@@ -20,7 +19,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 pub fn run(load: &Load) {
     let (import, mut turn) = (load.nodes.import, 0);
     while load.is_running() {
-        sleep(PAUSE);
+        load.recorder.sleep(PAUSE);
         let Some(Service::Forgetful(at_risk)) = load.recorder.service() else { continue };
         turn += 1;
         let partition = at_risk.get(turn % at_risk.len().max(1));

@@ -15,6 +15,7 @@ pub struct Recorder {
     incidents: Mutex<Vec<Incident>>,
     reads: Mutex<Vec<Read>>,
     writes: Mutex<Vec<Write>>,
+    own_delay: Mutex<Duration>,
     clients: AtomicUsize,
     acknowledged: AtomicUsize,
     avoided: Mutex<Vec<PartitionId>>,
@@ -31,6 +32,7 @@ impl Recorder {
             incidents: Mutex::default(),
             reads: Mutex::default(),
             writes: Mutex::default(),
+            own_delay: Mutex::default(),
             clients: AtomicUsize::default(),
             acknowledged: AtomicUsize::default(),
             avoided: Mutex::default(),
@@ -46,6 +48,7 @@ impl Recorder {
             faults: self.faults.into_inner(),
             phases: self.phases.into_inner(),
             incidents: self.incidents.into_inner(),
+            own_delay: self.own_delay.into_inner(),
             reads: self.reads.into_inner(),
             writes: self.writes.into_inner(),
         }
@@ -110,6 +113,14 @@ impl Recorder {
         let began = self.began.elapsed();
         let result = call();
         (Call { client, began, ended: self.began.elapsed(), timeout }, result)
+    }
+
+    /// Sleeps, and notes by how much it overslept.
+    pub(super) fn sleep(&self, pause: Duration) {
+        let due = Instant::now() + pause;
+        std::thread::sleep(pause);
+        let (late, mut worst) = (due.elapsed(), self.own_delay.lock());
+        *worst = late.max(*worst);
     }
 
     pub(super) fn read(&self, read: Read) {
