@@ -27,9 +27,10 @@ opening fsyncs the folder before it sweeps.
 ## Old rows, and a wrong guess about memory
 
 Written rows stay in the file of their checkpoint, and a fold copies out the living rows of files that are under half
-alive. We assumed that old versions would then take disk but no memory, as nothing reads them. But a server's
-resident size on M grew from 12.9 to 15.8 GB in two minutes. Every file of the last ten minutes holds a few rows that
-are still current, and reading one keeps a whole huge page in use.
+alive. We assumed that old versions would then take disk but no memory, as nothing reads them. But the servers'
+resident size on M grew from 12.9 to 15.8 GB in two minutes. That much is the new entries and rows themselves, in 24
+replicas, but it led us to run longer, and the growth did not stop at what was current. Every file of the last ten
+minutes holds a few rows that are still current, and reading one keeps a whole huge page in use.
 
 Now current rows leave a file as soon as they are under half of it, and a fold maps what stays afresh. The first way
 is in 8fa7e1d and the second in a077b36. One of M's partitions through thirty minutes of its writes, with ten minutes
@@ -48,5 +49,5 @@ misses it before the next. On disk it ends at 1.8 GB. Applying took 12 s of CPU 
 **The miss.** The excess is rows. This load rewrites 2.4 times all rows in ten minutes, so within minutes a replica holds
 the imported rows, most of them dead, a current copy, and the versions since the last fold. All three are mapped files
 that the kernel can take back; anonymous memory stayed between 80 and 320 MB. Closing the gap means rewriting imported
-rows in place of the dead ones, or folding twice as often, and either about doubles the disk writes. A replica that
-was only imported takes 324 MB of the 400 allowed, by the sizes of its files.
+rows in place of the dead ones, or folding twice as often, and we estimate that either doubles the disk writes. A replica that
+was only imported takes 308 MB of the 400 allowed, by the sizes of its files.
