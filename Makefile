@@ -22,6 +22,7 @@ build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .ve
 
 demo: build ## Start five servers, stream writes, feed Python trainers, and check every batch
 	$(BIN)/shoal bench --size S --label demo --python $(BIN)/python --phases throughput,waits --duration 10s
+	@echo; echo "The servers and their data are gone. To train on a graph of your own: docs/guide.md"
 
 test: test-rust test-python ## Run every test
 

@@ -5,7 +5,7 @@ set -euo pipefail
 example=$(dirname "$0")/../../examples/fraud
 port=${PORT:-7400}
 dir=$(mktemp -d)
-trap 'shoal down --dir "$dir/cluster" >/dev/null; rm -rf "$dir"' EXIT
+trap 'shoal down --dir "$dir/cluster" &>/dev/null || true; rm -rf "$dir"' EXIT
 where=(--cluster "127.0.0.1:$port,127.0.0.1:$((port + 1))" --data "$dir")
 
 for seed in 0 1 2; do

@@ -1,7 +1,7 @@
 """Runs the reference workload once, with Rust or Python trainers, and prints one line of JSON.
 
 In the `waits` phase a trainer wants a batch at a fixed period, longer than a batch takes: that is a
-trainer with a slow step. `waiting_share` is the part of that phase that the worst one spent waiting.
+trainer with a slow step. `waiting_share` is the part of that phase that the worst one waited.
 Other arguments go to `shoal bench`.
 """
 

@@ -101,13 +101,13 @@ def fanouts(value: Any) -> list[int]:
     return [integer("a fanout (-1 for all)", fanout, -1, MAX_INT32) for fanout in value]
 
 
-def seconds(name: str, value: Any) -> float | None:
+def seconds(name: str, value: Any, *, zero: bool = False) -> float | None:
     """A length of time, if one was given."""
     if value is None:
         return None
     if isinstance(value, bool) or not isinstance(value, numbers.Real):
         raise InvalidArgument(f"{name} must be a number of seconds, not {value!r}")
-    if math.isnan(value) or value <= 0:
+    if math.isnan(value) or value < 0 or (value == 0 and not zero):
         raise InvalidArgument(f"{name} must be more than 0 seconds, not {value!r}")
     return min(float(value), MAX_SECONDS)
 

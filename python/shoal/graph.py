@@ -20,6 +20,7 @@ from .errors import InvalidArgument, LagWarning
 from .results import Ack, Batch, Rows
 
 LAG_WARNING_SECONDS = 5.0
+SAMPLER = "floyd-mix-1"
 
 
 def connect(
@@ -57,7 +58,7 @@ def connect(
         "timeout": _checks.seconds("timeout", timeout),
         "cache_bytes": None if cache_bytes is None else _checks.integer("cache_bytes", cache_bytes),
         "share_cache": _checks.flag("share_cache", share_cache),
-        "max_lag": _checks.seconds("max_lag", max_lag),
+        "max_lag": _checks.seconds("max_lag", max_lag, zero=True),
         "token": None if token is None else _checks.text("token", token),
         "tls_ca": None if tls_ca is None else _checks.text("tls_ca", tls_ca),
         "same_host": _checks.flag("same_host", same_host),
@@ -82,6 +83,7 @@ class Reader:
         seed: int | None = None,
         *,
         features: bool = True,
+        sampler: str = SAMPLER,
         timeout: float | None = None,
     ) -> Batch:
         """Draws a batch, all of it at one epoch.
@@ -91,8 +93,11 @@ class Reader:
             fanouts: How many neighbors each node draws at each hop; -1 for all.
             seed: Fixes the draw. Random if left out; the batch says which it was.
             features: False leaves `x` out.
+            sampler: The name of the draw, which never changes its meaning. There is one so far.
             timeout: Seconds, in place of the connection's.
         """
+        if _checks.text("sampler", sampler) != SAMPLER:
+            raise InvalidArgument(f"there is no sampler {sampler!r}: the only one is {SAMPLER!r}")
         fields = self._source.sample(
             _checks.ids("seeds", seeds).tobytes(),
             _checks.fanouts(fanouts),

@@ -29,6 +29,8 @@ WRONG = [
     ("hops", lambda g: g.sample([1], [1] * 1000)),
     ("seed must", lambda g: g.sample([1], [1], seed=-1)),
     ("seed must", lambda g: g.sample([1], [1], seed=2**64)),
+    ("floyd-mix-1", lambda g: g.sample([1], [1], sampler="labor")),
+    ("max_lag must", lambda g: shoal.connect("a:1", max_lag=-1)),
     ("features must", lambda g: g.sample([1], [1], features="no")),
     ("timeout must", lambda g: g.features([1], timeout=0)),
     ("timeout must", lambda g: g.features([1], timeout=float("nan"))),

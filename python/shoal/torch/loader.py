@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 import torch.distributed as dist
 from numpy.typing import ArrayLike
@@ -161,6 +162,6 @@ def _place_among_ranks(rank: int | None, world_size: int | None) -> tuple[int, i
 
 def _labels_tensor(labels: Any) -> torch.Tensor:
     try:
-        return torch.as_tensor(labels)
+        return labels if isinstance(labels, torch.Tensor) else torch.from_numpy(np.array(labels))
     except (TypeError, ValueError, RuntimeError) as error:
         raise InvalidArgument(f"labels must be a tensor or an array of numbers: {error}") from None
