@@ -44,6 +44,7 @@ impl Client {
             tls_ca: settings.tls_ca,
             same_host: settings.same_host,
             share_cache: settings.share_cache,
+            ..Options::default()
         };
         call(py, None, |call| {
             shoal_client::Client::connect_with(&settings.addresses, options, call)
