@@ -12,7 +12,7 @@ DYLIB := $(if $(filter Darwin,$(shell uname)),dylib,so)
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel simulate simulate-writes model-check faults planted soak lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-writes model-check faults planted soak lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -36,6 +36,10 @@ simulate-writes: ## Simulate 10,000 runs of the write path under faults
 
 test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8
+
+test-alerts: ## Raise the alerts in a real Prometheus, which must be installed
+	promtool test rules deploy/alerts.test.yml
+	cargo test --test operations -- --ignored
 
 test-wheel: wheel .venv/.test .venv/.torch ## Follow the guide with the wheel alone installed
 	$(PYTHON) -m venv --clear target/wheel-venv

@@ -10,6 +10,12 @@ use shoal_protocol::Dialer;
 
 const WATCH_EVERY: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+const HEADINGS: [&str; 11] = [
+    "server", "address", "state", "standing", "catalog", "replicas", "cores", "reads/s", "memory",
+    "disk", "free",
+];
+/// So many columns hold words, and the rest numbers.
+const WORDS: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -77,27 +83,24 @@ fn describe(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
         writeln!(text, "pin       {name:?} at epoch {epoch}")?;
     }
 
-    let width = status.servers.iter().map(|server| server.address.len()).max().unwrap_or(0);
-    let mut row = |[id, address, state, standing, seat, replicas, memory, disk, free]: [&str;
-                       9]| {
-        writeln!(
-            text,
-            "{id:>6}  {address:width$}  {state:8}  {standing:8}  {seat:7}  {replicas:>8}  {memory:>11}  {disk:>11}  {free:>11}"
-        )
-    };
-    row([
-        "\nserver", "address", "state", "standing", "catalog", "replicas", "memory", "disk", "free",
-    ])?;
-    for server in &status.servers {
-        row(cells(server, status).each_ref().map(String::as_str))?;
+    let rows = status.servers.iter().map(|server| cells(server, status));
+    let rows = Vec::from_iter([HEADINGS.map(String::from)].into_iter().chain(rows));
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    for row in &rows {
+        let pad = |(column, cell): (usize, &String)| match width(column) {
+            width if column < WORDS => format!("{cell:<width$}"),
+            width => format!("{cell:>width$}"),
+        };
+        write!(text, "\n{}", Vec::from_iter(row.iter().enumerate().map(pad)).join("  "))?;
     }
+    text.push('\n');
     for problem in &status.problems {
         write!(text, "\n- {problem}")?;
     }
     Ok(if status.problems.is_empty() { text } else { text + "\n" })
 }
 
-fn cells(server: &ServerStatus, status: &ClusterStatus) -> [String; 9] {
+fn cells(server: &ServerStatus, status: &ClusterStatus) -> [String; HEADINGS.len()] {
     let seat = match server.id {
         id if status.catalog.leader == Some(id) => "leader",
         id if status.catalog.members.contains(&id) => "member",
@@ -111,6 +114,8 @@ fn cells(server: &ServerStatus, status: &ClusterStatus) -> [String; 9] {
         word(&server.standing),
         seat.to_owned(),
         server.replicas.to_string(),
+        format!("{:.1}", server.cores_busy),
+        format!("{:.0}", server.reads_per_s),
         bytes(server.memory_bytes),
         bytes(server.disk_bytes),
         bytes(server.free_bytes),

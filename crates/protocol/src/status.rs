@@ -60,7 +60,11 @@ pub struct ServerStatus {
     pub standing: Standing,
     /// The replicas that it has or is building.
     pub replicas: usize,
-    /// What its replicas hold in memory, apart from mapped files.
+    /// Its CPU time over the last moments, in cores.
+    pub cores_busy: f64,
+    /// The readers' calls that it answered meanwhile.
+    pub reads_per_s: f64,
+    /// What its replicas need in memory, to answer without reading the disk.
     pub memory_bytes: u64,
     /// What its replicas hold on disk.
     pub disk_bytes: u64,

@@ -130,6 +130,14 @@ impl DataFolder {
         self.locked.sync_all()
     }
 
+    /// Finds out whether the disk takes a write, and leaves nothing behind.
+    pub fn try_write(&self) -> io::Result<()> {
+        let path = self.path.join("trial");
+        let mut file = File::create(&path)?;
+        let written = file.write_all(&[1; 4096]).and_then(|()| file.sync_data());
+        written.and(fs::remove_file(path))
+    }
+
     /// What is left on the folder's disk, or zero if that cannot be told.
     pub fn free_bytes(&self) -> u64 {
         rustix::fs::fstatvfs(&self.locked)

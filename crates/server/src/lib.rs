@@ -12,6 +12,7 @@ mod folder;
 pub mod gateway;
 mod joining;
 mod listener;
+mod monitoring;
 mod priority;
 pub mod reads;
 pub mod replicas;

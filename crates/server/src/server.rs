@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shoal_catalog::repair::SEATS;
 use shoal_protocol::Dialer;
 use shoal_replication::Folder;
@@ -11,6 +12,7 @@ use tokio::task::JoinSet;
 use crate::catalog::steward::Steward;
 use crate::catalog::{Feeder, Member, Mirror, Peers, Proposer};
 use crate::folder::{DataFolder, once_disk_works};
+use crate::monitoring::Vitals;
 use crate::serving::{Context, Serving};
 use crate::{Config, StartError, joining, listener};
 
@@ -26,6 +28,7 @@ pub(crate) struct Server {
     pub member: Member,
     pub mirror: Mirror,
     pub proposer: Proposer,
+    pub vitals: Mutex<Vitals>,
     /// Set once the catalog has let this process start.
     pub serving: OnceLock<Serving>,
 }
@@ -110,9 +113,11 @@ impl Server {
         tasks.spawn(steward.run());
 
         let proposer = Proposer::new(mirror.clone(), peers.clone());
-        let serving = OnceLock::new();
-        let server = Arc::new(Self { address, folder, peers, member, mirror, proposer, serving });
+        let (vitals, serving) = Default::default();
+        let server =
+            Arc::new(Self { address, folder, peers, member, mirror, proposer, vitals, serving });
         tasks.spawn(server.clone().remember_roster());
+        tasks.spawn(server.clone().take_vitals());
         server
     }
 }

@@ -34,6 +34,10 @@ pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
 
     let seats = survey.seats();
     for (id, report) in &survey.reports {
+        if let Some(trouble) = &report.vitals.disk_trouble {
+            let remedy = format!("free some space, or `shoal server drain {id}`");
+            problems.push(format!("server {id} cannot write to its disk ({trouble}): {remedy}"));
+        }
         match (seats.get(id), &report.waiting) {
             (Some(_), Some(why)) => problems.push(format!("server {id}: {why}")),
             (Some(false), None) if report.started => {

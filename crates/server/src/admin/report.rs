@@ -7,6 +7,7 @@ use shoal_graph::{Epoch, PartitionId};
 use shoal_replication::{Standing, Waiting};
 use tokio::time::{Instant, sleep};
 
+use crate::monitoring::Vitals;
 use crate::server::Server;
 
 /// How long a report waits for replicas to apply an epoch, so that a status counts the last write.
@@ -22,6 +23,7 @@ pub(crate) struct Report {
     pub seats: Option<Vec<(String, bool)>>,
     pub replicas: Vec<ReplicaReport>,
     pub free_bytes: u64,
+    pub vitals: Vitals,
 }
 
 /// One replica, or one that is being built.
@@ -58,6 +60,7 @@ impl Server {
             seats: (status.standing == Standing::Leader).then(|| seats.collect()),
             replicas: self.serving.get().map(|serving| serving.replicas()).unwrap_or_default(),
             free_bytes: self.folder.free_bytes(),
+            vitals: self.vitals.lock().clone(),
         }
     }
 
@@ -77,6 +80,9 @@ impl Server {
     /// Why it is too early to count on this server, and so to restart the next one.
     pub(crate) fn unreadiness(&self) -> Option<String> {
         let (state, report) = (self.mirror.state(), self.report());
+        if let Some(trouble) = &report.vitals.disk_trouble {
+            return Some(format!("the disk takes no writes: {trouble}"));
+        }
         let seated = self.mirror.seats().borrow().members.contains(&self.address);
         if let Some(why) = report.waiting.filter(|_| seated) {
             return Some(why);

@@ -73,11 +73,15 @@ impl Survey {
         let seats = self.seats();
         let serves = |replica: &ReplicaStatus| replica.state == ReplicaState::Serving;
         let replicas_well = partitions.iter().flat_map(|partition| &partition.replicas).all(serves);
+        let disks_well = self.reports.values().all(|report| report.vitals.disk_trouble.is_none());
         let mut status = ClusterStatus {
             epoch: state.newest(),
             nodes,
             edges,
-            healthy: self.majority && replicas_well && seats.values().all(|&well| well),
+            healthy: self.majority
+                && replicas_well
+                && disks_well
+                && seats.values().all(|&well| well),
             problems: Vec::new(),
             lag: self.lag.map(|lag| lag.as_secs_f64()),
             horizon: state.horizon,
@@ -135,6 +139,8 @@ impl Survey {
                 .get(&id)
                 .map_or(Standing::Serving, |server| server.standing),
             replicas: self.state.layout.held_by(id).count(),
+            cores_busy: report.map_or(0.0, |report| report.vitals.cores_busy),
+            reads_per_s: report.map_or(0.0, |report| report.vitals.reads_per_s),
             memory_bytes: sum(|replica| replica.memory_bytes),
             disk_bytes: sum(|replica| replica.disk_bytes),
             free_bytes: report.map_or(0, |report| report.free_bytes),

@@ -11,6 +11,7 @@ use shoal_protocol::reads::{self, Read, Refusal, Reply, Report, Work};
 
 use super::connection::KEPT_BYTES;
 use super::{At, Reads};
+use crate::monitoring::METERS;
 
 /// A replica that is further behind than this says so, and the client tries another.
 const EPOCH_WAIT: Duration = Duration::from_millis(250);
@@ -108,12 +109,14 @@ impl<'a> Call<'a> {
                 None => Some(Refusal::NotServing),
             };
             if let Some(refusal) = refusal {
+                METERS.refused(&refusal);
                 frames::put(&mut self.scratch.out, &Reply::Refused(partition, refusal), |_| ());
             }
         }
         let ours = map.schema.is_some_and(|schema| schema.graph == self.read.graph);
         let report = self.report(ours, counted.others);
         frames::put(&mut self.scratch.out, &Reply::Done(report), |_| ());
+        METERS.read(self.began.elapsed());
         flush(&mut self.scratch.out, stream)
     }
 
@@ -244,6 +247,7 @@ fn unknown(view: &View, nodes: &[Handle]) -> Refusal {
 }
 
 fn flush(out: &mut Vec<u8>, stream: &mut impl Write) -> io::Result<()> {
+    METERS.sent_bytes.inc_by(out.len() as u64);
     stream.write_all(out)?;
     out.clear();
     Ok(())

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::folder::Home;
 use crate::admin::ReplicaReport;
+use crate::monitoring::METERS;
 
 /// A checkpoint's files are kept this long after a peer last asked for them.
 const LOAN: Duration = Duration::from_secs(30);
@@ -112,6 +113,7 @@ impl Slot {
     pub fn condemn(&self, replica: &Arc<Replica>, problem: &dyn std::fmt::Display) {
         if self.tenant.lock().take_if(|tenant| Arc::ptr_eq(&tenant.replica, replica)).is_some() {
             tracing::error!(partition = %self.partition, %problem, "repairing a damaged replica");
+            METERS.damaged_replicas.inc();
             self.loans.lock().clear();
             self.vacated.notify_one();
             self.wake_readers();

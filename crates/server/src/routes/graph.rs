@@ -9,16 +9,21 @@ use shoal_protocol::proto::{
     PinReply, PinRequest, ResolveReply, ResolveRequest, UnpinReply, UnpinRequest, WriteReply,
     WriteRequest,
 };
+use tokio::time::Instant;
 use tonic::{Request, Response, Status};
 
 use super::deadline;
+use crate::monitoring::METERS;
 use crate::server::Server;
 
 #[tonic::async_trait]
 impl Graph for Server {
     async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
-        let deadline = deadline(&request);
-        Ok(Response::new(self.started()?.write(request.into_inner(), deadline).await?))
+        let (began, deadline, write) = (Instant::now(), deadline(&request), request.into_inner());
+        let edges = write.src.len();
+        let answer = self.started()?.write(write, deadline).await;
+        METERS.wrote(&answer, edges, began.elapsed());
+        Ok(Response::new(answer?))
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {

@@ -1,0 +1,197 @@
+//! What an operator relies on: restarts that nobody notices, and metrics and alerts that tell the truth.
+
+#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use common::*;
+use shoal_check::Switches;
+use shoal_client::{Options, Sample};
+use shoal_local::{Port, http_get};
+use tempfile::TempDir;
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+fn read(path: &str) -> String {
+    fs::read_to_string(format!("{ROOT}/{path}")).unwrap()
+}
+
+fn metrics(service: &Service, server: usize) -> String {
+    http_get(&service.cluster.servers()[server].address, "/metrics").unwrap().1
+}
+
+/// The sum over all servers of the series whose lines begin like this.
+fn total(service: &Service, series: &str) -> f64 {
+    let pages = Vec::from_iter((0..service.cluster.servers().len()).map(|id| metrics(service, id)));
+    let lines = pages.iter().flat_map(|page| page.lines()).filter(|line| line.starts_with(series));
+    lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
+}
+
+/// Every word of `text` that is a metric's name, without the endings that the page adds.
+fn names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|c: char| !c.is_ascii_lowercase() && c != '_');
+    let stem = |name| {
+        ["_total", "_bucket", "_sum", "_count"].into_iter().fold(name, str::trim_end_matches)
+    };
+    words.filter(|word| word.starts_with("shoal_")).map(stem).collect()
+}
+
+/// Says when it is dropped, which a panic does too.
+struct Raise<'a>(&'a AtomicBool);
+
+impl Drop for Raise<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn a_rolling_restart_fails_no_batch_and_no_write() {
+    let mut service = Service::start(5);
+    let (seeds, writer, done) =
+        (service.graph.ids[..50].to_vec(), service.client(), AtomicBool::new(false));
+    let sample = Sample { seeds: &seeds, fanouts: &[5, 5], seed: 1, features: true };
+    let readers = [true, false]
+        .map(|same_host| service.client_with(Options { same_host, ..Options::default() }));
+    let batches = std::thread::scope(|threads| {
+        let readers = readers.each_ref().map(|reader| {
+            threads.spawn(|| {
+                let turns = (0..).take_while(|_| !done.load(Ordering::Relaxed));
+                let batches = turns.map(|_: u32| reader.sample(&sample, &CALL).unwrap());
+                let mut seen =
+                    Vec::from_iter(batches.map(|batch| (batch.epoch, digest_of(&batch))));
+                seen.dedup();
+                seen
+            })
+        });
+        let stop = Raise(&done);
+        for server in 0..5 {
+            assert!(service.cluster.terminate(server).unwrap().success());
+            service.write(&writer, service.nth_write(2 * server));
+            service.cluster.restart(server).unwrap();
+            service.write(&writer, service.nth_write(2 * server + 1));
+            service.wait_until_healthy();
+        }
+        drop(stop);
+        readers.map(|reader| reader.join().unwrap())
+    });
+    let oracle = service.oracle();
+    assert!(batches.iter().all(|epochs| epochs.len() >= 5), "a reader stood still");
+    for (epoch, digest) in batches.into_iter().flatten() {
+        assert_eq!(digest, oracle.sample(epoch.0, &seeds, sample.fanouts, 1).unwrap().digest());
+    }
+}
+
+#[test]
+fn metrics_count_what_clients_did_and_are_all_documented() {
+    let service = Service::start(3);
+    let client = service.client_with(Options { same_host: false, ..Options::default() });
+    let write = service.nth_write(0);
+    service.write(&client, write.clone());
+    let to_nowhere =
+        shoal_check::record::Contents { src: vec![5], dst: vec![6], ..Default::default() };
+    send(&client, &to_nowhere, "to nowhere", &CALL).unwrap_err();
+    service.assert_nothing_is_lost(&client);
+
+    // A slow call is sent to a second server too, and may be counted by both.
+    assert!(total(&service, r#"shoal_writes_total{outcome="acknowledged"}"#) >= 1.0);
+    assert!(total(&service, r#"shoal_writes_total{outcome="invalid"}"#) >= 1.0);
+    assert!(total(&service, "shoal_written_edges_total") >= write.src.len() as f64);
+    assert!(total(&service, "shoal_sent_bytes_total") >= (1000 * ROW_BYTES) as f64);
+    assert!(total(&service, "shoal_read_calls_total") >= 2.0);
+    assert_eq!(total(&service, "shoal_replica_serving{"), 9.0);
+    assert_eq!(total(&service, "shoal_damaged_replicas_total"), 0.0);
+
+    let page = metrics(&service, 0);
+    assert_eq!(names(&page), names(&read("docs/monitoring.md")));
+    assert!(names(&read("deploy/alerts.yml")).is_subset(&names(&page)));
+}
+
+#[test]
+fn a_full_disk_shows_even_on_an_idle_server_without_a_seat() {
+    let service = Service::start(6);
+    service.machines[5].set(Switches { disk_full: true, ..Switches::default() }).unwrap();
+    eventually("the disk is missed", || total(&service, "shoal_disk_failing") == 1.0);
+    let status = service.status().unwrap();
+    let named = |problem: &String| problem.starts_with("server 5") && problem.contains("No space");
+    assert!(!status.healthy && status.problems.iter().any(named), "{status:?}");
+    service.machines[5].set(Switches::default()).unwrap();
+    service.wait_until_healthy();
+}
+
+/// A real Prometheus, on the configuration and the rules that are shipped.
+struct Prometheus {
+    process: Child,
+    port: Port,
+    _dir: TempDir,
+}
+
+impl Prometheus {
+    fn watching(addresses: &str) -> Self {
+        let (dir, port) = (TempDir::new().unwrap(), Port::reserve(1).unwrap().remove(0));
+        let config = read("deploy/prometheus.yml")
+            .replace("graph1:7400, graph2:7400, graph3:7400", addresses);
+        fs::write(dir.path().join("prometheus.yml"), config).unwrap();
+        fs::write(dir.path().join("alerts.yml"), read("deploy/alerts.yml")).unwrap();
+        let process = Command::new("prometheus")
+            .args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"])
+            .arg(format!("--web.listen-address={}", port.address()))
+            .current_dir(&dir)
+            .stderr(Stdio::null())
+            .spawn();
+        Self { process: process.expect("prometheus is installed"), port, _dir: dir }
+    }
+
+    /// The values of one label among the series that a query gives.
+    fn query(&self, query: &str, label: &str) -> BTreeSet<String> {
+        let query: String = query.bytes().map(|byte| format!("%{byte:02x}")).collect();
+        let reply = http_get(&self.port.address(), &format!("/api/v1/query?query={query}"));
+        let reply: serde_json::Value =
+            serde_json::from_str(&reply.unwrap_or_default().1).unwrap_or_default();
+        let series = reply["data"]["result"].as_array().into_iter().flatten();
+        series.map(|series| series["metric"][label].as_str().unwrap().to_owned()).collect()
+    }
+
+    fn wait_until_firing(&self, alerts: &[&str]) {
+        let firing = || self.query(r#"ALERTS{alertstate="firing"}"#, "alertname");
+        eventually(&format!("just {alerts:?} fire"), || firing().iter().eq(alerts));
+    }
+}
+
+impl Drop for Prometheus {
+    fn drop(&mut self) {
+        self.process.kill().and_then(|()| self.process.wait()).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "needs Prometheus, and two minutes: make test-alerts"]
+fn prometheus_raises_alerts_for_a_dead_server_and_for_lag_and_drops_them_again() {
+    let mut service = Service::start(3);
+    let prometheus = Prometheus::watching(service.cluster.address());
+    eventually("all are scraped", || prometheus.query("shoal_ready == 1", "instance").len() == 3);
+    assert!(prometheus.query("ALERTS", "alertname").is_empty());
+
+    service.cluster.kill(0);
+    prometheus.wait_until_firing(&["ShoalServerDown"]);
+    let dead = prometheus.query(r#"ALERTS{alertname="ShoalServerDown"}"#, "instance");
+    assert!(dead.iter().eq([&service.cluster.servers()[0].address]));
+
+    service.cluster.kill(1);
+    prometheus.wait_until_firing(&[
+        "ShoalCatalogUnavailable",
+        "ShoalLag",
+        "ShoalPartitionUnavailable",
+        "ShoalServerDown",
+    ]);
+    (0..2).for_each(|server| service.cluster.restart(server).unwrap());
+    prometheus.wait_until_firing(&[]);
+
+    service.machines[2].set(Switches { fsync_fails: true, ..Switches::default() }).unwrap();
+    prometheus.wait_until_firing(&["ShoalDiskFailing"]);
+}

@@ -1,0 +1,12 @@
+//! What a server knows of its own condition, for `shoal status` and for Prometheus.
+//!
+//! Events are counted where they happen ([`METERS`]). The machine is looked at every two seconds
+//! ([`Vitals`]). Everything else on the `/metrics` page is read from the mirror and the replicas at the
+//! moment of the scrape, so it cannot go stale. No metric holds an id, a key or a feature.
+
+mod meters;
+mod page;
+mod vitals;
+
+pub(crate) use meters::METERS;
+pub(crate) use vitals::Vitals;

@@ -1,0 +1,83 @@
+//! How busy this process is, and whether its disk works.
+//!
+//! The disk is tried with a write of its own. A server whose disk refuses writes goes on serving reads,
+//! and its partitions go on taking writes without it, so nothing else would show that they have no
+//! copy to spare.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::METERS;
+use crate::server::Server;
+
+const EVERY: Duration = Duration::from_secs(2);
+/// A disk that takes this long over one small write is as good as broken.
+const DISK_PATIENCE: Duration = Duration::from_secs(10);
+
+/// As of the last look.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Vitals {
+    pub cores_busy: f64,
+    pub reads_per_s: f64,
+    /// What went wrong with the last trial write.
+    pub disk_trouble: Option<String>,
+}
+
+impl Server {
+    /// Keeps the vitals up to date, for ever.
+    pub(crate) async fn take_vitals(self: Arc<Self>) {
+        tokio::join!(self.measure_load(), self.try_disk());
+    }
+
+    async fn measure_load(&self) {
+        loop {
+            let (began, cpu, reads) = (Instant::now(), cpu_time(), METERS.read_calls.get());
+            sleep(EVERY).await;
+            let (seconds, mut vitals) = (began.elapsed().as_secs_f64(), self.vitals.lock());
+            vitals.cores_busy = cpu_time().saturating_sub(cpu).as_secs_f64() / seconds;
+            vitals.reads_per_s = (METERS.read_calls.get() - reads) as f64 / seconds;
+        }
+    }
+
+    async fn try_disk(self: &Arc<Self>) {
+        loop {
+            sleep(EVERY).await;
+            let server = self.clone();
+            let mut trial = spawn_blocking(move || server.folder.try_write());
+            let outcome = loop {
+                match timeout(DISK_PATIENCE, &mut trial).await {
+                    Ok(outcome) => break outcome.unwrap_or_else(|panic| Err(panic.into())),
+                    Err(_) => self.note_disk(Some(format!("a write takes over {DISK_PATIENCE:?}"))),
+                }
+            };
+            self.note_disk(outcome.err().map(|error| error.to_string()));
+        }
+    }
+
+    fn note_disk(&self, trouble: Option<String>) {
+        let before = std::mem::replace(&mut self.vitals.lock().disk_trouble, trouble.clone());
+        match (before, trouble) {
+            (None, Some(trouble)) => tracing::error!(trouble, "the disk takes no writes"),
+            (Some(_), None) => tracing::info!("the disk takes writes again"),
+            _ => {}
+        }
+    }
+}
+
+pub(super) fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+/// What this process has in memory, and how much of that is not mapped files. Only Linux tells.
+pub(super) fn resident_bytes() -> Option<(u64, u64)> {
+    let counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let bytes = |pages: &str| Some(pages.parse::<u64>().ok()? * rustix::param::page_size() as u64);
+    let mut sizes = counts.split(' ').skip(1).map(bytes);
+    let (resident, mapped) = (sizes.next()??, sizes.next()??);
+    Some((resident, resident.saturating_sub(mapped)))
+}

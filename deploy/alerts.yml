@@ -1,0 +1,108 @@
+# Alert rules for a cluster scraped as the job `shoal`. See docs/monitoring.md.
+# `critical`: clients are failing or stale now. `warning`: the next fault may make them so.
+groups:
+  - name: shoal
+    rules:
+      - alert: ShoalPartitionUnavailable
+        expr: >
+          sum by (partition) (shoal_replica_serving{job="shoal"})
+          < max by (partition) (shoal_replica_majority{job="shoal"})
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Partition {{ $labels.partition }} has no majority: what touches it fails"
+          action: Bring back one of its servers; `shoal status` names them.
+
+      - alert: ShoalPartitionsMissing
+        expr: >
+          (count(count by (partition) (shoal_replica_serving{job="shoal"})) or vector(0))
+          < max(shoal_partitions{job="shoal"})
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: Some partition has no replica on any server that answers
+          action: Bring back its servers; `shoal status` names them.
+
+      - alert: ShoalCatalogUnavailable
+        expr: min(shoal_catalog_lag_seconds{job="shoal"}) > 5
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The catalog has no majority: writes fail, and reads are going stale"
+          action: Bring back its members, and restart no server that still runs.
+
+      - alert: ShoalClusterDown
+        expr: max(up{job="shoal"}) == 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: No server answers
+          action: Start them all, in any order.
+
+      - alert: ShoalWritesFailing
+        expr: >
+          sum(rate(shoal_writes_total{job="shoal", outcome=~"unavailable|in_doubt"}[5m]))
+          > 0.1 * sum(rate(shoal_writes_total{job="shoal"}[5m]))
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Over a tenth of attempts to write fail
+          action: If `shoal status` is healthy, the writers are sending more than the cluster can take.
+
+      - alert: ShoalServerDown
+        expr: up{job="shoal"} == 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          action: Start it. If it stays silent, its replicas are rebuilt elsewhere.
+
+      - alert: ShoalLag
+        expr: >
+          max by (instance) (shoal_replica_lag_seconds{job="shoal"} and shoal_replica_serving == 1) > 5
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} answers at epochs that may be {{ $value | humanizeDuration }} old"
+          action: Unless the catalog is down, this server is overloaded or cut off from its peers.
+
+      - alert: ShoalDiskFailing
+        expr: shoal_disk_failing{job="shoal"} == 1
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes no writes"
+          action: Free some space, or drain the server. It is not replaced unasked while it answers.
+
+      - alert: ShoalDiskFilling
+        expr: predict_linear(shoal_free_bytes{job="shoal"}[6h], 3 * 24 * 3600) < 0
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within three days"
+          action: Add disk or servers, and unpin epochs that nobody needs.
+
+      - alert: ShoalServerNotReady
+        expr: shoal_ready{job="shoal"} == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but has not been ready for half an hour"
+          action: Its page /ready says why.
+
+      - alert: ShoalReadsRefused
+        expr: >
+          rate(shoal_read_refusals_total{job="shoal", reason="overloaded"}[5m])
+          > ignoring (reason) 0.01 * rate(shoal_read_calls_total{job="shoal"}[5m])
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is refusing reads for overload"
+          action: Run fewer trainers, give them larger caches, or add servers.
+
+      - alert: ShoalDamage
+        expr: increase(shoal_damaged_replicas_total{job="shoal"}[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found a damaged replica, and copies it from a peer"
+          action: Check its disk and its memory.
