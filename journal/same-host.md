@@ -1,0 +1,60 @@
+# Reading a server on the same host
+
+## The problem
+
+The baseline moved every row through a loopback socket even when trainer and server shared a machine:
+gather into a buffer, copy into the kernel, copy out, scatter into the matrix. That is four copies of
+90 MB, and it made 41 to 51 batches/s on 16 cores, at 310 to 380 ms of CPU a batch.
+
+## Options
+
+**The client maps the server's data and reads it itself.** This is what the starting design and DistDGL
+do. Reasoned about and not built. The imported files are easy, since they never change. But under the
+write load the hottest rows are the ones rewritten most, and nearly every hot list has a written tail, so
+the deltas would have to be in shared memory too, with versions, and with reclamation that a frozen
+client cannot hold up and a killed one cannot break. Every client would also hold a map of data that its
+token might later lose the right to.
+
+**The server maps the client's matrix and gathers into it.** Built, and kept. The client sends its array
+as a sealed memfd beside the request, over a Unix socket, with each row's place. It is one copy, the same
+as the first option. Storage stays private and knows nothing of it, the server checks the right on every
+connection, and one batch is gathered by as many cores as there are servers without any thread pool.
+
+Its one danger is the mirror image of the first's: a server that was paused, and given up on, wakes and
+writes. It writes the bytes that are already there, since every replica gives the same ones, but the user
+may have normalised `x` in place by then, or the array may be holding the next batch. Three answers:
+
+| answer | cost |
+| --- | --- |
+| copy the batch to a fresh array after any abandoned call | a copy and a new array, just when the batch is already late |
+| always hand over a copy-on-write mapping | 1.3 ms a batch on huge pages, 14 to 24 ms without; and 100 to 300 ms for a user who writes to all of `x` |
+| hand over copy-on-write only after an abandoned call, and reuse the array only once that server has hung up | nothing in the usual case |
+
+The figures are from a 96 MB probe on a busy machine. The third was kept. A `fork` has the same shape,
+since a child would see its parent reuse the array, and gets the same answer from a fork handler.
+
+## Huge pages
+
+Shared memory gets 4 KiB pages by default, and each of eight servers walks the whole array. In the probe,
+a second process's first pass over it took 32 to 54 ms on small pages and 0.7 ms on huge ones.
+`MADV_COLLAPSE` gives them to a memfd without any system setting. The first try failed with `EINVAL`, and
+looked like a refusal; it was only that the mapping did not start on a 2 MiB boundary.
+
+## Streaming stores
+
+Copying random 256-byte rows into a large matrix, in ns a row, on an 8-core virtual machine:
+
+| | one core | eight at once |
+| --- | --- | --- |
+| ordinary stores | 17 | 27 to 50 |
+| streaming stores, prefetching 8 rows ahead | 24 | 31 |
+| streaming stores, 16 ahead | 16 | 24 |
+| streaming stores, 32 ahead | 10 | 24 |
+
+With every core busy the memory's bandwidth is the limit, and streaming stores save reading each line
+before overwriting it. They are used wherever rows are a whole number of cache lines.
+
+## What it bought
+
+On those 8 cores, on M with writes: 92 batches/s and 5.4 MB over sockets, against 76 and 37 MB for sockets
+with a pooled cache. One run each; `benchmarks/README.md` has the alternating runs on 16 cores.
