@@ -37,6 +37,8 @@ pub struct Record {
     pub own_delay: Duration,
     /// Every read.
     pub reads: Vec<Read>,
+    /// The reads whose rows changed after they had been handed over.
+    pub overwritten: Vec<Call>,
     /// Every write.
     pub writes: Vec<Write>,
 }

@@ -50,6 +50,7 @@ fn honest() -> Record {
         incidents: Vec::new(),
         own_delay: Duration::ZERO,
         reads: Vec::new(),
+        overwritten: Vec::new(),
         writes: vec![write(1), write(2)],
     };
     let question = Question { seeds: vec![node], fanouts: vec![3], seed: 1, features: true };
@@ -117,6 +118,7 @@ fn an_honest_record_passes_also_from_a_file() {
 
 #[test]
 fn wrong_batches() {
+    assert_breaks(&[Promise::OneEpoch], |record| record.overwritten.push(call(1, 25)));
     assert_breaks(&[Promise::OneEpoch], |record| {
         record.reads[1].outcome.as_mut().unwrap().whole ^= 1
     });

@@ -42,6 +42,13 @@ pub fn check(case: &mut Case, oracle: &Oracle) {
     // Once a write that was never settled has begun, nobody can say what an epoch should hold.
     let unsettled = case.record.writes.iter().filter(|write| write.in_doubt());
     let known_until = unsettled.map(|write| write.attempts[0].call.began).min();
+    for call in &case.record.overwritten {
+        case.report(
+            Promise::OneEpoch,
+            call.ended,
+            "rows changed after they were handed over".into(),
+        );
+    }
     let mut first_answers = HashMap::new();
     for read in &case.record.reads {
         match &read.outcome {

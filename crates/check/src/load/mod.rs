@@ -8,6 +8,7 @@ mod nodes;
 mod prober;
 mod reader;
 mod recorder;
+mod scribbler;
 mod writer;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -97,6 +98,7 @@ pub fn run(
     let lasting = shared.iter().chain(shared).chain(&read_only).cloned().map(Some);
     let clients = lasting.chain([None, None]).zip(writers.len()..);
     let readers: Vec<_> = clients.map(|(client, n)| Reader::new(load, n, client, pinned)).collect();
+    let last = writers.len() + readers.len();
     thread::scope(|threads| {
         for writer in writers {
             threads.spawn(move || writer.run());
@@ -105,6 +107,7 @@ pub fn run(
             threads.spawn(move || reader.run());
         }
         threads.spawn(|| prober::run(load));
+        threads.spawn(move || scribbler::run(load, last, &shared[2]));
         meanwhile();
         load.stopping.store(true, Ordering::Relaxed);
     });

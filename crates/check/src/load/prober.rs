@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shoal_client::{Call, Client, Options};
 
-use super::reader::Reply;
+use super::reader::summary_of_rows;
 use super::{Load, NO_CACHE};
 use crate::record::{At, Question, Read, Service};
 
@@ -43,6 +43,6 @@ fn probe(load: &Load, id: i64) {
     let (call, rows) = load.recorder.time(load.recorder.next_client(), 2 * TIMEOUT, || {
         Client::connect(load.address, options)?.features(&[id], &Call::default())
     });
-    let outcome = rows.map(|rows| Reply::Rows(rows).summary(&question)).map_err(Into::into);
+    let outcome = rows.map(|rows| summary_of_rows(&question, &rows, &rows.x)).map_err(Into::into);
     load.recorder.read(Read { call, same_host: false, at: At::Newest, question, outcome });
 }

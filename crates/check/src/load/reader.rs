@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
-use shoal_client::{Batch, Call, Client, Rows, Sample, Snapshot};
+use shoal_client::{Batch, Call, Client, Rows, Sample, Snapshot, Stats};
 use shoal_graph::Epoch;
 use shoal_oracle::{Parts, digest};
 use shoal_protocol::Error;
@@ -33,7 +33,7 @@ pub struct Reader<'a> {
 }
 
 /// What `sample` or `features` returned.
-pub enum Reply {
+enum Reply {
     Batch(Batch),
     Rows(Rows),
 }
@@ -133,34 +133,31 @@ fn ask(client: &Client, at: At, question: &Question) -> Result<Reply, Error> {
 }
 
 impl Reply {
-    pub fn summary(&self, question: &Question) -> Answer {
-        let (epoch, lag, stats, parts) = match self {
-            Self::Batch(batch) => (
-                batch.epoch,
-                batch.lag(),
-                &batch.stats,
-                Parts {
+    fn summary(&self, question: &Question) -> Answer {
+        match self {
+            Self::Rows(rows) => summary_of_rows(question, rows, &rows.x),
+            Self::Batch(batch) => {
+                let parts = Parts {
                     n_id: &batch.n_id,
                     edge_index: &batch.edge_index,
                     x: batch.x.as_deref().unwrap_or_default(),
                     num_sampled_nodes: &batch.num_sampled_nodes,
                     num_sampled_edges: &batch.num_sampled_edges,
-                },
-            ),
-            Self::Rows(rows) => (
-                rows.epoch,
-                rows.lag(),
-                &rows.stats,
-                Parts {
-                    n_id: &question.seeds,
-                    edge_index: &[],
-                    x: &rows.x,
-                    num_sampled_nodes: &[question.seeds.len()],
-                    num_sampled_edges: &[],
-                },
-            ),
-        };
-        let (structure, whole) = (digest(&Parts { x: &[], ..parts }).0, digest(&parts).0);
-        Answer { epoch, lag, structure, whole, rows_from_cache: stats.rows_from_cache }
+                };
+                summary(batch.epoch, batch.lag(), &batch.stats, parts)
+            }
+        }
     }
+}
+
+/// Rows are digested as a batch of no hops. `x` is theirs, or the part of it that answers `question`.
+pub fn summary_of_rows(question: &Question, rows: &Rows, x: &[u8]) -> Answer {
+    let (n_id, num_sampled_nodes) = (&question.seeds, &[question.seeds.len()]);
+    let parts = Parts { n_id, edge_index: &[], x, num_sampled_nodes, num_sampled_edges: &[] };
+    summary(rows.epoch, rows.lag(), &rows.stats, parts)
+}
+
+fn summary(epoch: Epoch, lag: Duration, stats: &Stats, parts: Parts) -> Answer {
+    let (structure, whole) = (digest(&Parts { x: &[], ..parts }).0, digest(&parts).0);
+    Answer { epoch, lag, structure, whole, rows_from_cache: stats.rows_from_cache }
 }

@@ -16,6 +16,7 @@ pub struct Recorder {
     reads: Mutex<Vec<Read>>,
     writes: Mutex<Vec<Write>>,
     own_delay: Mutex<Duration>,
+    overwritten: Mutex<Vec<Call>>,
     clients: AtomicUsize,
     acknowledged: AtomicUsize,
     avoided: Mutex<Vec<PartitionId>>,
@@ -33,6 +34,7 @@ impl Recorder {
             reads: Mutex::default(),
             writes: Mutex::default(),
             own_delay: Mutex::default(),
+            overwritten: Mutex::default(),
             clients: AtomicUsize::default(),
             acknowledged: AtomicUsize::default(),
             avoided: Mutex::default(),
@@ -50,6 +52,7 @@ impl Recorder {
             incidents: self.incidents.into_inner(),
             own_delay: self.own_delay.into_inner(),
             reads: self.reads.into_inner(),
+            overwritten: self.overwritten.into_inner(),
             writes: self.writes.into_inner(),
         }
     }
@@ -125,6 +128,10 @@ impl Recorder {
 
     pub(super) fn read(&self, read: Read) {
         self.reads.lock().push(read);
+    }
+
+    pub(super) fn overwritten(&self, call: Call) {
+        self.overwritten.lock().push(call);
     }
 
     pub(super) fn count_acknowledgement(&self) {
