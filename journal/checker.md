@@ -1,0 +1,101 @@
+# The checker
+
+**The problem.** Eight promises are to hold under load while machines fail. A test for each, written by
+someone who knows the design, finds what that person thought of. We wanted a second kind of evidence: real
+processes, harmed at random, judged only by what their clients saw. It had to run in `make test`, so without root,
+and it had to be able to fail. [docs/checking.md](../docs/checking.md) says what it does; this says why.
+
+## How to judge
+
+| option | why, or why not |
+| --- | --- |
+| A linearizability search, as in Knossos or Porcupine (reasoned about) | It looks for an order that explains the answers. We need not look: every acknowledgement states its position, and every batch its epoch. |
+| Invariants that a reader checks as it goes (reasoned about) | "All rows have the same version" finds a mixed epoch, but not a lost write or a wrong draw. |
+| **Rebuild the graph from the acknowledged writes, and recompute every answer** | Linear, exact, and shares the benchmark's oracle. What is left is whether the stated order agrees with real time, which is a sort. |
+
+That needs every write to be settled, so writers send each one in doubt again until it is. It also makes a
+refusal checkable: a write that was `Unavailable` is left out of the oracle, and is caught if it ever shows.
+
+All clients run in one process. That gives `lag` and "began after" one clock to be judged by, also when the servers
+are on other machines. The price is that no client is ever killed or frozen here.
+
+## How to lose power without root
+
+Killing a process keeps the page cache, so it says nothing about fsync.
+
+| option | why, or why not |
+| --- | --- |
+| A device-mapper target, or a virtual machine (reasoned about) | The real thing, but it needs root. |
+| A FUSE file system (reasoned about) | It sees every call, but `/dev/fuse` is missing from most containers, and it would sit under every mapped read. |
+| Preload a library that logs each write's undo (reasoned about) | It must see every way of changing a file. One that it misses *survives* the power loss, and hides a bug. |
+| **Preload a library that copies at each fsync** | The data folder plays the page cache, and the copies the disk. A call that it misses makes data *less* durable, so its mistakes are false alarms. |
+
+It is as strict as POSIX: a name lasts only if its folder was synced, and a failed fsync forgets its pages. It raised no
+false alarm, and found no missing fsync. The rule had been given out before the storage was written.
+
+At first a power loss or a rollback rebuilt the data folder from nothing. Reading the catalog's code showed that a
+member notices a *copied* folder by its inode, so we had been trying only the easy case. Folders now keep
+their inodes, as under a restored image.
+
+Links are proxies, with the same library binding each server to a source address of its own. Network namespaces with
+netem would drop real packets, but many containers forbid them, and were only reasoned about. Real cuts are for
+separate machines.
+
+## What it found
+
+No wrong answer and no lost write, in any run. It found two bugs, both of service:
+
+1. **A read of the newest epoch failed with `EpochExpired`** (`split`, 2 of the first 6 seeds). The client took its
+   epoch from servers that were cut off from the catalog, and a server of the majority then called it expired. With
+   ten minutes' retention it needs a cut of ten minutes; the checker's five seconds made it common. The client now
+   begins again above that epoch (`da51ebf`).
+2. **A server that started on a failing disk exited** (`storm`, 6 seeds of 6), though one that was running would have
+   waited for the disk. Exiting with a clear message was arguable, but it made healing depend on a supervisor. It now waits
+   (`0a92f06`).
+
+Reading the code beside the first clean runs showed a blind spot: replicas made a checkpoint after a minute or 16 MB, so a
+run hardly compacted, cut its log or copied a segment. A write is now also checkpointed when its epoch expires
+(`b33e9a9`), which changes nothing at the default retention, and one seed in ten writes enough to fold segments.
+
+## Where the checker was wrong
+
+Each was replaced by a rule as strict. No limit was changed.
+
+| it demanded | but | now |
+| --- | --- | --- |
+| that every failed read names a lost partition | on three servers the catalog is lost too, and a pin's name is looked up there first | that one case may name none |
+| that a drain is accepted | three servers have nowhere to put the replicas | it demands the refusal |
+| writes with half of four members cut off | half is no majority | it cuts a true minority |
+| that a partition whose replicas are cut off fails | a client on their host reads through shared memory (seen before it failed) | such a client must fail when they are killed or paused |
+
+## Planted bugs
+
+`make planted` applies each patch in `crates/check/planted` to a copy of the source. A cargo feature would not go stale as
+patches do, but would leave ten lies in the product's source.
+
+| bug | caught as | when |
+| --- | --- | --- |
+| no fsync | 1: the graph cannot be read at the end | the first power loss of all |
+| one copy acknowledged | 1: acknowledged with two disks failing | the first such fault |
+| a mixed epoch | 2: the batch of epoch 8, tagged 6 | before any fault |
+| a stale row in the cache | 2: right neighbors, wrong row | before any fault |
+| a biased draw | 4 | before any fault |
+| a retry applied twice | 1, 2 and 4: lists too long | the first run |
+| a vote before catching up | 6: two writes at one position | the first catalog trap |
+| a false lag | 3 | before any fault |
+| one replica's word taken | 5 | the first loss of two |
+| an answer before catching up | **missed in three traps**; then 8 | the first trap |
+
+The miss was the most useful result. A forgetful replica fools only a client that has seen nothing newer, and only until
+its epoch expires, and all our readers spent those seconds waiting out three-second deadlines. So the trap had
+been passing without being able to fail. A thread now probes the partitions at risk with a new client for each call
+(`43ab3c3`).
+
+## Time limits on a busy machine
+
+We assumed that limits of seconds would hold on any machine. With 200 runnable threads on 32 cores, one run had two writers wait
+3.08 and 3.10 s, against a limit of 3. Its logs show the catalog's leader stepping down for want of heartbeats
+when no link was faulty, and reads through the proxies taking up to 2.4 s while those through shared memory took milliseconds: we take it that the proxies
+were starved. In another, six calls of five clients returned at the same instant, 0.5 to 0.6 s late. We kept the
+limits, and count both as misses. The report now says how long the checker itself was held up, which excuses
+nothing but tells the reader.
