@@ -23,6 +23,11 @@ const TOTAL_WEIGHT: f64 = (1 << 28) as f64;
 /// How far over the mean METIS may put each load.
 const SLACK: [f32; 3] = [1.02, 1.04, 1.04];
 
+/// With three loads to balance, some of METIS's cuts are far worse than others. It gets as many
+/// tries as fit in this many edges' ends, up to the most.
+const TRIED_ENDS: usize = 1 << 21;
+const MAX_TRIES: usize = 4;
+
 /// METIS seeds and draws from the C library's one generator.
 static METIS: Mutex<()> = Mutex::new(());
 
@@ -126,6 +131,7 @@ impl Coarse {
         let weights: Vec<Idx> =
             loads.as_flattened().iter().map(|load| (load * unit) as Idx).collect();
         let mut parts = vec![0; loads.len()];
+        let tries = (TRIED_ENDS / self.neighbors.len()).clamp(1, MAX_TRIES);
         let _alone = METIS.lock();
         metis::Graph::new(SLACK.len() as Idx, partitions as Idx, &self.starts, &self.neighbors)
             .ok()?
@@ -133,6 +139,7 @@ impl Coarse {
             .set_adjwgt(&self.edges)
             .set_ubvec(&SLACK)
             .set_option(metis::option::Seed(1))
+            .set_option(metis::option::NCuts(tries as Idx))
             .part_kway(&mut parts)
             .ok()?;
         Some(parts.into_iter().map(|part| part as Label).collect())
