@@ -44,10 +44,7 @@ fn main() -> anyhow::Result<()> {
         _ => bail!("usage: cut PARTITIONS (DIR | GRAPH NODES EDGES SEED)"),
     };
     let (partitions, clock) = (args[0].parse()?, Clock::default());
-    let mut options = Options { memory_bytes: 16 << 30, ..Options::default() };
-    if std::env::var_os("STREAMING").is_some() {
-        options.partitioner = shoal_partition::Partitioner::Streaming;
-    }
+    let options = Options { memory_bytes: 16 << 30, ..Options::default() };
     let plan = Plan::new(&*source, partitions, &options, &clock)?;
     let seconds = clock.0.lock().last().map(|(_, start)| start.elapsed().as_secs_f32());
     let report = plan.report();

@@ -12,8 +12,6 @@ pub enum Partitioner {
     /// Keeps neighbors together, and balances nodes, entries and expected reads.
     #[default]
     Locality,
-    /// As `Locality`, but by refinement alone, starting from a hash.
-    Streaming,
     /// By a hash of the id, as a node that is written later.
     Hash,
     /// As this Parquet file or folder says, in the columns `id` and `partition`.

@@ -12,7 +12,7 @@ use crate::layout::Layout;
 use crate::nodes::Nodes;
 use crate::options::Budget;
 use crate::scratch::Scratch;
-use crate::source::{Source, Table};
+use crate::source::Source;
 use crate::{Error, Options, Partitioner, Progress, Report, Result};
 
 /// Everything about an import but its partitions' files.
@@ -38,24 +38,21 @@ impl<'a> Plan<'a> {
     ) -> Result<Self> {
         check_size(source, partitions)?;
         let budget = Budget::new(options, source.shape().nodes)?;
-        let given = match &options.partitioner {
-            Partitioner::Given(name) => Some((Table::open(name, ["id", "partition"])?, name)),
-            _ => None,
-        };
+        if let Partitioner::Given(name) = &options.partitioner {
+            // So that a mistyped name is not found only after the edges have been sorted.
+            assign::open_given(name)?;
+        }
         let key = source.identity().map(|identity| {
             xxh3_64(format!("{identity} {} {:?}", options.directed, options.repeats).as_bytes())
         });
         let scratch = Scratch::open(&options.scratch, key)?;
         let (nodes, graph) = sort(source, options, budget, &scratch, progress)?;
-        let labels = match (given, &options.partitioner) {
-            (Some((table, name)), _) => {
-                assign::given(&table, name, &nodes.ids, partitions, budget.threads)?
+        let labels = match &options.partitioner {
+            Partitioner::Locality => partition(&graph, partitions, &scratch, progress)?,
+            Partitioner::Hash => assign::by_hash(&nodes.ids, partitions),
+            Partitioner::Given(name) => {
+                assign::given(name, &nodes.ids, partitions, budget.threads)?
             }
-            (None, Partitioner::Hash) => assign::by_hash(&nodes.ids, partitions),
-            (None, Partitioner::Streaming) => {
-                assign::by_streaming(&graph, &nodes.ids, partitions, progress)?
-            }
-            (None, _) => partition(&graph, partitions, &scratch, progress)?,
         };
         let report = Report::new(&graph, &nodes.ids, &labels, partitions)?;
         let layout = Layout::new(&graph, &labels, partitions)?;

@@ -9,14 +9,13 @@ use crate::{Error, Result, workers};
 
 const UNASSIGNED: Label = Label::MAX;
 
+pub(crate) fn open(name: &str) -> Result<Table> {
+    Table::open(name, ["id", "partition"])
+}
+
 /// Reads a table of `id` and `partition`, which must name every node once.
-pub(crate) fn read(
-    table: &Table,
-    name: &str,
-    ids: &[i64],
-    partitions: u32,
-    threads: usize,
-) -> Result<Vec<Label>> {
+pub(crate) fn read(name: &str, ids: &[i64], partitions: u32, threads: usize) -> Result<Vec<Label>> {
+    let table = open(name)?;
     let known = Ranks::new(ids);
     let labels: Vec<_> = ids.iter().map(|_| AtomicU16::new(UNASSIGNED)).collect();
     workers::run(threads, table.chunks(), Vec::new, |ranks, chunk| {

@@ -24,7 +24,7 @@ use crate::adjacency::Adjacency;
 use crate::{Progress, Result, Step};
 
 pub(crate) use balance::Weights;
-pub(crate) use given::read as given;
+pub(crate) use given::{open as open_given, read as given};
 
 /// A node's partition, as small as it can be kept.
 pub(crate) type Label = u16;
@@ -48,15 +48,4 @@ pub(crate) fn by_locality(
     let clusters = cluster::find(graph, partitions, progress)?;
     let labels = coarse::cut(graph, clusters, &weights, partitions, progress)?;
     refine::improve(graph, labels, &weights, partitions, progress)
-}
-
-pub(crate) fn by_streaming(
-    graph: &Adjacency,
-    ids: &[i64],
-    partitions: u32,
-    progress: &dyn Progress,
-) -> Result<Vec<Label>> {
-    progress.begin(Step::Partition, refine::PASSES as u64 * graph.work());
-    let weights = Weights::new(graph, partitions);
-    refine::improve(graph, by_hash(ids, partitions), &weights, partitions, progress)
 }
