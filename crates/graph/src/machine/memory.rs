@@ -4,10 +4,10 @@ use std::fs::read_to_string;
 use std::path::Path;
 use std::sync::LazyLock;
 
-/// The machine's memory, or the tightest limit of the control groups that the process is in.
+/// The least of the machine's memory, the limits of the process's control groups, and `ulimit -m`.
 pub(crate) fn memory_bytes() -> u64 {
     static BYTES: LazyLock<u64> =
-        LazyLock::new(|| physical().min(group_limit().unwrap_or(u64::MAX)));
+        LazyLock::new(|| physical().min(resident_limit()).min(group_limit().unwrap_or(u64::MAX)));
     *BYTES
 }
 
@@ -16,6 +16,14 @@ fn physical() -> u64 {
     let (pages, page_bytes) =
         unsafe { (libc::sysconf(libc::_SC_PHYS_PAGES), libc::sysconf(libc::_SC_PAGESIZE)) };
     (pages as u64).saturating_mul(page_bytes as u64)
+}
+
+/// Linux does not enforce it, but it is how an operator says that others need the rest.
+fn resident_limit() -> u64 {
+    let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: libc::RLIM_INFINITY };
+    // SAFETY: the pointer is to a value of the type that `getrlimit` fills.
+    unsafe { libc::getrlimit(libc::RLIMIT_RSS, &raw mut limit) };
+    limit.rlim_cur
 }
 
 fn group_limit() -> Option<u64> {
