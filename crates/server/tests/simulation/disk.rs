@@ -23,6 +23,8 @@ pub struct Drive {
     /// Syncs fail, and lose what they were to save.
     pub is_failing: bool,
     pub is_slow: bool,
+    /// A compaction or scrub that begins now never ends.
+    pub stalls_upkeep: bool,
     /// It was wiped or rolled back, and the catalog has seen no start since.
     pub forgot_unnoticed: bool,
     pub has_flipped_bits: bool,
@@ -145,6 +147,9 @@ impl Process {
 #[async_trait]
 impl Disk for Process {
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job) {
+        if bytes_per_s.is_some() && self.world.machines[self.id].drive.lock().stalls_upkeep {
+            std::future::pending::<()>().await;
+        }
         self.wait_for_disk(if bytes_per_s.is_some() { 200 } else { 2 }).await;
         job(&mut |_| {});
         self.wait_for_disk(2).await;

@@ -96,6 +96,37 @@ fn a_receipt_from_before_a_lost_disk_does_not_count() {
 }
 
 #[test]
+fn an_answer_from_a_later_run_is_not_taken_for_a_receipt() {
+    scenario(4, 1, async |world| {
+        let [a, b, c] = world.replicas_of(ONLY)[..] else { panic!("three replicas") };
+        let gateway = world.ids().find(|id| ![a, b, c].contains(id)).unwrap();
+        // B stores the part but cannot catch up, so the gateway goes on asking whether it has.
+        world.isolate(c);
+        world.cut(b, a);
+        world.wipe(b);
+        world.restart(b).await;
+        let lose_b = async {
+            sleep(SECOND).await;
+            world.wipe(b);
+            world.network.lock().cuts.remove(&(b, a));
+            world.start(b);
+        };
+        futures::join!(world.write_some(gateway), lose_b);
+        assert_eq!(world.first_refusal(), Some(Refusal::NotDurable(vec![0])));
+    });
+}
+
+#[test]
+fn a_committed_part_is_kept_until_it_is_in_checkpoints() {
+    scenario(3, 1, async |world| {
+        world.machines.iter().for_each(|machine| machine.drive.lock().stalls_upkeep = true);
+        world.write_some(A).await;
+        sleep(3600 * SECOND).await;
+        world.ids().for_each(|id| world.cut_power(id));
+    });
+}
+
+#[test]
 fn a_receipt_from_a_replica_that_has_moved_away_does_not_count() {
     scenario(4, 1, async |world| {
         let [a, b, c] = world.replicas_of(ONLY)[..] else { panic!("three replicas") };
@@ -309,10 +340,10 @@ fn a_replica_wrongly_said_to_be_damaged_comes_back_without_a_peer() {
 fn a_node_that_was_just_written_is_known_to_every_gateway() {
     scenario(3, 1, async |world| {
         // C's own replica, which it asks first, does not hear of the new node.
-        world.cut(A, C);
-        world.cut(C, A);
-        world.machines[C].drive.lock().is_slow = true;
-        world.write(A, &world.compose(&[], &[100])).await.unwrap();
+        world.cut(CATALOG, C);
+        let ack = world.write(A, &world.compose(&[], &[100])).await.unwrap();
+        world.mend_network();
+        assert!(!world.answering(ack.epoch).contains(&C));
         world.write(C, &world.compose(&[(1, 100)], &[])).await.unwrap();
         let write = world.compose(&[(102, 1), (101, 100), (102, 2)], &[3]);
         assert_eq!(world.write(C, &write).await, Err(Error::UnknownNode { ids: vec![101, 102] }));
