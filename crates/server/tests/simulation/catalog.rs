@@ -19,6 +19,8 @@ pub const RETENTION: Duration = Duration::from_secs(20);
 const SPACING: Duration = Duration::from_millis(25);
 const TICK: Duration = Duration::from_secs(1);
 
+type Pick = fn(&Command) -> bool;
+
 #[derive(Default)]
 pub struct Consensus {
     catalog: Mutex<Catalog>,
@@ -28,13 +30,13 @@ pub struct Consensus {
     /// While this is set there is no majority.
     pub is_away: Mutex<bool>,
     /// The commands that this picks stay on their way.
-    holds: Mutex<Option<fn(&Command) -> bool>>,
+    holds: Mutex<Option<Pick>>,
     /// Every commit's verdict, in order.
     pub commits: Mutex<Vec<Verdict>>,
 }
 
 impl Consensus {
-    pub fn hold(&self, holds: fn(&Command) -> bool) {
+    pub fn hold(&self, holds: Pick) {
         *self.holds.lock() = Some(holds);
     }
 
