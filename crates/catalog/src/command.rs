@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use shoal_graph::{Epoch, GraphId, PartitionId, Position, Schema};
 use shoal_protocol::ServerId;
 
-use crate::{ClusterId, Digest, Graph, Incarnation, Move, PartitionSet, Standing, WriteId};
+use crate::{
+    BookmarkMove, ClusterId, Digest, Graph, Incarnation, Move, PartitionSet, Standing, WriteId,
+};
 
 /// One entry of the Raft log. All the writes that it commits make one epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,6 +84,8 @@ pub enum Command {
     AbortImport(GraphId),
     /// Makes a stored write part of the next epoch. Gives [`Outcome::Committed`].
     Commit(Commit),
+    /// Changes nothing. Gives [`Outcome::Bookmark`].
+    ReadBookmark(String),
     /// Keeps an epoch readable under a name.
     Pin {
         /// The name, which no other epoch may have.
@@ -162,6 +166,8 @@ pub struct Commit {
     pub nodes: u64,
     /// The edges in it.
     pub edges: u64,
+    /// The bookmark that it moves, if any.
+    pub bookmark: Option<BookmarkMove>,
 }
 
 /// One uploaded partition.
@@ -205,6 +211,8 @@ pub enum Outcome {
     Placed(Graph),
     /// The write is committed, by this command or by an earlier one with the same key.
     Committed(Ack),
+    /// What the bookmark holds, which is nothing if it does not exist.
+    Bookmark(Vec<u8>),
 }
 
 /// Why a command changed nothing.
@@ -219,6 +227,9 @@ pub enum Refusal {
     /// The key is taken by a different write.
     #[error("this key was already used for a write with other contents; use a new key")]
     KeyReused,
+    /// The write's bookmark cannot be moved as it asks.
+    #[error("{0}")]
+    Bookmark(String),
     /// The table of keys is at its limit.
     #[error("too many writes in the last hour to remember their keys; send fewer, larger writes")]
     TooManyKeys,

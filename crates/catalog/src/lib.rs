@@ -8,6 +8,7 @@
 //! [`Update`]. Write keys and checkpoints stay with the members. [`repair`] decides what should move
 //! next; it only suggests commands, and the state machine checks them like any other.
 
+mod bookmarks;
 mod command;
 mod feed;
 mod ids;
@@ -20,6 +21,7 @@ pub mod repair;
 mod retention;
 mod state;
 
+pub use bookmarks::BookmarkMove;
 pub use command::{
     Ack, Command, Commit, Entry, ImportedPartition, Outcome, Receipt, Refusal, Verdict,
 };

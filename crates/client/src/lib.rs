@@ -25,6 +25,7 @@ mod loader;
 mod options;
 mod process;
 mod read;
+mod scan;
 mod snapshot;
 mod write;
 
@@ -33,7 +34,8 @@ pub use buffer::Buffer;
 pub use client::Client;
 pub use loader::{Loader, Recipe, Source};
 pub use options::{Call, Options};
+pub use scan::{EdgePage, NodePage};
 pub use shoal_graph::{Dtype, Epoch, PartitionId, Position, Schema};
 pub use shoal_protocol::{Error, ServerId};
 pub use snapshot::{At, Snapshot};
-pub use write::{Ack, Write};
+pub use write::{Ack, Bookmark, Write};

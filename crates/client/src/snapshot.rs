@@ -54,6 +54,12 @@ impl Client {
         Ok(Snapshot { client: self.clone(), epoch })
     }
 
+    /// Makes every later read hold all writes that were acknowledged, to anyone, before this call.
+    /// Unlike a read, it needs the catalog.
+    pub fn catch_up(&self, call: &Call) -> Result<(), Error> {
+        self.resolve(None, self.deadline(call)).map(|newest| self.advance_to(newest))
+    }
+
     /// Lets go of a pin, if there is one of this name.
     pub fn unpin(&self, name: &str, call: &Call) -> Result<(), Error> {
         let name = checked_name("a pin's name", name)?;

@@ -24,6 +24,17 @@ pub struct Write<'a> {
     pub key: Option<&'a str>,
 }
 
+/// A move of a pipeline's bookmark, which says how far it has got. One that does not exist is empty.
+#[derive(Clone, Copy, Debug)]
+pub struct Bookmark<'a> {
+    /// The pipeline's.
+    pub name: &'a str,
+    /// What it must hold now.
+    pub from: &'a [u8],
+    /// What it is to hold: at most 256 bytes.
+    pub to: &'a [u8],
+}
+
 /// A write is durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack {
@@ -36,6 +47,36 @@ pub struct Ack {
 impl Client {
     /// Writes edges and rows. Every later read through this client holds them.
     pub fn write(&self, write: &Write, call: &Call) -> Result<Ack, Error> {
+        self.send(write, None, call)
+    }
+
+    /// Writes and moves a bookmark, both or neither. If that is not where it is expected, the error is
+    /// [`Error::InvalidArgument`].
+    pub fn write_and_move(
+        &self,
+        write: &Write,
+        &Bookmark { name, from, to }: &Bookmark,
+        call: &Call,
+    ) -> Result<Ack, Error> {
+        let (name, from, to) = (name.to_owned(), from.to_vec().into(), to.to_vec().into());
+        self.send(write, Some(proto::BookmarkMove { name, from, to }), call)
+    }
+
+    /// What a bookmark holds, as of every write acknowledged before this call.
+    pub fn bookmark(&self, name: &str, call: &Call) -> Result<Vec<u8>, Error> {
+        let request = proto::ReadBookmarkRequest { name: checked_name("a bookmark's name", name)? };
+        self.ask(self.deadline(call), request, async |mut graph, request| {
+            graph.read_bookmark(request).await
+        })
+        .map(|reply| reply.value.into())
+    }
+
+    fn send(
+        &self,
+        write: &Write,
+        bookmark: Option<proto::BookmarkMove>,
+        call: &Call,
+    ) -> Result<Ack, Error> {
         let bytes = size_of_val(write.src) + size_of_val(write.dst) + size_of_val(write.ids);
         let bytes = bytes + write.x.len();
         if bytes > MAX_WRITE_BYTES {
@@ -50,6 +91,7 @@ impl Client {
             dst: write.dst.to_vec(),
             ids: write.ids.to_vec(),
             x: Bytes::copy_from_slice(write.x),
+            bookmark,
         };
         // The key makes it safe to send the write through a second server while the first has it.
         let hedging = Hedging::for_bytes(bytes);

@@ -78,6 +78,21 @@ pub enum Work {
     /// The rows written up to the epoch, as [`put_changes`] writes them. In place of nodes a piece
     /// has one epoch, made by [`since`].
     Changes,
+    /// A stretch of the partition's nodes, written as if drawn from one list with a fanout of `limit`.
+    /// A piece has one node, which means nothing.
+    Scan {
+        /// How many nodes to pass over.
+        from: u64,
+        /// The most to give.
+        limit: u32,
+    },
+    /// A stretch of each list, written as if drawn with a fanout of `limit`.
+    Lists {
+        /// How many entries to pass over.
+        from: u64,
+        /// The most to give of each.
+        limit: u32,
+    },
 }
 
 impl Work {
@@ -88,6 +103,7 @@ impl Work {
                 (CHUNK_BYTES / (size_of::<NodeId>() + row_bytes)).clamp(1, CHUNK_NODES)
             }
             Self::Locate { .. } | Self::Draw { .. } | Self::Ids | Self::Changes => CHUNK_NODES,
+            Self::Scan { .. } | Self::Lists { .. } => CHUNK_NODES,
         }
     }
 }

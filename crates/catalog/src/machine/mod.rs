@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use shoal_graph::{Epoch, Position};
 use shoal_protocol::ServerId;
 
+use crate::bookmarks::Bookmarks;
 use crate::keys::Keys;
 use crate::retention::{Ages, Checkpoints};
 use crate::{
@@ -37,6 +38,7 @@ pub struct Catalog {
     /// That of the last write committed.
     position: Position,
     keys: Keys,
+    bookmarks: Bookmarks,
     ages: Ages,
     checkpoints: Checkpoints,
     decided: pins::Decided,
@@ -98,6 +100,7 @@ impl Catalog {
             Command::FinishMove { by, partition, durable } => {
                 self.finish_move(*by, *partition, *durable)
             }
+            Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
             Command::Commit(_) => Ok(Outcome::Done),
         }
     }
@@ -119,6 +122,9 @@ impl Catalog {
         let weak: Vec<u32> = weak.map(|partition| partition.0).collect();
         if !weak.is_empty() {
             return Err(Refusal::NotDurable(weak));
+        }
+        if let Some(bookmark) = &commit.bookmark {
+            self.bookmarks.apply(bookmark)?;
         }
 
         self.position.0 += 1;

@@ -101,6 +101,7 @@ impl Rig {
             layout: self.state().layout.version,
             nodes: 1,
             edges: 2,
+            bookmark: None,
         }
     }
 

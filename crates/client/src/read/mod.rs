@@ -16,6 +16,7 @@ mod fetch;
 mod flight;
 mod labels;
 mod link;
+mod listing;
 mod pieces;
 mod plan;
 mod round;

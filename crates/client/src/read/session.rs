@@ -98,6 +98,9 @@ impl Session<'_> {
         match work {
             Work::Locate { .. } | Work::Ids | Work::Changes => size_of::<Handle>(),
             Work::Draw { fanout, .. } => size_of::<Handle>() * fanout.0.min(64) as usize,
+            Work::Scan { limit, .. } | Work::Lists { limit, .. } => {
+                size_of::<Handle>() * limit as usize
+            }
             Work::Rows | Work::RowsInPlace => size_of::<NodeId>() + self.cluster.schema.row_bytes(),
         }
     }

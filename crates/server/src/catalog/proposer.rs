@@ -74,8 +74,8 @@ impl Proposer {
     ) -> Result<Outcome, ProposeError> {
         let mut doubt = false;
         match self.ask_leader::<Verdict>(&Request::Propose(command), deadline, &mut doubt).await {
-            // The one refusal of a commit that an earlier copy, still on its way, might escape.
-            Ok(Err(refusal @ Refusal::TooManyKeys)) if doubt => {
+            // The only refusals of a commit that an earlier copy, still on its way, might escape.
+            Ok(Err(refusal @ (Refusal::TooManyKeys | Refusal::Bookmark(_)))) if doubt => {
                 Err(ProposeError::InDoubt(refusal.to_string()))
             }
             Ok(verdict) => verdict.map_err(ProposeError::Refused),

@@ -174,6 +174,7 @@ impl Gateway {
                 layout: state.layout.version,
                 nodes,
                 edges: split.edges,
+                bookmark: name.bookmark.clone(),
             };
             let refusal =
                 match self.ports().catalog.propose(Command::Commit(commit), deadline).await {
@@ -188,7 +189,9 @@ impl Gateway {
                     }
                 };
             let partitions = match &refusal {
-                Refusal::KeyReused => return Err(Error::InvalidArgument(refusal.to_string())),
+                Refusal::KeyReused | Refusal::Bookmark(_) => {
+                    return Err(Error::InvalidArgument(refusal.to_string()));
+                }
                 Refusal::Fenced => Vec::new(),
                 Refusal::NotDurable(weak) => weak.iter().copied().map(PartitionId).collect(),
                 _ => return Err(Error::unavailable(refusal.to_string())),

@@ -3,17 +3,18 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use shoal_catalog::Digest;
+use shoal_catalog::{BookmarkMove, Digest};
 use shoal_graph::{NodeId, Schema};
 use shoal_protocol::Error;
 use shoal_protocol::limits::{MAX_NAME_BYTES, MAX_WRITE_BYTES};
-use shoal_protocol::proto::WriteRequest;
+use shoal_protocol::proto::{self, WriteRequest};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
 /// A write that is well formed.
 pub(super) struct Write {
     key: String,
+    bookmark: Option<BookmarkMove>,
     /// The edges' `src`, then their `dst`, then the ids of the rows.
     ids: Vec<NodeId>,
     edges: usize,
@@ -25,6 +26,7 @@ pub(super) struct Write {
 pub(super) struct Name {
     pub key: String,
     pub contents: Digest,
+    pub bookmark: Option<BookmarkMove>,
 }
 
 impl Name {
@@ -47,7 +49,8 @@ pub(super) fn check_size(request: &WriteRequest) -> Result<usize, Error> {
 
 impl Write {
     pub fn check(request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
-        let WriteRequest { key, src, dst, ids: rows, x } = request;
+        let WriteRequest { key, src, dst, ids: rows, x, bookmark } = request;
+        let bookmark = bookmark.map(check_bookmark).transpose()?;
         if key.is_empty() || key.len() > MAX_NAME_BYTES {
             return invalid(format!("a write's key must have from 1 to {MAX_NAME_BYTES} bytes"));
         }
@@ -76,7 +79,7 @@ impl Write {
         if let Some(pair) = sorted_rows.windows(2).find(|pair| pair[0] == pair[1]) {
             return invalid(format!("node {} has two rows in one write: keep the later", pair[0]));
         }
-        Ok(Self { key, ids, edges: src.len(), sorted_rows, x })
+        Ok(Self { key, bookmark, ids, edges: src.len(), sorted_rows, x })
     }
 
     pub fn ids(&self) -> &[NodeId] {
@@ -105,8 +108,22 @@ impl Write {
         hasher.update([self.edges as u64, self.ids.len() as u64].as_bytes());
         hasher.update(self.ids.as_bytes());
         hasher.update(&self.x);
-        Name { key: self.key, contents: hasher.digest128().into() }
+        for field in self.bookmark.iter().flat_map(|it| [it.name.as_bytes(), &it.from, &it.to]) {
+            hasher.update(field);
+            hasher.update(&(field.len() as u64).to_le_bytes());
+        }
+        Name { key: self.key, contents: hasher.digest128().into(), bookmark: self.bookmark }
     }
+}
+
+fn check_bookmark(bookmark: proto::BookmarkMove) -> Result<BookmarkMove, Error> {
+    let proto::BookmarkMove { name, from, to } = bookmark;
+    if name.is_empty() || name.len().max(from.len()).max(to.len()) > MAX_NAME_BYTES {
+        return invalid(format!(
+            "a bookmark needs a name, and that and its values may have {MAX_NAME_BYTES} bytes each"
+        ));
+    }
+    Ok(BookmarkMove { name, from: from.into(), to: to.into() })
 }
 
 fn invalid<T>(message: String) -> Result<T, Error> {

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use shoal_graph::{Epoch, Handle, NodeId, PartitionId, ReadError, Schema, View};
+use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId, ReadError, Schema, View};
 use shoal_memory::{Destination, Matrix};
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::limits::MAX_BATCH_EDGES;
@@ -222,6 +222,24 @@ impl Answer {
                     matrix.put(places[at] as usize, row);
                 })?;
                 matrix.publish();
+            }
+            Work::Scan { limit, .. } | Work::Lists { limit, .. }
+                if nodes.len().saturating_mul(limit as usize) > MAX_BATCH_EDGES =>
+            {
+                return Err(ReadError::TooLarge);
+            }
+            Work::Scan { from, limit } => {
+                view.scan(from, limit as usize, handles)?;
+                reads::put_drawn(out, Fanout(limit), &[handles.len() as u32], handles);
+            }
+            Work::Lists { from, limit } => {
+                counts.clear();
+                for &node in nodes {
+                    let before = handles.len();
+                    view.list(node, from, limit as usize, handles)?;
+                    counts.push((handles.len() - before) as u32);
+                }
+                reads::put_drawn(out, Fanout(limit), counts, handles);
             }
             Work::Changes => {
                 changes.clear();

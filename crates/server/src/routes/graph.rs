@@ -1,13 +1,13 @@
-//! The public calls: writes, which go to the gateway, and pins, which go to the catalog.
+//! The public calls: writes, which go to the gateway, and pins and bookmarks, which go to the catalog.
 
-use shoal_catalog::{Command, Refusal};
+use shoal_catalog::{Command, Outcome, Refusal};
 use shoal_graph::Epoch;
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
-    PinReply, PinRequest, ResolveReply, ResolveRequest, UnpinReply, UnpinRequest, WriteReply,
-    WriteRequest,
+    PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest,
+    UnpinReply, UnpinRequest, WriteReply, WriteRequest,
 };
 use tokio::time::Instant;
 use tonic::{Request, Response, Status};
@@ -24,6 +24,20 @@ impl Graph for Server {
         let answer = self.started()?.write(write, deadline).await;
         METERS.wrote(&answer, edges, began.elapsed());
         Ok(Response::new(answer?))
+    }
+
+    async fn read_bookmark(
+        &self,
+        request: Request<ReadBookmarkRequest>,
+    ) -> Result<Response<ReadBookmarkReply>, Status> {
+        let (deadline, name) = (deadline(&request), checked(request.into_inner().name)?);
+        let outcome = self.proposer.propose(Command::ReadBookmark(name), deadline).await;
+        match outcome.map_err(Error::from)? {
+            Outcome::Bookmark(value) => {
+                Ok(Response::new(ReadBookmarkReply { value: value.into() }))
+            }
+            other => unreachable!("a bookmark was answered with {other:?}"),
+        }
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
@@ -76,7 +90,7 @@ impl Graph for Server {
 fn checked(name: String) -> Result<String, Error> {
     if name.is_empty() || name.len() > MAX_NAME_BYTES {
         return Err(Error::InvalidArgument(format!(
-            "a pin's name must have from 1 to {MAX_NAME_BYTES} bytes"
+            "a name must have from 1 to {MAX_NAME_BYTES} bytes"
         )));
     }
     Ok(name)

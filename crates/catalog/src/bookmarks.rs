@@ -1,0 +1,50 @@
+//! How far each pipeline has got in its input, changed in the same step as a write is committed.
+//!
+//! A key makes one write safe to send again, for an hour. A bookmark makes a whole input safe to go on
+//! with after any time, from any machine: a write is accepted only if the bookmark is where its
+//! writer believes, so no part of the input is written twice, and none is passed over.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+const MAX_BOOKMARKS: usize = 10_000;
+
+/// A condition on a write, and what the write changes besides the graph.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BookmarkMove {
+    /// The pipeline's.
+    pub name: String,
+    /// What the bookmark must hold. One that does not exist holds nothing.
+    pub from: Vec<u8>,
+    /// What it holds afterwards. Only the pipeline knows what that means.
+    pub to: Vec<u8>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Bookmarks(BTreeMap<String, Vec<u8>>);
+
+impl Bookmarks {
+    pub fn get(&self, name: &str) -> &[u8] {
+        self.0.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn apply(&mut self, BookmarkMove { name, from, to }: &BookmarkMove) -> Result<(), Refusal> {
+        if self.get(name) != from {
+            return Err(Refusal::Bookmark(format!(
+                "bookmark {name:?} is not where this write expects: read it, and go on from there"
+            )));
+        }
+        if to.is_empty() {
+            self.0.remove(name);
+        } else if self.0.len() < MAX_BOOKMARKS || self.0.contains_key(name) {
+            self.0.insert(name.clone(), to.clone());
+        } else {
+            let problem = format!("there are {MAX_BOOKMARKS} bookmarks already: delete old ones");
+            return Err(Refusal::Bookmark(problem));
+        }
+        Ok(())
+    }
+}
