@@ -33,6 +33,16 @@ def test_the_reference(own_cluster):
     run(sys.executable, "-c", program.replace("graph1:7400,graph2:7400", own_cluster.address))
 
 
+def test_export_and_ingest(own_cluster, start_cluster, tmp_path):
+    script = "".join(code for _, code in code_blocks("docs/export-and-ingest.md"))
+    restored = start_cluster(1)
+    env = os.environ | {"ADDRS": own_cluster.address, "NEW_ADDRS": restored.address}
+    env["PATH"] = f"{BIN}{os.pathsep}{env['PATH']}"
+    assert '3 records of "feed" are in' in run("bash", "-euc", script, cwd=tmp_path, env=env)
+    rows = [cluster.connect().features([17]).x.tolist() for cluster in (own_cluster, restored)]
+    assert rows[0] == rows[1]
+
+
 def test_writing_from_any_language(own_cluster, tmp_path):
     (_, generate), (_, program) = code_blocks("docs/writing.md")
     generate = generate.replace("python", sys.executable, 1).replace("-I", f"-I{ROOT}/")

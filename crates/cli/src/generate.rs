@@ -7,6 +7,7 @@ use anyhow::Result;
 use arrow_array::RecordBatch;
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
+use shoal_graph::Dtype;
 use shoal_workload::{Graph, Shape, Spec};
 
 use crate::tables;
@@ -60,12 +61,13 @@ pub fn run(args: Args) -> Result<()> {
                 file,
                 pieces.inspect(|piece| bar.inc(piece.end - piece.start)).map(make),
             )
+            .map(drop)
         })
     };
     write(&folders[0], nodes, ID_BYTES + graph.spec().row_bytes() as u64, &|places| {
         let ids: Vec<i64> = graph.node_ids(places).collect();
         let rows = graph.rows(&ids);
-        tables::nodes(ids, &rows, dim)
+        tables::nodes(ids, &rows, dim, Dtype::Float32)
     })?;
     write(&folders[1], edges, 2 * ID_BYTES, &|places| {
         let (src, dst) = graph.edge_ids(places).unzip();

@@ -6,8 +6,10 @@
 mod bench;
 mod check;
 mod down;
+mod export;
 mod generate;
 mod import;
+mod ingest;
 mod logging;
 mod serve;
 mod server;
@@ -39,6 +41,10 @@ enum Command {
     Down(down::Args),
     /// Load a graph into a cluster.
     Import(import::Args),
+    /// Stream Parquet or standard input into a live graph, each record exactly once.
+    Ingest(ingest::Args),
+    /// Write one epoch as Parquet: a backup, or the input of another import.
+    Export(export::Args),
     /// Run one server.
     Serve(serve::Args),
     /// Write a made-up graph as Parquet.
@@ -59,6 +65,8 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
             Self::Import(args) => import::run(args),
+            Self::Ingest(args) => ingest::run(args),
+            Self::Export(args) => export::run(args),
             Self::Serve(args) => serve::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Bench(args) => bench::run(*args),

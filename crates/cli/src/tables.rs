@@ -1,14 +1,17 @@
 //! Writing nodes and edges as Parquet, in the layout that `shoal import` reads.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use arrow_array::{ArrayRef, FixedSizeListArray, Float32Array, Int64Array, RecordBatch};
-use arrow_schema::{DataType, Field};
+use arrow_array::{
+    ArrayRef, FixedSizeListArray, Float16Array, Float32Array, Int64Array, RecordBatch, UInt16Array,
+};
+use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
+use shoal_graph::Dtype;
 
 /// Row groups are what readers share out, so each stays small.
 const GROUP_BYTES: usize = 16 << 20;
@@ -25,12 +28,21 @@ pub fn create_folder(folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Nodes, from their ids and their rows of `dim` little-endian float32.
-pub fn nodes(ids: Vec<i64>, rows: &[u8], dim: u32) -> Result<RecordBatch> {
-    let floats =
-        Float32Array::from_iter_values(rows.as_chunks().0.iter().copied().map(f32::from_le_bytes));
-    let item = Arc::new(Field::new_list_field(DataType::Float32, true));
-    let x = FixedSizeListArray::try_new(item, dim.try_into()?, Arc::new(floats), None)?;
+/// Nodes, from their ids and their rows of `dim` little-endian features.
+pub fn nodes(ids: Vec<i64>, rows: &[u8], dim: u32, dtype: Dtype) -> Result<RecordBatch> {
+    let narrow = || rows.as_chunks().0.iter().copied().map(u16::from_le_bytes);
+    let features: ArrayRef = match dtype {
+        Dtype::Float32 => Arc::new(Float32Array::from_iter_values(
+            rows.as_chunks().0.iter().copied().map(f32::from_le_bytes),
+        )),
+        Dtype::Float16 => {
+            Arc::new(Float16Array::from_iter_values(narrow().map(half::f16::from_bits)))
+        }
+        // Parquet has no such type, so it gets the bits.
+        Dtype::Bfloat16 => Arc::new(UInt16Array::from_iter_values(narrow())),
+    };
+    let item = Arc::new(Field::new_list_field(features.data_type().clone(), true));
+    let x = FixedSizeListArray::try_new(item, dim.try_into()?, features, None)?;
     Ok(RecordBatch::try_from_iter([("id", column(ids)), ("x", Arc::new(x))])?)
 }
 
@@ -43,12 +55,12 @@ fn column(ids: Vec<i64>) -> ArrayRef {
     Arc::new(Int64Array::from(ids))
 }
 
-/// Writes file `number` of the table in `folder`, from one or more pieces.
+/// Writes file `number` of the table in `folder`, from one or more pieces, and says where it is.
 pub fn write_file(
     folder: &Path,
     number: u64,
     pieces: impl Iterator<Item = Result<RecordBatch>>,
-) -> Result<()> {
+) -> Result<PathBuf> {
     let path = folder.join(format!("part-{number:05}.parquet"));
     let write = || -> Result<()> {
         let mut pieces = pieces;
@@ -66,5 +78,6 @@ pub fn write_file(
         writer.close()?;
         Ok(())
     };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    write().with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(path)
 }

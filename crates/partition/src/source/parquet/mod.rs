@@ -29,13 +29,23 @@ pub struct Parquet {
 impl Parquet {
     /// Each is a file or a folder, as a path or as a URL such as `s3://bucket/nodes`.
     pub fn open(nodes: &str, edges: &str) -> Result<Self> {
-        let (name, nodes) = (nodes, Table::open(nodes, ["id", "x"])?);
-        let edges = Table::open(edges, ["src", "dst"])?;
-        // A plain list's type does not give its length, so the first row sets it for all.
-        let Some((place, [_, x])) = nodes.first_row()? else {
-            return Err(Error::input(name, "there are no nodes", "Give at least one"));
+        Self::open_any(Some(nodes), Some(edges))
+    }
+
+    /// As [`Parquet::open`], where a table that is left out is empty. With no nodes, `dim` is zero.
+    pub fn open_any(nodes: Option<&str>, edges: Option<&str>) -> Result<Self> {
+        let open = |at: Option<&str>, names| {
+            at.map_or(Ok(Table::empty(names)), |at| Table::open(at, names))
         };
-        let (dim, dtype) = columns::shape_of_first_row(&x, place)?;
+        let (name, nodes, edges) = (nodes, open(nodes, ["id", "x"])?, open(edges, ["src", "dst"])?);
+        // A plain list's type does not give its length, so the first row sets it for all.
+        let (dim, dtype) = match (nodes.first_row()?, name) {
+            (Some((place, [_, x])), _) => columns::shape_of_first_row(&x, place)?,
+            (None, Some(name)) => {
+                return Err(Error::input(name, "there are no nodes", "Give at least one"));
+            }
+            (None, None) => (0, Dtype::Float32),
+        };
         Ok(Self { nodes, edges, dim, dtype })
     }
 }

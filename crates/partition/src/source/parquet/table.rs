@@ -55,6 +55,10 @@ impl Table {
         Ok(Self { names, files, chunks })
     }
 
+    pub fn empty(names: [&'static str; 2]) -> Self {
+        Self { names, files: Vec::new(), chunks: Vec::new() }
+    }
+
     pub fn chunks(&self) -> usize {
         self.chunks.len()
     }

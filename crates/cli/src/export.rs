@@ -1,0 +1,164 @@
+//! `shoal export`: one epoch of a serving cluster, as the Parquet files that `shoal import` reads.
+//!
+//! The tables get their names only once every file is whole and synced, so an export that was cut
+//! short cannot be mistaken for a backup.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use rayon::prelude::*;
+use shoal_client::{At, Call, Client, Epoch, Options, PartitionId, Snapshot};
+use shoal_graph::Repeats;
+
+use crate::tables;
+
+/// Where the tables are until they are complete.
+const UNFINISHED: &str = "unfinished";
+const TABLES: [&str; 2] = ["nodes", "edges"];
+const INTERRUPTED: i32 = 130;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Any of the cluster's servers, as host:port, separated by commas.
+    #[arg(long, value_name = "ADDRS")]
+    cluster: String,
+    /// Gets the folders `nodes` and `edges`, and `export.json`, which says what they are.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The epoch to export [default: the newest].
+    #[arg(long, value_name = "N")]
+    epoch: Option<u64>,
+    /// How many files to write at once. Each takes about as much from the cluster as a trainer.
+    #[arg(long, value_name = "N", default_value = "4")]
+    jobs: std::num::NonZeroUsize,
+    /// How long to wait for a partition that does not answer.
+    #[arg(long, value_name = "TIME", default_value = "60s")]
+    patience: humantime::Duration,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    for table in TABLES.map(|table| args.out.join(table)) {
+        ensure!(!table.exists(), "{} exists: remove it, or choose another --out", table.display());
+    }
+    let options = Options { timeout: *args.patience, cache_bytes: Some(0), ..Options::default() };
+    let client = Client::connect(&args.cluster, options)?;
+    if let Err(error) = args.epoch.map_or_else(|| client.catch_up(&briefly()), |_| Ok(())) {
+        eprintln!("warning: the export may lack the last writes: {error}");
+    }
+    let at = args.epoch.map_or(At::Newest, |epoch| At::Epoch(Epoch(epoch)));
+    let snapshot = client.snapshot(at, &Call::default())?;
+    fs::create_dir_all(&args.out).with_context(|| format!("cannot make {}", args.out.display()))?;
+    let out = fs::canonicalize(&args.out)?;
+
+    let release = pin(&snapshot, &out);
+    let on_signal = release.clone();
+    ctrlc::set_handler(move || {
+        on_signal();
+        std::process::exit(INTERRUPTED);
+    })?;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.get()).build()?;
+    let written = pool.install(|| write(&snapshot, &out));
+    release();
+    let [nodes, edges] = written?;
+
+    let (schema, [nodes_at, edges_at]) = (client.schema(), TABLES.map(|it| args.out.join(it)));
+    println!(
+        "Wrote {nodes} nodes and {edges} edges of epoch {}. Import them with:",
+        snapshot.epoch()
+    );
+    println!(
+        "shoal import --cluster ADDRS --nodes {} --edges {}{}{}",
+        nodes_at.display(),
+        edges_at.display(),
+        if schema.directed { " --directed" } else { "" },
+        if schema.repeats == Repeats::Merge { " --repeats merge" } else { "" },
+    );
+    Ok(())
+}
+
+/// For the calls to the catalog, which an export can do without.
+fn briefly() -> Call<'static> {
+    Call { timeout: Some(Duration::from_secs(10)), ..Call::default() }
+}
+
+/// Keeps the epoch from expiring, and returns what lets go of it. The pin is named for the folder, so
+/// the next export there takes over the pin of one that was killed.
+fn pin(snapshot: &Snapshot, out: &Path) -> impl Fn() + Clone + Send + use<> {
+    let path = out.to_string_lossy();
+    let tail = path.char_indices().map(|(at, _)| &path[at..]).find(|tail| tail.len() <= 200);
+    let (name, client) =
+        (format!("export to {}", tail.unwrap_or_default()), snapshot.client().clone());
+    let pinned = client.unpin(&name, &briefly()).and_then(|()| snapshot.pin(&name, &briefly()));
+    // A backup is most wanted when the cluster is unwell, and needs only the right to read.
+    if let Err(error) = &pinned {
+        eprintln!(
+            "warning: the export must end within the retention time, as it has no pin: {error}"
+        );
+    }
+    move || {
+        if let (Err(error), Ok(())) = (client.unpin(&name, &briefly()), &pinned) {
+            eprintln!("warning: the pin {name:?} remains, and should be removed: {error}");
+        }
+    }
+}
+
+/// Writes the tables and their description, and returns how many rows each has.
+fn write(snapshot: &Snapshot, out: &Path) -> Result<[u64; 2]> {
+    let (schema, unfinished) = (snapshot.client().schema(), out.join(UNFINISHED));
+    let folders = TABLES.map(|table| unfinished.join(table));
+    for folder in &folders {
+        let _ = fs::remove_dir_all(folder);
+        tables::create_folder(folder)?;
+    }
+    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} files, {eta} left")?;
+    let bar = ProgressBar::new(2 * u64::from(schema.partitions)).with_style(style);
+    let counts = [AtomicU64::new(0), AtomicU64::new(0)];
+    let write_file = |(partition, table): (u32, usize)| {
+        let pages: Box<dyn Iterator<Item = _>> = match table {
+            0 => Box::new(snapshot.nodes(PartitionId(partition)).map(|page| {
+                let page = page?;
+                tables::nodes(page.ids.to_vec(), &page.x, schema.dim, schema.dtype)
+            })),
+            _ => Box::new(snapshot.edges(PartitionId(partition)).map(|page| {
+                let page = page?;
+                tables::edges(page.src, page.dst)
+            })),
+        };
+        let counted = pages.inspect(|page| {
+            let rows = page.as_ref().map_or(0, |page| page.num_rows() as u64);
+            counts[table].fetch_add(rows, Ordering::Relaxed);
+        });
+        sync(&tables::write_file(&folders[table], partition.into(), counted)?)?;
+        bar.inc(1);
+        anyhow::Ok(())
+    };
+    let files = (0..schema.partitions).flat_map(|partition| [(partition, 0), (partition, 1)]);
+    files.par_bridge().try_for_each(write_file)?;
+    bar.finish_and_clear();
+
+    let [nodes, edges] = counts.map(AtomicU64::into_inner);
+    let about = serde_json::json!({
+        "version": 1, "epoch": snapshot.epoch(), "nodes": nodes, "edges": edges,
+        "dim": schema.dim, "dtype": schema.dtype, "directed": schema.directed, "repeats": schema.repeats,
+    });
+    let description = out.join("export.json");
+    fs::write(&description, format!("{about:#}\n"))?;
+    sync(&description)?;
+    for (folder, table) in folders.iter().zip(TABLES) {
+        sync(folder)?;
+        fs::rename(folder, out.join(table))?;
+    }
+    fs::remove_dir(unfinished)?;
+    sync(out)?;
+    out.parent().map_or(Ok(()), sync)?;
+    Ok([nodes, edges])
+}
+
+fn sync(path: &Path) -> Result<()> {
+    let synced = File::open(path).and_then(|file| file.sync_all());
+    synced.with_context(|| format!("cannot sync {}", path.display()))
+}

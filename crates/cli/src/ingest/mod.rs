@@ -1,0 +1,156 @@
+//! `shoal ingest`: streams Parquet or standard input into a live graph, each record exactly once.
+//!
+//! It keeps no state of its own. Each write moves a bookmark in the catalog, which says how many
+//! records are in the graph and what they were. So whatever goes wrong, there is one remedy, here and
+//! after a restart: read the bookmark, and pass over what it covers. A write that was given up, or
+//! one from another copy of this command, can commit only if the bookmark has not moved.
+
+mod input;
+mod progress;
+
+use std::sync::mpsc::sync_channel;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressStyle};
+use shoal_client::{Bookmark, Call, Client, Error, Options, Write};
+
+use self::progress::{Backlog, Progress};
+
+/// How much of the input is read ahead, in records of a row each.
+const AHEAD_BYTES: usize = 16 << 20;
+const RETRY: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = r#"With neither --nodes nor --edges, it reads lines of JSON from standard input:
+  {"id": 17, "x": [0.5, 1.0]}     creates a node, or replaces its row
+  {"src": 17, "dst": 42}          adds an edge"#
+)]
+pub struct Args {
+    /// Any of the cluster's servers, as host:port, separated by commas.
+    #[arg(long, value_name = "ADDRS")]
+    cluster: String,
+    /// Names this input. Run again under the same name, it goes on where it stopped.
+    #[arg(long)]
+    name: String,
+    /// Parquet with the columns id and x: a file, a folder, or a URL such as s3://bucket/nodes.
+    #[arg(long, value_name = "PATH")]
+    nodes: Option<String>,
+    /// Parquet with the columns src and dst. The edges are written after the nodes.
+    #[arg(long, value_name = "PATH")]
+    edges: Option<String>,
+    /// Standard input leaves out so many records at its start, which were ingested before.
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with_all = ["nodes", "edges"])]
+    after: u64,
+    /// Only print how many records have been ingested under the name.
+    #[arg(long, conflicts_with_all = ["nodes", "edges", "after"])]
+    count: bool,
+    /// Only forget the name, whose input must then never be given again.
+    #[arg(long, conflicts_with_all = ["nodes", "edges", "after", "count"])]
+    forget: bool,
+    /// How long to go on trying while the cluster takes no writes.
+    #[arg(long, value_name = "TIME", default_value = "5m")]
+    patience: humantime::Duration,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let Args { cluster, name, nodes, edges, after, count, forget, patience } = args;
+    let client = Client::connect(&cluster, Options::default())?;
+    let ingest = Ingest { client, name, patience: patience.into() };
+    let before = ingest.progress()?;
+    if count {
+        println!("{}", before.records);
+        return Ok(());
+    }
+    if forget {
+        return Ok(ingest.send(&Write::default(), before, Progress::default())?);
+    }
+
+    let schema = ingest.client.schema();
+    let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(schema.row_bytes() + 64));
+    let reader = std::thread::spawn(move || {
+        // Nobody is listening only once the command has failed, and is about to end.
+        let each = |record| drop(records.send(record));
+        match (nodes.as_deref(), edges.as_deref()) {
+            (None, None) => input::read_lines(std::io::stdin().lock(), &schema, each),
+            (nodes, edges) => input::read_parquet(nodes, edges, &schema, each),
+        }
+    });
+    let written = ingest.write_all(Backlog::new(arrivals, after), before);
+    // An input that broke off explains more than what came of that.
+    if written.is_ok() || reader.is_finished() {
+        reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+    }
+    let all = written?.records;
+    println!(
+        "{all} records of {:?} are in the graph, {} of them new.",
+        ingest.name,
+        all - before.records
+    );
+    Ok(())
+}
+
+struct Ingest {
+    client: Client,
+    name: String,
+    patience: Duration,
+}
+
+impl Ingest {
+    /// One write is in flight at a time, and takes all that arrived during the last.
+    fn write_all(&self, mut backlog: Backlog, mut progress: Progress) -> Result<Progress> {
+        let style = ProgressStyle::with_template("{human_pos} records")?;
+        let (bar, mut failing_since) = (ProgressBar::no_length().with_style(style), None);
+        loop {
+            backlog
+                .pass_over(progress)
+                .with_context(|| format!("cannot go on with {:?}", self.name))?;
+            bar.set_position(progress.records);
+            let Some(batch) = backlog.next_batch(progress) else {
+                bar.finish_and_clear();
+                return Ok(progress);
+            };
+            let Err(error) = self.send(&batch.write(), progress, batch.progress) else {
+                (progress, failing_since) = (batch.progress, None);
+                continue;
+            };
+            let found = self.progress()?;
+            if found != progress {
+                (progress, failing_since) = (found, None);
+            } else if !self.is_passing(&error, *failing_since.get_or_insert_with(Instant::now)) {
+                let (first, last) = (progress.records + 1, batch.progress.records);
+                return Err(error).context(format!("cannot write records {first} to {last}"));
+            }
+        }
+    }
+
+    fn send(&self, write: &Write, from: Progress, to: Progress) -> Result<(), Error> {
+        let bookmark = Bookmark { name: &self.name, from: &from.encode(), to: &to.encode() };
+        self.client.write_and_move(write, &bookmark, &Call::default()).map(drop)
+    }
+
+    fn progress(&self) -> Result<Progress> {
+        let began = Instant::now();
+        loop {
+            match self.client.bookmark(&self.name, &Call::default()) {
+                Err(error) if self.is_passing(&error, began) => {}
+                bookmark => {
+                    let foreign = || format!("another program uses the name {:?}", self.name);
+                    return Progress::decode(&bookmark?).with_context(foreign);
+                }
+            }
+        }
+    }
+
+    /// Whether to try again. If so, it has said why and paused.
+    fn is_passing(&self, error: &Error, since: Instant) -> bool {
+        let is_passing = matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. })
+            && since.elapsed() < self.patience;
+        if is_passing {
+            tracing::warn!(%error, "trying again");
+            std::thread::sleep(RETRY);
+        }
+        is_passing
+    }
+}
