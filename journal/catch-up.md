@@ -1,0 +1,46 @@
+# Catching up: one path for a restart, an old disk, no disk and damage
+
+**The problem.** A server can come back with anything on its disk, and an old disk looks exactly like a
+restart. Each kind of recovery that has its own code is a kind that is rarely run.
+
+**The choice.** A replica is a function of the import, the log of epochs and the parts, so it never
+needs to know *why* it lacks something. One loop (`replicas/copy.rs`) opens what is on the disk and
+follows the log. It fetches a part that it lacks. It copies a peer's checkpoint when it has no usable
+replica, when the log no longer reaches back to it, or when no peer has a part but one has a checkpoint
+beyond it. It answers nothing until it holds the epoch that was newest when the catalog gave this run its
+incarnation. The order matters: a commit after that entry cannot have counted the last run's receipts,
+and one before it is under the floor.
+
+The alternatives below were reasoned about, not built.
+
+- *Detect an old disk*, with a counter in the catalog, and trust a disk that passes. It saves a
+  restart the few milliseconds of catching up that it needs anyway, and adds a second path.
+- *Repair in place.* A compaction of the old replica may still be running, and would put its manifest
+  over the new one. A successor is built beside it, in a folder whose number is never used twice.
+- *Copy everything after damage.* Files are immutable and named with their checksums, so the successor
+  takes hard links to those that verify, and fetches the rest. The imported rows, which are most of the
+  bytes and never rewritten, cross the network again only if they are what is damaged. The same few lines
+  resume a copy, even from another peer, resume an upload, and let a replica that was wrongly accused
+  "copy" itself.
+- *Give up on a part that nobody has.* Never. In the trap (C is cut off, A and B acknowledge, A dies, B
+  forgets) B and C wait for A, for ever if need be, and `shoal status` says what they are waiting for.
+
+**Three copies must return.** A replica stores what it fetches. With that left out on purpose, one of
+the first 100 simulated runs ends with a write that no replica can get, though disks were lost one at a time.
+We also planned a task to find and refetch stored parts that had rotted. It is not needed, because every
+write is in a checkpoint about a minute later, and the scrubber reads those.
+
+**Not waiting for the third replica** means that a commit often arrives before its part. The follower
+waits 25 ms for it before asking a peer, and stops asking the moment that it comes.
+
+**Rates.** Copies into one server share 100 MiB/s, compaction has 128 MiB/s and scrubbing 8 MiB/s, one
+replica at a time. They are chosen, not tuned: a copy takes a fifth of what a small machine's network
+moves, and rebuilds a partition of 50 GB in eight minutes. Files are written in aligned pieces of 2 MiB,
+since Linux maps only such files in huge pages.
+
+**A hazard found by reading.** To count an upload's nodes, the import opened it as a replica, and opening
+deletes what looks like an unfinished compaction. An importer run again after the commit could have done
+that to a live replica. It now reads only the manifest.
+
+**Left.** A replica with one damaged file serves nothing until it is repaired, and with no peer it stays
+so. Two replicas damaged in different files are not pieced together; they wait for the third.
