@@ -1,6 +1,7 @@
 //! `shoal import`: loads a graph from Parquet files, or straight from a generator.
 
 mod bars;
+mod settle;
 mod summary;
 
 use std::path::PathBuf;
@@ -122,6 +123,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let bars = bars::Bars::new();
     let (source, options) = (args.source()?, args.options());
     let imported = shoal_import::import_with_progress(&args.cluster, &*source, &options, &bars);
+    if imported.as_ref().is_ok_and(|imported| imported.committed) {
+        settle::wait(&args.cluster)?;
+    }
     let timing = bars.finish();
     if args.json {
         println!("{:#}", summary::json(&imported?, &timing)?);

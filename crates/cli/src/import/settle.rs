@@ -1,0 +1,27 @@
+//! Waiting for an imported graph to be served, so that the next command finds a healthy cluster.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use shoal_client::admin::Admin;
+use shoal_protocol::Dialer;
+use shoal_protocol::status::{ClusterStatus, ReplicaState};
+
+/// Replicas open in a moment. One that must first copy its partition is not waited for.
+const PATIENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(50);
+
+/// The import has succeeded whatever is heard here, so a failure to ask only ends the wait.
+pub fn wait(cluster: &str) -> anyhow::Result<()> {
+    let (admin, began) = (Admin::new(cluster, &Dialer::default())?, Instant::now());
+    while began.elapsed() < PATIENCE && admin.status().is_ok_and(|status| is_opening(&status)) {
+        thread::sleep(POLL);
+    }
+    Ok(())
+}
+
+fn is_opening(status: &ClusterStatus) -> bool {
+    let mut replicas = status.partitions.iter().flat_map(|partition| &partition.replicas);
+    status.schema.is_none()
+        || replicas.any(|one| !matches!(one.state, ReplicaState::Serving | ReplicaState::Down))
+}
