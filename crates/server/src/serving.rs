@@ -20,7 +20,8 @@ use crate::catalog::{Mirror, Proposer};
 use crate::gateway::Gateway;
 use crate::reads::Reads;
 use crate::replicas::holdings::Held;
-use crate::replicas::live::{Catalog, Network};
+use crate::replicas::line::{Answering, Lines};
+use crate::replicas::live::Catalog;
 use crate::replicas::{Ports, Replicas, Threads};
 
 /// What those parts are given.
@@ -52,11 +53,11 @@ impl Serving {
         let ports = Ports {
             me,
             catalog: Arc::new(Catalog { mirror: mirror.clone(), proposer }),
-            peers: Arc::new(Network::new(mirror.clone(), dialer)),
+            peers: Arc::new(Lines::new(mirror.clone(), dialer)),
             disk: Arc::new(Threads),
         };
         let (replicas, working) = Replicas::open(&data, floor, ports).await?;
-        let peers = ReplicasServer::from_arc(replicas.clone());
+        let peers = ReplicasServer::new(Answering(replicas.clone()));
         let routes = Routes::new(peers.max_decoding_message_size(MAX_MESSAGE_BYTES))
             .add_service(ImportServer::from_arc(replicas.clone()));
         let serving = Self {

@@ -25,12 +25,18 @@ impl Disk for Watched {
         Threads.execute(bytes_per_s, job).await;
     }
 
-    async fn sync(&self, path: &Path, file: Arc<File>) -> io::Result<()> {
+    async fn save(
+        &self,
+        path: &Path,
+        file: Arc<File>,
+        offset: u64,
+        bytes: Vec<u8>,
+    ) -> io::Result<()> {
         self.syncs.fetch_add(1, Ordering::Relaxed);
         if self.fails.load(Ordering::Relaxed) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        Threads.sync(path, file).await
+        Threads.save(path, file, offset, bytes).await
     }
 }
 

@@ -1,28 +1,22 @@
-//! The [`ports`](super::ports) of a real server: gRPC, the catalog's proposer, and threads.
+//! The catalog and the disk of a real server, as [`ports`](super::ports).
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
 use shoal_catalog::{Command, Outcome, State};
 use shoal_graph::Epoch;
-use shoal_protocol::limits::MAX_MESSAGE_BYTES;
-use shoal_protocol::proto::ReplicaMessage;
-use shoal_protocol::proto::replicas_client::ReplicasClient;
-use shoal_protocol::proto::replicas_server;
-use shoal_protocol::{Channel, Dialer, Error, ServerId};
+use shoal_protocol::Error;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
-use tonic::{Request, Response, Status, async_trait};
+use tonic::async_trait;
 
-use super::{CatalogLink, Disk, Job, Lane, Peers, Replicas};
+use super::{CatalogLink, Disk, Job};
 use crate::catalog::{Mirror, ProposeError, Proposer};
 
 pub(crate) struct Catalog {
@@ -46,53 +40,6 @@ impl CatalogLink for Catalog {
 
     async fn newest_epoch(&self, deadline: Instant) -> Result<Epoch, Error> {
         self.proposer.newest_epoch(deadline).await
-    }
-}
-
-/// A connection to each server for each lane, made on first use.
-pub(crate) struct Network {
-    mirror: Mirror,
-    dialer: Dialer,
-    channels: Mutex<BTreeMap<(ServerId, Lane), Channel>>,
-}
-
-impl Network {
-    pub fn new(mirror: Mirror, dialer: Dialer) -> Self {
-        Self { mirror, dialer, channels: Mutex::default() }
-    }
-
-    fn channel(&self, to: ServerId, lane: Lane) -> Result<Channel, String> {
-        let mut channels = self.channels.lock();
-        if let Some(channel) = channels.get(&(to, lane)) {
-            return Ok(channel.clone());
-        }
-        let state = self.mirror.state();
-        let address = state.layout.address(to).ok_or("it is not on the roster")?;
-        let channel = self.dialer.channel(address).map_err(|error| error.to_string())?;
-        Ok(channels.entry((to, lane)).or_insert(channel).clone())
-    }
-}
-
-#[async_trait]
-impl Peers for Network {
-    async fn call(&self, to: ServerId, lane: Lane, body: Bytes) -> Result<Bytes, String> {
-        let client = ReplicasClient::new(self.channel(to, lane)?);
-        match client.max_decoding_message_size(MAX_MESSAGE_BYTES).ask(ReplicaMessage { body }).await
-        {
-            Ok(answer) => Ok(answer.into_inner().body),
-            Err(status) => Err(status.message().to_owned()),
-        }
-    }
-}
-
-#[async_trait]
-impl replicas_server::Replicas for Replicas {
-    async fn ask(
-        &self,
-        request: Request<ReplicaMessage>,
-    ) -> Result<Response<ReplicaMessage>, Status> {
-        let body = self.answer(request.into_inner().body).await.map_err(Status::unavailable)?;
-        Ok(Response::new(ReplicaMessage { body }))
     }
 }
 
@@ -122,8 +69,9 @@ impl Disk for Threads {
         }
     }
 
-    async fn sync(&self, _: &Path, file: Arc<File>) -> io::Result<()> {
-        spawn_blocking(move || file.sync_data()).await?
+    async fn save(&self, _: &Path, file: Arc<File>, offset: u64, bytes: Vec<u8>) -> io::Result<()> {
+        spawn_blocking(move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()))
+            .await?
     }
 }
 

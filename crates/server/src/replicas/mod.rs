@@ -7,8 +7,8 @@
 //! replica answers nothing until it holds the epoch that was newest when it was opened.
 //!
 //! [`upkeep`] compacts, scrubs and sweeps. [`answer`] serves other servers' [`messages`], [`holdings`]
-//! serves reads, and [`import`] takes uploads. Only [`live`] knows of sockets and threads: the rest goes
-//! through [`ports`].
+//! serves reads, and [`import`] takes uploads. Only [`line`](mod@line) and [`live`] know of sockets and
+//! threads: the rest goes through [`ports`].
 
 mod answer;
 mod copy;
@@ -16,6 +16,7 @@ mod folder;
 mod follow;
 pub(crate) mod holdings;
 pub(crate) mod import;
+pub(crate) mod line;
 pub(crate) mod live;
 pub(crate) mod messages;
 mod parts;

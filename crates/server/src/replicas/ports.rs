@@ -84,8 +84,14 @@ pub type Job = Box<dyn FnOnce(&mut dyn FnMut(u64)) + Send>;
 pub trait Disk: Send + Sync {
     /// Runs a job to its end, at no more than `bytes_per_s` if that is given.
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job);
-    /// Makes what was written to `file`, which is at `path`, survive a loss of power.
-    async fn sync(&self, path: &Path, file: Arc<File>) -> io::Result<()>;
+    /// Writes to `file`, which is at `path`, and syncs it, so that it survives a loss of power.
+    async fn save(
+        &self,
+        path: &Path,
+        file: Arc<File>,
+        offset: u64,
+        bytes: Vec<u8>,
+    ) -> io::Result<()>;
 }
 
 impl dyn Disk {

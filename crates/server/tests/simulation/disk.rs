@@ -155,7 +155,16 @@ impl Disk for Process {
         self.wait_for_disk(2).await;
     }
 
-    async fn sync(&self, path: &Path, file: Arc<File>) -> io::Result<()> {
+    async fn save(
+        &self,
+        path: &Path,
+        file: Arc<File>,
+        offset: u64,
+        bytes: Vec<u8>,
+    ) -> io::Result<()> {
+        self.wait_for_disk(2).await;
+        file.write_all_at(&bytes, offset)?;
+        self.wait_for_disk(2).await;
         let length = file.metadata()?.len();
         self.wait_for_disk(8).await;
         let mut drive = self.world.machines[self.id].drive.lock();

@@ -18,6 +18,8 @@ pub const CATALOG: usize = usize::MAX;
 pub struct Network {
     /// Each loses what the first sends to the second.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// How many questions servers have asked of each other.
+    pub questions: usize,
     pub lost_percent: usize,
     /// So many messages take seconds, and a few of those longer than the fence.
     pub late_percent: usize,
@@ -89,6 +91,7 @@ impl Process {
 impl Peers for Process {
     async fn call(&self, to: ServerId, _: Lane, message: Bytes) -> Result<Bytes, String> {
         let (world, to) = (self.world.clone(), to.0 as usize);
+        world.network.lock().questions += 1;
         let handle = async move {
             let process = world.process(to).ok_or("the connection was refused")?;
             let replicas = process.started().ok_or("it is starting")?.replicas;

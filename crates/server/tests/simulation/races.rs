@@ -234,6 +234,22 @@ fn a_silent_replica_is_not_waited_for() {
 }
 
 #[test]
+fn a_write_asks_each_server_to_store_once_and_at_most_half_to_look_up() {
+    for servers in [8, 64] {
+        simulate(0, servers, schema(servers as u32), async |world| {
+            world.import(None).await;
+            let ids: Vec<i64> = (100..2100).collect();
+            let before = world.network.lock().questions;
+            world.write(A, &world.compose(&[(1, 100)], &ids)).await.unwrap();
+            sleep(SECOND).await;
+            let asked = world.network.lock().questions - before;
+            println!("{servers} servers: {asked} questions");
+            assert!(asked < servers + servers / 2, "{asked} questions to {servers} servers");
+        });
+    }
+}
+
+#[test]
 fn a_look_up_is_hedged_past_a_silent_replica() {
     for silent in 0..3 {
         scenario(4, 1, async |world| {

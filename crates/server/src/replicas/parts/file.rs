@@ -22,6 +22,7 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, Unaligned};
 
 use super::{PartName, SealedPart};
+use crate::replicas::{Disk, folder};
 
 const MAGIC: [u8; 4] = *b"SHpl";
 const VERSION: u32 = 1;
@@ -91,7 +92,6 @@ pub(super) struct PartFile {
     pub file: Arc<File>,
     /// Up to the end of the last whole record.
     pub bytes: u64,
-    /// The parts for whose sake it is kept.
     pub names: Vec<PartName>,
 }
 
@@ -101,7 +101,7 @@ impl PartFile {
         let file = File::options().read(true).write(true).create_new(true).open(&path)?;
         let header = Checked::new(Header { magic: MAGIC, version: VERSION.into() });
         let made = file.write_all_at(header.as_bytes(), 0);
-        if let Err(error) = made.and_then(|()| crate::replicas::folder::sync_parent(&path)) {
+        if let Err(error) = made.and_then(|()| folder::sync_parent(&path)) {
             let _ = std::fs::remove_file(&path);
             return Err(error);
         }
@@ -128,18 +128,20 @@ impl PartFile {
                 break;
             }
             let (name, place) = this.admit(&record);
-            this.names.push(name);
             found(name, place);
         }
         Ok(this)
     }
 
-    /// Writes parts without syncing them. After a failure, nothing more may be appended.
-    pub fn append(
+    /// Writes and syncs parts. After a failure, nothing more may be appended.
+    pub async fn append(
         &mut self,
+        disk: &dyn Disk,
         parts: &[(PartName, SealedPart)],
     ) -> io::Result<Vec<(PartName, Place)>> {
-        let mut buffer = Vec::new();
+        let bytes =
+            |(_, part): &(_, SealedPart)| Checked::<Record>::BYTES as usize + part.bytes.len();
+        let mut buffer = Vec::with_capacity(parts.iter().map(bytes).sum());
         let mut records = Vec::with_capacity(parts.len());
         for (name, part) in parts {
             let record = Checked::new(Record {
@@ -153,7 +155,7 @@ impl PartFile {
             buffer.extend_from_slice(&part.bytes);
             records.push(record.fields);
         }
-        self.file.write_all_at(&buffer, self.bytes)?;
+        disk.save(&self.path, self.file.clone(), self.bytes, buffer).await?;
         Ok(records.iter().map(|record| self.admit(record)).collect())
     }
 
@@ -169,6 +171,7 @@ impl PartFile {
         let name = PartName { write, partition: PartitionId(record.partition.get()) };
         let (offset, length) = (self.bytes + Checked::<Record>::BYTES, record.length.get());
         self.bytes = offset + u64::from(length);
+        self.names.push(name);
         (name, Place { file: self.file.clone(), offset, length, checksum: record.checksum.get() })
     }
 }

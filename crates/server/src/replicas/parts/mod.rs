@@ -207,8 +207,7 @@ impl Appender {
                 group.push(put);
             }
             let parts: Vec<_> = group.iter_mut().flat_map(|put| put.parts.drain(..)).collect();
-            let names: Vec<PartName> = parts.iter().map(|(name, _)| *name).collect();
-            let result = self.append(&disk, parts).await.map_err(|error| {
+            let result = self.append(&disk, &parts).await.map_err(|error| {
                 let dir = self.store.dir.display();
                 format!("cannot write to {dir}: {error}: check the disk's space and health")
             });
@@ -219,7 +218,7 @@ impl Appender {
             }
             self.is_failing = result.is_err();
             let mut queued = self.store.queued.lock();
-            names.iter().for_each(|name| drop(queued.remove(name)));
+            parts.iter().for_each(|(name, _)| drop(queued.remove(name)));
             drop(queued);
             for put in group {
                 let _ = put.done.send(result.clone());
@@ -243,7 +242,7 @@ impl Appender {
     async fn append(
         &mut self,
         disk: &Arc<dyn Disk>,
-        parts: Vec<(PartName, SealedPart)>,
+        parts: &[(PartName, SealedPart)],
     ) -> io::Result<()> {
         let (mut file, until) = match self.open.take() {
             Some(open) => open,
@@ -253,14 +252,8 @@ impl Appender {
                 (disk.run(|| PartFile::create(path)).await?, Instant::now() + FILE_AGE)
             }
         };
-        let (written, mut file) = disk.run(move || (file.append(&parts), file)).await;
-        let synced = match written {
-            Ok(places) => disk.sync(&file.path, file.file.clone()).await.map(|()| places),
-            Err(error) => Err(error),
-        };
-        match synced {
+        match file.append(&**disk, parts).await {
             Ok(places) => {
-                file.names.extend(places.iter().map(|(name, _)| name));
                 self.store.index.lock().extend(places);
                 self.open = Some((file, until));
                 Ok(())
