@@ -1,7 +1,7 @@
 //! Asking the directory where a write's nodes live.
 //!
-//! Any one replica of a shard can answer, so the shards are covered with as few servers as will do:
-//! about a third of them. If some stay silent for several times the usual wait, their shards are asked
+//! Any one replica of a shard can answer, so the shards are covered with few servers: two in
+//! five of them. If some stay silent for several times the usual wait, their shards are asked
 //! of other replicas too, and those servers are passed over for a while.
 
 use std::cmp::Reverse;
@@ -126,42 +126,44 @@ impl Directory {
         Ok(handles)
     }
 
-    /// Chooses a further server for each of the `due` shards that has one left, greedily.
+    /// Chooses a further server for each of the `due` shards that has one left.
+    ///
+    /// It takes the shards in order, and for each that is still uncovered, the replica that covers the
+    /// most. Each gateway begins at another shard, which spreads the calls.
     fn cover(
         &self,
         open: &mut BTreeMap<PartitionId, Open>,
-        due: Vec<PartitionId>,
+        mut due: Vec<PartitionId>,
     ) -> Vec<(ServerId, Vec<PartitionId>)> {
         let (state, me) = (self.replicas.ports().state(), self.replicas.ports().me.server);
+        let replicas =
+            |shard| state.placement(shard).into_iter().flat_map(|at| &at.replicas).copied();
         let mut able: BTreeMap<ServerId, Vec<PartitionId>> = BTreeMap::new();
+        for &shard in &due {
+            let Some(Open { asking, declined, .. }) = open.get(&shard) else { continue };
+            for server in
+                replicas(shard).filter(|it| !asking.contains(it) && !declined.contains(it))
+            {
+                able.entry(server).or_default().push(shard);
+            }
+        }
+        due.sort_by_key(|shard| shard.0.wrapping_sub(me.0));
+        let mut chosen = Vec::new();
         for shard in due {
-            let (Some(waiting), Some(placement)) = (open.get(&shard), state.placement(shard))
+            let offers = replicas(shard).filter_map(|server| {
+                let shards = able.get(&server).filter(|shards| shards.contains(&shard))?;
+                let distance = server.0.wrapping_sub(me.0);
+                Some((self.is_shunned(&state, server), Reverse(shards.len()), distance, server))
+            });
+            let Some((server, shards)) = offers.min().and_then(|best| able.remove_entry(&best.3))
             else {
                 continue;
             };
-            for server in &placement.replicas {
-                if !waiting.asking.contains(server) && !waiting.declined.contains(server) {
-                    able.entry(*server).or_default().push(shard);
+            for &covered in &shards {
+                open.entry(covered).and_modify(|waiting| waiting.asking.push(server));
+                for other in replicas(covered) {
+                    able.entry(other).and_modify(|shards| shards.retain(|&it| it != covered));
                 }
-            }
-        }
-        let mut able: Vec<_> = able
-            .into_iter()
-            .map(|(at, shards)| (self.is_shunned(&state, at), at, shards))
-            .collect();
-        let mut chosen = Vec::new();
-        // Among equals, each gateway begins with itself, which spreads the calls.
-        while let Some(best) = (0..able.len()).min_by_key(|&index| {
-            let (is_shunned, server, shards) = &able[index];
-            (*is_shunned, Reverse(shards.len()), server.0.wrapping_sub(me.0))
-        }) {
-            let (_, server, shards) = able.swap_remove(best);
-            able.retain_mut(|(_, _, others)| {
-                others.retain(|shard| shards.binary_search(shard).is_err());
-                !others.is_empty()
-            });
-            for shard in &shards {
-                open.entry(*shard).and_modify(|waiting| waiting.asking.push(server));
             }
             chosen.push((server, shards));
         }

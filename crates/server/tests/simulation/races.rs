@@ -234,7 +234,7 @@ fn a_silent_replica_is_not_waited_for() {
 }
 
 #[test]
-fn a_write_asks_each_server_to_store_once_and_at_most_half_to_look_up() {
+fn a_write_asks_each_server_to_store_once_and_two_in_five_to_look_up() {
     for servers in [8, 64] {
         simulate(0, servers, schema(servers as u32), async |world| {
             world.import(None).await;
@@ -244,7 +244,7 @@ fn a_write_asks_each_server_to_store_once_and_at_most_half_to_look_up() {
             sleep(SECOND).await;
             let asked = world.network.lock().questions - before;
             println!("{servers} servers: {asked} questions");
-            assert!(asked < servers + servers / 2, "{asked} questions to {servers} servers");
+            assert!(asked <= servers + servers * 2 / 5, "{asked} questions to {servers} servers");
         });
     }
 }
