@@ -10,6 +10,7 @@ mod export;
 mod generate;
 mod import;
 mod ingest;
+mod keys;
 mod logging;
 mod serve;
 mod server;
@@ -47,6 +48,8 @@ enum Command {
     Export(export::Args),
     /// Run one server.
     Serve(serve::Args),
+    /// Make a cluster's certificates and tokens.
+    Keys(keys::Args),
     /// Write a made-up graph as Parquet.
     Generate(generate::Args),
     /// Measure the reference workload, and check every batch.
@@ -68,6 +71,7 @@ impl Command {
             Self::Ingest(args) => ingest::run(args),
             Self::Export(args) => export::run(args),
             Self::Serve(args) => serve::run(args),
+            Self::Keys(args) => keys::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Bench(args) => bench::run(*args),
             Self::Status(args) => status::run(args),

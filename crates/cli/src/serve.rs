@@ -31,10 +31,26 @@ pub struct Args {
     /// How long a server may be silent before what it holds is rebuilt elsewhere.
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     replace_after: Duration,
+    /// The `server` folder that `shoal keys` made. Callers then need TLS and a token.
+    #[arg(long, value_name = "DIR", env = "SHOAL_KEYS")]
+    keys: Option<PathBuf>,
+    /// Listen beyond loopback without keys: whoever can connect can read and change the graph.
+    #[arg(long, env = "SHOAL_INSECURE")]
+    insecure: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { listen, advertise, data, cluster, cluster_file, retention, replace_after } = args;
+    let Args {
+        listen,
+        advertise,
+        data,
+        cluster,
+        cluster_file,
+        retention,
+        replace_after,
+        keys,
+        insecure,
+    } = args;
     let list = match cluster_file {
         Some(file) => std::fs::read_to_string(&file)
             .with_context(|| format!("cannot read {}", file.display()))?,
@@ -47,6 +63,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster: addresses(&list),
         retention,
         replace_after,
+        keys,
+        insecure,
     };
 
     // Every trainer has connections to every server, which the usual soft limit does not allow for.

@@ -47,7 +47,7 @@ enum Action {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let cluster = args.cluster.context("name the cluster with --cluster ADDRS")?;
-    let admin = Admin::new(&cluster, &Dialer::default())?;
+    let admin = Admin::new(&cluster, &Dialer::from_environment()?)?;
     match args.action {
         Action::Add { address } => {
             println!(

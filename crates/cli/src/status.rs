@@ -31,7 +31,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let admin = Admin::new(&args.cluster, &Dialer::default())?;
+    let admin = Admin::new(&args.cluster, &Dialer::from_environment()?)?;
     let render = |status: &ClusterStatus| {
         anyhow::Ok(if args.json {
             serde_json::to_string(status)? + "\n"

@@ -22,6 +22,9 @@ pub struct Args {
     /// How long an epoch stays readable after a newer one replaced it [default: 10m].
     #[arg(long)]
     retention: Option<humantime::Duration>,
+    /// The `server` folder that `shoal keys` made. Clients then need TLS and a token.
+    #[arg(long, value_name = "DIR", env = "SHOAL_KEYS")]
+    keys: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -29,6 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         servers: args.servers.map(usize::from),
         port: args.port,
         retention: args.retention.map(|time| time.to_string()),
+        keys: args.keys.map(std::path::absolute).transpose()?.map(|dir| dir.display().to_string()),
     };
     let layout = shoal_local::up(&std::env::current_exe()?, &args.dir, &asked)?;
     match layout.servers.len() {

@@ -48,15 +48,13 @@ impl Client {
 
     /// [`Client::connect`], with a deadline of its own or a way to interrupt it.
     pub fn connect_with(addresses: &str, options: Options, call: &Call) -> Result<Self, Error> {
-        if options.token.is_some() || options.tls_ca.is_some() {
-            return Err(Error::InvalidArgument("this release has no tokens or TLS".into()));
-        }
-        let (schema, map) = read::discover(addresses, Deadline::new(call, &options))?;
+        let dialer = Dialer::new(options.token.as_deref(), options.tls_ca.as_deref())?;
+        let (schema, map) = read::discover(addresses, &dialer, Deadline::new(call, &options))?;
         let floor = options.min_epoch.unwrap_or_default().max(Epoch::IMPORT);
         let cluster = Cluster {
             options,
             schema,
-            dialer: Dialer::default(),
+            dialer,
             map: ArcSwap::from_pointee(map),
             process: PerProcess::default(),
         };

@@ -19,9 +19,9 @@ pub struct Options {
     pub min_epoch: Option<Epoch>,
     /// A read of the newest epoch fails rather than lag by more.
     pub max_lag: Option<Duration>,
-    /// The secret that gives this client its rights.
+    /// The secret that gives this client its rights, if not `SHOAL_TOKEN`.
     pub token: Option<String>,
-    /// The certificate that the servers' own are checked against.
+    /// The certificate that the servers' own are checked against, if not `SHOAL_TLS_CA`.
     pub tls_ca: Option<PathBuf>,
     /// Whether a server on this host is read through shared memory.
     pub same_host: bool,

@@ -25,6 +25,8 @@ pub struct Up {
     pub port: Option<u16>,
     /// How long a replaced epoch stays readable, as `shoal serve` takes it.
     pub retention: Option<String>,
+    /// The absolute path of the servers' keys.
+    pub keys: Option<String>,
 }
 
 /// Starts whichever servers of the cluster in `dir` are not running, and returns when all are ready.
@@ -89,9 +91,11 @@ fn lay_out(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
     if addresses.len() < servers {
         return Err(Error::PortRange { port, servers });
     }
-    let retention = asked.retention.as_deref().or_else(|| first?.setting("--retention"));
-    let settings: Vec<_> =
-        retention.into_iter().flat_map(|time| ["--retention", time]).map(String::from).collect();
+    let mut settings = Vec::new();
+    for (flag, asked) in [("--retention", &asked.retention), ("--keys", &asked.keys)] {
+        let value = asked.as_deref().or_else(|| first?.setting(flag));
+        settings.extend(value.into_iter().flat_map(|value| [flag, value]).map(String::from));
+    }
     Ok(Layout::new(program, dir, &addresses, &addresses, &settings))
 }
 

@@ -1,32 +1,145 @@
-//! The one place where gRPC connections are made.
+//! The one place where gRPC connections are made, and where a caller's credentials are kept.
 
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tonic::transport::Endpoint;
+use rustls::client::Resumption;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use tonic::body::Body;
+use tonic::codegen::Service;
+use tonic::codegen::http::header::AUTHORIZATION;
+use tonic::codegen::http::{HeaderValue, Request};
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 
 use crate::Error;
+use crate::access::{READS_PROTOCOL, SERVER_NAME, Token, ciphers};
 
-/// A connection to one server. It connects on first use, and again after a failure.
-pub type Channel = tonic::transport::Channel;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Makes connections to servers.
+/// Makes connections to servers. The default has no TLS and no token.
 #[derive(Clone, Debug, Default)]
-#[non_exhaustive]
-pub struct Dialer {}
+pub struct Dialer(Option<Arc<Credentials>>);
+
+#[derive(Debug)]
+struct Credentials {
+    token: Option<Token>,
+    grpc: ClientTlsConfig,
+    reads: Arc<ClientConfig>,
+}
 
 impl Dialer {
+    /// With a user's token and authority. What is not given is taken from `SHOAL_TOKEN` and
+    /// `SHOAL_TLS_CA`. Without an authority there is no TLS, and then the token is never sent.
+    pub fn new(token: Option<&str>, tls_ca: Option<&Path>) -> Result<Self, Error> {
+        let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let token = token.map(str::to_owned).or_else(|| variable("SHOAL_TOKEN"));
+        match tls_ca.map(Path::to_owned).or_else(|| variable("SHOAL_TLS_CA").map(PathBuf::from)) {
+            Some(authority) => {
+                Self::secure(token.map(|text| text.parse()).transpose()?, &authority)
+            }
+            None => Ok(Self::default()),
+        }
+    }
+
+    /// With `SHOAL_TOKEN` and `SHOAL_TLS_CA`, if they are set.
+    pub fn from_environment() -> Result<Self, Error> {
+        Self::new(None, None)
+    }
+
+    /// With TLS, trusting only the certificates in a PEM file.
+    pub fn secure(token: Option<Token>, authority: &Path) -> Result<Self, Error> {
+        let unusable = |cause: &dyn std::fmt::Display| {
+            Error::InvalidArgument(format!(
+                "cannot use {} as the servers' authority ({cause}): give the ca.pem from `shoal keys`",
+                authority.display()
+            ))
+        };
+        let pem = std::fs::read(authority).map_err(|cause| unusable(&cause))?;
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem).flatten());
+        if roots.is_empty() {
+            return Err(unusable(&"it holds no certificate"));
+        }
+        let grpc = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&pem));
+        let grpc = grpc.domain_name(SERVER_NAME).timeout(HANDSHAKE_TIMEOUT);
+        let reads = ClientConfig::builder_with_provider(ciphers());
+        let reads =
+            reads.with_safe_default_protocol_versions().map_err(|cause| unusable(&cause))?;
+        let mut reads = reads.with_root_certificates(roots).with_no_client_auth();
+        reads.alpn_protocols = vec![READS_PROTOCOL.to_vec()];
+        // Its store has a lock, which a forked child could find held for ever.
+        reads.resumption = Resumption::disabled();
+        Ok(Self(Some(Arc::new(Credentials { token, grpc, reads: Arc::new(reads) }))))
+    }
+
+    /// The token that a reader greets with.
+    pub fn token(&self) -> Option<&Token> {
+        self.0.as_ref()?.token.as_ref()
+    }
+
+    /// The TLS session for a reader's new connection, if this dialer uses TLS.
+    pub fn reads_session(&self) -> Result<Option<ClientConnection>, rustls::Error> {
+        let name = SERVER_NAME.try_into().expect("the name is a valid one");
+        self.0.as_ref().map(|own| ClientConnection::new(own.reads.clone(), name)).transpose()
+    }
+
     /// A new connection to `host:port`, shared only by its own clones. Needs a tokio runtime.
     pub fn channel(&self, address: &str) -> Result<Channel, Error> {
-        let endpoint = Endpoint::from_shared(format!("http://{address}")).map_err(|_| {
+        let not_an_address = |_| {
             Error::InvalidArgument(format!("{address:?} is not an address: write it as host:port"))
-        })?;
+        };
+        let endpoint = match &self.0 {
+            None => Endpoint::from_shared(format!("http://{address}")),
+            Some(own) => Endpoint::from_shared(format!("https://{address}"))
+                .and_then(|endpoint| endpoint.tls_config(own.grpc.clone())),
+        };
         // Pings find a connection that was cut silently, which TCP would retry for minutes.
-        Ok(endpoint
+        let connection = endpoint
+            .map_err(not_an_address)?
             .connect_timeout(Duration::from_secs(1))
             .http2_keep_alive_interval(Duration::from_secs(1))
             .keep_alive_timeout(Duration::from_secs(5))
             .initial_stream_window_size(8 << 20)
             .initial_connection_window_size(32 << 20)
-            .connect_lazy())
+            .connect_lazy();
+        Ok(Channel { connection, bearer: self.token().map(bearer) })
+    }
+}
+
+fn bearer(token: &Token) -> HeaderValue {
+    let header = HeaderValue::try_from(format!("Bearer {}", token.reveal()));
+    let mut header = header.expect("a token is printable");
+    header.set_sensitive(true);
+    header
+}
+
+type Connection = tonic::transport::Channel;
+
+/// A connection to one server, which signs each call. It connects on first use, and again after a
+/// failure.
+#[derive(Clone, Debug)]
+pub struct Channel {
+    connection: Connection,
+    bearer: Option<HeaderValue>,
+}
+
+impl Service<Request<Body>> for Channel {
+    type Response = <Connection as Service<Request<Body>>>::Response;
+    type Error = <Connection as Service<Request<Body>>>::Error;
+    type Future = <Connection as Service<Request<Body>>>::Future;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
+        self.connection.poll_ready(context)
+    }
+
+    fn call(&mut self, mut request: Request<Body>) -> Self::Future {
+        if let Some(bearer) = &self.bearer {
+            request.headers_mut().insert(AUTHORIZATION, bearer.clone());
+        }
+        self.connection.call(request)
     }
 }

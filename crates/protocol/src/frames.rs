@@ -1,6 +1,6 @@
 //! The framing under [`reads`](crate::reads).
 //!
-//! A connection opens with [`MAGIC`] and [`VERSION`] from the client. After that each side sends
+//! A connection opens with a [`greeting`] from the client. After that each side sends
 //! frames: two little-endian lengths, a small *head* in postcard, and a *body* of raw arrays, which
 //! is read where it lies and never parsed into objects.
 
@@ -9,10 +9,12 @@ use std::io::{self, Read};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::access::Token;
+
 /// The first bytes from a reader, by which a server tells it from an HTTP client.
 pub const MAGIC: [u8; 7] = *b"SHOALRD";
 /// The byte after [`MAGIC`]. It changes whenever a head or a body does.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 const PREFIX_BYTES: usize = 8;
 const MAX_HEAD_BYTES: usize = 4 << 20;
@@ -28,6 +30,12 @@ impl From<Malformed> for io::Error {
     fn from(malformed: Malformed) -> Self {
         Self::new(io::ErrorKind::InvalidData, malformed)
     }
+}
+
+/// [`MAGIC`], [`VERSION`], the length of the token in one byte, and the token.
+pub fn greeting(token: Option<&Token>) -> Vec<u8> {
+    let token = token.map_or("", Token::reveal).as_bytes();
+    [&MAGIC[..], &[VERSION, token.len() as u8], token].concat()
 }
 
 /// Appends a frame to `out`, with whatever `body` appends as its body. If `body` fails, `out` is

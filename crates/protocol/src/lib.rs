@@ -3,6 +3,7 @@
 //! A server has one port and speaks two things on it. Writes, control and traffic between servers
 //! are gRPC ([`proto`]). Batches, which are nearly all of the bytes, travel as plain [`frames`].
 
+pub mod access;
 mod dial;
 mod error;
 pub mod frames;

@@ -122,6 +122,8 @@ pub enum Reply {
     Refused(PartitionId, Refusal),
     /// The end of a call.
     Done(Report),
+    /// The token does not give the right to read, and the server closes the connection.
+    Unauthorized(String),
 }
 
 /// Why a server did not finish a piece.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::StartError;
+use crate::keys::Keys;
 
 /// One server's settings. All but the first three are the same on every machine.
 #[derive(Clone, Debug)]
@@ -21,9 +22,22 @@ pub struct Config {
     pub retention: Duration,
     /// How long a server may be silent before what it holds is rebuilt elsewhere.
     pub replace_after: Duration,
+    /// The folder of certificates and tokens. Without it, whoever can connect can do anything.
+    pub keys: Option<PathBuf>,
+    /// Whether it may listen beyond loopback without keys.
+    pub insecure: bool,
 }
 
 impl Config {
+    /// Reads the keys, or checks that it is all right to have none on this socket.
+    pub(crate) fn load_keys(&self, bound: SocketAddr) -> Result<Keys, StartError> {
+        match &self.keys {
+            Some(folder) => Keys::load(folder),
+            None if self.insecure || bound.ip().is_loopback() => Ok(Keys::default()),
+            None => Err(StartError::Exposed(self.listen.clone())),
+        }
+    }
+
     /// Checks the addresses, and gives the one by which this server is known.
     pub(crate) fn address(&self) -> Result<String, StartError> {
         if self.cluster.is_empty() {

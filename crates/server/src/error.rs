@@ -33,6 +33,13 @@ pub enum StartError {
         path.display()
     )]
     FolderOfAnotherCluster { path: PathBuf, own: ClusterId, peer: String, other: ClusterId },
+    #[error("cannot use {}: {cause}; --keys takes the `server` folder that `shoal keys` makes", path.display())]
+    Keys { path: PathBuf, cause: String },
+    #[error(
+        "{0} is not a loopback address, so anyone who can reach it could read and change the graph; \
+         make keys with `shoal keys` and give them with --keys, or accept that with --insecure"
+    )]
+    Exposed(String),
     #[error("the catalog refused this server: {0}")]
     Refused(#[from] Refusal),
     #[error("another process has started as the server at {0}; run only one for each address")]

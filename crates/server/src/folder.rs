@@ -6,7 +6,7 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ pub(crate) struct DataFolder {
 }
 
 impl DataFolder {
-    /// Creates the folder if needed, private to its user, and locks it.
+    /// Creates the folder if needed, makes it private to its user, and locks it.
     pub fn open(path: &Path) -> Result<Self, StartError> {
         let failed = |cause| StartError::Folder { path: path.to_owned(), cause };
         DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
@@ -66,6 +66,11 @@ impl DataFolder {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(StartError::FolderInUse { path }),
             Err(TryLockError::Error(cause)) => return Err(failed(cause)),
+        }
+        if locked.metadata().map_err(failed)?.permissions().mode() & 0o077 != 0
+            && let Err(error) = locked.set_permissions(fs::Permissions::from_mode(0o700))
+        {
+            tracing::warn!(%error, folder = %path.display(), "other users can enter the data folder");
         }
         if let Some(parent) = path.parent().and_then(|parent| File::open(parent).ok()) {
             parent.sync_all().map_err(failed)?;

@@ -5,12 +5,14 @@
 //! answers reads (`serving`). [`serve`] is the whole of its life.
 
 mod admin;
+mod caller;
 mod catalog;
 mod config;
 mod error;
 mod folder;
 pub mod gateway;
 mod joining;
+pub mod keys;
 mod listener;
 mod monitoring;
 mod priority;

@@ -1,22 +1,31 @@
 //! A server's one port.
 //!
 //! The first bytes of a connection tell a reader of batches from everyone else. A reader gets a
-//! thread of its own; the rest speak HTTP, which carries gRPC and the pages for monitoring.
+//! thread of its own; the rest speak HTTP, which carries gRPC and the pages for monitoring. Under
+//! TLS the handshake tells the same. A server with keys still answers without TLS, but only to say
+//! whether it is healthy, or why it refuses.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_protocol::access::READS_PROTOCOL;
 use shoal_protocol::frames::MAGIC;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout_at};
+use tokio_rustls::TlsAcceptor;
 
+use crate::caller::{Caller, Probation};
+use crate::keys::Keys;
 use crate::server::Server;
+use crate::serving::Serving;
 
-/// How many connections may have said too little to be told apart, and for how long.
-const MAX_UNDECIDED: usize = 4_096;
-const FIRST_BYTES_TIMEOUT: Duration = Duration::from_secs(10);
+/// How many connections may be waiting to be let in, and for how long.
+const MAX_ON_PROBATION: usize = 4_096;
+const PROBATION: Duration = Duration::from_secs(10);
+/// The first byte of a TLS handshake.
+const TLS_HANDSHAKE: u8 = 22;
 const PAUSE: Duration = Duration::from_millis(20);
 
 /// Every trainer may connect at the same moment.
@@ -33,8 +42,8 @@ pub(crate) async fn bind(address: &str) -> io::Result<TcpSocket> {
 }
 
 /// Answers connections for ever.
-pub(crate) async fn serve(listener: TcpListener, server: Arc<Server>) {
-    let (http, mut connections) = mpsc::channel::<io::Result<TcpStream>>(MAX_UNDECIDED);
+pub(crate) async fn serve(listener: TcpListener, server: Arc<Server>, keys: Keys) {
+    let (http, mut connections) = mpsc::channel::<io::Result<Caller>>(MAX_ON_PROBATION);
     let answering = tonic::transport::Server::builder()
         .accept_http1(true)
         .initial_stream_window_size(8 << 20)
@@ -43,22 +52,23 @@ pub(crate) async fn serve(listener: TcpListener, server: Arc<Server>) {
         // A caller that gives up resets its stream, and many do at once when a server was paused.
         .http2_max_pending_accept_reset_streams(Some(4_096))
         .http2_keepalive_interval(Some(Duration::from_secs(30)))
-        .add_routes(crate::routes::of(&server))
+        .add_routes(crate::routes::of(&server, keys.clone()))
         .serve_with_incoming(futures::stream::poll_fn(move |context| {
             connections.poll_recv(context)
         }));
     tokio::select! {
         ended = answering => tracing::error!(?ended, "cannot answer any more"),
-        () = accept(listener, server, http) => {}
+        () = accept(listener, server, keys, http) => {}
     }
 }
 
 async fn accept(
     listener: TcpListener,
     server: Arc<Server>,
-    http: mpsc::Sender<io::Result<TcpStream>>,
+    keys: Keys,
+    http: mpsc::Sender<io::Result<Caller>>,
 ) {
-    let undecided = Arc::new(Semaphore::new(MAX_UNDECIDED));
+    let places = Arc::new(Semaphore::new(MAX_ON_PROBATION));
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -68,41 +78,66 @@ async fn accept(
                 continue;
             }
         };
-        let Ok(permit) = undecided.clone().try_acquire_owned() else { continue };
-        let (server, http) = (server.clone(), http.clone());
+        let Ok(_place) = places.clone().try_acquire_owned() else { continue };
+        let probation = Probation { ends: Box::pin(sleep(PROBATION)), _place };
+        let (server, keys, http) = (server.clone(), keys.clone(), http.clone());
         tokio::spawn(async move {
-            if let Err(error) = hand_over(stream, &server, &http).await {
-                tracing::debug!(%error, "dropped a connection");
+            let ends = probation.ends.deadline();
+            match timeout_at(ends, sort(stream, &server, &keys, probation)).await {
+                Ok(Ok(Some(caller))) => drop(http.send(Ok(caller)).await),
+                Ok(Ok(None)) => {}
+                Ok(Err(error)) => tracing::debug!(%error, "dropped a connection"),
+                Err(_) => tracing::debug!("dropped a connection that said too little"),
             }
-            drop(permit);
         });
     }
 }
 
-async fn hand_over(
+/// Hands a reader to its thread, and returns anybody else.
+async fn sort(
     stream: TcpStream,
     server: &Server,
-    http: &mpsc::Sender<io::Result<TcpStream>>,
-) -> io::Result<()> {
+    keys: &Keys,
+    probation: Probation,
+) -> io::Result<Option<Caller>> {
     stream.set_nodelay(true)?;
-    if !timeout(FIRST_BYTES_TIMEOUT, is_reader(&stream)).await?? {
-        return http.send(Ok(stream)).await.map_err(|_| io::ErrorKind::ConnectionAborted.into());
+    let reads = || {
+        let serving = server.serving.get();
+        serving
+            .map(Serving::reads)
+            .ok_or_else(|| io::Error::other("this server has not started yet"))
+    };
+    match opening(&stream).await? {
+        Opening::Http => return Ok(Some(Caller::new(stream, false, probation))),
+        Opening::Reader => reads()?.serve(stream.into_std()?),
+        Opening::Tls => {
+            let tls =
+                keys.tls().ok_or_else(|| io::Error::other("TLS, but this server has no keys"))?;
+            let stream = TlsAcceptor::from(tls).accept(stream).await?;
+            if stream.get_ref().1.alpn_protocol() != Some(READS_PROTOCOL) {
+                return Ok(Some(Caller::new(stream, true, probation)));
+            }
+            let (stream, session) = stream.into_inner();
+            reads()?.serve_encrypted(session, stream.into_std()?);
+        }
     }
-    let serving =
-        server.serving.get().ok_or_else(|| io::Error::other("this server has not started yet"))?;
-    let stream = stream.into_std()?;
-    stream.set_nonblocking(false)?;
-    serving.read(stream);
-    Ok(())
+    Ok(None)
 }
 
-async fn is_reader(stream: &TcpStream) -> io::Result<bool> {
+enum Opening {
+    Reader,
+    Tls,
+    Http,
+}
+
+async fn opening(stream: &TcpStream) -> io::Result<Opening> {
     let mut first = [0; MAGIC.len()];
     loop {
         match stream.peek(&mut first).await? {
             0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-            seen if first[..seen] != MAGIC[..seen] => return Ok(false),
-            seen if seen == MAGIC.len() => return Ok(true),
+            _ if first[0] == TLS_HANDSHAKE => return Ok(Opening::Tls),
+            seen if first[..seen] != MAGIC[..seen] => return Ok(Opening::Http),
+            seen if seen == MAGIC.len() => return Ok(Opening::Reader),
             // Peeking leaves the socket readable, so there is no event to wait for.
             _ => sleep(PAUSE).await,
         }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_catalog::repair::SEATS;
-use shoal_protocol::Dialer;
 use shoal_replication::Folder;
 use tokio::task::JoinSet;
 
@@ -38,9 +37,9 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let address = config.address()?;
     let no_port = |cause| StartError::Listen { address: config.listen.clone(), cause };
     let port = listener::bind(&config.listen).await.map_err(no_port)?;
+    let keys = config.load_keys(port.local_addr().map_err(no_port)?)?;
     let folder = DataFolder::open(&config.data)?;
-    let dialer = Dialer::default();
-    let peers = Peers::new(dialer.clone());
+    let peers = Peers::new(keys.dialer());
     if let Some(charter) = folder.charter(&address)? {
         peers.adopt(charter);
     }
@@ -57,14 +56,14 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let listening = port.listen(listener::BACKLOG).map_err(no_port)?;
     let mut tasks = JoinSet::new();
     let server = Server::start(&config, address, folder, disk, peers, &founders, &mut tasks);
-    tasks.spawn(listener::serve(listening, server.clone()));
+    tasks.spawn(listener::serve(listening, server.clone(), keys.clone()));
     tracing::info!(listen = config.listen, address = server.address, "listening");
 
     let life = async {
         let (me, floor) = server.join(&founders, &config.cluster).await?;
         let (data, mirror, proposer) =
             (server.folder.path().to_owned(), server.mirror.clone(), server.proposer.clone());
-        let context = Context { me, floor, data: data.clone(), mirror, proposer, dialer };
+        let context = Context { me, floor, data: data.clone(), mirror, proposer, keys };
         let (serving, working) = once_disk_works(&data, || Serving::start(context.clone())).await?;
         server.serving.get_or_init(|| serving);
         tracing::info!(server = %me.server, incarnation = me.incarnation.0, epoch = %floor, "started");

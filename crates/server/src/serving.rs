@@ -1,23 +1,23 @@
 //! The parts of a server that hold and answer for graph data, which start once it has an incarnation.
 
 use std::io;
-use std::net::TcpStream;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use shoal_catalog::Receipt;
 use shoal_graph::Epoch;
+use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::import_server::ImportServer;
 use shoal_protocol::proto::replicas_server::ReplicasServer;
 use shoal_protocol::proto::{WriteReply, WriteRequest};
-use shoal_protocol::{Dialer, Error};
 use tokio::time::Instant;
 use tonic::service::Routes;
 
 use crate::admin::ReplicaReport;
 use crate::catalog::{Mirror, Proposer};
 use crate::gateway::Gateway;
+use crate::keys::Keys;
 use crate::reads::Reads;
 use crate::replicas::holdings::Held;
 use crate::replicas::line::{Answering, Lines};
@@ -36,7 +36,7 @@ pub(crate) struct Context {
     /// It already shows this run.
     pub mirror: Mirror,
     pub proposer: Proposer,
-    pub dialer: Dialer,
+    pub keys: Keys,
 }
 
 pub(crate) struct Serving {
@@ -49,11 +49,11 @@ pub(crate) struct Serving {
 impl Serving {
     /// The parts, and their work, which goes on until it is dropped.
     pub async fn start(context: Context) -> io::Result<(Self, impl Future<Output = ()>)> {
-        let Context { me, floor, data, mirror, proposer, dialer } = context;
+        let Context { me, floor, data, mirror, proposer, keys } = context;
         let ports = Ports {
             me,
             catalog: Arc::new(Catalog { mirror: mirror.clone(), proposer }),
-            peers: Arc::new(Lines::new(mirror.clone(), dialer)),
+            peers: Arc::new(Lines::new(mirror.clone(), keys.dialer())),
             disk: Arc::new(Threads),
         };
         let (replicas, working) = Replicas::open(&data, floor, ports).await?;
@@ -62,7 +62,7 @@ impl Serving {
             .add_service(ImportServer::from_arc(replicas.clone()));
         let serving = Self {
             gateway: Gateway::new(replicas.clone()),
-            reads: Reads::new(Arc::new(Held { replicas: replicas.clone(), mirror })),
+            reads: Reads::new(Arc::new(Held { replicas: replicas.clone(), mirror }), keys),
             routes: routes.prepare().into_axum_router(),
             replicas,
         };
@@ -74,9 +74,8 @@ impl Serving {
         self.routes.clone()
     }
 
-    /// Takes over a reader's connection.
-    pub fn read(&self, stream: TcpStream) {
-        self.reads.serve(stream);
+    pub fn reads(&self) -> &Reads {
+        &self.reads
     }
 
     pub async fn write(&self, write: WriteRequest, deadline: Instant) -> Result<WriteReply, Error> {

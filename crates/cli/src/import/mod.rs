@@ -122,6 +122,7 @@ impl Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let bars = bars::Bars::new();
     let (source, options) = (args.source()?, args.options());
+    let options = Options { dialer: shoal_protocol::Dialer::from_environment()?, ..options };
     let imported = shoal_import::import_with_progress(&args.cluster, &*source, &options, &bars);
     if imported.as_ref().is_ok_and(|imported| imported.committed) {
         settle::wait(&args.cluster)?;

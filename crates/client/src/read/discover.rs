@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use shoal_graph::Schema;
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{Reply, Request};
-use shoal_protocol::{ClusterMap, Error};
+use shoal_protocol::{ClusterMap, Dialer, Error};
 
 use super::link::{self, Link};
 use crate::options::Deadline;
@@ -15,7 +15,11 @@ use crate::options::Deadline;
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(50);
 
 /// Asks one address after another, without waiting long for any, until one has a graph.
-pub fn discover(addresses: &str, deadline: Deadline) -> Result<(Schema, ClusterMap), Error> {
+pub fn discover(
+    addresses: &str,
+    dialer: &Dialer,
+    deadline: Deadline,
+) -> Result<(Schema, ClusterMap), Error> {
     let mut addresses = parse(addresses)?;
     fastrand::shuffle(&mut addresses);
     let mut problems = vec!["did not answer".to_owned(); addresses.len()];
@@ -27,7 +31,7 @@ pub fn discover(addresses: &str, deadline: Deadline) -> Result<(Schema, ClusterM
             let at = turn % addresses.len();
             (turn, next_at) = (turn + 1, Instant::now() + NEXT_ADDRESS_AFTER);
             if asking.iter().all(|asked| asked.0 != at) {
-                match Link::open(addresses[at]) {
+                match Link::open(addresses[at], dialer) {
                     Ok(mut link) => {
                         link.queue(&Request::Map, |_| ());
                         asking.push((at, link));
@@ -49,6 +53,7 @@ pub fn discover(addresses: &str, deadline: Deadline) -> Result<(Schema, ClusterM
                     _ => "has no graph yet: run `shoal import`".to_owned(),
                 },
                 Ok(Some(Reply::Rejected(why))) => return Err(Error::unavailable(why)),
+                Ok(Some(Reply::Unauthorized(why))) => return Err(Error::Unauthorized(why)),
                 Ok(Some(_)) => Malformed("not a map").to_string(),
                 Err(error) => error.to_string(),
             };

@@ -3,8 +3,8 @@
 use std::sync::Mutex;
 
 use foldhash::HashMap;
-use shoal_protocol::ServerId;
 use shoal_protocol::reads::Door;
+use shoal_protocol::{Dialer, ServerId};
 
 use super::link::Link;
 use crate::process::lock;
@@ -19,18 +19,18 @@ impl Doors {
     }
 
     /// Takes the door that a report names, and tries it if it is new.
-    pub fn learn(&self, server: ServerId, door: Door) {
+    pub fn learn(&self, server: ServerId, door: Door, dialer: &Dialer) {
         if lock(&self.0).get(&server).is_none_or(|known| known.0 != door) {
-            let opens = Link::open_local(door).is_ok();
+            let opens = Link::open_local(door, dialer).is_ok();
             lock(&self.0).insert(server, (door, opens));
         }
     }
 
     /// A link through a server's door, if it is on this host.
-    pub fn open(&self, server: ServerId) -> Option<Link> {
+    pub fn open(&self, server: ServerId, dialer: &Dialer) -> Option<Link> {
         let (door, _) = lock(&self.0).get(&server).copied().filter(|known| known.1)?;
         // The server may have started again. If so, its next report will name another door.
-        let link = Link::open_local(door).ok();
+        let link = Link::open_local(door, dialer).ok();
         if link.is_none() {
             lock(&self.0).remove(&server);
         }

@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
-use shoal_protocol::frames::{self, Inbox, MAGIC, VERSION};
+use shoal_protocol::Dialer;
+use shoal_protocol::frames::{self, Inbox};
 use shoal_protocol::reads::{Door, MAX_REPLY_BYTES, Request};
 use socket2::{Domain, SockAddr, Socket, Type};
+
+use super::tls::Tls;
 
 /// Enough for a whole request, so that the server need not wait for the client to be scheduled.
 const LOCAL_SEND_BUFFER_BYTES: usize = 1 << 20;
@@ -19,6 +22,8 @@ const KEPT_BYTES: usize = 4 << 20;
 
 pub struct Link {
     socket: Socket,
+    /// Never through a door, which no network lies behind.
+    tls: Option<Box<Tls>>,
     /// Whether it goes through a door.
     local: bool,
     /// A file to send beside the next bytes.
@@ -31,7 +36,7 @@ pub struct Link {
 
 impl Link {
     /// Starts to connect. A failure may show only at the first [`Link::flush`] or [`Link::receive`].
-    pub fn open(address: &str) -> io::Result<Self> {
+    pub fn open(address: &str, dialer: &Dialer) -> io::Result<Self> {
         // A name such as `localhost` often has both kinds of address, and servers listen on the first.
         let peer = address.to_socket_addrs()?.min_by_key(|peer| peer.is_ipv6());
         let peer = peer.ok_or_else(|| io::Error::other("the name has no address"))?;
@@ -42,11 +47,13 @@ impl Link {
             Err(error) if error.raw_os_error() != Some(IN_PROGRESS) => return Err(error),
             _ => {}
         }
-        Ok(Self::over(socket, false))
+        let session = dialer.reads_session().map_err(io::Error::other)?;
+        let tls = session.map(|session| Tls::new(session, &socket).map(Box::new)).transpose()?;
+        Ok(Self { tls, ..Self::over(socket, false, dialer) })
     }
 
     /// Connects to a server on this host.
-    pub fn open_local(door: Door) -> io::Result<Self> {
+    pub fn open_local(door: Door, dialer: &Dialer) -> io::Result<Self> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
         socket.set_send_buffer_size(LOCAL_SEND_BUFFER_BYTES)?;
@@ -54,12 +61,20 @@ impl Link {
         if rustix::net::sockopt::socket_peercred(&socket)?.uid.as_raw() != door.user {
             return Err(ErrorKind::PermissionDenied.into());
         }
-        Ok(Self::over(socket, true))
+        Ok(Self::over(socket, true, dialer))
     }
 
-    fn over(socket: Socket, local: bool) -> Self {
-        let outbox = [&MAGIC[..], &[VERSION]].concat();
-        Self { socket, local, file: None, outbox, sent: 0, inbox: Inbox::new(MAX_REPLY_BYTES) }
+    fn over(socket: Socket, local: bool, dialer: &Dialer) -> Self {
+        let outbox = frames::greeting(dialer.token());
+        Self {
+            socket,
+            tls: None,
+            local,
+            file: None,
+            outbox,
+            sent: 0,
+            inbox: Inbox::new(MAX_REPLY_BYTES),
+        }
     }
 
     pub fn is_local(&self) -> bool {
@@ -89,7 +104,9 @@ impl Link {
     /// Sends as much as the socket will take.
     pub fn flush(&mut self) -> io::Result<()> {
         while self.sent < self.outbox.len() {
-            match if_ready(self.send(&self.outbox[self.sent..]))? {
+            let rest = &self.outbox[self.sent..];
+            let sent = if let Some(tls) = &mut self.tls { tls.send(rest) } else { self.send(rest) };
+            match if_ready(sent)? {
                 Some(bytes) => (self.sent, self.file) = (self.sent + bytes, None),
                 None => return Ok(()),
             }
@@ -97,12 +114,20 @@ impl Link {
         self.outbox.clear();
         self.outbox.shrink_to(KEPT_BYTES);
         self.sent = 0;
-        Ok(())
+        self.tls.as_mut().map_or(Ok(()), |tls| if_ready(tls.flush()).map(drop))
     }
 
     /// Reads once into the inbox, and says how much came, if anything did.
     pub fn receive(&mut self) -> io::Result<Option<usize>> {
-        if_ready(self.inbox.fill(&mut self.socket))
+        if_ready(match &mut self.tls {
+            Some(tls) => self.inbox.fill(tls),
+            None => self.inbox.fill(&mut self.socket),
+        })
+    }
+
+    fn wants_write(&self) -> bool {
+        let is_sending = !self.outbox.is_empty();
+        self.tls.as_ref().map_or(is_sending, |tls| tls.wants_write(is_sending))
     }
 
     fn send(&self, bytes: &[u8]) -> io::Result<usize> {
@@ -139,7 +164,7 @@ impl Straggler {
 
 const IN_PROGRESS: i32 = rustix::io::Errno::INPROGRESS.raw_os_error();
 
-fn if_ready(result: io::Result<usize>) -> io::Result<Option<usize>> {
+fn if_ready<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {
             Ok(None)
@@ -151,11 +176,14 @@ fn if_ready(result: io::Result<usize>) -> io::Result<Option<usize>> {
 /// Blocks until some of the links can make progress, and says which.
 pub fn wait<'a>(links: impl Iterator<Item = &'a Link>, timeout: Duration) -> Vec<bool> {
     let interest = |link: &'a Link| {
-        let writing = if link.outbox.is_empty() { PollFlags::empty() } else { PollFlags::OUT };
-        PollFd::new(&link.socket, PollFlags::IN | writing)
+        let writing = if link.wants_write() { PollFlags::OUT } else { PollFlags::empty() };
+        let has_more = link.tls.as_ref().is_some_and(|tls| tls.has_more());
+        (PollFd::new(&link.socket, PollFlags::IN | writing), has_more)
     };
-    let mut polled: Vec<_> = links.map(interest).collect();
+    let (mut polled, mut ready): (Vec<_>, Vec<_>) = links.map(interest).unzip();
+    let timeout = if ready.contains(&true) { Duration::ZERO } else { timeout };
     // After a signal, nothing is ready and the caller comes round again.
     rustix::event::poll(&mut polled, Timespec::try_from(timeout).ok().as_ref()).ok();
-    polled.iter().map(|polled| !polled.revents().is_empty()).collect()
+    ready.iter_mut().zip(polled).for_each(|(ready, polled)| *ready |= !polled.revents().is_empty());
+    ready
 }

@@ -22,6 +22,7 @@ mod plan;
 mod round;
 mod session;
 mod steps;
+mod tls;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;

@@ -77,9 +77,9 @@ impl Session<'_> {
         if let Some(link) = kept.filter(|link| link.is_local() || !doors.is_local(server)) {
             return Ok((link, true));
         }
-        match (doors.open(server), map.servers.get(&server)) {
+        match (doors.open(server, &self.cluster.dialer), map.servers.get(&server)) {
             (Some(link), _) => Ok((link, false)),
-            (None, Some(address)) => Ok((Link::open(address)?, false)),
+            (None, Some(address)) => Ok((Link::open(address, &self.cluster.dialer)?, false)),
             (None, None) => Err(io::Error::other("it has left the cluster")),
         }
     }
@@ -89,7 +89,7 @@ impl Session<'_> {
         self.evidence.note(sent, report);
         self.links.insert(report.server, link);
         if let Some(door) = report.door.filter(|_| self.cluster.options.same_host) {
-            self.process.doors.learn(report.server, door);
+            self.process.doors.learn(report.server, door, &self.cluster.dialer);
         }
     }
 

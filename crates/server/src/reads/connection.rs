@@ -3,14 +3,16 @@
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, OwnedFd};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::net::sockopt::{self, Timeout};
+use shoal_protocol::access::Right;
 use shoal_protocol::frames::{self, Inbox, MAGIC, Malformed, VERSION};
 use shoal_protocol::reads::{MAX_REQUEST_BYTES, Reply, Request};
 
 use super::Reads;
 use super::call::{Call, Scratch};
+use crate::keys::Shown;
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client that has gone quiet gives up its thread after this long. It reconnects when it wakes.
@@ -22,6 +24,9 @@ pub const KEPT_BYTES: usize = 4 << 20;
 
 /// A way from a client.
 pub trait Stream: Read + Write + AsFd + Send + 'static {
+    /// Whether nobody else can see what is sent.
+    const IS_PRIVATE: bool;
+
     /// Sets whatever this kind of socket needs.
     fn prepare(&self) -> io::Result<()>;
 
@@ -32,6 +37,8 @@ pub trait Stream: Read + Write + AsFd + Send + 'static {
 }
 
 impl Stream for TcpStream {
+    const IS_PRIVATE: bool = false;
+
     fn prepare(&self) -> io::Result<()> {
         self.set_nonblocking(false)?;
         self.set_nodelay(true)
@@ -41,8 +48,7 @@ impl Stream for TcpStream {
 pub fn run(reads: &Reads, mut stream: impl Stream) -> io::Result<()> {
     stream.prepare()?;
     sockopt::set_socket_timeout(&stream, Timeout::Send, Some(WRITE_TIMEOUT))?;
-    sockopt::set_socket_timeout(&stream, Timeout::Recv, Some(GREETING_TIMEOUT))?;
-    greet(&mut stream)?;
+    greet(reads, &mut stream)?;
     sockopt::set_socket_timeout(&stream, Timeout::Recv, Some(IDLE_TIMEOUT))?;
 
     let mut inbox = Inbox::new(MAX_REQUEST_BYTES);
@@ -64,24 +70,56 @@ pub fn run(reads: &Reads, mut stream: impl Stream) -> io::Result<()> {
     }
 }
 
-fn greet(stream: &mut impl Stream) -> io::Result<()> {
+fn greet<S: Stream>(reads: &Reads, stream: &mut S) -> io::Result<()> {
+    let mut stranger = Stranger { stream, until: Instant::now() + GREETING_TIMEOUT };
     let mut greeting = [0; MAGIC.len() + 1];
-    stream.read_exact(&mut greeting)?;
+    stranger.read_exact(&mut greeting)?;
     let [magic @ .., version] = greeting;
     if magic != MAGIC {
         return Err(Malformed("no greeting").into());
     }
     if version != VERSION {
-        let why = format!(
+        return stranger.turn_away(&Reply::Rejected(format!(
             "the client speaks version {version} of the read protocol and the server {VERSION}: \
              install the same release of Shoal on both"
-        );
-        send(stream, &Reply::Rejected(why))?;
-        // Closing with the client's request unread would reset the connection, and lose the reason.
-        io::copy(&mut Read::take(stream, KEPT_BYTES as u64), &mut io::sink())?;
-        return Err(Malformed("another version").into());
+        )));
     }
-    Ok(())
+    let mut length = [0];
+    stranger.read_exact(&mut length)?;
+    let mut token = vec![0; length[0].into()];
+    stranger.read_exact(&mut token)?;
+    let shown = if S::IS_PRIVATE { Shown::Token(&token) } else { Shown::InTheClear };
+    let admitted = reads.keys.admit(shown, Right::Read);
+    admitted.or_else(|why| stranger.turn_away(&Reply::Unauthorized(why.to_string())))
+}
+
+/// A client that has not been let in. It has one deadline, however slowly it sends.
+struct Stranger<'a, S> {
+    stream: &'a mut S,
+    until: Instant,
+}
+
+impl<S: Stream> Stranger<'_, S> {
+    fn turn_away(self, why: &Reply) -> io::Result<()> {
+        send(self.stream, why)?;
+        // Closing with the client's request unread would reset the connection, and lose the reason.
+        io::copy(&mut self.take(KEPT_BYTES as u64), &mut io::sink())?;
+        Err(io::ErrorKind::PermissionDenied.into())
+    }
+}
+
+impl<S: Stream> Read for Stranger<'_, S> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
+            // With no time left, setting the timeout fails.
+            let left = self.until.saturating_duration_since(Instant::now());
+            sockopt::set_socket_timeout(&*self.stream, Timeout::Recv, Some(left))?;
+            match self.stream.read(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                read => return read,
+            }
+        }
+    }
 }
 
 fn send(stream: &mut impl Write, reply: &Reply) -> io::Result<()> {

@@ -93,6 +93,8 @@ struct Local {
 }
 
 impl Stream for Local {
+    const IS_PRIVATE: bool = true;
+
     fn prepare(&self) -> io::Result<()> {
         Ok(sockopt::set_socket_send_buffer_size(self, SEND_BUFFER_BYTES)?)
     }

@@ -8,6 +8,7 @@
 mod call;
 mod connection;
 mod door;
+mod encrypted;
 
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use shoal_protocol::{ClusterMap, ServerId};
 
 use self::connection::Stream;
 use self::door::Destinations;
+use self::encrypted::Encrypted;
+use crate::keys::Keys;
 
 /// Each is a thread. A trainer with two batches in flight holds two.
 const MAX_CONNECTIONS: u32 = 8192;
@@ -53,6 +56,7 @@ pub trait Holdings: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Reads {
     holdings: Arc<dyn Holdings>,
+    keys: Keys,
     connections: Gauge,
     calls: Gauge,
     door: Option<Door>,
@@ -61,11 +65,12 @@ pub struct Reads {
 
 impl Reads {
     /// Reads of these holdings. Clients on this host are let in from now on.
-    pub fn new(holdings: Arc<dyn Holdings>) -> Self {
+    pub fn new(holdings: Arc<dyn Holdings>, keys: Keys) -> Self {
         let opened = door::open()
             .inspect_err(|error| tracing::warn!(%error, "clients on this host must use sockets"));
         let reads = Self {
             holdings,
+            keys,
             connections: Gauge::default(),
             calls: Gauge::default(),
             door: opened.as_ref().ok().map(|(door, _)| *door),
@@ -80,6 +85,11 @@ impl Reads {
     /// Takes over a connection whose first bytes, still unread, are the frames' magic.
     pub fn serve(&self, stream: TcpStream) {
         self.spawn(stream);
+    }
+
+    /// Takes over a connection whose TLS handshake is done.
+    pub(crate) fn serve_encrypted(&self, session: rustls::ServerConnection, stream: TcpStream) {
+        self.spawn(Encrypted::new(session, stream));
     }
 
     fn spawn(&self, stream: impl Stream) {

@@ -6,12 +6,14 @@
 
 mod catalog;
 mod graph;
+mod guard;
 mod pages;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
+use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use axum::routing::get;
 use shoal_protocol::Error;
@@ -25,6 +27,7 @@ use tonic::service::Routes;
 use tower::ServiceExt;
 
 use crate::catalog::wire;
+use crate::keys::Keys;
 use crate::server::Server;
 use crate::serving::Serving;
 
@@ -32,21 +35,22 @@ use crate::serving::Serving;
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_PATIENCE: Duration = Duration::from_secs(600);
 
-pub(crate) fn of(server: &Arc<Server>) -> Routes {
+pub(crate) fn of(server: &Arc<Server>, keys: Keys) -> Routes {
     let pages = axum::Router::new()
         .route("/health", get(pages::health))
         .route("/ready", get(pages::ready))
         .route("/metrics", get(pages::metrics))
         .fallback(once_started)
         .with_state(server.clone());
-    Routes::from(pages)
+    let routes = Routes::from(pages)
         .add_service(
             CatalogServer::from_arc(server.clone()).max_decoding_message_size(wire::MAX_BYTES),
         )
         .add_service(
             GraphServer::from_arc(server.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
-        .add_service(AdminServer::from_arc(server.clone()))
+        .add_service(AdminServer::from_arc(server.clone()));
+    routes.into_axum_router().layer(from_fn_with_state(keys, guard::guard)).into()
 }
 
 async fn once_started(State(server): State<Arc<Server>>, request: Request) -> Response {

@@ -233,6 +233,9 @@ impl<'r, 's> Round<'r, 's> {
                         self.map = self.session.cluster.map.load_full();
                     }
                     Reply::Rejected(why) => return Err(io::Error::other(why).into()),
+                    Reply::Unauthorized(why) => {
+                        return Err(Trouble::Final(Error::Unauthorized(why)));
+                    }
                     Reply::Done(report) if report.server != *server => {
                         return Err(io::Error::other("another server has that address").into());
                     }

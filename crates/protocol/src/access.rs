@@ -1,0 +1,89 @@
+//! Who may do what, and how a client shows it.
+//!
+//! A *token* is a random secret that gives one [`Right`]. It travels only inside TLS: as a bearer
+//! header in gRPC, and in the greeting of a reader. A server is known by its certificate, which must
+//! be for [`SERVER_NAME`] and signed by the cluster's own authority. No host name is in it, so
+//! machines can come and go without new certificates.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use rustls::crypto::{CryptoProvider, ring};
+
+use crate::Error;
+
+/// The name in every server's certificate.
+pub const SERVER_NAME: &str = "shoal";
+/// What a reader asks for in the TLS handshake, where everybody else asks for HTTP.
+pub const READS_PROTOCOL: &[u8] = b"shoal-reads";
+
+/// What a token allows. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Right {
+    /// Batches, rows, snapshots, the status and metrics.
+    Read,
+    /// Writes and pins.
+    Write,
+    /// Imports, and changes to the roster.
+    Admin,
+    /// What servers ask of each other.
+    Server,
+}
+
+impl Right {
+    /// All of them, least first.
+    pub const ALL: [Self; 4] = [Self::Read, Self::Write, Self::Admin, Self::Server];
+}
+
+impl fmt::Display for Right {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Admin => "admin",
+            Self::Server => "server",
+        })
+    }
+}
+
+/// A secret: up to 255 printable characters. It does not show in any message or log.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Token(String);
+
+impl Token {
+    /// The secret itself.
+    pub fn reveal(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Token {
+    type Err = Error;
+
+    /// Space around it is dropped, so that a file's contents can be given as they are.
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let text = text.trim();
+        if !(1..=255).contains(&text.len()) || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
+            let why = "that is not a token: give the contents of a .token file from `shoal keys`";
+            return Err(Error::Unauthorized(why.into()));
+        }
+        Ok(Self(text.to_owned()))
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Token(..)")
+    }
+}
+
+/// The ciphers of TLS 1.3, the fastest first: every byte of every batch goes through one.
+pub fn ciphers() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![
+        ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
+        ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}

@@ -1,0 +1,143 @@
+//! A server's keys: how it proves itself, and whom it lets in.
+//!
+//! They are a folder, the same on every server, which [`make`] writes. It holds the certificate and
+//! its key, the authority by which other servers are known, this server's own token, and the list of
+//! tokens that are accepted. That list has only their hashes, so a server's disk gives away no
+//! client's token, and looking one up takes no time that depends on how much of it is right.
+
+mod make;
+
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use ring::digest::{SHA256, digest};
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use shoal_protocol::access::{READS_PROTOCOL, Right, Token, ciphers};
+use shoal_protocol::{Dialer, Error};
+
+pub use self::make::make;
+use crate::StartError;
+
+const AUTHORITY: &str = "ca.pem";
+const CERTIFICATE: &str = "cert.pem";
+const KEY: &str = "key.pem";
+const OWN_TOKEN: &str = "server.token";
+const TOKENS: &str = "tokens";
+
+/// Decides who is let in. The default has no keys, and lets everybody do everything.
+#[derive(Clone, Default)]
+pub struct Keys(Option<Arc<Loaded>>);
+
+struct Loaded {
+    tls: Arc<ServerConfig>,
+    dialer: Dialer,
+    /// By the token's [`fingerprint`].
+    rights: HashMap<String, Right>,
+}
+
+/// What a caller has shown.
+#[derive(Clone, Copy)]
+pub(crate) enum Shown<'a> {
+    /// It came over the network without TLS, so whatever it sent is not a secret.
+    InTheClear,
+    /// This as its token, which is empty if it gave none.
+    Token(&'a [u8]),
+}
+
+impl Keys {
+    /// Reads a server's folder of keys.
+    pub(crate) fn load(folder: &Path) -> Result<Self, StartError> {
+        let unusable = |name: &str, cause: &dyn Display| StartError::Keys {
+            path: folder.join(name),
+            cause: cause.to_string(),
+        };
+        let read = |name| fs::read_to_string(folder.join(name)).map_err(|e| unusable(name, &e));
+        for name in [KEY, OWN_TOKEN] {
+            let facts = fs::metadata(folder.join(name)).map_err(|e| unusable(name, &e))?;
+            if facts.permissions().mode() & 0o007 != 0 {
+                return Err(unusable(name, &"other users have access to it, so run chmod 600"));
+            }
+        }
+        let token: Token = read(OWN_TOKEN)?.parse().map_err(|e| unusable(OWN_TOKEN, &e))?;
+        let rights = parse_tokens(&read(TOKENS)?).map_err(|e| unusable(TOKENS, &e))?;
+        if rights.get(&fingerprint(token.reveal().as_bytes())) != Some(&Right::Server) {
+            return Err(unusable(TOKENS, &"it does not list this server's own token"));
+        }
+        let dialer = Dialer::secure(Some(token), &folder.join(AUTHORITY));
+        let dialer = dialer.map_err(|e| StartError::Config(e.to_string()))?;
+
+        let chain =
+            CertificateDer::pem_slice_iter(read(CERTIFICATE)?.as_bytes()).flatten().collect();
+        // The parser's own message may quote the file.
+        let key = PrivateKeyDer::from_pem_slice(read(KEY)?.as_bytes());
+        let key = key.map_err(|_| unusable(KEY, &"it holds no private key"))?;
+        let mut tls = ServerConfig::builder_with_provider(ciphers())
+            .with_safe_default_protocol_versions()
+            .and_then(|tls| tls.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(|e| unusable(CERTIFICATE, &e))?;
+        tls.alpn_protocols = [READS_PROTOCOL, b"h2", b"http/1.1"].map(<[u8]>::to_vec).into();
+        tls.send_tls13_tickets = 0;
+        Ok(Self(Some(Arc::new(Loaded { tls: Arc::new(tls), dialer, rights }))))
+    }
+
+    /// How this server reaches the others.
+    pub(crate) fn dialer(&self) -> Dialer {
+        self.0.as_ref().map(|keys| keys.dialer.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn tls(&self) -> Option<Arc<ServerConfig>> {
+        Some(self.0.as_ref()?.tls.clone())
+    }
+
+    /// Lets a caller do what needs this right, or says why not.
+    pub(crate) fn admit(&self, shown: Shown, needed: Right) -> Result<(), Error> {
+        let Some(keys) = &self.0 else { return Ok(()) };
+        let why = match shown {
+            Shown::InTheClear => {
+                "this cluster needs TLS and a token: give its ca.pem as tls_ca or \
+                                  SHOAL_TLS_CA, and a token as token or SHOAL_TOKEN"
+                    .into()
+            }
+            Shown::Token([]) => {
+                format!(
+                    "this needs a token with the {needed} right: give it as token or SHOAL_TOKEN"
+                )
+            }
+            Shown::Token(token) => match keys.rights.get(&fingerprint(token)) {
+                Some(held) if *held >= needed => return Ok(()),
+                Some(held) => {
+                    format!("this needs the {needed} right, and the token has only {held}")
+                }
+                None => "this cluster does not know the token: ask its operator for one".into(),
+            },
+        };
+        Err(Error::Unauthorized(why))
+    }
+}
+
+/// A token's SHA-256, as `sha256sum` prints it.
+fn fingerprint(token: &[u8]) -> String {
+    hex::encode(digest(&SHA256, token))
+}
+
+/// Each line is a right and a fingerprint. `#` starts a comment.
+fn parse_tokens(text: &str) -> Result<HashMap<String, Right>, String> {
+    let mut rights = HashMap::new();
+    for (number, line) in (1..).zip(text.lines()) {
+        let mut words = line.split('#').next().unwrap_or_default().split_whitespace();
+        let Some(word) = words.next() else { continue };
+        let right = Right::ALL.into_iter().find(|right| right.to_string() == word);
+        let hash = words.next().filter(|hash| hex::decode_to_slice(hash, &mut [0; 32]).is_ok());
+        let (Some(right), Some(hash), None) = (right, hash, words.next()) else {
+            return Err(format!("line {number} is not a right followed by a token's SHA-256"));
+        };
+        rights.insert(hash.to_ascii_lowercase(), right);
+    }
+    Ok(rights)
+}

@@ -1,0 +1,44 @@
+//! The right that each HTTP call needs. It is checked before any of the call's body is read.
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use shoal_protocol::access::Right;
+use tonic::Status;
+
+use crate::caller::Standing;
+use crate::keys::{Keys, Shown};
+
+/// A call that is not listed is for servers alone, so one that is forgotten here is not left open.
+fn needed(path: &str) -> Option<Right> {
+    Some(match path {
+        "/health" | "/ready" => return None,
+        "/metrics" | "/shoal.v1.Graph/Resolve" | "/shoal.v1.Admin/Status" => Right::Read,
+        "/shoal.v1.Graph/Write" | "/shoal.v1.Graph/Pin" | "/shoal.v1.Graph/Unpin" => Right::Write,
+        "/shoal.v1.Admin/Change" => Right::Admin,
+        _ if path.starts_with("/shoal.v1.Import/") => Right::Admin,
+        _ => Right::Server,
+    })
+}
+
+pub(super) async fn guard(State(keys): State<Keys>, request: Request, next: Next) -> Response {
+    let path = request.uri().path();
+    if let Some(needed) = needed(path) {
+        let standing = request.extensions().get::<Standing>();
+        let shown = if standing.is_some_and(Standing::is_encrypted) {
+            let header = request.headers().get(AUTHORIZATION);
+            let token = header.and_then(|header| header.as_bytes().strip_prefix(b"Bearer "));
+            Shown::Token(token.unwrap_or_default())
+        } else {
+            Shown::InTheClear
+        };
+        match keys.admit(shown, needed) {
+            Ok(()) => standing.into_iter().for_each(Standing::admit),
+            Err(error) if path.starts_with("/shoal.") => return Status::from(error).into_http(),
+            Err(error) => return (StatusCode::UNAUTHORIZED, format!("{error}\n")).into_response(),
+        }
+    }
+    next.run(request).await
+}
