@@ -18,6 +18,8 @@ mod answer;
 mod disk;
 mod error;
 mod founding;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod group;
 mod lifecycle;
 mod member;

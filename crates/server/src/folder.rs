@@ -151,7 +151,7 @@ impl DataFolder {
 }
 
 /// The first line, if the second is its checksum.
-fn unseal(contents: &[u8]) -> Option<&str> {
+pub(crate) fn unseal(contents: &[u8]) -> Option<&str> {
     let (json, checksum) = std::str::from_utf8(contents).ok()?.trim_end().split_once('\n')?;
     (u64::from_str_radix(checksum, 16).ok()? == xxh3_64(json.as_bytes())).then_some(json)
 }

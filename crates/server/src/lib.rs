@@ -10,6 +10,8 @@ mod catalog;
 mod config;
 mod error;
 mod folder;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 pub mod gateway;
 mod joining;
 pub mod keys;

@@ -11,7 +11,7 @@
 
 mod applier;
 mod contents;
-mod format;
+pub mod format;
 mod log;
 #[cfg(test)]
 mod suite;

@@ -11,7 +11,7 @@
 //! not answered. The write's key makes sending it again safe.
 
 mod locate;
-mod request;
+pub(crate) mod request;
 mod split;
 mod store;
 

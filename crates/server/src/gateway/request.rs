@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
 /// A write that is well formed.
-pub(super) struct Write {
+pub(crate) struct Write {
     key: String,
     bookmark: Option<BookmarkMove>,
     /// The edges' `src`, then their `dst`, then the ids of the rows.
@@ -23,7 +23,7 @@ pub(super) struct Write {
 }
 
 /// What the catalog knows a write by.
-pub(super) struct Name {
+pub(crate) struct Name {
     pub key: String,
     pub contents: Digest,
     pub bookmark: Option<BookmarkMove>,

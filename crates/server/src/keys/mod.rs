@@ -127,7 +127,7 @@ fn fingerprint(token: &[u8]) -> String {
 }
 
 /// Each line is a right and a fingerprint. `#` starts a comment.
-fn parse_tokens(text: &str) -> Result<HashMap<String, Right>, String> {
+pub(crate) fn parse_tokens(text: &str) -> Result<HashMap<String, Right>, String> {
     let mut rights = HashMap::new();
     for (number, line) in (1..).zip(text.lines()) {
         let mut words = line.split('#').next().unwrap_or_default().split_whitespace();

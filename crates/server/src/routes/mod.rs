@@ -81,7 +81,7 @@ pub(crate) fn deadline<T>(request: &tonic::Request<T>) -> Instant {
     Instant::now() + patience - (patience / 10).min(Duration::from_millis(200))
 }
 
-fn parse_timeout(header: &str) -> Option<Duration> {
+pub(crate) fn parse_timeout(header: &str) -> Option<Duration> {
     let (amount, unit) = header.split_at_checked(header.len().checked_sub(1)?)?;
     let unit = match unit {
         "H" => Duration::from_secs(3600),

@@ -1,0 +1,22 @@
+//! The crate's private decoders, for `fuzz/`.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::store::format;
+use crate::store::{Image, Record};
+use crate::wire::{self, Request, Response};
+
+/// Decodes `input` as it is, and again under right checksums.
+pub fn decode(input: &[u8]) {
+    let message = [input, &xxh3_64(input).to_le_bytes()].concat();
+    drop((wire::decode::<Request>(&message), wire::decode::<Response>(&message)));
+
+    let Ok((records, rest)) = postcard::take_from_bytes::<Vec<Record>>(input) else {
+        return drop(format::parse(Some(input), None));
+    };
+    let log = [&format::file(&records), rest].concat();
+    let snapshot = format::file(&postcard::from_bytes::<Image>(rest).ok());
+    if let Ok(contents) = format::parse(Some(&log), Some(&snapshot)) {
+        drop((contents.membership(), contents.records()));
+    }
+}

@@ -1,0 +1,64 @@
+//! What the targets share: a small real replica, and a way past checksums.
+//!
+//! A fuzzer never guesses a checksum, so a target puts the right one on its input. That is also the
+//! case that matters: a sender who means harm can compute one.
+
+use std::path::Path;
+
+use shoal_graph::*;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub const PARTITION: PartitionId = PartitionId(0);
+const NODES: u32 = 40;
+
+/// Two partitions, so that some handles are of the other.
+pub fn schema(repeats: Repeats) -> Schema {
+    Schema {
+        graph: GraphId(0),
+        partitions: 2,
+        dim: 1,
+        dtype: Dtype::Float32,
+        directed: false,
+        repeats,
+    }
+}
+
+/// The bytes, followed by their checksum.
+pub fn sealed(bytes: &[u8]) -> Vec<u8> {
+    [bytes, &xxh3_64(bytes).to_le_bytes()].concat()
+}
+
+/// Makes in `dir` a replica at epoch 2, with imported and written nodes.
+pub fn replica(dir: &Path, schema: &Schema) -> Replica {
+    let mut writer = SegmentWriter::create(dir, schema, PARTITION).unwrap();
+    let is_ours = |id: &NodeId| schema.owners().shard_of(*id) == PARTITION;
+    for row in 0..NODES {
+        writer.push_node(NodeId(row.into()), &row.to_le_bytes()).unwrap();
+        writer.push_list(&Vec::from_iter(0..row)).unwrap();
+    }
+    let directory = (0..NODES).map(|row| (NodeId(row.into()), 2 * row));
+    writer.write_directory(&Vec::from_iter(directory.filter(|entry| is_ours(&entry.0)))).unwrap();
+    writer.finish().unwrap().install(dir).unwrap();
+
+    let replica = Replica::open(dir).unwrap();
+    let new = Handle::written((100..).map(NodeId).find(is_ours).unwrap());
+    let old = Handle::imported(2);
+    let part =
+        Part { entries: vec![(new, old), (old, new)], nodes: vec![new, old], rows: vec![7; 8] };
+    replica.apply(Epoch(2), [&part]).unwrap();
+    replica.compact(&mut |_| ()).unwrap();
+    replica
+}
+
+/// Reads all that a replica holds. Any read may fail.
+pub fn read_all(replica: &Replica) {
+    replica.stats();
+    let Ok(view) = replica.view(replica.applied()) else { return };
+    let mut nodes = Vec::new();
+    view.scan(0, 1000, &mut nodes).ok();
+    view.locate(&Vec::from_iter((0..120).map(NodeId)), &mut Vec::new()).ok();
+    view.append_rows(&nodes, &mut Vec::new()).ok();
+    for fanout in [Fanout(3), Fanout(u32::MAX)] {
+        view.draw(&nodes, 0, fanout, 1 << 16, &mut Vec::new(), &mut Vec::new()).ok();
+    }
+}
