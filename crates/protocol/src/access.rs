@@ -79,6 +79,7 @@ impl fmt::Debug for Token {
 }
 
 /// The ciphers of TLS 1.3, the fastest first: every byte of every batch goes through one.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, as docs/security.md says")]
 pub fn ciphers() -> Arc<CryptoProvider> {
     let cipher_suites = vec![
         ring::cipher_suite::TLS13_AES_128_GCM_SHA256,

@@ -1,6 +1,6 @@
 //! A server's one port.
 //!
-//! The first bytes of a connection tell a reader of batches from everyone else. A reader gets a
+//! The first byte of a connection tells a reader of batches from everyone else. A reader gets a
 //! thread of its own; the rest speak HTTP, which carries gRPC and the pages for monitoring. Under
 //! TLS the handshake tells the same. A server with keys still answers without TLS, but only to say
 //! whether it is healthy, or why it refuses.
@@ -24,7 +24,8 @@ use crate::serving::Serving;
 /// How many connections may be waiting to be let in, and for how long.
 const MAX_ON_PROBATION: usize = 4_096;
 const PROBATION: Duration = Duration::from_secs(10);
-/// The first byte of a TLS handshake.
+/// First bytes. No method of HTTP that is answered here begins with either.
+const READER: u8 = MAGIC[0];
 const TLS_HANDSHAKE: u8 = 22;
 const PAUSE: Duration = Duration::from_millis(20);
 
@@ -107,10 +108,11 @@ async fn sort(
             .map(Serving::reads)
             .ok_or_else(|| io::Error::other("this server has not started yet"))
     };
-    match opening(&stream).await? {
-        Opening::Http => return Ok(Some(Caller::new(stream, false, probation))),
-        Opening::Reader => reads()?.serve(stream.into_std()?),
-        Opening::Tls => {
+    let mut first = [0];
+    stream.peek(&mut first).await?;
+    match first[0] {
+        READER => reads()?.serve(stream.into_std()?),
+        TLS_HANDSHAKE => {
             let tls =
                 keys.tls().ok_or_else(|| io::Error::other("TLS, but this server has no keys"))?;
             let stream = TlsAcceptor::from(tls).accept(stream).await?;
@@ -120,26 +122,7 @@ async fn sort(
             let (stream, session) = stream.into_inner();
             reads()?.serve_encrypted(session, stream.into_std()?);
         }
+        _ => return Ok(Some(Caller::new(stream, false, probation))),
     }
     Ok(None)
-}
-
-enum Opening {
-    Reader,
-    Tls,
-    Http,
-}
-
-async fn opening(stream: &TcpStream) -> io::Result<Opening> {
-    let mut first = [0; MAGIC.len()];
-    loop {
-        match stream.peek(&mut first).await? {
-            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-            _ if first[0] == TLS_HANDSHAKE => return Ok(Opening::Tls),
-            seen if first[..seen] != MAGIC[..seen] => return Ok(Opening::Http),
-            seen if seen == MAGIC.len() => return Ok(Opening::Reader),
-            // Peeking leaves the socket readable, so there is no event to wait for.
-            _ => sleep(PAUSE).await,
-        }
-    }
 }

@@ -107,3 +107,12 @@ fn a_cluster_without_keys_serves_through_hostile_input() {
     service.assert_nothing_is_lost(&service.client());
     assert_unharmed(&mut service.cluster);
 }
+
+#[test]
+fn a_reader_that_was_let_in_cannot_drag_a_request_out() {
+    let service = Service::start(1);
+    let mut stream = TcpStream::connect(service.cluster.address()).unwrap();
+    let lengths = [1u32, 1 << 20].map(u32::to_le_bytes).concat();
+    stream.write_all(&[frames::greeting(None), lengths].concat()).unwrap();
+    eventually("the server hangs up", || stream.write(&[0]).is_err());
+}

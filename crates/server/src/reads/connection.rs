@@ -17,6 +17,9 @@ use crate::keys::Shown;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client that has gone quiet gives up its thread after this long. It reconnects when it wakes.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A request that has begun has this long to arrive, and longer as it proves to be large.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_BYTES_A_SECOND: usize = 10_000;
 /// A client that has stopped reading gives up its view of an epoch after this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Buffers that one unusual call made larger than this are not kept for the next.
@@ -53,9 +56,14 @@ pub fn run(reads: &Reads, mut stream: impl Stream) -> io::Result<()> {
 
     let mut inbox = Inbox::new(MAX_REQUEST_BYTES);
     let mut scratch = Scratch::default();
+    let mut arrival = Arrival::default();
     loop {
-        match inbox.take()? {
-            None => drop(inbox.fill(&mut stream)?),
+        let request = inbox.take()?;
+        if request.is_some() {
+            arrival = Arrival::default();
+        }
+        match request {
+            None => arrival.wait_for_more(|| inbox.fill(&mut stream))?,
             Some((Request::Map, _)) => {
                 send(&mut stream, &Reply::Map((*reads.holdings.map()).clone()))?;
             }
@@ -67,6 +75,27 @@ pub fn run(reads: &Reads, mut stream: impl Stream) -> io::Result<()> {
                 inbox.shrink_to(KEPT_BYTES);
             }
         }
+    }
+}
+
+/// The coming of one request, which may not be dragged out.
+#[derive(Default)]
+struct Arrival {
+    bytes: usize,
+    began: Option<Instant>,
+}
+
+impl Arrival {
+    fn wait_for_more(&mut self, receive: impl FnOnce() -> io::Result<usize>) -> io::Result<()> {
+        if self.bytes > 0 {
+            let allowed =
+                REQUEST_TIMEOUT + Duration::from_secs((self.bytes / MIN_BYTES_A_SECOND) as u64);
+            if self.began.get_or_insert_with(Instant::now).elapsed() > allowed {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        }
+        self.bytes += receive()?;
+        Ok(())
     }
 }
 

@@ -82,7 +82,7 @@ impl Reads {
         reads
     }
 
-    /// Takes over a connection whose first bytes, still unread, are the frames' magic.
+    /// Takes over a connection whose greeting is still unread.
     pub fn serve(&self, stream: TcpStream) {
         self.spawn(stream);
     }
