@@ -6,13 +6,17 @@ mod common;
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use common::*;
-use shoal_check::Switches;
+use rustix::process::{Pid, Signal, kill_process_group};
+use shoal_check::{Machine, Switches};
 use shoal_client::{Options, Sample};
-use shoal_local::{Port, http_get};
+use shoal_local::{Cluster, Plan, Port, http_get};
 use tempfile::TempDir;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
@@ -124,16 +128,64 @@ fn a_full_disk_shows_even_on_an_idle_server_without_a_seat() {
     service.wait_until_healthy();
 }
 
+/// The guide's session, whose servers are stopped however it ends.
+struct Session {
+    shell: Child,
+    dir: TempDir,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        // An error means that the session left nothing running.
+        kill_process_group(Pid::from_child(&self.shell), Signal::KILL).ok();
+        self.shell.wait().unwrap();
+        shoal(&["down", "--dir", self.dir.path().join("restored").to_str().unwrap()]);
+    }
+}
+
+#[test]
+fn the_operators_guide_runs_as_written() {
+    let (dir, ports, guide) =
+        (TempDir::new().unwrap(), Port::reserve(9).unwrap(), read("docs/operations.md"));
+    let script: String =
+        guide.split("```").filter_map(|block| block.strip_prefix("sh\n")).collect();
+    let path = format!(
+        "{}:{}",
+        Path::new(SHOAL).parent().unwrap().display(),
+        std::env::var("PATH").unwrap()
+    );
+    let output = fs::File::create(dir.path().join("output")).unwrap();
+    let shell = Command::new("bash")
+        .args(["-euc", &script.replace("7400", &ports[0].number().to_string())])
+        .env("PATH", path)
+        .current_dir(&dir)
+        .stderr(output.try_clone().unwrap())
+        .stdout(output)
+        .process_group(0)
+        .spawn();
+    let mut session = Session { shell: shell.unwrap(), dir };
+    let began = Instant::now();
+    while session.shell.try_wait().unwrap().is_none() && began.elapsed() < 5 * PATIENCE {
+        std::thread::sleep(PATIENCE / 600);
+    }
+    let output = fs::read_to_string(session.dir.path().join("output")).unwrap();
+    assert!(session.shell.try_wait().unwrap().is_some_and(|end| end.success()), "{output}");
+    let whole = |partitions| {
+        format!("10,000 nodes, 100,000 edges, rows of 8 float32, {partitions} partitions")
+    };
+    assert!(output.contains(&whole(5)) && output.contains(&whole(3)), "{output}");
+}
+
 /// A real Prometheus, on the configuration and the rules that are shipped.
 struct Prometheus {
     process: Child,
     port: Port,
-    _dir: TempDir,
 }
 
 impl Prometheus {
-    fn watching(addresses: &str) -> Self {
-        let (dir, port) = (TempDir::new().unwrap(), Port::reserve(1).unwrap().remove(0));
+    /// `dir` has the cluster's keys.
+    fn watching(addresses: &str, dir: &TempDir) -> Self {
+        let port = Port::reserve(1).unwrap().remove(0);
         let config = read("deploy/prometheus.yml")
             .replace("graph1:7400, graph2:7400, graph3:7400", addresses);
         fs::write(dir.path().join("prometheus.yml"), config).unwrap();
@@ -141,10 +193,10 @@ impl Prometheus {
         let process = Command::new("prometheus")
             .args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"])
             .arg(format!("--web.listen-address={}", port.address()))
-            .current_dir(&dir)
+            .current_dir(dir)
             .stderr(Stdio::null())
             .spawn();
-        Self { process: process.expect("prometheus is installed"), port, _dir: dir }
+        Self { process: process.expect("prometheus is installed"), port }
     }
 
     /// The values of one label among the series that a query gives.
@@ -172,26 +224,41 @@ impl Drop for Prometheus {
 #[test]
 #[ignore = "needs Prometheus, and two minutes: make test-alerts"]
 fn prometheus_raises_alerts_for_a_dead_server_and_for_lag_and_drops_them_again() {
-    let mut service = Service::start(3);
-    let prometheus = Prometheus::watching(service.cluster.address());
+    let dir = TempDir::new().unwrap();
+    let keys = format!("{}/keys", dir.path().display());
+    assert!(shoal(&["keys", "--out", &keys]).status.success());
+    let mut plan = Plan::new(SHOAL, dir.path().join("cluster"), 3);
+    plan.settings = vec!["--keys".into(), format!("{keys}/server")];
+    let mut cluster = Cluster::stopped(plan).unwrap();
+    let machines = Machine::under(&mut cluster).unwrap();
+    cluster.restart_all().unwrap();
+    let import = Command::new(SHOAL)
+        .args(["import", "--cluster", cluster.address()])
+        .args("--generate payments --nodes 1000 --edges 5000".split(' '))
+        .env("SHOAL_TLS_CA", format!("{keys}/ca.pem"))
+        .env("SHOAL_TOKEN", fs::read_to_string(format!("{keys}/admin.token")).unwrap().trim())
+        .output();
+    assert!(import.unwrap().status.success());
+
+    let prometheus = Prometheus::watching(cluster.address(), &dir);
     eventually("all are scraped", || prometheus.query("shoal_ready == 1", "instance").len() == 3);
     assert!(prometheus.query("ALERTS", "alertname").is_empty());
 
-    service.cluster.kill(0);
+    cluster.kill(0);
     prometheus.wait_until_firing(&["ShoalServerDown"]);
     let dead = prometheus.query(r#"ALERTS{alertname="ShoalServerDown"}"#, "instance");
-    assert!(dead.iter().eq([&service.cluster.servers()[0].address]));
+    assert!(dead.iter().eq([&cluster.servers()[0].address]));
 
-    service.cluster.kill(1);
+    cluster.kill(1);
     prometheus.wait_until_firing(&[
         "ShoalCatalogUnavailable",
         "ShoalLag",
         "ShoalPartitionUnavailable",
         "ShoalServerDown",
     ]);
-    (0..2).for_each(|server| service.cluster.restart(server).unwrap());
+    (0..2).for_each(|server| cluster.restart(server).unwrap());
     prometheus.wait_until_firing(&[]);
 
-    service.machines[2].set(Switches { fsync_fails: true, ..Switches::default() }).unwrap();
+    machines[2].set(Switches { fsync_fails: true, ..Switches::default() }).unwrap();
     prometheus.wait_until_firing(&["ShoalDiskFailing"]);
 }
