@@ -1,10 +1,12 @@
-//! Refusing a batch that would miss its deadline anyway.
+//! Keeping one process's large batches from drowning each other.
 //!
-//! Under overload, batches start with less and less of their time left. Each one then does most of its
-//! work and is thrown away, and nothing is delivered by a cluster that is fully busy. The cheapest place
-//! to stop that is before the first call, and only the client knows how long its batches are taking.
+//! More batches in flight than a process has cores to receive only lengthen every queue between it and
+//! the servers, where writes wait too. And under overload, batches start with less and less of their
+//! time left, do most of their work and are thrown away. The cheapest place to stop both is before the
+//! first call: a batch waits here for its turn, and is refused once it would be late anyway.
 
-use std::sync::Mutex;
+use std::num::NonZero;
+use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
@@ -12,68 +14,81 @@ use shoal_protocol::Error;
 use crate::options::Deadline;
 use crate::process::lock;
 
+/// Batches of fewer nodes are never held back.
+const LARGE_BATCH: usize = 20_000;
 /// A batch needs this many deviations more time than the mean to be let in.
 const DEVIATIONS: f32 = 4.0;
 /// The weight of one batch in the moving averages.
 const GAIN: f32 = 0.125;
-/// Fewer batches in flight than this are no overload, and are always let in. So what was learnt during
-/// a fault is soon corrected.
-const ALWAYS_LET_IN: usize = 2;
 
-/// Nothing is refused unless a batch was late, or was refused, as lately as this.
-const WARY_FOR: Duration = Duration::from_secs(2);
-
-/// How long one process's batches have been taking.
-#[derive(Default)]
-pub struct Admission(Mutex<State>);
+/// One process's large batches.
+pub struct Admission {
+    state: Mutex<State>,
+    freed: Condvar,
+    max_in_flight: usize,
+}
 
 #[derive(Default)]
 struct State {
     in_flight: usize,
-    /// What the averages are of. A batch of another shape starts them afresh.
-    shape: u64,
+    /// That of the last large batch. One of another shape starts the averages afresh.
+    shape: Option<u64>,
     mean_s: f32,
     deviation_s: f32,
-    last_trouble: Option<Instant>,
 }
 
 /// A batch that was let in, until it is dropped.
 pub struct Admitted<'a> {
     admission: &'a Admission,
     shape: u64,
+    counted: bool,
     began: Instant,
-    deadline: Instant,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Self { state: Mutex::default(), freed: Condvar::new(), max_in_flight: cores + 1 }
+    }
 }
 
 impl Admission {
     /// `shape` is the same for batches that should take about as long.
     pub fn admit(&self, shape: u64, deadline: &Deadline) -> Result<Admitted<'_>, Error> {
-        let mut state = lock(&self.0);
-        let needed = Duration::from_secs_f32(state.mean_s + DEVIATIONS * state.deviation_s);
-        let wary = state.last_trouble.is_some_and(|trouble| trouble.elapsed() < WARY_FOR);
-        if wary
-            && state.in_flight >= ALWAYS_LET_IN
-            && state.shape == shape
-            && deadline.left() < needed
-        {
-            state.last_trouble = Some(Instant::now());
-            return Err(Error::unavailable(format!(
-                "overloaded: with {} in flight a batch may take {needed:.1?}, and this one has {:.1?}: \
-                 ask for fewer at a time, or allow each longer",
-                state.in_flight, deadline.timeout
-            )));
+        loop {
+            let mut state = lock(&self.state);
+            let counted = state.shape == Some(shape);
+            let needed = Duration::from_secs_f32(state.mean_s + DEVIATIONS * state.deviation_s);
+            // What was learnt during a fault must not refuse a batch that has most of the usual time.
+            let late = deadline.left() <= needed.min(deadline.usual / 2);
+            let full = state.in_flight >= self.max_in_flight;
+            if counted && late && state.in_flight > 0 {
+                return Err(Error::unavailable(format!(
+                    "overloaded: a batch may take {needed:.1?} while others are in flight, and this \
+                     one has {:.1?} left: ask for fewer at a time, or allow each longer",
+                    deadline.left()
+                )));
+            }
+            if !(counted && full) {
+                state.in_flight += usize::from(counted);
+                return Ok(Admitted { admission: self, shape, counted, began: Instant::now() });
+            }
+            let wait = Deadline::TICK.min(deadline.left());
+            drop(self.freed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner));
+            deadline.check_interrupted()?;
         }
-        state.in_flight += 1;
-        Ok(Admitted { admission: self, shape, began: Instant::now(), deadline: deadline.at })
     }
 }
 
 impl Admitted<'_> {
-    /// The batch came.
-    pub fn delivered(self) {
-        let (mut state, took_s) = (lock(&self.admission.0), self.began.elapsed().as_secs_f32());
-        if state.shape != self.shape {
-            (state.shape, state.mean_s, state.deviation_s) = (self.shape, took_s, 0.0);
+    /// The batch came, with so many nodes.
+    pub fn delivered(self, nodes: usize) {
+        if nodes < LARGE_BATCH {
+            return;
+        }
+        let (mut state, took_s) = (lock(&self.admission.state), self.began.elapsed().as_secs_f32());
+        if state.shape.replace(self.shape) != Some(self.shape) {
+            (state.mean_s, state.deviation_s) = (took_s, 0.0);
         }
         state.deviation_s += GAIN * ((took_s - state.mean_s).abs() - state.deviation_s);
         state.mean_s += GAIN * (took_s - state.mean_s);
@@ -82,10 +97,9 @@ impl Admitted<'_> {
 
 impl Drop for Admitted<'_> {
     fn drop(&mut self) {
-        let (mut state, now) = (lock(&self.admission.0), Instant::now());
-        state.in_flight -= 1;
-        if now >= self.deadline {
-            state.last_trouble = Some(now);
+        if self.counted {
+            lock(&self.admission.state).in_flight -= 1;
+            self.admission.freed.notify_one();
         }
     }
 }

@@ -59,6 +59,8 @@ pub struct Call<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Deadline<'a> {
     pub timeout: Duration,
+    /// The client's own timeout, which this call's may be in place of.
+    pub usual: Duration,
     /// A little before the timeout is up, so that the error reaches the caller within it.
     pub at: Instant,
     interrupted: Option<&'a dyn Fn() -> bool>,
@@ -73,7 +75,7 @@ impl<'a> Deadline<'a> {
     pub fn new(call: &Call<'a>, options: &Options) -> Self {
         let timeout = call.timeout.unwrap_or(options.timeout).min(Self::LONGEST);
         let at = Instant::now() + timeout - (timeout / 20).min(Self::MARGIN);
-        Self { timeout, at, interrupted: call.interrupted }
+        Self { timeout, usual: options.timeout, at, interrupted: call.interrupted }
     }
 
     pub fn left(&self) -> Duration {

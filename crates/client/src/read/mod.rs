@@ -94,7 +94,7 @@ impl<'a> Reader<'a> {
         self.read(sample.seeds, wanted, |steps| {
             steps.sample(&fanouts, sample.seed, sample.features)
         })
-        .inspect(|_| admitted.delivered())
+        .inspect(|batch| admitted.delivered(batch.n_id.len()))
     }
 
     pub fn features(self, ids: &[i64], wanted: Wanted) -> Result<Rows, Error> {
