@@ -45,9 +45,9 @@ impl Stream for TcpStream {
     fn prepare(&self) -> io::Result<()> {
         self.set_nonblocking(false)?;
         if let Some(bytes) = std::env::var("SHOAL_SEND_BUFFER").ok().and_then(|s| s.parse().ok()) {
-sockopt::set_socket_send_buffer_size(self, bytes)?;
-}
-self.set_nodelay(true)
+            sockopt::set_socket_send_buffer_size(self, bytes)?;
+        }
+        self.set_nodelay(true)
     }
 }
 
