@@ -22,6 +22,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_BYTES_A_SECOND: usize = 10_000;
 /// A client that has stopped reading gives up its view of an epoch after this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Left to itself TCP puts megabytes in flight for each reader, and writes and heartbeats queue behind
+/// them. This is enough to fill a link within a data center.
+const SEND_BUFFER_BYTES: usize = 256 << 10;
 /// Buffers that one unusual call made larger than this are not kept for the next.
 pub const KEPT_BYTES: usize = 4 << 20;
 
@@ -44,9 +47,7 @@ impl Stream for TcpStream {
 
     fn prepare(&self) -> io::Result<()> {
         self.set_nonblocking(false)?;
-        if let Some(bytes) = std::env::var("SHOAL_SEND_BUFFER").ok().and_then(|s| s.parse().ok()) {
-            sockopt::set_socket_send_buffer_size(self, bytes)?;
-        }
+        sockopt::set_socket_send_buffer_size(self, SEND_BUFFER_BYTES)?;
         self.set_nodelay(true)
     }
 }
