@@ -84,6 +84,13 @@ pub enum Command {
     AbortImport(GraphId),
     /// Makes a stored write part of the next epoch. Gives [`Outcome::Committed`].
     Commit(Commit),
+    /// Changes nothing. Answered as a commit would be if the key is in use, else by [`Outcome::Done`].
+    Recall {
+        /// As in [`Commit`].
+        key: Digest,
+        /// As in [`Commit`].
+        contents: Digest,
+    },
     /// Changes nothing. Gives [`Outcome::Bookmark`].
     ReadBookmark(String),
     /// Keeps an epoch readable under a name.

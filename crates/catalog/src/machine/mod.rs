@@ -100,6 +100,9 @@ impl Catalog {
             Command::FinishMove { by, partition, durable } => {
                 self.finish_move(*by, *partition, *durable)
             }
+            Command::Recall { key, contents } => {
+                Ok(self.keys.recall(*key, *contents)?.map_or(Outcome::Done, Outcome::Committed))
+            }
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
             Command::Commit(_) => Ok(Outcome::Done),
         }

@@ -71,7 +71,13 @@ impl Gateway {
         };
         let schema = self.schema(deadline).await?;
         let write = self.compute(bytes, move || Write::check(request, &schema)).await?;
-        let (handles, created) = self.resolve(&schema, &write, deadline).await?;
+        let (handles, created) = match self.resolve(&schema, &write, deadline).await {
+            Err(unknown @ Error::UnknownNode { .. }) => {
+                let name = self.compute(bytes, || write.name()).await;
+                return self.recall(name, deadline).await?.ok_or(unknown);
+            }
+            resolved => resolved?,
+        };
         let work = move || (Split::new(&schema, &write, &handles), write.name());
         let (split, name) = self.compute(bytes, work).await;
         self.commit(schema.graph, &split, name, created, deadline).await
@@ -149,6 +155,15 @@ impl Gateway {
         unknown.sort_unstable();
         unknown.dedup();
         Err(Error::UnknownNode { ids: unknown.into_iter().map(|id| id.0).collect() })
+    }
+
+    /// What became of an earlier write with this key, which counts for more than this one's faults.
+    async fn recall(&self, name: request::Name, deadline: Instant) -> Result<Option<Ack>, Error> {
+        let recall = Command::Recall { key: name.key_digest(), contents: name.contents };
+        match self.ports().catalog.propose(recall, deadline).await? {
+            Outcome::Committed(ack) => Ok(Some(ack)),
+            _ => Ok(None),
+        }
     }
 
     /// Stores and commits, again and again if refused.

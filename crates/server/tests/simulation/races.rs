@@ -382,6 +382,16 @@ fn a_write_whose_answer_was_lost_is_in_doubt_and_is_applied_once() {
 }
 
 #[test]
+fn a_used_key_is_the_fault_even_of_a_write_that_names_an_unknown_node() {
+    scenario(1, 1, async |world| {
+        let write = world.compose(&[(1, 2)], &[]);
+        world.write(A, &write).await.unwrap();
+        let other = WriteRequest { dst: vec![999], ..write };
+        assert!(matches!(world.write(A, &other).await, Err(Error::InvalidArgument(_))));
+    });
+}
+
+#[test]
 fn replicas_that_fall_behind_push_back_on_writers() {
     scenario(5, 1, async |world| {
         let [a, b, c] = world.replicas_of(ONLY)[..] else { panic!("three replicas") };
