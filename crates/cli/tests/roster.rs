@@ -183,3 +183,37 @@ fn one_server_grows_into_three_and_can_then_be_lost() {
     write(&service, &client);
     service.assert_nothing_is_lost(&client);
 }
+
+#[test]
+fn a_frozen_leader_wakes_to_find_itself_replaced_and_serves_again() {
+    let mut service = Service::holding(payments(), 6, 6, &["--replace-after", "1s"]);
+    let frozen = leader(&service);
+    service.cluster.pause(frozen);
+    under_load(&service, || {
+        settle(&service, "it is replaced", |status| loads(status)[frozen] == 0)
+    });
+    service.cluster.resume(frozen);
+    under_load(&service, || settle(&service, "the load is even", |status| loads(status) == [3; 6]));
+    assert!(!members(&service.status().unwrap()).contains(&(frozen as u32)));
+    service.assert_nothing_is_lost(&service.client());
+}
+
+#[test]
+fn two_dead_replicas_are_rebuilt_from_the_third() {
+    let mut service = Service::holding(payments(), 7, 7, &["--replace-after", "1s"]);
+    let client = service.client();
+    let epoch = write(&service, &client).epoch;
+    let holds_it = |status: &ClusterStatus| {
+        status
+            .partitions
+            .iter()
+            .flat_map(|partition| &partition.replicas)
+            .all(|replica| replica.epoch >= epoch)
+    };
+    settle(&service, "every replica has the write", holds_it);
+    assert!(!service.lost_without(&[0, 1]).is_empty());
+    (0..2).for_each(|server| service.cluster.wipe(server).unwrap());
+    settle(&service, "both are replaced", |status| members(status) == [2, 3, 4, 5, 6]);
+    write(&service, &client);
+    service.assert_nothing_is_lost(&client);
+}

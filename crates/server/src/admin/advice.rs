@@ -81,6 +81,9 @@ fn of_server(server: &ServerStatus, status: &ClusterStatus) -> Option<String> {
         (_, Standing::Lost) => {
             "is lost; what it holds is rebuilt as far as other servers can take it".to_owned()
         }
+        (ServerState::Down, _) if !status.catalog.majority => {
+            "does not answer: start it".to_owned()
+        }
         (ServerState::Down, _) => format!(
             "does not answer: start it, or `shoal server replace {id}` rebuilds it elsewhere now"
         ),

@@ -1,0 +1,18 @@
+# What is worth waking someone for
+
+**The problem.** Shoal hides one fault from its clients, so the first fault shows only if we go and look. The second stops
+a partition.
+
+| question | chosen | set aside (reasoned about) |
+| --- | --- | --- |
+| Who makes the status? | Whichever server is asked, from its mirror and a report by each of the others. It takes 80 ms for 64 servers on one machine. | The catalog's leader, which is missing just when a status is wanted. |
+| What are `nodes` and `edges`? | The replicas' own counts, and the catalog's only while a partition is away. | The catalog's alone. It cannot know that two writers created the same node, or that an edge was merged. |
+| What is lag, for an alert? | For each replica, the same number that a batch read there would carry. | Epochs behind the newest, which is zero on a server that is cut off and has heard of nothing newer. |
+| When is a server ready? | When it counts for everything that it holds, so that the next may be restarted. | When it takes calls. A rolling restart would then stop two replicas of a partition. |
+| Does the disk work? | The server tries a small write of its own every two seconds. | Counting failed writes, which says nothing on a quiet day. |
+
+The last was missing at first. A server without a seat goes on answering reads on a full disk, and its partitions go on taking
+writes without it, so nothing in the status said that they had no copy to spare.
+
+One dead server is a warning and not a page, since the cluster replaces it in five minutes. A server that answers but cannot
+write is *not* replaced: a full disk is usually full everywhere soon, and moving its replicas would fill the next.
