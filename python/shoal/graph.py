@@ -45,8 +45,8 @@ def connect(
             cache between them.
         min_epoch: Never read an older epoch: pass the newest seen before a restart.
         max_lag: Raise `Unavailable` rather than return a result whose `lag` is over this.
-        token: The access token, if the cluster asks for one.
-        tls_ca: A PEM file with the authority that signed the servers' certificates.
+        token: The access token, if the cluster asks for one. By default `SHOAL_TOKEN`.
+        tls_ca: The PEM file of the servers' authority. By default `SHOAL_TLS_CA`.
         same_host: False uses sockets even to a server on this machine.
     """
     if isinstance(addresses, list | tuple):
