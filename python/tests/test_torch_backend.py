@@ -105,8 +105,10 @@ def test_the_stores_write(graph, new_ids):
 
 def test_an_error_leaves_a_worker_as_its_own_kind(graph, new_ids):
     ids = torch.from_numpy(new_ids(1))
+    batches = iter(NodeLoader(stores(graph), NeighborSampler(graph, [1]), ids, **WORKERS[1]))
     with pytest.raises(shoal.UnknownNode):
-        list(NodeLoader(stores(graph), NeighborSampler(graph, [1]), ids, **WORKERS[1]))
+        next(batches)
+    assert list(batches) == []  # This ends the workers; the garbage collector would take 5 s.
 
 
 def test_what_is_not_supported_is_refused(graph):
