@@ -19,6 +19,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether the same command may well succeed later.
+    pub(crate) fn may_pass(&self) -> bool {
+        matches!(
+            self,
+            Self::Unavailable(_) | Self::Build(shoal_partition::Error::Unreadable { .. })
+        )
+    }
+
     /// What a failed call to `address` means: only [`Error::Unavailable`] is worth trying again.
     pub(crate) fn of_call(address: &str, status: &Status) -> Self {
         match status.code() {

@@ -96,7 +96,7 @@ pub fn import_with_progress(
     let partitions = options.partitions.unwrap_or(survey.servers);
     let plan = Plan::new(source, partitions, &options.build, progress)?;
     let outcome = load(&cluster, &plan, options, progress);
-    if matches!(outcome, Err(Error::Unavailable(_)))
+    if outcome.as_ref().is_err_and(Error::may_pass)
         && let Some(dir) = plan.suspend()
     {
         progress.note(&format!("the work done so far is kept in {}", dir.display()));

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use shoal_graph::Handle;
 use shoal_graph::draw::mix;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -27,7 +26,6 @@ pub(crate) struct Nodes {
 impl Nodes {
     pub fn read(source: &dyn Source, budget: Budget, progress: &dyn Progress) -> Result<Self> {
         let shape = source.shape();
-        check_count(shape.nodes)?;
         progress.begin(Step::ReadNodes, shape.nodes);
         let ids = Mutex::new(Vec::with_capacity(shape.nodes as usize));
         let read_chunk = |sum: &mut u64, chunk| {
@@ -66,14 +64,6 @@ pub(crate) fn digest(run: &NodeRun<'_>, row_bytes: usize) -> u64 {
     let row = |at: usize| &run.x[at * row_bytes..][..row_bytes];
     let digests = run.ids.iter().enumerate().map(|(at, &id)| xxh3_64_with_seed(row(at), id as u64));
     digests.fold(0, u64::wrapping_add)
-}
-
-fn check_count(nodes: u64) -> Result<()> {
-    if nodes > u64::from(Handle::MAX_INDEX) {
-        let problem = format!("there are {nodes}, and an import holds {}", Handle::MAX_INDEX);
-        return Err(Error::input("the nodes", problem, "Import fewer, and write the others later"));
-    }
-    Ok(())
 }
 
 /// Reads the input again to say where, since the table of ids does not remember.

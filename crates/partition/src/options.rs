@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use shoal_graph::Repeats;
 
+use crate::source::Shape;
 use crate::{Error, Result};
 
 /// How nodes are given their partitions.
@@ -49,36 +50,50 @@ impl Default for Options {
     }
 }
 
-/// How the memory limit is shared out.
+/// How the memory limit is shared out. Tables of nodes are held throughout; the rest goes, step by
+/// step, to threads' buffers, to the coarse graph, or to the directories of partitions being built.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
     /// How many threads may hold buffers at once.
     pub threads: usize,
-    /// What each of them may fill with the records that it sorts or spills.
+    /// How many partitions may be built at once.
+    pub builders: usize,
+    /// What each thread may fill with the records that it sorts or spills.
     pub buffer_bytes: usize,
 }
 
 impl Budget {
     /// The most that the tables of any step take.
-    const NODE_BYTES: u64 = 28;
+    const NODE_BYTES: u64 = 32;
     /// The program, and what does not grow with the graph.
     const FIXED_BYTES: u64 = 96 << 20;
     /// A thread's least: its buffer, and as much again for decoding and sending.
     const THREAD_BYTES: u64 = 32 << 20;
     /// Larger buffers are no faster.
     const MAX_BUFFER_BYTES: u64 = 64 << 20;
+    /// An id's pair, and its place in the table that is made of the pairs.
+    const DIRECTORY_ID_BYTES: u64 = 33;
 
-    pub fn new(options: &Options, nodes: u64) -> Result<Self> {
-        let tables = nodes.saturating_mul(Self::NODE_BYTES).saturating_add(Self::FIXED_BYTES);
-        let spare = options.memory_bytes.saturating_sub(tables);
-        let threads = (spare / Self::THREAD_BYTES).min(rayon::current_num_threads() as u64);
-        if threads == 0 {
-            let needed_bytes = tables.saturating_add(Self::THREAD_BYTES);
+    pub fn new(options: &Options, shape: Shape, partitions: u32) -> Result<Self> {
+        let nodes = shape.nodes;
+        let tables = nodes * Self::NODE_BYTES + Self::FIXED_BYTES;
+        let builder = Self::THREAD_BYTES + nodes / u64::from(partitions) * Self::DIRECTORY_ID_BYTES;
+        let coarse = match options.partitioner {
+            Partitioner::Locality => crate::assign::coarse_bytes(shape.edges),
+            Partitioner::Hash | Partitioner::Given(_) => 0,
+        };
+        let needed_bytes = tables + builder.max(coarse);
+        if options.memory_bytes < needed_bytes {
             return Err(Error::Memory { nodes, needed_bytes });
         }
-        // The lists are sorted in at most 256 buckets, so a huge graph needs buffers to match.
+        let spare = options.memory_bytes - tables;
+        let threads = (spare / Self::THREAD_BYTES).min(rayon::current_num_threads() as u64);
+        // The edges are sorted in at most 256 buckets, so a huge graph needs buffers to match.
         let useful = Self::MAX_BUFFER_BYTES.max(nodes);
-        let buffer_bytes = (spare / threads / 2).min(useful) as usize;
-        Ok(Self { threads: threads as usize, buffer_bytes })
+        Ok(Self {
+            threads: threads as usize,
+            builders: threads.min(spare / builder) as usize,
+            buffer_bytes: (spare / threads / 2).min(useful) as usize,
+        })
     }
 }

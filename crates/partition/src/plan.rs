@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use shoal_graph::{GraphId, NodeId, PartitionId, Schema};
+use shoal_graph::{GraphId, Handle, NodeId, PartitionId, Schema};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zerocopy::IntoBytes;
 
@@ -12,7 +12,7 @@ use crate::layout::Layout;
 use crate::nodes::Nodes;
 use crate::options::Budget;
 use crate::scratch::Scratch;
-use crate::source::Source;
+use crate::source::{Shape, Source};
 use crate::{Error, Options, Partitioner, Progress, Report, Result};
 
 /// Everything about an import but its partitions' files.
@@ -37,7 +37,7 @@ impl<'a> Plan<'a> {
         progress: &dyn Progress,
     ) -> Result<Self> {
         check_size(source, partitions)?;
-        let budget = Budget::new(options, source.shape().nodes)?;
+        let budget = Budget::new(options, source.shape(), partitions)?;
         if let Partitioner::Given(name) = &options.partitioner {
             // So that a mistyped name is not found only after the edges have been sorted.
             assign::open_given(name)?;
@@ -60,6 +60,8 @@ impl<'a> Plan<'a> {
         let mut plan =
             Self { source, options, budget, nodes, graph, layout, scratch, report, fingerprint: 0 };
         let mut digest = Xxh3::with_seed(plan.nodes.digest);
+        // Another release may lay the same graph out in other bytes.
+        digest.update(env!("CARGO_PKG_VERSION").as_bytes());
         digest.update(format!("{:?}", plan.schema(GraphId::default())).as_bytes());
         digest.update(plan.nodes.ids.as_bytes());
         digest.update(labels.as_bytes());
@@ -103,7 +105,12 @@ fn check_size(source: &dyn Source, partitions: u32) -> Result<()> {
         let problem = format!("{partitions} is not from 1 to {}", Schema::MAX_PARTITIONS);
         return Err(Error::input("--partitions", problem, "Choose a number in that range"));
     }
-    if source.shape().nodes == 0 || source.shape().dim == 0 {
+    let Shape { nodes, dim, .. } = source.shape();
+    if nodes > u64::from(Handle::MAX_INDEX) {
+        let problem = format!("there are {nodes}, and an import holds {}", Handle::MAX_INDEX);
+        return Err(Error::input("the nodes", problem, "Import fewer, and write the others later"));
+    }
+    if nodes == 0 || dim == 0 {
         let remedy = "Give at least one node, with at least one feature";
         return Err(Error::input("the nodes", "there are no rows", remedy));
     }

@@ -37,7 +37,7 @@ impl fmt::Display for Step {
 
 /// Hears how far an import has come, from many threads.
 pub trait Progress: Sync {
-    /// A step begins, and so the one before has ended. It has at most this much `work`.
+    /// A step begins, and so the one before has ended. It has about this much `work`.
     fn begin(&self, step: Step, work: u64);
     /// This much more of the step's work is done.
     fn advance(&self, work: u64);

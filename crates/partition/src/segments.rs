@@ -63,7 +63,7 @@ impl Plan<'_> {
             (now, partitions) = partitions.split_at(stretches(sizes, room)[0].end);
             let wave = Wave::scatter(self, self.schema(graph), now, progress)?;
             progress.begin(Step::Build, now.iter().map(|&partition| self.bytes(partition)).sum());
-            workers::run(self.budget.threads, now.len(), Vec::new, |buffer, at| {
+            workers::run(self.budget.builders, now.len(), Vec::new, |buffer, at| {
                 let dir = self.scratch.passing(&format!("partition-{}", now[at]));
                 let manifest = wave.write(now[at], &dir, buffer)?;
                 deliver(Built { dir: &dir, manifest: &manifest })?;

@@ -11,11 +11,13 @@ use shoal_graph::{Epoch, GraphId, Handle, NodeId, PartitionId, Repeats, Replica,
 use shoal_partition::source::Memory;
 use shoal_partition::{Error, Options, Partitioner, Plan, Silent, Step};
 
-/// So little that one thread gets the smallest buffer.
-fn least_memory(source: &Memory) -> u64 {
-    let options = Options { memory_bytes: 0, ..Options::default() };
-    match Plan::new(source, 1, &options, &Silent) {
-        Err(Error::Memory { needed_bytes, .. }) => needed_bytes,
+/// With so little memory that a buffer is the smallest there is.
+fn cramped(source: &Memory, options: Options) -> Options {
+    let none = Options { memory_bytes: 0, ..options };
+    match Plan::new(source, 1, &none, &Silent) {
+        Err(Error::Memory { needed_bytes, .. }) => {
+            Options { memory_bytes: needed_bytes, ..none.clone() }
+        }
         _ => panic!("no memory at all was enough"),
     }
 }
@@ -106,7 +108,8 @@ fn the_smallest_graphs_can_be_built() {
 fn lists_larger_than_a_buffer_are_sorted_in_pieces() {
     // 24 MB for the hub's list alone, and as much for the others, against a buffer of 16 MiB.
     let source = graph(1_000, (0..6_000_000).map(|edge| (edge % 1_000, 7)));
-    check(&source, 2, &Options { memory_bytes: least_memory(&source), ..Options::default() });
+    let by_hash = Options { partitioner: Partitioner::Hash, ..Options::default() };
+    check(&source, 2, &cramped(&source, by_hash));
 }
 
 #[test]
@@ -129,8 +132,7 @@ fn neither_order_nor_threads_nor_limits_change_a_byte() {
     for column in [&mut reversed.ids, &mut reversed.src, &mut reversed.dst] {
         column.reverse();
     }
-    let tight =
-        Options { memory_bytes: least_memory(&source), disk_bytes: Some(1), ..roomy.clone() };
+    let tight = cramped(&source, Options { disk_bytes: Some(1), ..roomy.clone() });
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     pool.install(|| {
         let (second, steps) = (Plan::new(&reversed, 4, &tight, &Silent).unwrap(), Steps::default());

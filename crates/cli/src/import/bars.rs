@@ -6,7 +6,7 @@ use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use shoal_import::partition::{Progress, Step};
 
-const TEMPLATE: &str = "{msg:<18} {bar:40} {percent:>3}%  {eta} left";
+const TEMPLATE: &str = "{msg:<24} {bar:40} {percent:>3}%  {eta} left";
 /// Between the lines of a log.
 const LINE_GAP: Duration = Duration::from_secs(10);
 
@@ -59,11 +59,15 @@ impl Progress for Bars {
         (state.current, state.last_line) = (Some((step, Instant::now())), Instant::now());
         self.bar.reset();
         self.bar.set_length(work);
-        self.bar.set_message(step.to_string());
+        self.bar.set_message(format!("{step} ({}/{})", step as u8 + 1, Step::Build as u8 + 1));
     }
 
     fn advance(&self, work: u64) {
         self.bar.inc(work);
+        // Partitioning may take more passes than it said.
+        if Some(self.bar.position()) > self.bar.length() {
+            self.bar.set_length(self.bar.position() / 10 * 11);
+        }
         if self.bar.is_hidden()
             && let Some(mut state) = self.state.try_lock()
             && state.last_line.elapsed() >= LINE_GAP

@@ -11,8 +11,7 @@ use super::sweep::{self, Labels, Mover};
 use crate::adjacency::{Adjacency, Node};
 use crate::{Progress, Result};
 
-/// At most. Fewer once hardly a node moves.
-pub(super) const PASSES: usize = 6;
+const MAX_PASSES: usize = 6;
 /// A pass that moves less than this part of the nodes is the last.
 const SETTLED: f64 = 0.01;
 /// A partition's share, over the largest cluster.
@@ -46,7 +45,7 @@ pub(super) fn find(
         chance: RESOLUTION / total as f64,
     };
     gatherer.clusters.sizes = (0..graph.nodes() as u32).map(|rank| gatherer.size(rank)).collect();
-    for _ in 0..PASSES {
+    for _ in 0..MAX_PASSES {
         let moved = sweep::pass(graph, &mut gatherer, progress)?;
         if moved <= SETTLED * graph.nodes() as f64 {
             break;

@@ -31,6 +31,12 @@ const MAX_TRIES: usize = 4;
 /// METIS seeds and draws from the C library's one generator.
 static METIS: Mutex<()> = Mutex::new(());
 
+/// The most memory that this step takes for so many edges, METIS's included, as measured on
+/// graphs without structure.
+pub(crate) fn bytes(edges: u64) -> u64 {
+    edges.saturating_mul(2).min(MAX_SAMPLED_EDGES) * 96
+}
+
 pub(super) fn cut(
     graph: &Adjacency,
     clusters: Clusters,

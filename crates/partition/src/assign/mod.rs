@@ -24,7 +24,11 @@ use crate::adjacency::Adjacency;
 use crate::{Progress, Result, Step};
 
 pub(crate) use balance::Weights;
+pub(crate) use coarse::bytes as coarse_bytes;
 pub(crate) use given::{open as open_given, read as given};
+
+/// For telling the time left. Each kind of pass goes on until it gains little.
+const USUAL_PASSES: u64 = 10;
 
 /// A node's partition, as small as it can be kept.
 pub(crate) type Label = u16;
@@ -42,8 +46,7 @@ pub(crate) fn by_locality(
     if partitions == 1 {
         return Ok(vec![0; graph.nodes()]);
     }
-    let passes = cluster::PASSES + 1 + refine::PASSES;
-    progress.begin(Step::Partition, passes as u64 * graph.work());
+    progress.begin(Step::Partition, USUAL_PASSES * graph.work());
     let weights = Weights::new(graph, partitions);
     let clusters = cluster::find(graph, partitions, progress)?;
     let labels = coarse::cut(graph, clusters, &weights, partitions, progress)?;

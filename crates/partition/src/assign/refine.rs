@@ -6,8 +6,7 @@ use super::{Label, Weights};
 use crate::adjacency::{Adjacency, Node};
 use crate::{Progress, Result};
 
-/// At most.
-pub(super) const PASSES: usize = 24;
+const MAX_PASSES: usize = 24;
 /// A pass that gains less than this part of the edges' ends, in cut and balance, is the last.
 const SETTLED: f64 = 1e-4;
 /// A move must gain this many edges: the tiny prices near the mean are not worth a move.
@@ -27,7 +26,7 @@ pub(super) fn improve(
     let balance = Balance::new(graph, loads);
     let mut refiner =
         Refiner { labels, weights, balance, partitions: partitions as usize, moves: 0 };
-    for _ in 0..PASSES {
+    for _ in 0..MAX_PASSES {
         let gain = sweep::pass(graph, &mut refiner, progress)?;
         if gain <= SETTLED * graph.work() as f64 {
             break;
