@@ -2,8 +2,11 @@
 
 import json
 import os
+import re
+import resource
 import socket
 import subprocess
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -71,6 +74,20 @@ def test_an_assignment_made_elsewhere(start_cluster, tmp_path):
     cluster = start_cluster(1).load(tmp_path, "--assignment", given, "--partitions", 3)
     assert cluster.connect().owner(np.array(IDS)).tolist() == [2, 0, 0, 2]
     assert_is_the_small_graph(cluster)
+
+
+def test_a_server_with_more_data_than_memory(start_cluster, files, reference):
+    limits = resource.getrlimit(resource.RLIMIT_RSS)
+    resource.setrlimit(resource.RLIMIT_RSS, (4096, limits[1]))
+    try:
+        cluster = start_cluster(1)
+    finally:
+        resource.setrlimit(resource.RLIMIT_RSS, limits)
+    seeds = reference.ids[:100]
+    reference.check(cluster.load(files).connect().sample(seeds, [5, 5], seed=1), seeds, [5, 5])
+    # The kernel shows "rr" for a file of which a miss reads one page.
+    mappings = Path(f"/proc/{cluster.servers[0]['pid']}/smaps").read_text()
+    assert " rr " in re.search(r"/rows\.1\.0$.*?^VmFlags:(.*?)$", mappings, re.M | re.S)[1]
 
 
 @pytest.fixture(scope="module")

@@ -12,7 +12,7 @@ use memmap2::{MmapOptions, MmapRaw};
 use zerocopy::FromBytes;
 
 use super::registry::Registration;
-use super::{LINE_BYTES, crc, prefetch};
+use super::{LINE_BYTES, crc, prefetch, read_ahead};
 
 /// The default is an empty file.
 #[derive(Default)]
@@ -56,6 +56,7 @@ impl Mapping {
 
     #[inline(always)]
     pub fn prefetch(&self, offset: usize) {
+        read_ahead(self.address(offset), 1);
         prefetch(self.address(offset));
     }
 

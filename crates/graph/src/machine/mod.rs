@@ -13,6 +13,7 @@ mod words;
 
 pub(crate) use mapping::Mapping;
 pub(crate) use memory::memory_bytes;
+pub(crate) use registry::read_ahead;
 pub(crate) use words::Words;
 
 /// The unit in which memory is fetched.

@@ -6,13 +6,15 @@
 //!
 //! **What a fault fetches.** While all the files fit in memory, a fault should fetch and map a huge page.
 //! When they do not, that would read megabytes from disk for one row, and evict as much. Then a fault
-//! fetches one small page.
+//! fetches one small page, and reads ask for the pages that they will need, so that the disk has
+//! many to work on at once.
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use libc::{c_int, c_void};
 use parking_lot::Mutex;
@@ -30,6 +32,9 @@ static RANGES: [AtomicU64; MAX_MAPPINGS] = [const { AtomicU64::new(0) }; MAX_MAP
 
 /// The length of all mappings. Whoever changes `RANGES` holds it.
 static MAPPED_BYTES: Mutex<u64> = Mutex::new(0);
+
+/// Whether all mappings fit in memory. It changes with `MAPPED_BYTES`.
+static FITS: AtomicBool = AtomicBool::new(true);
 
 static PREVIOUS_HANDLER: OnceLock<libc::sigaction> = OnceLock::new();
 
@@ -76,7 +81,8 @@ fn range_of(place: &AtomicU64) -> Range<usize> {
 /// Sets the total, and advises every mapping afresh if it has crossed the size of memory.
 fn recount(mapped: &mut u64, total: u64) {
     let fits = total <= memory_bytes();
-    if fits != (std::mem::replace(mapped, total) <= memory_bytes()) {
+    *mapped = total;
+    if fits != FITS.swap(fits, Relaxed) {
         RANGES
             .iter()
             .map(range_of)
@@ -94,6 +100,30 @@ fn advise(range: Range<usize>, fits: bool) {
     for advice in advice {
         // SAFETY: the range is a registered mapping, and the advice changes none of its bytes.
         unsafe { libc::madvise(range.start as *mut c_void, range.len(), advice) };
+    }
+}
+
+/// Has the disk start on these bytes, unless all files fit in memory. The address need not be valid.
+#[inline(always)]
+pub(crate) fn read_ahead(address: *const u8, bytes: usize) {
+    if !FITS.load(Relaxed) {
+        ask_for_pages(
+            address as usize / UNIT_BYTES..(address as usize + bytes).div_ceil(UNIT_BYTES),
+        );
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn ask_for_pages(units: Range<usize>) {
+    thread_local! {
+        /// A node's entries are mostly in one page.
+        static LAST: Cell<Range<usize>> = const { Cell::new(0..0) };
+    }
+    if LAST.replace(units.clone()) != units {
+        let (start, bytes) = (units.start * UNIT_BYTES, units.len() * UNIT_BYTES);
+        // SAFETY: this advice changes no byte, and is refused where nothing is mapped.
+        unsafe { libc::madvise(start as *mut c_void, bytes, libc::MADV_WILLNEED) };
     }
 }
 

@@ -5,7 +5,7 @@
 
 use super::{GROUP, View, prefetching};
 use crate::disk::history::Of;
-use crate::machine::prefetch;
+use crate::machine::{prefetch, read_ahead};
 use crate::state::Place;
 use crate::{Epoch, Handle, NodeId, ReadError};
 
@@ -90,6 +90,7 @@ impl View {
                         placed += 1;
                     }
                     for address in &addresses[..group.len()] {
+                        read_ahead(*address, base.cells.bytes);
                         base.cells.each_line(|offset| prefetch(address.wrapping_add(offset)));
                     }
                     let still_coming = if placed == slots.len() { 0 } else { ROWS_AHEAD };
