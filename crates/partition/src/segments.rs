@@ -11,7 +11,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-use shoal_graph::{GraphId, Manifest, NodeId, Owners, PartitionId, Repeats, Schema, SegmentWriter};
+use shoal_graph::{GraphId, Manifest, NodeId, Owners, PartitionId, Schema, SegmentWriter};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::nodes::{self, Ranks};
@@ -22,9 +22,6 @@ use crate::{Error, Plan, Progress, Result, Step, workers};
 const RECORD_EXTRA_BYTES: u64 = 12;
 /// An id and a handle.
 const DIRECTORY_RECORD_BYTES: usize = 12;
-/// What a segment keeps for a node beside its row: its id, its list's place, checksums, and its
-/// entry in the directory.
-const SEGMENT_NODE_BYTES: u64 = 54;
 
 /// One partition's files. They are deleted when the call that is given them returns.
 #[derive(Clone, Copy, Debug)]
@@ -39,10 +36,7 @@ impl Plan<'_> {
     /// About how large a partition's files are, and so how much memory a replica wants.
     pub fn bytes(&self, partition: PartitionId) -> u64 {
         let load = self.report().partitions[partition.index()];
-        let node_bytes = self.source.shape().row_bytes() as u64 + SEGMENT_NODE_BYTES;
-        // Fifteen entries and a checksum fill a cache line. To merge later repeats takes a sorted copy.
-        let copies = if self.options.repeats == Repeats::Merge { 2 } else { 1 };
-        load.nodes * node_bytes + copies * load.entries * 64 / 15
+        SegmentWriter::expected_bytes(&self.schema(GraphId::default()), load.nodes, load.entries)
     }
 
     /// Builds these partitions, several at once, and hands each to `deliver` as soon as it is whole.

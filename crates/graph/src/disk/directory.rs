@@ -13,7 +13,7 @@ use crate::{Damage, NodeId, StoreError};
 const BUCKET_IDS: usize = 5;
 
 /// Buckets are this full on average.
-const MEAN_IDS: usize = 4;
+pub(super) const MEAN_IDS: usize = 4;
 
 /// No id is negative.
 const VACANT: i64 = -1;

@@ -13,7 +13,7 @@ use super::folder::{FileEntry, FileWriter, MappedFile};
 use super::table::{Table, TableWriter};
 use crate::{Damage, Handle, StoreError};
 
-const LINE_ENTRIES: usize = 14;
+pub(super) const LINE_ENTRIES: usize = 14;
 const WIDE: u32 = Handle::MAX_INDEX + 1;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]

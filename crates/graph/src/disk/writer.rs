@@ -5,12 +5,13 @@ use std::io::{self, BufReader, BufWriter, Read, Seek, Write};
 use std::path::Path;
 
 use super::base::Node;
-use super::directory::Directory;
+use super::directory::{Directory, MEAN_IDS};
 use super::folder::{FileEntry, FileSet, Folder, Kind};
-use super::lists::ListsWriter;
+use super::lists::{LINE_ENTRIES, ListsWriter};
 use super::manifest::{Layout, MAX_COUNT, Manifest, Tally};
 use super::rows::{Cells, RowWriter};
-use super::table::TableWriter;
+use super::table::{Record, TableWriter};
+use crate::machine::LINE_BYTES;
 use crate::retention::Retention;
 use crate::{Epoch, Handle, NodeId, PartitionId, Repeats, Schema};
 
@@ -33,6 +34,15 @@ pub struct SegmentWriter {
 }
 
 impl SegmentWriter {
+    /// The size of the files of a partition whose shard has as many ids as it has nodes.
+    pub fn expected_bytes(schema: &Schema, nodes: u64, entries: u64) -> u64 {
+        let copies = if schema.repeats == Repeats::Merge { 2 } else { 1 };
+        let lines = nodes.div_ceil(Node::PER_LINE)
+            + nodes.div_ceil(MEAN_IDS as u64)
+            + copies * entries.div_ceil(LINE_ENTRIES as u64);
+        nodes * Cells::of(schema).bytes as u64 + lines * LINE_BYTES as u64
+    }
+
     /// Starts a partition in `dir`, which is made if need be.
     pub fn create(dir: &Path, schema: &Schema, partition: PartitionId) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
