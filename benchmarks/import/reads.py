@@ -32,12 +32,17 @@ def main(address: str, shape: str, nodes: str, seed: str) -> None:
         batch = graph.sample(seeds, [15, 10, 5], seed=number, features=False)
         owners = graph.owner(batch.n_id)
         expanded = owners[: sum(batch.num_sampled_nodes[:-1])]
-        for load, read in zip(loads.values(), (owners, expanded, owners[batch.edge_index[1]]), strict=True):
+        for load, read in zip(
+            loads.values(), (owners, expanded, owners[batch.edge_index[1]]), strict=True
+        ):
             load += np.bincount(read, minlength=partitions)
     spreads = {
-        name: [round(end(load) / load.mean(), 3) for end in (min, max)] for name, load in loads.items()
+        name: [round(end(load) / load.mean(), 3) for end in (min, max)]
+        for name, load in loads.items()
     }
-    print(json.dumps({"graph": shape, "nodes": int(nodes), "partitions": int(partitions), **spreads}))
+    print(
+        json.dumps({"graph": shape, "nodes": int(nodes), "partitions": int(partitions), **spreads})
+    )
 
 
 if __name__ == "__main__":
