@@ -45,7 +45,7 @@ fn main() -> anyhow::Result<()> {
         .arg("--out")
         .arg(out.join("bench.json"))
         .spawn()?;
-    let (admin, began) = (Admin::new(&address, &Dialer::default())?, Instant::now());
+    let (admin, began) = (Admin::new(&address, &Dialer::from_environment()?)?, Instant::now());
     let mut csv = File::create(out.join("memory.csv"))?;
     writeln!(csv, "seconds,epoch,edges,anonymous_bytes,mapped_bytes,disk_bytes")?;
     let mut before = None;

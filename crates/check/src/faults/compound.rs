@@ -149,7 +149,7 @@ impl Rig<'_> {
         self.cluster.restart(forgetful)?;
         self.network.heal();
         sleep(OUTAGE);
-        self.recorder.phase(&format!("servers {dead:?} return"), Service::Unknown);
+        // The same is owed while the dead return: calls that waited must not settle for less.
         Ok(())
     }
 

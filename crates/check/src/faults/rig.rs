@@ -49,7 +49,7 @@ impl<'a> Rig<'a> {
         let machines = Machine::under(&mut cluster)?;
         cluster.restart_all()?;
         let (status, admin) =
-            (Status::default(), Admin::new(cluster.address(), &Dialer::default())?);
+            (Status::default(), Admin::new(cluster.address(), &Dialer::from_environment()?)?);
         Ok(Self { cluster, machines, network, recorder, random, status, admin, _fronts: fronts })
     }
 
