@@ -30,6 +30,10 @@ impl Holdings for OneReplica {
         vec![(PARTITION, self.0.applied())]
     }
 
+    fn floor(&self) -> Epoch {
+        Epoch::IMPORT
+    }
+
     fn view(&self, _: PartitionId, at: At, _: Instant) -> Result<View, Refusal> {
         let (At::Exactly(epoch) | At::AtLeast(epoch)) = at;
         self.0.view(epoch).map_err(|_| Refusal::Behind)

@@ -165,6 +165,8 @@ pub struct Report {
     pub newest: Option<Epoch>,
     /// As `lag`, for `newest`.
     pub newest_lag: Option<Duration>,
+    /// The newest epoch when this server started. It vouches for none older as the newest.
+    pub floor: Epoch,
     /// Calls under way on this server, apart from this one.
     pub busy: u32,
     /// The way in for a client on the same host.

@@ -18,6 +18,8 @@ pub struct Evidence {
     partitions: Vec<Heard>,
     /// The newest epoch that each answer offered.
     offers: Vec<Offer>,
+    /// The greatest of the servers' floors.
+    pub floor: Epoch,
     /// Of the epoch being read.
     pub lag: Lag,
 }
@@ -43,6 +45,7 @@ impl Evidence {
             heard.holders.clear();
         }
         self.offers.clear();
+        self.floor = Epoch::default();
         self.lag = Lag::default();
     }
 
@@ -52,6 +55,7 @@ impl Evidence {
 
     /// Takes the report that ended a call sent at `asked`.
     pub fn note(&mut self, asked: Instant, report: &Report) {
+        self.floor = self.floor.max(report.floor);
         for &(partition, epoch) in &report.held {
             if let Some(heard) = self.partitions.get_mut(partition.index()) {
                 heard.holders.retain(|holder| holder.0 != report.server);

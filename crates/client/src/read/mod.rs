@@ -140,25 +140,26 @@ impl<'a> Reader<'a> {
             }
             rest(&mut steps)
         });
+        let newest = matches!(wanted, Wanted::Newest(_));
         let result = loop {
-            match outcome {
+            let Session { epoch, ref evidence, .. } = steps.session;
+            let floor = match outcome {
+                // A server that has just returned may make a majority with a replica that is still
+                // waiting for the writes that it brings.
+                Ok(_) if newest && epoch < evidence.floor => evidence.floor,
                 Ok(result) => break Ok(result),
                 // The epoch came from servers that are cut off, or this process slept. Whoever
                 // calls it expired has newer ones.
-                Err(Stop::Failed(Error::EpochExpired(_)))
-                    if matches!(wanted, Wanted::Newest(_)) =>
-                {
-                    let floor = steps.session.epoch.next();
-                    (steps.session.floor, steps.session.epoch) = (floor, floor);
-                    outcome =
-                        steps.begin(ids, Wanted::Newest(floor)).and_then(|()| rest(&mut steps));
-                }
+                Err(Stop::Failed(Error::EpochExpired(_))) if newest => epoch.next(),
                 Err(Stop::Failed(error)) => break Err(error),
                 Err(Stop::SettleFor(epoch)) => {
                     steps.choose(epoch);
                     outcome = rest(&mut steps);
+                    continue;
                 }
-            }
+            };
+            (steps.session.floor, steps.session.epoch) = (floor, floor);
+            outcome = steps.begin(ids, Wanted::Newest(floor)).and_then(|()| rest(&mut steps));
         };
         let mut idle = lock(&self.process.lanes);
         if idle.len() < MAX_IDLE_LANES {

@@ -179,6 +179,7 @@ impl<'a> Call<'a> {
             newest_lag: newest.and_then(lag),
             newest,
             held,
+            floor: if ours { holdings.floor() } else { Default::default() },
             busy,
             door: self.reads.door,
         }

@@ -33,6 +33,10 @@ impl Holdings for Held {
             .collect()
     }
 
+    fn floor(&self) -> Epoch {
+        self.replicas.floor
+    }
+
     fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal> {
         let (At::Exactly(wanted) | At::AtLeast(wanted)) = at;
         let slot = self.replicas.slot(partition).ok_or(Refusal::NotServing)?;
