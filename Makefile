@@ -12,7 +12,7 @@ DYLIB := $(if $(filter Darwin,$(shell uname)),dylib,so)
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-writes model-check faults planted soak lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-writes model-check fuzz faults planted soak lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -70,6 +70,13 @@ soak: ## Write to graph M for 30 minutes. Needs 25 GB of memory and 40 GB under 
 model-check: ## Explore larger models of a member's return and of store-then-commit than `test` does
 	cargo test --package shoal-replication --test return_model -- --ignored --nocapture
 	cargo test --package shoal-catalog --test catalog -- model --ignored --nocapture
+
+FUZZ_SECONDS ?= 600
+fuzz: ## Fuzz each decoder for ten minutes. Needs `cargo install --locked cargo-fuzz`
+	for target in $$(cargo fuzz list); do \
+		cargo fuzz run --sanitizer none --debug-assertions --codegen-units 16 $$target -- \
+			-max_total_time=$(FUZZ_SECONDS) -max_len=2048 -malloc_limit_mb=512 || exit 1; \
+	done
 
 lint: .venv/.test .venv/.torch ## Check formatting, lints and types
 	cargo fmt --all --check
