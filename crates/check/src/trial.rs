@@ -105,8 +105,11 @@ fn import(address: &str, seed: u64, servers: usize) -> anyhow::Result<Import> {
     let x = contents.rows(import.graph.row_bytes());
     let Contents { src, dst, ids, .. } = contents;
     let source = Memory { ids, x, dim, dtype: Dtype::Float32, src, dst };
-    let mut options =
-        shoal_import::Options { partitions: Some(import.partitions), ..Default::default() };
+    let mut options = shoal_import::Options {
+        partitions: Some(import.partitions),
+        dialer: shoal_protocol::Dialer::from_environment()?,
+        ..Default::default()
+    };
     options.build.directed = import.directed;
     options.build.repeats = if import.merge { Repeats::Merge } else { Repeats::Keep };
     shoal_import::import(address, &source, &options).context("cannot import the graph")?;
