@@ -1,0 +1,267 @@
+"""Holds a record against each promise. Wrong answers and missed time limits are kept apart."""
+
+import json
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from itertools import accumulate, pairwise
+
+from model import Model, Spec
+
+GRACE = 0.5  # past a deadline, as docs/checking.md allows
+READS = ("rows", "sample")
+
+
+def load(folder):
+    events = []
+    for path in folder.glob("*.jsonl"):
+        # A killed client may leave half a line at the end.
+        events += [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+    return json.loads((folder / "config.json").read_text()), events
+
+
+class Highest:
+    """The highest value among those that happened before a time."""
+
+    def __init__(self, pairs):
+        pairs = sorted(pairs)
+        self.times = [time for time, _ in pairs]
+        self.values = [-1, *accumulate((value for _, value in pairs), max)]
+
+    def before(self, time):
+        return self.values[bisect_left(self.times, time)]
+
+
+class Checker:
+    def __init__(self, config, events):
+        self.config, self.spec = config, Spec(**config["spec"])
+        self.wrong, self.late, self.counts = defaultdict(list), defaultdict(list), Counter()
+        self.of = defaultdict(list)
+        for event in events:
+            self.of[event["op"]].append(event)
+        self.calls = [e for e in events if "timeout" in e]
+        self.answers = [e for op in READS for e in self.of[op] if "error" not in e]
+        self.owner = {int(k): v for e in self.of["owners"] for k, v in e["owners"].items()}
+        self.intents = {e["key"]: e for e in self.of["intent"]}
+        self.touched = {}
+
+    def run(self):
+        for step in self.writes, self.contents, self.forward, self.errors, self.faults:
+            step()
+        for event in self.of["problem"]:
+            (self.wrong if event["safety"] else self.late)[event["what"]].append(event["detail"])
+        return self
+
+    def note(self, book, what, event, detail=""):
+        hidden = ("ids", "src", "dst", "stats", "op", "timeout", "ours")
+        brief = {k: v for k, v in event.items() if k not in hidden}
+        for fault in self.of["fault"]:
+            if fault["t0"] <= event.get("t1", 0) and event["t0"] <= fault["t1"]:
+                detail += f" [{fault['name']}, load {fault['load']:.0f}]"
+        book[what].append(f"{detail} {event['op']} {brief}")
+
+    def writes(self):
+        """Promise 6. Leaves `self.order`, the acknowledged writes by position."""
+        attempts, self.order = defaultdict(list), []
+        for event in self.of["write"]:
+            if not event["altered"]:
+                attempts[event["key"]].append(event)
+            elif "error" not in event:
+                self.note(self.wrong, "6 a key was accepted with other contents", event)
+            else:
+                self.counts["altered resends refused"] += 1
+        for key, tries in attempts.items():
+            acks = [e for e in tries if "error" not in e]
+            doubted = any(e.get("error") == "WriteInDoubt" for e in tries)
+            self.counts["writes in doubt"] += doubted
+            if not acks:
+                self.counts["writes refused"] += 1
+                if doubted and not self.intents[key].get("doomed"):
+                    self.note(self.late, "a write stayed in doubt", tries[-1])
+                continue
+            self.counts["writes acknowledged"] += 1
+            self.counts["repeated acknowledgements"] += len(acks) - 1
+            if len({(e["epoch"], e["position"]) for e in acks}) > 1:
+                self.note(self.wrong, "6 a key got two answers", acks[0], str(acks[1:]))
+            if self.intents[key].get("doomed"):
+                self.note(self.wrong, "6 an edge to nowhere was accepted", acks[0])
+            began = min(e["t0"] for e in tries if e.get("error") != "Unavailable")
+            self.order.append({**min(acks, key=lambda e: e["t1"]), "t0": began})
+        self.order.sort(key=lambda e: e["position"])
+        for a, b in pairwise(self.order):
+            if a["position"] == b["position"] or a["epoch"] > b["epoch"]:
+                self.note(self.wrong, "6 positions repeat or disagree with epochs", b, str(a))
+        acked = Highest((e["t1"], e["position"]) for e in self.order)
+        seen = Highest((e["t1"], e["epoch"]) for e in self.answers)
+        for write in self.order:
+            if acked.before(write["t0"]) > write["position"]:
+                self.note(self.wrong, "6 a write went before an earlier one", write)
+            if seen.before(write["t0"]) >= write["epoch"]:
+                self.note(self.wrong, "2 a write joined an epoch already read", write)
+
+    def contents(self):
+        """Promises 1, 2, 4 and 7: every answer is computed again from the acknowledged writes."""
+        model, applied, self.born = Model(self.spec), 0, {}
+        for write in reversed(self.order):
+            self.born.update(dict.fromkeys(self.intents[write["key"]]["ids"], write["epoch"]))
+        self.born.update(dict.fromkeys(model.rows, 0))
+        for read in sorted(self.answers, key=lambda e: e["epoch"]):
+            while applied < len(self.order) and self.order[applied]["epoch"] <= read["epoch"]:
+                model.apply(self.intents[self.order[applied]["key"]])
+                applied += 1
+            if read["op"] == "rows":
+                want, nodes = model.x(read["ids"]), read["ids"]
+            else:
+                question = read["ids"], read["fanouts"], read["seed"], read["features"]
+                want, nodes = model.sample(*question)
+            self.touched[id(read)] = {self.owner.get(node) for node in nodes}
+            if want != read["got"]:
+                what = "1 the final graph" if read.get("final") else "2 an answer"
+                self.note(self.wrong, f"{what} is not what its epoch held", read, f"want {want}")
+            self.counts["answers"] += 1
+            self.counts["answers over 256 KiB"] += read["bytes"] > 256 << 10
+            self.counts["answers at old epochs"] += "at" in read
+            self.counts["answers with lag over 5 s"] += read["lag"] > 5 and "at" not in read
+            for name, value in read.get("stats", {}).items():
+                if name.startswith("rows") or name == "hedges":
+                    self.counts[name] += value
+            if read.get("final") and applied < len(self.order):
+                self.note(self.wrong, "1 the final graph lacks acknowledged writes", read)
+
+    def forward(self):
+        """Promise 3."""
+        histories = defaultdict(list)
+        for event in self.calls:
+            if "epoch" in event:
+                histories[event["client"]].append((event["t1"], event["epoch"]))
+        self.floors = {client: Highest(pairs) for client, pairs in histories.items()}
+        acked = Highest((e["t1"], e["epoch"]) for e in self.order)
+        for read in self.answers + [e for e in self.of["snapshot"] if "error" not in e]:
+            if "at" in read:
+                if read["epoch"] != read["at"]:
+                    self.note(self.wrong, "4 a snapshot answered at another epoch", read)
+            elif self.floors[read["client"]].before(read["t0"]) > read["epoch"]:
+                self.note(self.wrong, "3 a client went back", read)
+            if "at" in read or "lag" not in read:
+                continue
+            # Hand-over lies between t0 and t1, and the process may have waited for a core after it.
+            if acked.before(read["t0"] - read["lag"]) > read["epoch"]:
+                self.note(self.wrong, "3 lag is false", read)
+            elif read["client"].startswith("victim"):
+                continue
+            elif acked.before(read["t1"] - read["lag"] - GRACE) > read["epoch"]:
+                self.note(self.late, "lag was out of date on return", read)
+
+    def errors(self):
+        """Only the documented errors, only when they are true, and within the deadline."""
+        begun = Highest((e["epoch"], e["t0"]) for e in self.order)
+        for call in self.calls:
+            took, error = call["t1"] - call["t0"], call.get("error")
+            if took > call["timeout"] + GRACE and not call["client"].startswith("victim"):
+                self.note(self.late, "a call outlasted its deadline", call, f"{took:.2f} s")
+            if error is None:
+                continue
+            self.counts[error] += 1
+            doomed = call["op"] == "write" and self.intents[call["key"]].get("doomed")
+            if error == "EpochExpired" and "at" in call and not call.get("pinned"):
+                # The next epoch came after every write in it, or before it, had begun.
+                fine = call["t1"] - begun.before(call["at"] + 2) >= self.config["retention"]
+            elif error == "UnknownNode":
+                floor = self.floors.get(call["client"], Highest([])).before(call["t0"])
+                floor = max(call.get("at", floor), 0)
+                fine = all(self.born.get(node, floor + 1) > floor for node in call["unknown"])
+                fine = fine and call["unknown"] and (doomed or call["op"] != "write")
+            else:
+                fine = error in ("Unavailable", "WriteInDoubt")
+                fine = fine or (error == "InvalidArgument" and call.get("altered"))
+            if not fine:
+                self.note(self.wrong, f"5 a false or undocumented {error}", call)
+
+    def during(self, window, events):
+        return [e for e in events if window["t0"] <= e["t0"] and e["t1"] <= window["t1"]]
+
+    def faults(self):
+        """Promises 5 and 8, and service, given what was broken when."""
+        reads = self.of["rows"] + self.of["sample"]
+        for window in self.of["outage"]:
+            dead = set(window["partitions"])
+            for read in self.during(window, [e for e in reads if not e.get("ahead")]):
+                if "error" not in read:
+                    self.counts["answers beside an outage"] += 1
+                    if self.touched[id(read)] & dead:
+                        self.note(self.wrong, "5 a partition answered without a majority", read)
+                elif read["error"] == "Unavailable":
+                    self.counts["refusals in an outage"] += 1
+                    if not dead & set(read["partitions"]):
+                        self.note(self.late, "an error did not name the lost partition", read)
+        for window in self.of["outage"] + self.of["unwritable"]:
+            for write in self.during(window, self.order):
+                self.counts["writes beside an outage"] += 1
+                intent = self.intents[write["key"]]
+                nodes = intent["ids"] + intent["dst"] + intent["src"] * (not self.spec.directed)
+                if {self.owner.get(node) for node in nodes} & set(window["partitions"]):
+                    self.note(self.wrong, "1 a write was acknowledged without a majority", write)
+        for trap in self.of["trap"]:
+            for read in self.answers:
+                if read["t0"] > trap["t0"] and "at" not in read and not read.get("ahead"):
+                    hit = trap["partition"] in self.touched[id(read)]
+                    if hit and read["epoch"] < trap["epoch"]:
+                        self.note(self.wrong, "8 an answer lacks the trapped write", read)
+        acks = sorted(e["t1"] for e in self.order)
+        for fault in self.of["fault"]:
+            self.counts["faults"] += 1
+            if not fault["single"]:
+                continue
+            for read in self.during(fault, reads):
+                if read.get("error") == "Unavailable" and not read["client"].startswith("victim"):
+                    self.note(self.late, "a read failed with one server faulty", read)
+                elif read.get("lag", 0) > 5 and "at" not in read and not read.get("ahead"):
+                    self.note(self.late, "lag over 5 s with one server faulty", read)
+            inside = acks[bisect_left(acks, fault["t0"]) : bisect_right(acks, fault["t1"])]
+            gap = max(b - a for a, b in pairwise([fault["t0"], *inside, fault["t1"]]))
+            if gap > 3:
+                self.note(self.late, "no write for over 3 s", fault, f"{gap:.1f} s")
+
+
+def prove_fallible(config, events):
+    """Corrupts a true record in several ways. Returns whether the checker noticed each."""
+    base = Checker(config, events).run()
+    last = max((e for e in base.answers if e.get("final")), key=lambda e: e["bytes"])
+    fresh = [e for e in base.answers if e["op"] == "sample" and e["client"] == "cache"]
+    read, write = fresh[-1], base.order[len(base.order) // 2]
+    edges = next(e for e in base.order if len(base.intents[e["key"]]["src"]) >= 10)
+    # The corruptions need few reads, and leaving out the others saves most of the time.
+    keep = {id(e) for e in [last, *fresh[-5:]]}
+    events = [e for e in events if e["op"] not in READS or id(e) in keep]
+    whole, owner = {"t0": 0, "t1": read["t1"] + 1}, base.owner[read["ids"][0]]
+    moved = {**write, "position": 2**60}
+
+    def change(target, **fields):
+        return [{**e, **fields} if e is target else e for e in events]
+
+    twice = [
+        {**base.intents[edges["key"]], "key": "again"},
+        {**base.order[-1], "key": "again", "position": 2**60},
+    ]
+    cases = {
+        "1 the final graph is not": events + twice,
+        "1 the final graph lacks": change(last, epoch=write["epoch"] - 1),
+        "1 a write was": [*events, {"op": "unwritable", "partitions": [owner], **whole}],
+        "2 an answer": change(read, got={**read["got"], "x": 1}),
+        "2 an answer is": change(read, seed=read["seed"] ^ 1, fanouts=[10, 5]),
+        "3 a client went back": change(read, epoch=write["epoch"], lag=1e9),
+        "3 lag is false": change(read, epoch=write["epoch"], client="other"),
+        "4 a snapshot": change(read, at=read["epoch"] - 1),
+        "5 a partition": [*events, {"op": "outage", "partitions": [owner], **whole}],
+        "5 a false": change(read, error="UnknownNode", unknown=[0]),
+        "6 a key got two": [*events, moved],
+        "6 a write went": [
+            {**e, "position": -1} if e["op"] == "write" and e["key"] == write["key"] else e
+            for e in events
+        ],
+        "8 an answer": [*events, {"op": "trap", "t0": 0, "partition": owner, "epoch": 2**60}],
+    }
+    found = {}
+    for what, record in cases.items():
+        wrong = Checker(config, record).run().wrong
+        found[what] = any(name.startswith(what) for name in wrong)
+    return found

@@ -1,0 +1,275 @@
+"""Client processes. Each writes what it sent and got to a file, a line for each call."""
+
+import itertools
+import json
+import os
+import random
+import sys
+import threading
+import time
+import warnings
+from pathlib import Path
+
+from model import Spec, digest, summary
+
+import shoal
+
+TIMEOUT = 5.0
+PIN = "audit"
+SETTINGS = {
+    "cache": {"same_host": False, "share_cache": False, "cache_bytes": 64 << 20},
+    "tiny": {"same_host": False, "share_cache": False, "cache_bytes": 600 << 10},
+    "shared": {"same_host": False, "cache_bytes": 1 << 20},
+    "bare": {"same_host": False, "cache_bytes": 0},
+    "local": {},
+}
+
+
+class Client:
+    """One connection and its record. `name` is the scope of "never goes back"."""
+
+    def __init__(self, folder, name, settings="bare"):
+        config = json.loads((folder / "config.json").read_text())
+        self.folder, self.address, self.spec = folder, config["address"], Spec(**config["spec"])
+        self.heavy, self.ids = config["heavy"], self.spec.ids().tolist()
+        self.name, self.settings = name, settings
+        self.rng = random.Random(f"{self.spec.seed} {name}")
+        self.file = os.open(folder / f"{name}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        self.serial, self.created, self.epochs, self.pins = itertools.count(), [], [], {}
+        self.graph, self.unsettled, self.held = None, [], []
+        while self.graph is None:
+            self.connect()
+
+    def running(self):
+        return not (self.folder / "stop").exists()
+
+    def log(self, **event):
+        os.write(self.file, (json.dumps({"client": self.name, **event}) + "\n").encode())
+
+    def call(self, op, action, describe=lambda _: {}, **sent):
+        """Run and record one call. Returns its result, or None, and the event."""
+        event, result = {"op": op, "timeout": TIMEOUT, **sent, "t0": time.monotonic()}, None
+        try:
+            result = action()
+            event["t1"] = time.monotonic()
+            event.update(describe(result))
+        except BaseException as error:  # a native panic is not an Exception
+            event.update(t1=time.monotonic(), error=type(error).__name__, message=str(error))
+            event["ours"] = isinstance(error, shoal.Error)
+            event["partitions"] = [int(p) for p in getattr(error, "partitions", [])]
+            event["unknown"] = [int(i) for i in getattr(error, "ids", [])]
+        self.log(**event)
+        return result, event
+
+    def connect(self, address=None):
+        options = {"timeout": TIMEOUT, **SETTINGS[self.settings]}
+        graph, _ = self.call("connect", lambda: shoal.connect(address or self.address, **options))
+        self.graph = graph or self.graph
+        return graph
+
+    # Reading
+
+    def pick(self, count):
+        """Distinct ids. Half are from the few hundred that are hot, and most often rewritten."""
+        rng = self.rng
+        pools = [self.ids[:300], self.ids[:300], self.ids, self.created or self.ids]
+        return list(dict.fromkeys(rng.choice(rng.choice(pools)) for _ in range(count)))
+
+    def hold(self, x):
+        """Keeps some rows for a while: a server that wakes late must not write into them."""
+        if self.rng.random() < 0.3:
+            self.held.append((x, digest(x)))
+        if len(self.held) > 12:
+            x, before = self.held.pop(0)
+            if digest(x) != before:
+                self.log(op="problem", what="2 rows changed later", detail=self.name, safety=True)
+
+    def describe(self, result):
+        self.epochs.append(result.epoch)
+        found = {"epoch": result.epoch, "lag": result.lag, "bytes": 0}
+        if result.x is not None:
+            found["bytes"] = result.x.nbytes
+            self.hold(result.x)
+        if not hasattr(result, "n_id"):
+            return {**found, "got": digest(result.x)}
+        return {**found, "got": summary(result), "stats": dict(result.stats)}
+
+    def rows(self, ids, source=None, **tags):
+        source = source or self.graph
+        return self.call("rows", lambda: source.features(ids), self.describe, ids=ids, **tags)
+
+    def sample(self, ids, fanouts, source=None, features=True, **tags):
+        source, seed = source or self.graph, self.rng.getrandbits(64)
+        sent = {"ids": ids, "fanouts": fanouts, "seed": seed, "features": features, **tags}
+
+        def action():
+            return source.sample(ids, fanouts, seed=seed, features=features)
+
+        return self.call("sample", action, self.describe, **sent)
+
+    def read(self, source=None, **tags):
+        kind = self.rng.random()
+        if kind < 0.35:
+            self.sample(self.pick(32), [10, 5], source, **tags)
+        elif kind < 0.45:
+            self.sample(self.pick(3), [-1], source, **tags)
+        elif kind < 0.55:
+            self.sample(self.pick(3), [3, 2, 2], source, features=False, **tags)
+        elif kind < 0.7:
+            start = self.rng.randrange(400)
+            self.rows(self.ids[start : start + 600], source, **tags)
+        else:
+            self.rows(self.pick(1), source, **tags)
+
+    def snapshot(self, which, **tags):
+        def describe(snapshot):
+            return {"epoch": snapshot.epoch}
+
+        return self.call("snapshot", lambda: self.graph.snapshot(which), describe, **tags)[0]
+
+    def look_back(self):
+        if self.pins and self.rng.random() < 0.5:
+            which, epoch = self.rng.choice(list(self.pins.items()))
+            tags = {"at": epoch, "pinned": True}
+        elif self.epochs:
+            which = self.rng.choice(self.epochs[-300:])
+            tags = {"at": which}
+        else:
+            return
+        if snapshot := self.snapshot(which, **tags):
+            self.read(snapshot, **tags)
+
+    def pin(self, name):
+        snapshot = self.snapshot(None)
+        if snapshot and "error" not in self.call("pin", lambda: snapshot.pin(name))[1]:
+            self.pins[name] = snapshot.epoch
+
+    # Writing
+
+    def compose(self, ids, src=(), dst=(), **more):
+        key, tag = f"{self.name}:{next(self.serial)}", self.rng.getrandbits(48)
+        write = {"key": key, "tag": tag, "ids": ids, "src": list(src), "dst": list(dst), **more}
+        self.log(op="intent", **write)
+        return write
+
+    def send(self, write, timeout=TIMEOUT, altered=False):
+        parts = {"src": write["src"], "dst": write["dst"]} if write["src"] else {}
+        if write["ids"]:
+            x = self.spec.rows(write["tag"] + altered, len(write["ids"]))
+            parts.update(ids=write["ids"], x=x)
+        return self.call(
+            "write",
+            lambda: self.graph.write(key=write["key"], timeout=timeout, **parts),
+            lambda ack: {"epoch": ack.epoch, "position": ack.position},
+            key=write["key"],
+            timeout=timeout,
+            altered=altered,
+        )[1]
+
+    def write(self):
+        rng, kind = self.rng, self.rng.random()
+        new = [rng.randrange(1, 2**32) for _ in range(rng.choice([0, 0, 2]))]
+        ends = self.pick(40) + new
+        count = rng.choice([0, 1, 10, 1500 if self.heavy else 60])
+        src = [rng.choice(ends if count < 100 else self.ids) for _ in range(count)]
+        dst = [rng.choice(ends if count < 100 else self.ids) for _ in range(count)]
+        ids = self.pick(rng.choice([1, 5, 40])) + new
+        if kind < 0.04:
+            return self.send(self.compose(ids, [*src, 2**33], [*dst, ids[0]], doomed=True))
+        if kind < 0.3:
+            write, new = self.compose(ids[:1]), []
+        else:
+            write = self.compose(ids, src, dst)
+        twin = threading.Thread(target=self.send, args=[write])
+        if 0.3 < kind < 0.36:
+            twin.start()
+        # A tiny deadline leaves a write in doubt, or refuses it, even without a fault.
+        event = self.send(write, rng.uniform(0.001, 0.08) if kind > 0.88 else TIMEOUT)
+        if twin.ident:
+            twin.join()
+        if "error" not in event:
+            self.created += new
+            if rng.random() < 0.1:
+                self.send(write, altered=rng.random() < 0.5)
+        elif event["error"] == "WriteInDoubt":
+            self.unsettled.append(write)
+        # A write that was Unavailable is given up, and must then never appear.
+        if self.unsettled and rng.random() < 0.3 and "error" not in self.send(self.unsettled[0]):
+            self.unsettled.pop(0)
+        return event
+
+    # Roles
+
+    def repeat(self, step, pause):
+        while self.running():
+            step()
+            time.sleep(pause)
+
+    def reader(self):
+        self.repeat(self.read, 0.08)
+
+    def victim(self):
+        """Keeps the shared cache busy, so that a kill or a freeze finds it at work."""
+
+        def step():
+            start = self.rng.randrange(2000)
+            self.rows(self.ids[start : start + 520])
+
+        self.repeat(step, 0.002)
+
+    def writer(self):
+        """Writes, and reads on another thread of the same client."""
+        reader = threading.Thread(target=self.repeat, args=[self.read, 0.15])
+        reader.start()
+        self.repeat(self.write, 0.04)
+        reader.join()
+
+    def newcomer(self):
+        """Has seen nothing, and knows one server, so nothing shields it from a stale answer."""
+        first = self.name
+
+        def step():
+            name, self.name = self.name, f"{first}-{next(self.serial)}"
+            one = self.rng.choice(self.address.split(","))
+            if self.connect(one if self.rng.random() < 0.3 else None):
+                self.read()
+                self.rows(self.pick(1))
+            else:
+                self.name = name
+
+        self.repeat(step, 0.1)
+
+    def historian(self):
+        self.pins[PIN] = int((self.folder / "pinned").read_text())
+
+        def step():
+            self.read()
+            self.look_back()
+            if self.rng.random() < 0.03:
+                self.pin(f"pin-{next(self.serial)}")
+            if len(self.pins) > 4:
+                name = list(self.pins)[1]
+                del self.pins[name]
+                self.call("unpin", lambda: self.graph.unpin(name))
+
+        self.repeat(step, 0.08)
+
+    def loader(self):
+        def describe(batch):
+            ids = [self.ids[at] for at in batch.input_id]
+            return {**self.describe(batch), "ids": ids, "seed": batch.seed}
+
+        loader = shoal.Loader(self.graph, [10, 5], self.ids, batch_size=30, shuffle=True)
+        first = self.name
+        while self.running():
+            self.name, batches, left = f"{first}-{next(self.serial)}", iter(loader), len(loader)
+            while left and self.running():
+                sent = {"fanouts": [10, 5], "features": True, "ahead": True}
+                left -= self.call("sample", batches.__next__, describe, **sent)[0] is not None
+                time.sleep(self.rng.choice([0.1] * 19 + [1.5]))
+
+
+if __name__ == "__main__":
+    warnings.simplefilter("ignore", shoal.LagWarning)
+    folder, name, role, settings = sys.argv[1:]
+    getattr(Client(Path(folder), name, settings), role)()
