@@ -63,6 +63,7 @@ class Client:
 
     def connect(self, address=None):
         options = {"timeout": TIMEOUT, **SETTINGS[self.settings]}
+        options.update(token=os.getenv("SHOAL_TOKEN"), tls_ca=os.getenv("SHOAL_TLS_CA"))
         graph, _ = self.call("connect", lambda: shoal.connect(address or self.address, **options))
         self.graph = graph or self.graph
         return graph

@@ -1,6 +1,7 @@
 """Real servers, on loopback or in network namespaces behind a router, and ways to harm them."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -14,6 +15,13 @@ CLIENTS = 99  # the clients' place on the network, beside the servers' ids
 
 def run(*command, **options):
     return subprocess.run(list(map(str, command)), text=True, capture_output=True, **options)
+
+
+def use_keys(folder):
+    """Makes keys, which the servers, commands and clients that start afterwards will use."""
+    run(SHOAL, "keys", "--out", folder, check=True)
+    os.environ.update(SHOAL_KEYS=str(folder / "server"), SHOAL_TLS_CA=str(folder / "ca.pem"))
+    os.environ.update(SHOAL_TOKEN=(folder / "admin.token").read_text().strip())
 
 
 class Network:
@@ -70,6 +78,7 @@ class Cluster:
         ]
         self.address = ",".join(self.addresses[:size])
         self.options = ["--retention", f"{retention}s", "--replace-after", f"{replace_after}s"]
+        self.options += ["--insecure"] * routed
         self.processes, self.exits = {}, []
         for n in self.ids:
             self.data(n).parent.mkdir()

@@ -12,6 +12,7 @@ import urllib.request
 import warnings
 from collections import Counter, defaultdict
 from contextlib import suppress
+from functools import partial
 from itertools import combinations
 
 import numpy as np
@@ -20,10 +21,12 @@ from model import Model, Spec, positions, summary
 from scipy.stats import chi2_contingency, chisquare
 
 import shoal
-from cluster import SHOAL, run
+from cluster import SHOAL, run, use_keys
 
 RETENTION = 4
 INVALID = shoal.InvalidArgument
+ORDER = """batches export bad_input uniform keys processes retention operations loaders ingest
+silence successor secrets"""
 
 
 class Probes:
@@ -57,7 +60,7 @@ class Probes:
             outcome = action()
         except BaseException as error:
             outcome = error
-        self.expect(f"{what} raises {kind}", isinstance(outcome, kind), repr(outcome))
+        self.expect(f"{what} raises {kind.__name__}", isinstance(outcome, kind), repr(outcome))
         return outcome
 
     def signal(self, how, servers):
@@ -305,12 +308,41 @@ class Probes:
         whole = list(map(summary, loader()))
         self.expect("a loader resumes exactly", head + list(map(summary, second)) == whole)
 
-    def secrets(self):
-        def read(**options):
-            return self.connect(timeout=2, **options).features(self.ids[:1])
+    def ingest(self):
+        """Killed again and again, it still writes each record once."""
+        hub, leaves, feed = 300, self.ids[:1000] * 200, self.folder / "feed.txt"
+        self.graph.write(ids=[hub], x=self.x)
+        feed.write_text("".join(f'{{"src": {hub}, "dst": {leaf}}}\n' for leaf in leaves))
+        command = [SHOAL, "ingest", "--cluster", self.address, "--name", "feed"]
+        for limit in 0.05, 0.1, 0.15, 0.2, 0.3, 60, 60:
+            with feed.open() as lines, suppress(subprocess.TimeoutExpired):
+                run(*command, stdin=lines, timeout=limit)
+        batch = self.connect().sample([hub], [-1], features=False)
+        got = batch.n_id[batch.edge_index[0]].tolist()
+        self.expect("ingest is exactly once, in order", got == leaves, len(got))
 
-        missing = str(self.folder / "missing.pem")
-        self.raises("asking for TLS where there is none", shoal.Error, lambda: read(tls_ca=missing))
+    def secrets(self):
+        """A cluster with keys, whose rows another client of this host has cached."""
+        run(SHOAL, "down", "--dir", self.folder / "disk", check=True)
+        shutil.rmtree(self.folder / "disk")
+        use_keys(keys := self.folder / "keys")
+        self.up()
+        run(*self.load, check=True)
+        os.environ.pop("SHOAL_TOKEN")
+        ca, ids = os.environ.pop("SHOAL_TLS_CA"), self.ids[:700]
+        token = (keys / "read.token").read_text().strip()
+        for same_host in True, False:
+            connect = partial(self.connect, tls_ca=ca, same_host=same_host, timeout=5)
+            reader = connect(token=token)
+            self.expect("a read token reads", len(reader.features(ids).x) == len(ids))
+            for what, action in {
+                "no token": lambda c=connect: c().features(ids),
+                "a wrong token": lambda c=connect: c(token=token[:-1] + "!").features(ids),
+                "a reader's write": lambda r=reader: r.write(src=ids, dst=ids),
+            }.items():
+                self.raises(what, shoal.Unauthorized, action)
+            plain = partial(connect, token=token, tls_ca=None)
+            self.raises("no TLS", shoal.Error, lambda c=plain: c().features(ids))
 
     def successor(self):
         """Another graph with the same ids takes the addresses, while a shared cache lives on."""
@@ -376,10 +408,7 @@ class Probes:
 def probe(folder, seed):
     signal.signal(signal.SIGINT, signal.default_int_handler)
     probes = Probes(folder, seed)
-    for name in [
-        *("batches", "export", "bad_input", "uniform", "keys"),
-        *("processes", "retention", "operations", "loaders", "secrets", "silence", "successor"),
-    ]:
+    for name in ORDER.split():
         try:
             getattr(probes, name)()
         except Exception as error:

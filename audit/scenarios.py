@@ -17,7 +17,7 @@ from checker import load
 from clients import PIN, Client
 from model import Spec
 
-from cluster import CLIENTS, Cluster, run
+from cluster import CLIENTS, Cluster, run, use_keys
 
 RETENTION = 15
 CAST = [
@@ -68,6 +68,7 @@ SCENARIOS = {
     },
     "compaction": {
         "size": 4,
+        "keys": True,
         "partitions": 2,
         "heavy": True,
         "faults": "flood wipe:leader rollback:image restart_all flip:running pause",
@@ -92,6 +93,8 @@ class Scenario:
         self.folder, self.plan, self.rng = folder, plan, random.Random(f"{seed} {folder.name}")
         self.spec = Spec(seed, **plan.get("spec", {}))
         options = plan.get("cluster", {})
+        if plan.get("keys"):
+            use_keys(folder / "keys")
         self.cluster = Cluster(folder, plan.get("size", 5), retention=RETENTION, **options)
         config = {"address": self.cluster.address, "spec": asdict(self.spec)}
         config.update(retention=RETENTION, heavy=plan.get("heavy", False))
