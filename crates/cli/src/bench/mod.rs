@@ -27,6 +27,9 @@ pub struct Args {
     /// Keep the logs here. Every run against one cluster needs the logs of those before it.
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
+    /// Leave the logs for `shoal bench report`, which builds one oracle for many runs.
+    #[arg(long, requires = "logs", conflicts_with_all = ["json", "out"])]
+    check_later: bool,
     /// Servers to start, and partitions to make [default: by --size].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     servers: Option<u32>,
@@ -178,6 +181,9 @@ fn run_here(args: &Args) -> Result<()> {
     let logs = args.logs.clone().unwrap_or_else(|| stage.dir().join("logs"));
     stage.perform(&plan, &logs)?;
     stage.stop_cluster();
+    if args.check_later {
+        return Ok(());
+    }
 
     let runs = checked(&logs)?;
     let report = Report::new(
