@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::graph_client::GraphClient;
-use shoal_protocol::{Channel, ClusterMap, Dialer, Error, ServerId};
+use shoal_protocol::{Channel, ClusterMap, Dialer, Error, GRAPH_HEADER, ServerId};
 use tokio::runtime::Runtime;
 use tonic::{Request, Response, Status};
 
@@ -103,6 +103,7 @@ impl Client {
         let send_to = async |server: ServerId| {
             let mut request = Request::new(request.clone());
             request.set_timeout(deadline.left() - deadline.left() / REPLY_SHARE);
+            request.metadata_mut().insert(GRAPH_HEADER, self.cluster.schema.graph.0.into());
             match process.control.graph(&self.cluster.dialer, &map.servers[&server]) {
                 Ok(graph) => (server, send(graph, request).await),
                 Err(error) => (server, Err(error.into())),

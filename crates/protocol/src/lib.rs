@@ -16,6 +16,9 @@ pub use dial::{Channel, Dialer};
 pub use error::Error;
 pub use map::{ClusterMap, ServerId, majority};
 
+/// The gRPC header in which a caller may name the graph that it means, as a decimal number.
+pub const GRAPH_HEADER: &str = "shoal-graph";
+
 /// The messages and services of `proto/`.
 #[allow(missing_docs, clippy::all, clippy::unwrap_used)]
 pub mod proto {

@@ -59,13 +59,17 @@ impl Service {
         let machines = Machine::under(&mut cluster).unwrap();
         cluster.restart_all().unwrap();
 
-        let (Contents { src, dst, ids, .. }, x) = (graph.clone(), graph.rows(ROW_BYTES));
+        let service = Self { cluster, machines, graph, acknowledged: Mutex::default(), _dir: dir };
+        service.import(partitions);
+        service
+    }
+
+    pub fn import(&self, partitions: u32) {
+        let (Contents { src, dst, ids, .. }, x) = (self.graph.clone(), self.graph.rows(ROW_BYTES));
         let source = Memory { ids, x, dim: DIM, dtype: Dtype::Float32, src, dst };
         let options = shoal_import::Options { partitions: Some(partitions), ..Default::default() };
-        shoal_import::import(cluster.address(), &source, &options).unwrap();
-        let service = Self { cluster, machines, graph, acknowledged: Mutex::default(), _dir: dir };
-        service.wait_until_healthy();
-        service
+        shoal_import::import(self.cluster.address(), &source, &options).unwrap();
+        self.wait_until_healthy();
     }
 
     pub fn client(&self) -> Client {

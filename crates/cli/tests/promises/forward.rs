@@ -74,3 +74,20 @@ fn without_a_catalog_majority_reads_go_on_and_the_lag_grows() {
     assert!(client.features(&[id], &CALL).unwrap().lag() >= since);
     assert!(matches!(strict.features(&[id], &BRIEFLY), Err(Error::Unavailable { .. })));
 }
+
+#[test]
+fn a_new_graph_at_the_same_address_is_not_taken_for_the_old() {
+    let mut service = Service::start(1);
+    let old = service.client();
+    service.cluster.kill(0);
+    service.cluster.wipe(0).unwrap();
+    service.cluster.restart_all().unwrap();
+    service.import(1);
+
+    let refused = |error| assert!(matches!(error, Error::Unavailable { .. }), "{error}");
+    refused(old.features(&service.graph.ids[..1], &BRIEFLY).unwrap_err());
+    refused(send(&old, &service.nth_write(0), "stray", &BRIEFLY).unwrap_err());
+    refused(old.unpin("theirs", &BRIEFLY).unwrap_err());
+    service.write(&service.client(), service.nth_write(1));
+    service.assert_nothing_is_lost(&service.client());
+}

@@ -2,13 +2,13 @@
 
 use shoal_catalog::{Command, Outcome, Refusal};
 use shoal_graph::Epoch;
-use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
     PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest,
     UnpinReply, UnpinRequest, WriteReply, WriteRequest,
 };
+use shoal_protocol::{Error, GRAPH_HEADER};
 use tokio::time::Instant;
 use tonic::{Request, Response, Status};
 
@@ -19,6 +19,7 @@ use crate::server::Server;
 #[tonic::async_trait]
 impl Graph for Server {
     async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
+        self.check_graph(&request)?;
         let (began, deadline, write) = (Instant::now(), deadline(&request), request.into_inner());
         let edges = write.src.len();
         let answer = self.started()?.write(write, deadline).await;
@@ -30,6 +31,7 @@ impl Graph for Server {
         &self,
         request: Request<ReadBookmarkRequest>,
     ) -> Result<Response<ReadBookmarkReply>, Status> {
+        self.check_graph(&request)?;
         let (deadline, name) = (deadline(&request), checked(request.into_inner().name)?);
         let outcome = self.proposer.propose(Command::ReadBookmark(name), deadline).await;
         match outcome.map_err(Error::from)? {
@@ -41,6 +43,7 @@ impl Graph for Server {
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
+        self.check_graph(&request)?;
         let (deadline, PinRequest { name, epoch, nonce }) =
             (deadline(&request), request.into_inner());
         let nonce = nonce.unwrap_or_else(rand::random);
@@ -50,6 +53,7 @@ impl Graph for Server {
     }
 
     async fn unpin(&self, request: Request<UnpinRequest>) -> Result<Response<UnpinReply>, Status> {
+        self.check_graph(&request)?;
         let (deadline, UnpinRequest { name, nonce }) = (deadline(&request), request.into_inner());
         let command =
             Command::Unpin { name: checked(name)?, nonce: nonce.unwrap_or_else(rand::random) };
@@ -61,6 +65,7 @@ impl Graph for Server {
         &self,
         request: Request<ResolveRequest>,
     ) -> Result<Response<ResolveReply>, Status> {
+        self.check_graph(&request)?;
         let (deadline, ResolveRequest { pin }) = (deadline(&request), request.into_inner());
         let epoch = match pin.map(checked).transpose()? {
             None => self.proposer.newest_epoch(deadline).await?,
@@ -84,6 +89,19 @@ impl Graph for Server {
             return Err(Error::unavailable(Refusal::NoGraph.to_string()).into());
         }
         Ok(Response::new(ResolveReply { epoch: epoch.0 }))
+    }
+}
+
+impl Server {
+    /// Refuses a client of another graph, such as one that was once served at this address.
+    fn check_graph<T>(&self, request: &Request<T>) -> Result<(), Error> {
+        let Some(meant) = request.metadata().get(GRAPH_HEADER) else { return Ok(()) };
+        let problem = match self.mirror.state().schema() {
+            Some(schema) if *meant == schema.graph.0.to_string() => return Ok(()),
+            Some(_) => "holds another graph than this client connected to: connect again",
+            None => "knows of no graph yet: try another server",
+        };
+        Err(Error::unavailable(format!("{} {problem}", self.address)))
     }
 }
 
