@@ -130,7 +130,11 @@ fn a_killed_importer_goes_on_where_it_was() {
 #[test]
 fn a_server_that_dies_is_left_behind_and_catches_up() {
     let site = Site::start();
-    let kill = |wave, cluster: &mut Cluster| (wave == 2).then(|| cluster.kill(0)).unwrap_or(());
+    let kill = |wave, cluster: &mut Cluster| {
+        if wave == 2 {
+            cluster.kill(0);
+        }
+    };
     assert!(site.import_while(&site.options(), kill).unwrap().committed);
     site.cluster.lock().unwrap().restart(0).unwrap();
     site.assert_shows_the_graph();
