@@ -165,7 +165,8 @@ pub struct Report {
     pub newest: Option<Epoch>,
     /// As `lag`, for `newest`.
     pub newest_lag: Option<Duration>,
-    /// The newest epoch when this server started. It vouches for none older as the newest.
+    /// The newest epoch when this server started, or last opened a replica. It vouches for none
+    /// older as the newest.
     pub floor: Epoch,
     /// Calls under way on this server, apart from this one.
     pub busy: u32,

@@ -18,6 +18,7 @@ use rand::seq::SliceRandom;
 use strum::VariantArray;
 
 pub use machine::{Machine, Switches};
+pub use network::{Host, Link, Network};
 pub use rig::Rig;
 
 /// A kind of fault.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
+use shoal_local::{Cluster, Plan, Port};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -54,6 +55,7 @@ pub struct Network {
     rule: watch::Sender<Rule>,
     resets: Arc<Notify>,
     runtime: Runtime,
+    fronts: Vec<Port>,
 }
 
 /// The loopback address that a server calls from.
@@ -69,18 +71,25 @@ fn host_at(source: IpAddr) -> Host {
 }
 
 impl Network {
-    /// A sound network with no server on it.
-    pub fn new() -> io::Result<Self> {
+    /// A sound network, and the stopped cluster of `plan` on it.
+    pub fn around(mut plan: Plan) -> anyhow::Result<(Self, Cluster)> {
+        let fronts = Port::reserve(plan.servers)?;
+        plan.advertise = fronts.iter().map(Port::address).collect();
+        let cluster = Cluster::stopped(plan)?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(THREADS)
             .enable_all()
             .build()?;
         let rule = watch::Sender::<Rule>::new(Arc::new(|_, _| Link::Sound));
-        Ok(Self { rule, resets: Arc::default(), runtime })
+        let network = Self { rule, resets: Arc::default(), runtime, fronts };
+        for (server, front) in cluster.servers().iter().zip(&network.fronts) {
+            network.attach(server.id, &front.address(), &server.address)?;
+        }
+        Ok((network, cluster))
     }
 
     /// Passes what arrives at `front` on to the server that listens at `back`.
-    pub fn attach(&self, server: usize, front: &str, back: &str) -> io::Result<()> {
+    fn attach(&self, server: usize, front: &str, back: &str) -> io::Result<()> {
         let listener = self.runtime.block_on(TcpListener::bind(front))?;
         let (back, rule, resets) = (back.to_owned(), self.rule.subscribe(), self.resets.clone());
         self.runtime.spawn(async move {

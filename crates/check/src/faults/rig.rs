@@ -8,7 +8,7 @@ use anyhow::bail;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use shoal_client::admin::Admin;
-use shoal_local::{Cluster, Plan, Port};
+use shoal_local::{Cluster, Plan};
 use shoal_protocol::Dialer;
 
 use super::network::{Host, Link, Network};
@@ -34,23 +34,17 @@ pub struct Rig<'a> {
     /// As of when the cluster was last healthy.
     pub(super) status: Status,
     pub(super) admin: Admin,
-    _fronts: Vec<Port>,
 }
 
 impl<'a> Rig<'a> {
     /// Starts the servers of `plan`, and returns when they are ready.
-    pub fn start(mut plan: Plan, recorder: &'a Recorder, random: StdRng) -> anyhow::Result<Self> {
-        let fronts = Port::reserve(plan.servers)?;
-        plan.advertise = fronts.iter().map(Port::address).collect();
-        let (mut cluster, network) = (Cluster::stopped(plan)?, Network::new()?);
-        for (server, front) in cluster.servers().iter().zip(&fronts) {
-            network.attach(server.id, &front.address(), &server.address)?;
-        }
+    pub fn start(plan: Plan, recorder: &'a Recorder, random: StdRng) -> anyhow::Result<Self> {
+        let (network, mut cluster) = Network::around(plan)?;
         let machines = Machine::under(&mut cluster)?;
         cluster.restart_all()?;
         let (status, admin) =
             (Status::default(), Admin::new(cluster.address(), &Dialer::from_environment()?)?);
-        Ok(Self { cluster, machines, network, recorder, random, status, admin, _fronts: fronts })
+        Ok(Self { cluster, machines, network, recorder, random, status, admin })
     }
 
     /// What clients connect to.

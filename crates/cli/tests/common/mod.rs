@@ -6,8 +6,8 @@ use std::process::{Command, Output};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use shoal_check::Machine;
 use shoal_check::record::Contents;
+use shoal_check::{Machine, Network};
 use shoal_client::{Ack, Batch, Call, Client, Options, Sample};
 use shoal_graph::{Dtype, PartitionId};
 use shoal_import::source::Memory;
@@ -55,7 +55,17 @@ impl Service {
         let dir = TempDir::new().unwrap();
         let mut plan = Plan::new(SHOAL, dir.path(), servers);
         plan.settings = settings.iter().map(|&word| word.to_owned()).collect();
-        let mut cluster = Cluster::stopped(plan).unwrap();
+        Self::running(Cluster::stopped(plan).unwrap(), dir, graph, partitions)
+    }
+
+    /// As [`Service::start`], on links that can be cut.
+    pub fn on_a_network(servers: usize) -> (Self, Network) {
+        let dir = TempDir::new().unwrap();
+        let (network, cluster) = Network::around(Plan::new(SHOAL, dir.path(), servers)).unwrap();
+        (Self::running(cluster, dir, payments(), servers as u32), network)
+    }
+
+    fn running(mut cluster: Cluster, dir: TempDir, graph: Contents, partitions: u32) -> Self {
         let machines = Machine::under(&mut cluster).unwrap();
         cluster.restart_all().unwrap();
 

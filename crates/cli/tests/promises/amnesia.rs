@@ -1,6 +1,9 @@
 //! Promise 8: a server with an old, empty or damaged disk catches up before it counts.
 
-use shoal_check::Machine;
+use shoal_check::record::Contents;
+use shoal_check::{Host, Link, Machine};
+use shoal_graph::{NodeId, PartitionId};
+use shoal_protocol::Error;
 
 use crate::common::*;
 
@@ -61,4 +64,47 @@ fn every_disk_can_be_emptied_in_turn_and_nothing_is_lost() {
         service.wait_until_healthy();
     }
     service.assert_nothing_is_lost(&service.client());
+}
+
+/// The moment at which a trap ends, made to last: a replica has caught up after forgetting, and makes
+/// a majority with one that still lacks the write. Both could answer at the epoch before it.
+#[test]
+fn a_replica_that_has_caught_up_vouches_for_nothing_older() {
+    let (mut service, network) = Service::on_a_network(5);
+    let (client, partition) = (service.client(), PartitionId(0));
+    let [dead, forgetful, ignorant] = service.placement()[0][..] else { panic!("not three") };
+    let is_found_there = |id: &i64| client.schema().shard_of(NodeId(*id)) == partition;
+    let mut unused = (0..).filter(is_found_there);
+    let (old, new) = (unused.next().unwrap(), unused.next().unwrap());
+    let rows = |ids: &[i64], version| Contents { ids: ids.to_vec(), version, ..Default::default() };
+    let before = service.write(&client, rows(&[old], 1)).epoch;
+    let has_applied = |service: &Service, id: usize, epoch| {
+        let replicas = service.status().map(|mut status| status.partitions.remove(0).replicas);
+        let mut replicas = replicas.into_iter().flatten();
+        replicas.any(|replica| replica.server.0 as usize == id && replica.epoch >= epoch)
+    };
+    eventually("the third replica has a write", || has_applied(&service, ignorant, before));
+
+    network.spoil(Link::Cut, move |from, to| {
+        ![from, to].contains(&Host::Clients) && [from, to].contains(&Host::Server(ignorant))
+    });
+    let trapped = service.write(&client, rows(&[old, new], 2)).epoch;
+    service.cluster.kill(forgetful);
+    service.machines[forgetful].wipe().unwrap();
+    service.cluster.restart(forgetful).unwrap();
+    eventually("the empty disk has caught up", || has_applied(&service, forgetful, trapped));
+    service.cluster.kill(dead);
+
+    for id in [old, new].repeat(3) {
+        // A new client, which has seen nothing that would protect it.
+        match service.client().features(&[id], &BRIEFLY) {
+            Ok(rows) => assert!(rows.epoch >= trapped, "an answer lacks an acknowledged write"),
+            Err(error) => assert!(matches!(error, Error::Unavailable { .. }), "{error}"),
+        }
+    }
+    network.heal();
+    assert_eq!(
+        *service.client().features(&[new], &CALL).unwrap().x,
+        rows(&[new], 2).rows(ROW_BYTES)
+    );
 }

@@ -134,19 +134,30 @@ impl<'a> Reader<'a> {
             last_interruption_check: Instant::now(),
         };
         let mut steps = Steps { session, scratch: &mut lane.scratch };
+        let newest = matches!(wanted, Wanted::Newest(_));
+        let rest = |steps: &mut Steps| match rest(steps) {
+            // That a node is unknown is an answer too, and one replica's word will not do for it.
+            Err(unknown @ Stop::Failed(Error::UnknownNode { .. })) if newest => {
+                steps.hear_majority().and(Err(unknown))
+            }
+            outcome => outcome,
+        };
         let mut outcome = steps.begin(ids, wanted).and_then(|()| {
             if let Some(agree) = self.agree {
                 steps.choose(agree(steps.session.epoch).max(floor));
             }
             rest(&mut steps)
         });
-        let newest = matches!(wanted, Wanted::Newest(_));
         let result = loop {
             let Session { epoch, ref evidence, .. } = steps.session;
             let floor = match outcome {
                 // A server that has just returned may make a majority with a replica that is still
                 // waiting for the writes that it brings.
-                Ok(_) if newest && epoch < evidence.floor => evidence.floor,
+                Ok(_) | Err(Stop::Failed(Error::UnknownNode { .. }))
+                    if newest && epoch < evidence.floor =>
+                {
+                    evidence.floor
+                }
                 Ok(result) => break Ok(result),
                 // The epoch came from servers that are cut off, or this process slept. Whoever
                 // calls it expired has newer ones.

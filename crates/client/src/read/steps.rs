@@ -45,8 +45,9 @@ impl Steps<'_> {
             self.probe(work)?;
         }
         if let Wanted::Newest(floor) = wanted {
+            // The few servers asked so far may be cut off from the catalog.
             if self.session.evidence.all_stale() {
-                self.second_opinion(work)?;
+                self.hear_majority()?;
             }
             let mut health = lock(&self.session.process.health);
             let now = std::time::Instant::now();
@@ -159,9 +160,9 @@ impl Steps<'_> {
         }
     }
 
-    /// The few servers asked so far may be cut off from the catalog, so a majority of the touched
-    /// partitions is heard before an epoch is chosen. It would have been in the end anyway.
-    fn second_opinion(&mut self, work: Work) -> Result<(), Stop> {
+    /// Waits until a majority of each partition touched so far has said that it holds the epoch.
+    pub fn hear_majority(&mut self) -> Result<(), Stop> {
+        let work = Work::Locate { or_newer: true };
         let Scratch { pieces, .. } = &mut *self.scratch;
         pieces.deal(self.session.cluster.schema.partitions, []);
         let task = Task { confirm: true, ..Task::new(work, &pieces.nodes) };

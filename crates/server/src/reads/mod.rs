@@ -44,7 +44,7 @@ pub trait Holdings: Send + Sync + 'static {
     fn map(&self) -> Arc<ClusterMap>;
     /// Each replica that has caught up and is serving, with the newest epoch that it has applied.
     fn held(&self) -> Vec<(PartitionId, Epoch)>;
-    /// The newest epoch when this server started.
+    /// The newest epoch when this server started, or last opened a replica.
     fn floor(&self) -> Epoch;
     /// A view of a serving replica, blocking no later than `until` for it to reach the epoch.
     fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal>;

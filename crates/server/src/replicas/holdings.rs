@@ -34,7 +34,8 @@ impl Holdings for Held {
     }
 
     fn floor(&self) -> Epoch {
-        self.replicas.floor
+        let slots = self.replicas.slots.read();
+        slots.values().filter_map(|slot| slot.floor()).fold(self.replicas.floor, Epoch::max)
     }
 
     fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal> {

@@ -57,6 +57,12 @@ impl Slot {
         self.tenant.lock().as_ref()?.serving().cloned()
     }
 
+    /// The newest epoch when the replica was opened, if it may answer.
+    pub fn floor(&self) -> Option<Epoch> {
+        let tenant = self.tenant.lock();
+        tenant.as_ref().filter(|tenant| tenant.serving().is_some()).map(|tenant| tenant.floor)
+    }
+
     /// Like [`Slot::serving`], but blocks until it holds `epoch` or the time is up.
     pub fn serving_at(&self, epoch: Epoch, until: std::time::Instant) -> Option<Arc<Replica>> {
         let mut tenant = self.tenant.lock();
