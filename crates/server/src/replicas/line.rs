@@ -3,9 +3,11 @@
 //! A write asks something of nearly every server. As calls of their own, the questions would cost
 //! more in headers, tasks and packets than in bytes. On a *line* each is one message with a number,
 //! and answers come back in any order. When a line breaks, its questions fail and the next opens another.
+//! A line that is not in use is hung up, because an open stream has its connection pinged.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{BoxStream, poll_fn};
@@ -16,6 +18,7 @@ use shoal_protocol::proto::replicas_client::ReplicasClient;
 use shoal_protocol::proto::{ReplicaAnswer, ReplicaQuestion, replicas_server};
 use shoal_protocol::{Channel, Dialer, ServerId};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 use tonic::{Request, Response, Status, Streaming, async_trait};
 
 use super::{Lane, Peers, Replicas};
@@ -25,6 +28,9 @@ use crate::catalog::Mirror;
 const MAX_UNSENT: usize = 16;
 /// Beyond this, a server reads no further question from a line.
 const MAX_UNANSWERED: usize = 2048;
+
+/// Shorter than a connection stays silent before it is pinged.
+const IDLE: Duration = Duration::from_millis(800);
 
 type Answer = Result<Bytes, String>;
 
@@ -36,6 +42,8 @@ pub(crate) struct Lines {
 }
 
 struct Line {
+    /// The next line to the same server takes it over.
+    channel: Channel,
     questions: mpsc::Sender<ReplicaQuestion>,
     calls: Mutex<Calls>,
 }
@@ -43,15 +51,36 @@ struct Line {
 #[derive(Default)]
 struct Calls {
     last_number: u64,
+    last_answered: u64,
     waiting: HashMap<u64, oneshot::Sender<Answer>>,
-    /// Why the line ended, if it has.
-    broken: Option<String>,
+    ended: Option<Ending>,
+}
+
+enum Ending {
+    HungUp,
+    Broken,
+}
+
+impl Calls {
+    fn expect_answer(&mut self, caller: oneshot::Sender<Answer>) -> u64 {
+        self.last_number += 1;
+        self.waiting.insert(self.last_number, caller);
+        self.last_number
+    }
+
+    /// Ends the line if it is not in use. One whose last question is unanswered may have been cut, and
+    /// stays open for the pings to find out.
+    fn hang_up(&mut self) -> bool {
+        let is_idle = self.waiting.is_empty() && self.last_answered == self.last_number;
+        self.ended = is_idle.then_some(Ending::HungUp);
+        is_idle
+    }
 }
 
 /// Forgets a call whose caller has given up.
-struct Waiting<'a>(&'a Line, u64);
+struct Waiting(Arc<Line>, u64);
 
-impl Drop for Waiting<'_> {
+impl Drop for Waiting {
     fn drop(&mut self) {
         self.0.calls.lock().waiting.remove(&self.1);
     }
@@ -62,69 +91,90 @@ impl Lines {
         Self { mirror, dialer, lines: Mutex::default() }
     }
 
-    fn line(&self, to: ServerId, lane: Lane) -> Result<Arc<Line>, String> {
+    /// Takes a number on a line that is open.
+    fn join(
+        &self,
+        to: ServerId,
+        lane: Lane,
+        caller: oneshot::Sender<Answer>,
+    ) -> Result<Waiting, String> {
         let mut lines = self.lines.lock();
-        if let Some(line) = lines.get(&(to, lane)).filter(|it| it.calls.lock().broken.is_none()) {
-            return Ok(line.clone());
+        let mut channel = None;
+        if let Some(line) = lines.get(&(to, lane)) {
+            let mut calls = line.calls.lock();
+            match calls.ended {
+                None => return Ok(Waiting(line.clone(), calls.expect_answer(caller))),
+                Some(Ending::HungUp) => channel = Some(line.channel.clone()),
+                Some(Ending::Broken) => {}
+            }
         }
+        let channel = channel.map_or_else(|| self.dial(to), Ok)?;
+        let waiting = Line::open(channel, caller);
+        lines.insert((to, lane), waiting.0.clone());
+        Ok(waiting)
+    }
+
+    fn dial(&self, to: ServerId) -> Result<Channel, String> {
         let state = self.mirror.state();
         let address = state.layout.address(to).ok_or("it is not on the roster")?;
-        let line = Line::open(self.dialer.channel(address).map_err(|error| error.to_string())?);
-        lines.insert((to, lane), line.clone());
-        Ok(line)
+        self.dialer.channel(address).map_err(|error| error.to_string())
     }
 }
 
 #[async_trait]
 impl Peers for Lines {
     async fn call(&self, to: ServerId, lane: Lane, body: Bytes) -> Answer {
-        let (line, (sender, answer)) = (self.line(to, lane)?, oneshot::channel());
-        let waiting = line.expect_answer(sender)?;
+        let (caller, answer) = oneshot::channel();
+        let waiting = self.join(to, lane, caller)?;
         // If this fails the line is breaking, and the answer will say why.
-        let _ = line.questions.send(ReplicaQuestion { number: waiting.1, body }).await;
+        let _ = waiting.0.questions.send(ReplicaQuestion { number: waiting.1, body }).await;
         answer.await.unwrap_or_else(|_| Err("this server is stopping".to_owned()))
     }
 }
 
 impl Line {
-    fn open(channel: Channel) -> Arc<Self> {
+    fn open(channel: Channel, first: oneshot::Sender<Answer>) -> Waiting {
         let (questions, unsent) = mpsc::channel(MAX_UNSENT);
-        let line = Arc::new(Self { questions, calls: Mutex::default() });
+        let mut calls = Calls::default();
+        let number = calls.expect_answer(first);
+        let line = Arc::new(Self { channel, questions, calls: Mutex::new(calls) });
         let listener = line.clone();
         tokio::spawn(async move {
-            let why = match listener.listen(channel, unsent).await {
-                Ok(()) => "it hung up".to_owned(),
-                Err(status) => status.message().to_owned(),
-            };
-            let mut calls = listener.calls.lock();
-            calls.waiting.drain().for_each(|(_, caller)| drop(caller.send(Err(why.clone()))));
-            calls.broken = Some(why);
+            if let Err(why) = listener.listen(unsent).await {
+                let mut calls = listener.calls.lock();
+                let why = why.message();
+                calls.waiting.drain().for_each(|(_, caller)| drop(caller.send(Err(why.into()))));
+                calls.ended = Some(Ending::Broken);
+            }
         });
-        line
+        Waiting(line, number)
     }
 
-    fn expect_answer(&self, caller: oneshot::Sender<Answer>) -> Result<Waiting<'_>, String> {
-        let mut calls = self.calls.lock();
-        calls.broken.clone().map_or(Ok(()), Err)?;
-        calls.last_number += 1;
-        let number = calls.last_number;
-        calls.waiting.insert(number, caller);
-        Ok(Waiting(self, number))
-    }
-
-    async fn listen(
-        &self,
-        channel: Channel,
-        mut unsent: mpsc::Receiver<ReplicaQuestion>,
-    ) -> Result<(), Status> {
-        let mut client = ReplicasClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let questions = poll_fn(move |context| unsent.poll_recv(context));
+    /// Hands out answers, until the line breaks or is idle.
+    async fn listen(&self, mut unsent: mpsc::Receiver<ReplicaQuestion>) -> Result<(), Status> {
+        let (open, closed) = oneshot::channel::<()>();
+        let questions = poll_fn(move |context| unsent.poll_recv(context)).take_until(closed);
+        let mut client =
+            ReplicasClient::new(self.channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut answers = client.ask(questions).await?.into_inner();
-        while let Some(ReplicaAnswer { number, body, failure }) = answers.message().await? {
-            if let Some(caller) = self.calls.lock().waiting.remove(&number) {
+        loop {
+            let Ok(answer) = timeout(IDLE, answers.message()).await else {
+                if self.calls.lock().hang_up() {
+                    break;
+                }
+                continue;
+            };
+            let ReplicaAnswer { number, body, failure } =
+                answer?.ok_or_else(|| Status::unavailable("it hung up"))?;
+            let mut calls = self.calls.lock();
+            calls.last_answered = calls.last_answered.max(number);
+            if let Some(caller) = calls.waiting.remove(&number) {
                 let _ = caller.send(failure.map_or(Ok(body), Err));
             }
         }
+        // Both ends finish the stream, since a server takes many resets for an attack.
+        drop(open);
+        while answers.message().await?.is_some() {}
         Ok(())
     }
 }
