@@ -83,6 +83,10 @@ impl Serving {
         Ok(WriteReply { epoch: ack.epoch.0, position: ack.position.0 })
     }
 
+    pub fn is_busy_with_writes(&self) -> bool {
+        self.gateway.is_busy()
+    }
+
     /// Every replica that this server has or is building. It does not block.
     pub fn replicas(&self) -> Vec<ReplicaReport> {
         self.replicas.reports()

@@ -1,6 +1,6 @@
 //! Group commit: the leader gathers the commands that are waiting into one entry.
 //!
-//! One entry is in flight at a time. A command that finds the leader idle goes at once. Under load,
+//! One entry is in flight at a time. A command that finds the leader idle goes almost at once. Under load,
 //! entries are spaced out, because every server pays for each epoch whatever it holds. With no
 //! commands at all an empty entry goes now and then, to carry catalog time forward.
 
@@ -9,12 +9,14 @@ use std::time::Duration;
 use shoal_catalog::{Command, Entry, Refusal, Verdict};
 use shoal_replication::{Group, MAX_COMMAND_BYTES, Standing};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::wire::{self, Led, Undecided};
 
 /// The least time from one entry to the next: 40 epochs a second at most.
 const SPACING: Duration = Duration::from_millis(25);
+/// The commits of one round at a gateway arrive within about this, and should make one epoch.
+const STRAGGLERS: Duration = Duration::from_millis(1);
 /// The most time from one entry to the next.
 const TICK: Duration = Duration::from_millis(500);
 const MAX_WAITING: usize = 8_192;
@@ -85,7 +87,11 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
 
 /// The commands for the next entry, of which there may be none. None once the server stops.
 async fn gather(queue: &mut mpsc::Receiver<Waiting>) -> Option<Vec<Waiting>> {
+    let was_idle = queue.is_empty();
     let Ok(first) = timeout(TICK, queue.recv()).await else { return Some(Vec::new()) };
+    if was_idle {
+        sleep(STRAGGLERS).await;
+    }
     let (mut batch, mut bytes, mut next) = (Vec::new(), 0, Some(first?));
     while let Some(waiting) = next {
         if !waiting.answer.is_closed() {

@@ -18,6 +18,7 @@ use shoal_protocol::{Error, ServerId};
 use tokio::time::{Instant, timeout_at};
 
 use super::no_majority;
+use super::rounds::{Company, Rounds};
 use crate::replicas::Replicas;
 use crate::replicas::messages::{Locate, Located};
 
@@ -33,6 +34,7 @@ const SHUNNED: Duration = Duration::from_secs(1);
 /// A gateway's way to the directory, and what it has learnt about who answers.
 pub(super) struct Directory {
     replicas: Arc<Replicas>,
+    rounds: Arc<Rounds<Locate>>,
     usual_wait: Mutex<Duration>,
     shunned_until: Mutex<BTreeMap<ServerId, Instant>>,
 }
@@ -49,8 +51,9 @@ struct Open {
 }
 
 impl Directory {
-    pub fn new(replicas: Arc<Replicas>) -> Self {
-        Self { replicas, usual_wait: Mutex::default(), shunned_until: Mutex::default() }
+    pub fn new(replicas: Arc<Replicas>, company: &Company) -> Self {
+        let rounds = Rounds::new(replicas.clone(), company);
+        Self { replicas, rounds, usual_wait: Mutex::default(), shunned_until: Mutex::default() }
     }
 
     /// The handle of each id, or `None` if it is in no epoch up to `at_least`.
@@ -66,15 +69,15 @@ impl Directory {
         let mut calls = FuturesUnordered::new();
         let mut patience = (*self.usual_wait.lock() * HEDGE_FACTOR).clamp(MIN_HEDGE, MAX_HEDGE);
         let work = ID_TIME * ids.len() as u32;
-        let (mut hedge_at, mut problem) = (Instant::now() + work + patience, None);
+        let (mut hedge_at, mut problem) = (self.rounds.departure() + work + patience, None);
         let mut due: Vec<PartitionId> = open.keys().copied().collect();
         while !open.is_empty() {
             for (server, shards) in self.cover(&mut open, std::mem::take(&mut due)) {
                 let ids_of = |shard| open[&shard].places.iter().map(|&place| ids[place]).collect();
                 let question = Locate { shards: shards.iter().map(|&s| (s, ids_of(s))).collect() };
                 calls.push(async move {
-                    let sent = Instant::now();
-                    (server, shards, sent, self.replicas.ask(schema.graph, server, question).await)
+                    let sent = self.rounds.departure();
+                    (server, shards, sent, self.rounds.ask(schema.graph, server, question).await)
                 });
             }
             let next = async {
@@ -94,7 +97,7 @@ impl Directory {
                     due.push(shard);
                 }
                 patience = (patience * 2).min(MAX_HEDGE);
-                hedge_at = Instant::now() + work + patience;
+                hedge_at = self.rounds.departure() + work + patience;
                 continue;
             };
             let mut answers = match answer {

@@ -6,12 +6,15 @@
 //! 4. The catalog commits it, which is the only point of decision. If a replica has restarted or moved
 //!    since it gave its receipt, the catalog refuses, and the parts are stored again under a new name.
 //!
+//! Writes that are under way together make the calls of steps 2 and 3 in [`rounds`].
+//!
 //! A gateway keeps nothing, so losing one loses nothing. It is honest about failure: `Unavailable`
 //! means that no commit of this call can ever be accepted, and `WriteInDoubt` that one was sent and
 //! not answered. The write's key makes sending it again safe.
 
 mod locate;
 pub(crate) mod request;
+mod rounds;
 mod split;
 mod store;
 
@@ -29,13 +32,17 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::locate::Directory;
 use self::request::Write;
+use self::rounds::{Company, Rounds};
 use self::split::Split;
 use crate::catalog::ProposeError;
+use crate::replicas::messages::Store;
 use crate::replicas::{Ports, Replicas};
 
 /// The writes in flight may add up to this, with each counted as at least [`SMALLEST_BYTES`].
 const IN_FLIGHT_BYTES: usize = MAX_WRITE_BYTES;
 const SMALLEST_BYTES: usize = 64 << 10;
+/// With more than this in flight, writers are told to use other gateways too.
+const BUSY_BYTES: usize = 8 << 20;
 /// How long a write may wait for room.
 const ADMISSION: Duration = Duration::from_millis(250);
 /// Work on a larger write would hold up the other tasks of its thread.
@@ -48,6 +55,8 @@ const RETRY: Duration = Duration::from_millis(10);
 pub struct Gateway {
     replicas: Arc<Replicas>,
     directory: Directory,
+    stores: Arc<Rounds<Store>>,
+    company: Company,
     room: Semaphore,
     attempts: AtomicU32,
 }
@@ -55,8 +64,20 @@ pub struct Gateway {
 impl Gateway {
     /// A gateway that reaches the cluster through this server's replicas and their ports.
     pub fn new(replicas: Arc<Replicas>) -> Self {
-        let directory = Directory::new(replicas.clone());
-        Self { replicas, directory, room: Semaphore::new(IN_FLIGHT_BYTES), attempts: 0.into() }
+        let company = Company::default();
+        Self {
+            directory: Directory::new(replicas.clone(), &company),
+            stores: Rounds::new(replicas.clone(), &company),
+            company,
+            replicas,
+            room: Semaphore::new(IN_FLIGHT_BYTES),
+            attempts: 0.into(),
+        }
+    }
+
+    /// Whether it has more writes than one server should take.
+    pub fn is_busy(&self) -> bool {
+        IN_FLIGHT_BYTES - self.room.available_permits() > BUSY_BYTES
     }
 
     /// Makes a write durable and part of an epoch, or says by the deadline why not.
@@ -69,6 +90,7 @@ impl Gateway {
                 "this server is overloaded with writes: send this one again later, or to another",
             ));
         };
+        let _among = self.company.clone();
         let schema = self.schema(deadline).await?;
         let write = self.compute(bytes, move || Write::check(request, &schema)).await?;
         let (handles, created) = match self.resolve(&schema, &write, deadline).await {
@@ -150,7 +172,7 @@ impl Gateway {
         // Not even this is said on the word of a partition that has no majority.
         let asked = Split::touching(unknown.iter().map(|&id| schema.shard_of(id)));
         let state = self.ports().state();
-        store::store(&self.replicas, &state, schema.graph, self.name(&state), &asked, deadline)
+        store::store(&self.stores, &state, schema.graph, self.name(&state), &asked, deadline)
             .await?;
         unknown.sort_unstable();
         unknown.dedup();
@@ -179,7 +201,7 @@ impl Gateway {
             let state = self.ports().state();
             let write = self.name(&state);
             let receipts =
-                store::store(&self.replicas, &state, graph, write, split, deadline).await?;
+                store::store(&self.stores, &state, graph, write, split, deadline).await?;
             let commit = Commit {
                 write,
                 key: name.key_digest(),

@@ -17,8 +17,9 @@ use shoal_protocol::{Error, ServerId, majority};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::no_majority;
+use super::rounds::Rounds;
 use super::split::Split;
-use crate::replicas::Replicas;
+use crate::replicas::PartName;
 use crate::replicas::messages::{Store, Stored};
 
 /// How long the calls that were not waited for may go on. A replica fetches what it then lacks.
@@ -39,7 +40,7 @@ struct Holder {
 
 /// Returns the receipts for a commit by `state`'s layout, or names the partitions that are not ready.
 pub(super) async fn store(
-    replicas: &Arc<Replicas>,
+    rounds: &Arc<Rounds<Store>>,
     state: &State,
     graph: GraphId,
     write: WriteId,
@@ -55,14 +56,17 @@ pub(super) async fn store(
     let call = |server, holder: &mut Holder| {
         // A server that has given its receipt is only asked whether it has caught up.
         let unsent = holder.touched.iter().filter(|_| holder.receipt.is_none());
-        let parts = unsent.filter_map(|at| Some((*at, split.parts.get(at)?.clone()))).collect();
-        let (replicas, pause) = (replicas.clone(), holder.pause);
+        let named = |&partition| {
+            Some((PartName { write, partition }, split.parts.get(&partition)?.clone()))
+        };
+        let parts = unsent.filter_map(named).collect();
+        let (rounds, pause) = (rounds.clone(), holder.pause);
         holder.pause = (pause * 2).clamp(FIRST_RETRY, MAX_RETRY);
         async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            (server, replicas.ask(graph, server, Store { write, parts }).await)
+            (server, rounds.ask(graph, server, Store { parts }).await)
         }
     };
     let mut calls: FuturesUnordered<_> = holders.iter_mut().map(|(&s, h)| call(s, h)).collect();

@@ -78,10 +78,8 @@ impl Replicas {
         self.ports.disk.run(job).await
     }
 
-    async fn store(&self, Store { write, parts }: Store) -> Result<Stored, String> {
-        let named =
-            parts.into_iter().map(|(partition, part)| (PartName { write, partition }, part));
-        self.parts.put(named.collect()).await?;
+    async fn store(&self, Store { parts }: Store) -> Result<Stored, String> {
+        self.parts.put(parts).await?;
         let slots = self.slots();
         let keeping_up = slots.iter().filter(|slot| self.is_keeping_up(slot));
         Ok(Stored { receipt: self.ports.me, keeping_up: keeping_up.map(|s| s.partition).collect() })

@@ -10,11 +10,11 @@ use shoal_catalog::{Digest, Receipt, WriteId};
 use shoal_graph::{Epoch, FileEntry, GraphId, Handle, NodeId, PartitionId};
 use shoal_protocol::ServerId;
 
-use super::parts::SealedPart;
+use super::parts::{PartName, SealedPart};
 use super::ports::Lane;
 
 /// The first byte of every question.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// A kind of question, and what answers it.
 pub(crate) trait Question: Into<Request> {
@@ -68,12 +68,11 @@ pub(crate) struct Located {
 /// Sync these parts, which may be none, and say which replicas are keeping up.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Store {
-    pub write: WriteId,
-    pub parts: Vec<(PartitionId, SealedPart)>,
+    pub parts: Vec<(PartName, SealedPart)>,
 }
 
 /// Every part is on disk.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stored {
     pub receipt: Receipt,
     /// The partitions that this server serves, and would soon show another write in.

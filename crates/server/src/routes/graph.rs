@@ -2,7 +2,7 @@
 
 use shoal_catalog::{Command, Outcome, Refusal};
 use shoal_graph::Epoch;
-use shoal_protocol::limits::MAX_NAME_BYTES;
+use shoal_protocol::limits::{BUSY_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
     PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest,
@@ -10,6 +10,7 @@ use shoal_protocol::proto::{
 };
 use shoal_protocol::{Error, GRAPH_HEADER};
 use tokio::time::Instant;
+use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status};
 
 use super::deadline;
@@ -22,9 +23,14 @@ impl Graph for Server {
         self.check_graph(&request)?;
         let (began, deadline, write) = (Instant::now(), deadline(&request), request.into_inner());
         let edges = write.src.len();
-        let answer = self.started()?.write(write, deadline).await;
+        let serving = self.started()?;
+        let answer = serving.write(write, deadline).await;
         METERS.wrote(&answer, edges, began.elapsed());
-        Ok(Response::new(answer?))
+        let mut reply = Response::new(answer?);
+        if serving.is_busy_with_writes() {
+            reply.metadata_mut().insert(BUSY_HEADER, MetadataValue::from_static("1"));
+        }
+        Ok(reply)
     }
 
     async fn read_bookmark(

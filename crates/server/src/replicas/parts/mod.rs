@@ -41,7 +41,7 @@ const CALL_BYTES: usize = 32 << 10;
 const GROUP_BYTES: usize = 16 << 20;
 
 /// What one write changes in one partition is stored under this name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartName {
     /// The attempt that it belongs to.
     pub write: WriteId,

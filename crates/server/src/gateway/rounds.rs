@@ -1,0 +1,194 @@
+//! Letting writes share their calls.
+//!
+//! A write asks a little of nearly every server, and each call costs both ends the same whatever it
+//! holds: packets, wake-ups, and for a store a sync. So while a gateway has several writes, their
+//! questions wait for the next *round*, in which each server gets them all as one. Only the calls are
+//! shared. Every write has its own deadline, retries and fate, and one that is alone never waits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use shoal_graph::GraphId;
+use shoal_protocol::ServerId;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+
+use crate::replicas::Replicas;
+use crate::replicas::messages::{Locate, Question, Store};
+
+/// Rounds are further apart the more servers there are, which holds down a gateway's calls a second.
+const GAP_PER_SERVER: Duration = Duration::from_micros(800);
+const MIN_GAP: Duration = Duration::from_millis(20);
+const MAX_GAP: Duration = Duration::from_millis(100);
+/// Writes that one answer woke are ready for their next step within about this of each other.
+const STRAGGLERS: Duration = Duration::from_millis(1);
+/// A larger question would gain nothing by waiting.
+const SMALL_BYTES: usize = 64 << 10;
+/// No further question joins a call of this size.
+const FULL_BYTES: usize = 4 << 20;
+
+/// A question of which several can be asked as one.
+pub(super) trait Shared: Question + Send + Sized + 'static {
+    /// How many of this kind of round may leave in one gap.
+    const ROUNDS_A_GAP: u32;
+    /// Roughly how large it is.
+    fn bytes(&self) -> usize;
+    /// Adds another question to this one, and returns how many items of the answer will be that one's.
+    fn join(&mut self, other: Self) -> usize;
+    /// Takes the answer to the question that joined last.
+    fn part_with(answer: &mut Self::Answer, items: usize) -> Self::Answer;
+}
+
+impl Shared for Locate {
+    const ROUNDS_A_GAP: u32 = 1;
+
+    fn bytes(&self) -> usize {
+        self.shards.iter().map(|(_, ids)| size_of_val(&ids[..])).sum()
+    }
+
+    fn join(&mut self, other: Self) -> usize {
+        let items = other.shards.len();
+        self.shards.extend(other.shards);
+        items
+    }
+
+    fn part_with(answer: &mut Self::Answer, items: usize) -> Self::Answer {
+        answer.split_off(answer.len().saturating_sub(items))
+    }
+}
+
+impl Shared for Store {
+    // Stores come in the rhythm of look-ups, and must be able to catch up with it after a slow one.
+    const ROUNDS_A_GAP: u32 = 2;
+
+    fn bytes(&self) -> usize {
+        self.parts.iter().map(|(_, part)| part.bytes().len()).sum()
+    }
+
+    fn join(&mut self, other: Self) -> usize {
+        self.parts.extend(other.parts);
+        0
+    }
+
+    fn part_with(answer: &mut Self::Answer, _: usize) -> Self::Answer {
+        answer.clone()
+    }
+}
+
+/// Counts a gateway's writes: each holds a clone while it is under way.
+#[derive(Clone, Default)]
+pub(super) struct Company(Arc<()>);
+
+type Caller<Q> = oneshot::Sender<Result<<Q as Question>::Answer, String>>;
+type Queue<Q> = Vec<(Q, Caller<Q>)>;
+
+/// The rounds of one kind of question.
+pub(super) struct Rounds<Q: Shared> {
+    replicas: Arc<Replicas>,
+    writes: std::sync::Weak<()>,
+    next: Mutex<Round<Q>>,
+}
+
+struct Round<Q: Shared> {
+    /// When it leaves or, while it is empty, the earliest that it may.
+    departure: Instant,
+    questions: BTreeMap<(GraphId, ServerId), Queue<Q>>,
+}
+
+impl<Q: Shared<Answer: Send>> Rounds<Q> {
+    pub fn new(replicas: Arc<Replicas>, company: &Company) -> Arc<Self> {
+        let next = Mutex::new(Round { departure: Instant::now(), questions: BTreeMap::new() });
+        Arc::new(Self { replicas, writes: Arc::downgrade(&company.0), next })
+    }
+
+    /// About when a question that is asked now will be sent.
+    pub fn departure(&self) -> Instant {
+        if self.is_alone() {
+            Instant::now()
+        } else {
+            self.next.lock().departure.max(Instant::now())
+        }
+    }
+
+    /// As [`Replicas::ask`], but in the next round.
+    pub async fn ask(
+        self: &Arc<Self>,
+        graph: GraphId,
+        to: ServerId,
+        question: Q,
+    ) -> Result<Q::Answer, String> {
+        if self.is_alone() || question.bytes() > SMALL_BYTES {
+            return self.replicas.ask(graph, to, question).await;
+        }
+        let (caller, answer) = oneshot::channel();
+        {
+            let mut next = self.next.lock();
+            if next.questions.is_empty() {
+                next.departure = next.departure.max(Instant::now() + STRAGGLERS);
+                tokio::spawn(self.clone().send(next.departure));
+            }
+            next.questions.entry((graph, to)).or_default().push((question, caller));
+        }
+        answer.await.unwrap_or_else(|_| Err("this server is stopping".to_owned()))
+    }
+
+    fn is_alone(&self) -> bool {
+        // The gateway has one too.
+        self.writes.strong_count() <= 2
+    }
+
+    async fn send(self: Arc<Self>, departure: Instant) {
+        sleep_until(departure).await;
+        let servers = self.replicas.ports().state().layout.roster().count() as u32;
+        let gap = (GAP_PER_SERVER * servers).clamp(MIN_GAP, MAX_GAP) / Q::ROUNDS_A_GAP;
+        let empty = Round { departure: Instant::now() + gap, questions: BTreeMap::new() };
+        let round = std::mem::replace(&mut *self.next.lock(), empty);
+
+        let calls = FuturesUnordered::new();
+        for ((graph, to), questions) in round.questions {
+            let mut questions = questions.into_iter().filter(|(_, caller)| !caller.is_closed());
+            while let Some((mut joint, first)) = questions.next() {
+                let (mut bytes, mut others) = (joint.bytes(), Vec::new());
+                while bytes < FULL_BYTES
+                    && let Some((question, caller)) = questions.next()
+                {
+                    bytes += question.bytes();
+                    others.push((caller, joint.join(question)));
+                }
+                calls.push(self.call(graph, to, joint, first, others));
+            }
+        }
+        calls.count().await;
+    }
+
+    /// Makes one call, for as long as anybody waits for it.
+    async fn call(
+        &self,
+        graph: GraphId,
+        to: ServerId,
+        joint: Q,
+        mut first: Caller<Q>,
+        mut others: Vec<(Caller<Q>, usize)>,
+    ) {
+        let abandoned = async {
+            first.closed().await;
+            for (caller, _) in &mut others {
+                caller.closed().await;
+            }
+        };
+        let mut answer = tokio::select! {
+            biased;
+            () = abandoned => return,
+            answer = self.replicas.ask(graph, to, joint) => answer,
+        };
+        for (caller, items) in others.into_iter().rev() {
+            let own = answer.as_mut().map(|answer| Q::part_with(answer, items));
+            let _ = caller.send(own.map_err(|why| why.clone()));
+        }
+        let _ = first.send(answer);
+    }
+}
