@@ -85,21 +85,24 @@ impl Client {
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<R, Error> {
-        self.call(deadline, Hedging::for_bytes(0), request, send).map_err(|failed| failed.error)
+        let reply = self.call(deadline, Hedging::for_bytes(0), |_| None, request, send);
+        reply.map(|(_, reply)| reply.into_inner()).map_err(|failed| failed.error)
     }
 
+    /// Gives the reply, and who sent it. Servers are asked in `order`, or else at random.
     pub(crate) fn call<Q: Clone, R>(
         &self,
         deadline: Deadline,
         Hedging(hedge_delay): Hedging,
+        order: impl FnOnce(&ClusterMap) -> Option<Vec<ServerId>>,
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
-    ) -> Result<R, Failed> {
+    ) -> Result<(ServerId, Response<R>), Failed> {
         let process = self.cluster.process.get();
         let not_sent = |error| Failed { error, in_doubt: false };
         let runtime = process.control.runtime().map_err(not_sent)?;
         let map = self.cluster.map.load_full();
-        let mut servers = in_order_of_asking(&process, &map).into_iter().cycle();
+        let mut servers = in_order_of_asking(&process, &map, order(&map)).into_iter().cycle();
         let send_to = async |server: ServerId| {
             let mut request = Request::new(request.clone());
             request.set_timeout(deadline.left() - deadline.left() / REPLY_SHARE);
@@ -136,7 +139,7 @@ impl Client {
                 let wake = next_copy.min(deadline.at).min(now + Deadline::TICK);
                 let (server, status) = tokio::select! {
                     Some((server, reply)) = copies.next() => match reply {
-                        Ok(reply) => return Ok(reply.into_inner()),
+                        Ok(reply) => return Ok((server, reply)),
                         Err(status) => (server, status),
                     },
                     () = tokio::time::sleep_until(wake.into()) => continue,
@@ -156,10 +159,17 @@ impl Client {
     }
 }
 
-/// At random, so that the work of a gateway is spread, with those that failed lately last.
-fn in_order_of_asking(process: &Process, map: &ClusterMap) -> Vec<ServerId> {
-    let mut servers: Vec<_> = map.servers.keys().copied().collect();
-    fastrand::shuffle(&mut servers);
+/// As preferred or at random, with those that failed lately last.
+fn in_order_of_asking(
+    process: &Process,
+    map: &ClusterMap,
+    preferred: Option<Vec<ServerId>>,
+) -> Vec<ServerId> {
+    let mut servers = preferred.unwrap_or_else(|| {
+        let mut servers: Vec<_> = map.servers.keys().copied().collect();
+        fastrand::shuffle(&mut servers);
+        servers
+    });
     let (health, now) = (lock(&process.health), Instant::now());
     servers.sort_by_key(|&server| health.avoids(server, now));
     servers

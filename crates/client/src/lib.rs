@@ -20,6 +20,7 @@ mod buffer;
 mod caching;
 mod client;
 mod control;
+mod convoy;
 mod health;
 mod loader;
 mod options;

@@ -11,6 +11,7 @@ use crate::admission::Admission;
 use crate::buffer::Pool;
 use crate::caching::Caching;
 use crate::control::Control;
+use crate::convoy::Convoy;
 use crate::health::Health;
 use crate::read::{Doors, Lane};
 
@@ -35,6 +36,7 @@ pub struct Process {
     pub caching: Caching,
     pub doors: Doors,
     pub control: Control,
+    pub convoy: Mutex<Convoy>,
 }
 
 impl Default for Process {
@@ -48,6 +50,7 @@ impl Default for Process {
             caching: Caching::default(),
             doors: Doors::default(),
             control: Control::default(),
+            convoy: Mutex::default(),
         }
     }
 }

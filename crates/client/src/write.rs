@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use shoal_graph::{Epoch, Position};
-use shoal_protocol::limits::MAX_WRITE_BYTES;
+use shoal_protocol::limits::{BUSY_HEADER, MAX_WRITE_BYTES};
 use shoal_protocol::{Error, proto};
 
 use crate::control::{Failed, Hedging};
+use crate::process::lock;
 use crate::snapshot::checked_name;
 use crate::{Call, Client};
 
@@ -95,8 +96,11 @@ impl Client {
         };
         // The key makes it safe to send the write through a second server while the first has it.
         let hedging = Hedging::for_bytes(bytes);
-        let reply = self
-            .call(self.deadline(call), hedging, request, async |mut graph, request| {
+        let (process, seen, mut in_convoy) = (self.cluster.process.get(), self.seen(), false);
+        let order =
+            |map: &_| lock(&process.convoy).order(map, seen, bytes).inspect(|_| in_convoy = true);
+        let (gateway, reply) = self
+            .call(self.deadline(call), hedging, order, request, async |mut graph, request| {
                 graph.write(request).await
             })
             .map_err(|Failed { error, in_doubt }| match error {
@@ -107,6 +111,12 @@ impl Client {
                 }
                 _ => error,
             })?;
+        if reply.metadata().contains_key(BUSY_HEADER) {
+            lock(&process.convoy).spread();
+        } else if in_convoy {
+            lock(&process.convoy).acknowledged(seen, gateway);
+        }
+        let reply = reply.into_inner();
         self.advance_to(Epoch(reply.epoch));
         Ok(Ack { epoch: Epoch(reply.epoch), position: Position(reply.position) })
     }
