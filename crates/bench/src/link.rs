@@ -15,7 +15,7 @@ use crate::plan::Phase;
 use crate::{Moment, Plan};
 
 /// Changes whenever a message, a log or the workload does.
-pub(crate) const VERSION: u32 = 1;
+pub(crate) const VERSION: u32 = 2;
 
 const MAX_LINE_BYTES: u64 = 1 << 20;
 

@@ -140,6 +140,7 @@ pub struct Held {
     pub edges: u64,
     pub calls: u64,
     pub bytes_received: u64,
+    pub bytes_sent: u64,
     pub rows_from_cache: u64,
     pub hedges: u64,
 }

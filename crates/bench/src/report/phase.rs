@@ -41,7 +41,9 @@ pub(super) struct PerBatch {
     pub(super) edges: f64,
     /// Of trainers, writers and the servers that were watched.
     pub(super) cpu_s: f64,
+    /// Both ways.
     pub(super) bytes: f64,
+    pub(super) bytes_sent: f64,
     pub(super) calls: f64,
     pub(super) hedges: f64,
     /// The share of rows that came from a cache.
@@ -110,7 +112,8 @@ impl PhaseReport {
                 nodes: mean(|held| held.nodes),
                 edges: mean(|held| held.edges),
                 cpu_s: cores_busy.total() / delivered_per_s,
-                bytes: mean(|held| held.bytes_received),
+                bytes: mean(|held| held.bytes_received + held.bytes_sent),
+                bytes_sent: mean(|held| held.bytes_sent),
                 calls: mean(|held| held.calls),
                 hedges: mean(|held| held.hedges),
                 cache_hits: mean(|held| held.rows_from_cache) / mean(|held| held.nodes),

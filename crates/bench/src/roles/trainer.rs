@@ -217,6 +217,7 @@ fn summarize(batch: &Batch, seed: u64) -> Held {
         edges: batch.edge_index.len() as u64 / 2,
         calls: batch.stats.calls,
         bytes_received: batch.stats.bytes_received,
+        bytes_sent: batch.stats.bytes_sent,
         rows_from_cache: batch.stats.rows_from_cache,
         hedges: batch.stats.hedges,
     }
