@@ -57,7 +57,7 @@ static DOOR: LazyLock<SocketAddr> = LazyLock::new(|| {
     let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     reads.serve(listener.accept().unwrap().0);
     let (graph, epoch, patience) = (GraphId(0), Epoch(1), Duration::ZERO);
-    let read = Read { graph, map_version: 1, epoch, patience, work: Work::Ids, pieces: vec![] };
+    let read = Read { graph, map_version: 1, epoch, patience, work: Work::Ids, pieces: vec![], changes_since: vec![] };
     let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));
     frames::put(&mut bytes, &Request::Read(read), |_| ());
     stream.write_all(&bytes).unwrap();

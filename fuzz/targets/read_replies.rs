@@ -15,8 +15,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             for fanout in [Fanout(5), Fanout(u32::MAX)] {
                 reads::take_drawn(body, fanout, count.into(), &mut counts, &mut handles).ok();
             }
-            reads::take_changes(body, &mut handles).ok();
-            reads::take_handles(&mut body, count.into(), &mut handles).ok();
+            reads::take_changes(body).ok();
+            shoal_protocol::handles::take(&mut body, count.into(), &mut handles).ok();
         }
     }
 });

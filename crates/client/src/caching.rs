@@ -51,6 +51,11 @@ impl Caching {
         Some(cache)
     }
 
+    /// The cache, if it is open and the next request is likely to look in it.
+    pub fn in_use(&self) -> Option<&Cache> {
+        self.cache.get()?.as_deref().filter(|_| self.hit_share.load(Relaxed) >= USELESS)
+    }
+
     pub fn observe(&self, lookups: usize, hits: usize) {
         if lookups >= LARGE_REQUEST {
             let share = (1000 * hits / lookups) as u32;

@@ -7,6 +7,7 @@ pub mod access;
 mod dial;
 mod error;
 pub mod frames;
+pub mod handles;
 pub mod limits;
 mod map;
 pub mod reads;

@@ -15,7 +15,7 @@ use shoal_graph::{Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
 
 use crate::frames::Malformed;
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
-use crate::{ClusterMap, ServerId};
+use crate::{ClusterMap, ServerId, handles};
 
 /// The longest body of a request: a batch's nodes, all of them written ones, with their places.
 pub const MAX_REQUEST_BYTES: usize = 16 * MAX_BATCH_NODES;
@@ -24,15 +24,13 @@ pub const MAX_REPLY_BYTES: usize = 13 * MAX_BATCH_EDGES;
 
 const CHUNK_BYTES: usize = 256 << 10;
 const CHUNK_NODES: usize = 4096;
-/// Stands where an index would, for a node that has none.
-const WRITTEN: u32 = u32::MAX;
 
 /// What a client sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Answered by [`Reply::Map`] alone.
     Map,
-    /// The body is each piece's nodes in turn, as [`put_handles`] writes them.
+    /// The body is each piece's nodes in turn, as [`handles::put_piece`] writes them.
     Read(Read),
 }
 
@@ -51,6 +49,8 @@ pub struct Read {
     pub work: Work,
     /// A partition and a number of nodes. A piece of no nodes asks only whether the epoch is held.
     pub pieces: Vec<(PartitionId, u32)>,
+    /// Pieces that are to begin with [`Reply::Changes`] after some epoch, for the client's cache.
+    pub changes_since: Vec<(PartitionId, Epoch)>,
 }
 
 /// What a call asks for each node, and so what the body of a chunk is.
@@ -75,9 +75,6 @@ pub enum Work {
     /// As [`Work::Rows`], through a [`Door`], with the client's array passed beside the request. Each
     /// piece's nodes are followed by their places in it, and a chunk holds only their ids.
     RowsInPlace,
-    /// The rows written up to the epoch, as [`put_changes`] writes them. In place of nodes a piece
-    /// has one epoch, made by [`since`].
-    Changes,
     /// A stretch of the partition's nodes, written as if drawn from one list with a fanout of `limit`.
     /// A piece has one node, which means nothing.
     Scan {
@@ -102,7 +99,7 @@ impl Work {
             Self::Rows | Self::RowsInPlace => {
                 (CHUNK_BYTES / (size_of::<NodeId>() + row_bytes)).clamp(1, CHUNK_NODES)
             }
-            Self::Locate { .. } | Self::Draw { .. } | Self::Ids | Self::Changes => CHUNK_NODES,
+            Self::Locate { .. } | Self::Draw { .. } | Self::Ids => CHUNK_NODES,
             Self::Scan { .. } | Self::Lists { .. } => CHUNK_NODES,
         }
     }
@@ -124,6 +121,8 @@ pub enum Reply {
     Done(Report),
     /// The token does not give the right to read, and the server closes the connection.
     Unauthorized(String),
+    /// The rows written after the epoch in [`Read::changes_since`], as [`put_changes`] writes them.
+    Changes(PartitionId),
 }
 
 /// Why a server did not finish a piece.
@@ -191,63 +190,21 @@ impl Door {
     }
 }
 
-/// The piece that asks for [`Work::Changes`] after this epoch.
-pub fn since(epoch: Epoch) -> Handle {
-    Handle::written(NodeId(epoch.0 as i64))
-}
-
-/// The epoch in a piece made by [`since`].
-pub fn since_of(piece: Handle) -> Epoch {
-    Epoch(piece.written_id().unwrap_or_default().0 as u64)
-}
-
-/// Appends the nodes whose rows changed, or nothing at all if they are not known.
+/// Appends the nodes of a partition whose rows changed, or nothing at all if they are not known.
 pub fn put_changes(out: &mut Vec<u8>, changed: Option<&[Handle]>) {
     if let Some(changed) = changed {
         out.extend((changed.len() as u32).to_le_bytes());
-        put_handles(out, changed);
+        handles::put(out, changed);
     }
 }
 
-/// Appends what [`put_changes`] wrote, and says whether the changes were known.
-pub fn take_changes(mut body: &[u8], changed: &mut Vec<Handle>) -> Result<bool, Malformed> {
+/// The nodes that [`put_changes`] wrote, if they were known.
+pub fn take_changes(mut body: &[u8]) -> Result<Option<Vec<Handle>>, Malformed> {
     if body.is_empty() {
-        return Ok(false);
+        return Ok(None);
     }
-    let count = u32::from_le_bytes(take_array(&mut body, 1)?[0]);
-    take_handles(&mut body, count as usize, changed).map(|()| true)
-}
-
-/// Appends handles: four bytes for each, then eight more for each written one.
-pub fn put_handles(out: &mut Vec<u8>, handles: &[Handle]) {
-    let start = out.len();
-    out.resize(start + 4 * handles.len(), 0);
-    let mut any_written = false;
-    for (bytes, handle) in out[start..].as_chunks_mut().0.iter_mut().zip(handles) {
-        let index = handle.index().unwrap_or(WRITTEN);
-        any_written |= index == WRITTEN;
-        *bytes = index.to_le_bytes();
-    }
-    if any_written {
-        for handle in handles.iter().filter(|handle| handle.index().is_none()) {
-            out.extend(handle.0.to_le_bytes());
-        }
-    }
-}
-
-/// Takes `count` handles from the front of `body`, and appends them to `out`.
-pub fn take_handles(
-    body: &mut &[u8],
-    count: usize,
-    out: &mut Vec<Handle>,
-) -> Result<(), Malformed> {
-    let start = out.len();
-    out.extend(take_array(body, count)?.iter().map(|i| Handle::imported(u32::from_le_bytes(*i))));
-    for handle in out[start..].iter_mut().filter(|handle| handle.index().is_none()) {
-        let id = u64::from_le_bytes(take_array(body, 1)?[0]);
-        *handle = Handle::written(NodeId(id as i64));
-    }
-    Ok(())
+    let (count, mut changed) = (u32::from_le_bytes(take_array(&mut body, 1)?[0]), Vec::new());
+    handles::take(&mut body, count as usize, &mut changed).map(|()| Some(changed))
 }
 
 /// Appends the draws from a run of lists: how many from each, then all the neighbors.
@@ -257,7 +214,7 @@ pub fn put_drawn(out: &mut Vec<u8>, fanout: Fanout, counts: &[u32], neighbors: &
     } else {
         out.extend(counts.iter().flat_map(|count| count.to_le_bytes()));
     }
-    put_handles(out, neighbors);
+    handles::put(out, neighbors);
 }
 
 /// Reads what [`put_drawn`] wrote for so many lists, and appends it. After an error the vectors may
@@ -276,7 +233,7 @@ pub fn take_drawn(
         counts.extend(take_array(&mut body, lists)?.iter().map(|count| u32::from_le_bytes(*count)));
     }
     let total = counts[start..].iter().map(|&count| count as usize).sum();
-    take_handles(&mut body, total, neighbors)
+    handles::take(&mut body, total, neighbors)
 }
 
 /// Takes `count` items of `N` bytes from the front of `body`.

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use shoal_graph::Owners;
 use shoal_graph::{Epoch, GraphId, Handle, PartitionId};
 use shoal_local::Cluster;
 use shoal_protocol::access::Right;
-use shoal_protocol::frames;
 use shoal_protocol::reads::{self, Request, Work};
+use shoal_protocol::{frames, handles};
 
 use crate::common::*;
 use crate::locked::{Keys, Locked};
@@ -19,10 +20,19 @@ use crate::locked::{Keys, Locked};
 fn openings(graph: GraphId, keys: &Keys) -> [Vec<u8>; 4] {
     let mut reader = frames::greeting(None);
     let (epoch, pieces) = (Epoch(1), vec![(PartitionId(0), 2)]);
-    let read =
-        reads::Read { graph, map_version: 0, epoch, patience: PATIENCE, work: Work::Rows, pieces };
+    let read = reads::Read {
+        graph,
+        map_version: 0,
+        epoch,
+        patience: PATIENCE,
+        work: Work::Rows,
+        pieces,
+        changes_since: vec![(PartitionId(0), epoch)],
+    };
     let nodes = [Handle::imported(0), Handle::imported(3)];
-    frames::put(&mut reader, &Request::Read(read), |body| reads::put_handles(body, &nodes));
+    frames::put(&mut reader, &Request::Read(read), |body| {
+        handles::put_piece(body, Owners::new(3), &nodes)
+    });
 
     let frame = |kind: u8, flags: u8, stream: u8, payload: &[u8]| {
         [&[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream], payload].concat()

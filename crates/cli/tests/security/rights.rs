@@ -131,8 +131,15 @@ fn clients_do_what_their_tokens_allow_and_no_secret_is_logged() {
 fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
     let mut bytes = frames::greeting(token.map(|token| token.parse().unwrap()).as_ref());
     let (graph, epoch, patience, pieces) = (GraphId(0), Epoch(1), PATIENCE, vec![]);
-    let read =
-        reads::Read { graph, map_version: u64::MAX, epoch, patience, work: Work::Ids, pieces };
+    let read = reads::Read {
+        graph,
+        map_version: u64::MAX,
+        epoch,
+        patience,
+        work: Work::Ids,
+        pieces,
+        changes_since: vec![],
+    };
     frames::put(&mut bytes, &Request::Read(read), |_| ());
     stream.write_all(&bytes).unwrap();
     let mut inbox = Inbox::new(0);

@@ -3,13 +3,14 @@
 //! A row comes by the cheapest of three ways. A server on this host writes it in place. Failing
 //! that, the cache may have it. Failing that, it comes over the network.
 
-use shoal_cache::{Cache, Piece, Visit};
+use shoal_cache::{Piece, Visit};
 use shoal_graph::{Handle, NodeId, PartitionId};
 use shoal_memory::Matrix;
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
-use shoal_protocol::reads::{self, Work};
+use shoal_protocol::reads::Work;
 
+use super::news::News;
 use super::pieces::Pieces;
 use super::round::{Chunk, Task};
 use super::session::{Session, Stop};
@@ -22,7 +23,6 @@ use crate::buffer::Writers;
 pub struct Fetcher {
     pieces: Pieces,
     visit: Visit,
-    changed: Vec<Handle>,
 }
 
 impl Fetcher {
@@ -41,14 +41,11 @@ impl Fetcher {
         self.pieces.deal(schema.partitions, (0..).zip(nodes.iter().copied()));
         // A partition whose rows all come from the cache must still be heard from.
         session.touch(&self.pieces.nodes);
-        let map = session.cluster.map.load();
-        let (local, remote): (Vec<_>, Vec<_>) = (0..schema.partitions)
-            .map(PartitionId)
-            .filter(|partition| features && !self.pieces.nodes[partition.index()].is_empty())
-            .partition(|&partition| {
-                map.replicas(partition).iter().any(|&s| process.doors.is_local(s))
-            });
-        let writers = if local.is_empty() { Writers::Client } else { Writers::Servers };
+        let has_rows =
+            |partition: &PartitionId| features && !self.pieces.nodes[partition.index()].is_empty();
+        let remote: Vec<_> = session.remote_partitions().into_iter().filter(has_rows).collect();
+        let any_local = features && self.count(&remote) < nodes.len();
+        let writers = if any_local { Writers::Servers } else { Writers::Client };
         let mut ids = process.buffers.take(nodes.len(), Writers::Client)?;
         let mut x = process.buffers.take(nodes.len() * row_bytes, writers)?;
 
@@ -56,7 +53,7 @@ impl Fetcher {
         let lookups = self.count(&remote);
         let cache = process.caching.for_request(session.cluster, lookups);
         if let Some(cache) = cache {
-            self.hear_changes(session, cache, &remote)?;
+            News { cache, partitions: &remote }.catch_up(session)?;
             cache.begin(&mut self.visit, session.epoch, lookups);
             for &partition in &remote {
                 let nodes = &mut self.pieces.nodes[partition.index()];
@@ -88,36 +85,6 @@ impl Fetcher {
 
     fn count(&self, partitions: &[PartitionId]) -> usize {
         partitions.iter().map(|partition| self.pieces.nodes[partition.index()].len()).sum()
-    }
-
-    /// Brings the cache's news of these partitions up to the epoch, unless another trainer has.
-    fn hear_changes(
-        &mut self,
-        session: &mut Session,
-        cache: &Cache,
-        partitions: &[PartitionId],
-    ) -> Result<(), Stop> {
-        let epoch = session.epoch;
-        let mut pieces = vec![Vec::new(); self.pieces.nodes.len()];
-        for &partition in partitions {
-            match cache.heard_through(partition) {
-                None => cache.start_afresh(partition, epoch),
-                Some(heard) if heard < epoch => pieces[partition.index()].push(reads::since(heard)),
-                Some(_) => {}
-            }
-        }
-        session.round(
-            Task::new(Work::Changes, &pieces),
-            &mut |Chunk { partition, body, .. }| {
-                self.changed.clear();
-                if reads::take_changes(body, &mut self.changed)? {
-                    cache.hear(partition, epoch, &self.changed);
-                } else {
-                    cache.start_afresh(partition, epoch);
-                }
-                Ok(())
-            },
-        )
     }
 }
 

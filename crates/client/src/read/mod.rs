@@ -17,6 +17,7 @@ mod flight;
 mod labels;
 mod link;
 mod listing;
+mod news;
 mod pieces;
 mod plan;
 mod round;

@@ -61,6 +61,13 @@ impl Session<'_> {
         }
     }
 
+    /// The partitions that no server on this host has, in ascending order. Only their rows are cached.
+    pub fn remote_partitions(&self) -> Vec<PartitionId> {
+        let (map, doors) = (self.cluster.map.load(), &self.process.doors);
+        let remote = |&partition: &_| !map.replicas(partition).iter().any(|&s| doors.is_local(s));
+        (0..self.cluster.schema.partitions).map(PartitionId).filter(remote).collect()
+    }
+
     /// Asking may mean taking Python's lock, so it is done only now and then.
     pub fn check_interrupted(&mut self) -> Result<(), Error> {
         if self.last_interruption_check.elapsed() < Deadline::TICK {
@@ -96,7 +103,7 @@ impl Session<'_> {
     /// About what one node's answer costs its server, in bytes sent or their worth in cache misses.
     pub fn answer_bytes(&self, work: Work) -> usize {
         match work {
-            Work::Locate { .. } | Work::Ids | Work::Changes => size_of::<Handle>(),
+            Work::Locate { .. } | Work::Ids => size_of::<Handle>(),
             Work::Draw { fanout, .. } => size_of::<Handle>() * fanout.0.min(64) as usize,
             Work::Scan { limit, .. } | Work::Lists { limit, .. } => {
                 size_of::<Handle>() * limit as usize

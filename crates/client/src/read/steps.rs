@@ -1,13 +1,13 @@
 //! The steps of a request, each a round of calls.
 
 use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId};
-use shoal_protocol::Error;
-
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_IDS};
 use shoal_protocol::reads::{self, Work};
+use shoal_protocol::{Error, handles};
 
 use super::fetch::Fetcher;
 use super::labels::Labels;
+use super::news::News;
 use super::pieces::{Drawn, Draws, Pieces};
 use super::round::{Chunk, Task};
 use super::session::{Session, Stop};
@@ -70,9 +70,13 @@ impl Steps<'_> {
         edges.iter_mut().for_each(Vec::clear);
         let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![given.len()], Vec::new());
         let mut first = 0;
-        for &fanout in fanouts {
+        let partitions = &self.session.remote_partitions();
+        let cache = self.session.process.caching.in_use().filter(|_| features);
+        let news = cache.map(|cache| News { cache, partitions });
+        for (hop, &fanout) in (1..).zip(fanouts) {
+            let news = news.as_ref().filter(|_| hop == fanouts.len());
             let reached = self.scratch.labels.nodes().len();
-            num_sampled_edges.push(self.hop(first, seed, fanout)?);
+            num_sampled_edges.push(self.hop(first, seed, fanout, news)?);
             num_sampled_nodes.push(self.scratch.labels.nodes().len() - reached);
             first = reached;
         }
@@ -130,7 +134,7 @@ impl Steps<'_> {
             Task::new(work, &pieces.nodes),
             &mut |Chunk { partition, nodes, mut body, .. }| {
                 located.clear();
-                reads::take_handles(&mut body, nodes.len(), located)?;
+                handles::take(&mut body, nodes.len(), located)?;
                 for (&place, &node) in pieces.places[partition.index()][nodes].iter().zip(&*located)
                 {
                     given[place as usize] = node;
@@ -170,13 +174,19 @@ impl Steps<'_> {
     }
 
     /// Expands the nodes from label `first` on, and says how many edges that made.
-    fn hop(&mut self, first: usize, seed: u64, fanout: Fanout) -> Result<usize, Stop> {
+    fn hop(
+        &mut self,
+        first: usize,
+        seed: u64,
+        fanout: Fanout,
+        news: Option<&News>,
+    ) -> Result<usize, Stop> {
         let Scratch { pieces, draws, labels, neighbors, edges, .. } = &mut *self.scratch;
         let partitions = self.session.cluster.schema.partitions;
         let frontier = &labels.nodes()[first..];
         pieces.deal(partitions, (0..).zip(frontier.iter().copied()));
         draws.reset(partitions);
-        let task = Task::new(Work::Draw { seed, fanout }, &pieces.nodes);
+        let task = Task { news, ..Task::new(Work::Draw { seed, fanout }, &pieces.nodes) };
         let room = MAX_BATCH_EDGES - edges[0].len();
         let mut total = 0;
         self.session.round(task, &mut |Chunk { partition, nodes, body, .. }| {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId, ReadError, Schema, View};
 use shoal_memory::{Destination, Matrix};
 use shoal_protocol::frames::{self, Malformed};
+use shoal_protocol::handles;
 use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::{self, Read, Refusal, Reply, Report, Work};
 
@@ -82,7 +83,9 @@ impl<'a> Call<'a> {
     }
 
     pub fn answer(mut self, mut body: &[u8], stream: &mut impl Write) -> io::Result<()> {
-        if self.read.pieces.len() > Schema::MAX_PARTITIONS as usize {
+        if self.read.pieces.len().max(self.read.changes_since.len())
+            > Schema::MAX_PARTITIONS as usize
+        {
             return Err(Malformed("too many pieces").into());
         }
         let counted = self.reads.calls.enter();
@@ -92,20 +95,21 @@ impl<'a> Call<'a> {
         if map.version > self.read.map_version {
             frames::put(&mut self.scratch.out, &Reply::Map((*map).clone()), |_| ());
         }
+        let schema = map.schema.filter(|schema| schema.graph == self.read.graph);
         for &(partition, count) in &self.read.pieces {
             self.scratch.nodes.clear();
-            reads::take_handles(&mut body, count as usize, &mut self.scratch.nodes)?;
+            // Without the client's graph there is no telling its nodes, and they will be refused.
+            let place = schema.map_or((PartitionId(0), 1), |schema| (partition, schema.partitions));
+            handles::take_piece(&mut body, place, count as usize, &mut self.scratch.nodes)?;
             self.scratch.places.clear();
             if self.read.work == Work::RowsInPlace {
                 let places = reads::take_array(&mut body, count as usize)?;
                 self.scratch.places.extend(places.iter().map(|place| u32::from_le_bytes(*place)));
             }
-            let refusal = match map.schema {
+            let refusal = match schema {
                 _ if overloaded => Some(Refusal::Overloaded),
-                Some(schema) if schema.graph == self.read.graph => {
-                    self.piece(partition, schema.row_bytes(), stream)?.err()
-                }
-                Some(_) => Some(Refusal::OtherGraph),
+                Some(schema) => self.piece(partition, schema.row_bytes(), stream)?.err(),
+                None if map.schema.is_some() => Some(Refusal::OtherGraph),
                 None => Some(Refusal::NotServing),
             };
             if let Some(refusal) = refusal {
@@ -113,8 +117,7 @@ impl<'a> Call<'a> {
                 frames::put(&mut self.scratch.out, &Reply::Refused(partition, refusal), |_| ());
             }
         }
-        let ours = map.schema.is_some_and(|schema| schema.graph == self.read.graph);
-        let report = self.report(ours, counted.others);
+        let report = self.report(schema.is_some(), counted.others);
         frames::put(&mut self.scratch.out, &Reply::Done(report), |_| ());
         METERS.read(self.began.elapsed());
         flush(&mut self.scratch.out, stream)
@@ -141,6 +144,11 @@ impl<'a> Call<'a> {
             &self.array.map_or(Matrix::new(&mut [], row_bytes), |array| array.matrix(row_bytes));
         if places.iter().any(|&place| place as usize >= matrix.rows()) {
             return Err(Malformed("a place outside the array").into());
+        }
+        if let Some(&(_, since)) = self.read.changes_since.iter().find(|one| one.0 == partition) {
+            frames::put(out, &Reply::Changes(partition), |out| {
+                answer.put_changes(&view, since, out)
+            });
         }
         let mut places = places.chunks(work.chunk_nodes(row_bytes));
         for chunk in nodes.chunks(work.chunk_nodes(row_bytes)) {
@@ -187,6 +195,17 @@ impl<'a> Call<'a> {
 }
 
 impl Answer {
+    fn put_changes(&mut self, view: &View, since: Epoch, out: &mut Vec<u8>) {
+        let Self { handles, changes, .. } = self;
+        changes.clear();
+        let known = view.changed_since(since, MAX_CHANGES, changes);
+        handles.clear();
+        handles.extend(changes.iter().map(|change| change.0));
+        handles.sort_unstable();
+        handles.dedup();
+        reads::put_changes(out, known.then_some(handles));
+    }
+
     /// Appends the body of the chunk for these nodes.
     fn put(
         &mut self,
@@ -195,7 +214,7 @@ impl Answer {
         Chunk { nodes, places, matrix }: Chunk,
         out: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        let Self { ids, located, counts, handles, changes } = self;
+        let Self { ids, located, counts, handles, .. } = self;
         ids.clear();
         handles.clear();
         match work {
@@ -205,7 +224,7 @@ impl Answer {
                 view.locate(ids, located)?;
                 // Whether a written node exists depends on the epoch, which is not yet chosen.
                 handles.extend(located.iter().zip(nodes).map(|(found, id)| found.unwrap_or(*id)));
-                reads::put_handles(out, handles);
+                handles::put(out, handles);
             }
             Work::Draw { seed, fanout } => {
                 counts.clear();
@@ -241,14 +260,6 @@ impl Answer {
                     counts.push((handles.len() - before) as u32);
                 }
                 reads::put_drawn(out, Fanout(limit), counts, handles);
-            }
-            Work::Changes => {
-                changes.clear();
-                let known = view.changed_since(reads::since_of(nodes[0]), MAX_CHANGES, changes);
-                handles.extend(changes.iter().map(|change| change.0));
-                handles.sort_unstable();
-                handles.dedup();
-                reads::put_changes(out, known.then_some(handles));
             }
         }
         Ok(())

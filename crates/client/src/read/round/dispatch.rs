@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Instant;
 
 use shoal_graph::PartitionId;
-use shoal_protocol::reads::{self, Read, Request, Work};
-use shoal_protocol::{Error, ServerId};
+use shoal_protocol::reads::{Read, Request, Work};
+use shoal_protocol::{Error, ServerId, handles};
 use zerocopy::IntoBytes;
 
 use super::{MAP_CHECK_EVERY, RETRY_AFTER, Round};
@@ -114,18 +114,21 @@ impl Round<'_, '_> {
         let in_place =
             self.task.in_place.filter(|(file, _)| !planned.pieces.is_empty() && link.attach(*file));
         let work = if in_place.is_some() { Work::RowsInPlace } else { self.task.work };
+        let (epoch, owners) = (self.session.epoch, self.session.cluster.schema.owners());
+        let unheard = |&partition| Some((partition, self.task.news?.unheard(partition, epoch)?));
         let read = Read {
             graph: self.session.cluster.schema.graph,
             map_version: self.map.version,
-            epoch: self.session.epoch,
+            epoch,
             patience: self.session.deadline.left(),
             work,
             pieces: asks.iter().map(|ask| (ask.partition, (ask.end - ask.first) as u32)).collect(),
+            changes_since: planned.pieces.iter().filter_map(unheard).collect(),
         };
         let bytes = link.queue(&Request::Read(read), |body| {
             for ask in &asks {
                 let (partition, nodes) = (ask.partition.index(), ask.first..ask.end);
-                reads::put_handles(body, &self.task.pieces[partition][nodes.clone()]);
+                handles::put_piece(body, owners, &self.task.pieces[partition][nodes.clone()]);
                 if let Some((_, places)) = in_place {
                     body.extend_from_slice(places[partition][nodes].as_bytes());
                 }

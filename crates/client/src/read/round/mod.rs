@@ -20,7 +20,7 @@ use shoal_protocol::{ClusterMap, Error, ServerId};
 
 use super::flight::{Ask, Flight};
 use super::link::{self, Link};
-
+use super::news::News;
 use super::session::{Session, Stop};
 use crate::options::Deadline;
 use crate::process::lock;
@@ -60,11 +60,13 @@ pub struct Task<'a> {
     pub probe: Option<PartitionId>,
     /// The array that a server on this host may write rows into, and the pieces' places in it.
     pub in_place: Option<(BorrowedFd<'a>, &'a [Vec<u32>])>,
+    /// Told which rows have changed, in each partition that has a piece.
+    pub news: Option<&'a News<'a>>,
 }
 
 impl<'a> Task<'a> {
     pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
-        Self { work, pieces, confirm: false, probe: None, in_place: None }
+        Self { work, pieces, confirm: false, probe: None, in_place: None, news: None }
     }
 }
 
@@ -227,6 +229,11 @@ impl<'r, 's> Round<'r, 's> {
                     Reply::Chunk(partition) => self.chunk(find(asks, partition)?, *work, body)?,
                     Reply::Refused(partition, why) => {
                         self.refused(*server, find(asks, partition)?, why)?;
+                    }
+                    Reply::Changes(partition) => {
+                        let news =
+                            self.task.news.ok_or(Malformed("news that was not asked for"))?;
+                        news.hear(find(asks, partition)?.partition, self.session.epoch, body)?;
                     }
                     Reply::Map(map) => {
                         self.session.cluster.offer_map(map);

@@ -1,0 +1,53 @@
+//! Telling the cache which rows have changed.
+//!
+//! The news rides on the calls of a batch's last hop, which reach nearly every partition. Only what
+//! is still missing after that takes a round of its own.
+
+use shoal_cache::Cache;
+use shoal_graph::{Epoch, Handle, PartitionId};
+use shoal_protocol::frames::Malformed;
+use shoal_protocol::reads::{self, Work};
+
+use super::round::Task;
+use super::session::{Session, Stop};
+
+/// A cache, and the partitions whose rows a request will look for in it.
+pub struct News<'a> {
+    pub cache: &'a Cache,
+    /// In ascending order.
+    pub partitions: &'a [PartitionId],
+}
+
+impl News<'_> {
+    /// The epoch after which the cache needs a partition's news to answer for `epoch`, if it needs any.
+    pub fn unheard(&self, partition: PartitionId, epoch: Epoch) -> Option<Epoch> {
+        self.partitions.binary_search(&partition).ok()?;
+        let heard = self.cache.heard_through(partition);
+        if heard.is_none() {
+            self.cache.start_afresh(partition, epoch);
+        }
+        heard.filter(|&heard| heard < epoch)
+    }
+
+    /// Takes a server's answer to [`News::unheard`].
+    pub fn hear(&self, partition: PartitionId, epoch: Epoch, body: &[u8]) -> Result<(), Malformed> {
+        match reads::take_changes(body)? {
+            Some(changed) => self.cache.hear(partition, epoch, &changed),
+            None => self.cache.start_afresh(partition, epoch),
+        }
+        Ok(())
+    }
+
+    /// Asks for whatever news is still missing, beside the least work that there is.
+    pub fn catch_up(&self, session: &mut Session) -> Result<(), Stop> {
+        let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
+        for &partition in self.partitions {
+            if self.unheard(partition, session.epoch).is_some() {
+                pieces[partition.index()].push(Handle::imported(0));
+            }
+        }
+        let task =
+            Task { news: Some(self), ..Task::new(Work::Locate { or_newer: false }, &pieces) };
+        session.round(task, &mut |_| Ok(()))
+    }
+}

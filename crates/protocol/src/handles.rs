@@ -1,0 +1,141 @@
+//! Handles, as the bodies of [reads](crate::reads) carry them.
+//!
+//! Each becomes a number: zero for a written node, and otherwise one more than its index or, among the
+//! nodes of one partition, than its row. Every 128 numbers are packed in as many bits as the largest
+//! needs, after a byte that says how many. The last few take four bytes each, and the ids of the
+//! written nodes follow.
+
+use bitpacking::{BitPacker, BitPacker4x};
+use shoal_graph::{Handle, NodeId, Owners, PartitionId};
+
+use crate::frames::Malformed;
+use crate::limits::MAX_BATCH_EDGES;
+use crate::reads::take_array;
+
+const BLOCK: usize = BitPacker4x::BLOCK_LEN;
+/// No block is narrower, so that a short body cannot ask for much memory or work.
+const LEAST_BITS: u8 = 8;
+
+/// Appends any handles.
+pub fn put(out: &mut Vec<u8>, handles: &[Handle]) {
+    put_numbers(out, handles, |index| index);
+}
+
+/// Takes `count` handles from the front of `body`, and appends them to `out`.
+pub fn take(body: &mut &[u8], count: usize, out: &mut Vec<Handle>) -> Result<(), Malformed> {
+    take_numbers(body, count, out, 1, 0)
+}
+
+/// Appends the handles of nodes that are all in one partition.
+pub fn put_piece(out: &mut Vec<u8>, owners: Owners, handles: &[Handle]) {
+    put_numbers(out, handles, |index| owners.split(index).1);
+}
+
+/// As [`take`], for what [`put_piece`] wrote in a graph of so many `partitions`.
+pub fn take_piece(
+    body: &mut &[u8],
+    (partition, partitions): (PartitionId, u32),
+    count: usize,
+    out: &mut Vec<Handle>,
+) -> Result<(), Malformed> {
+    take_numbers(body, count, out, partitions, partition.0)
+}
+
+fn put_numbers(out: &mut Vec<u8>, handles: &[Handle], shorten: impl Fn(u32) -> u32) {
+    let number = |handle: &Handle| handle.index().map_or(0, |index| shorten(index) + 1);
+    let (packer, (blocks, rest)) = (BitPacker4x::new(), handles.as_chunks::<BLOCK>());
+    let mut packed = [0; size_of::<u32>() * BLOCK];
+    for block in blocks {
+        let numbers: [u32; BLOCK] = std::array::from_fn(|at| number(&block[at]));
+        let bits = packer.num_bits(&numbers).max(LEAST_BITS);
+        let bytes = packer.compress(&numbers, &mut packed, bits);
+        out.push(bits);
+        out.extend_from_slice(&packed[..bytes]);
+    }
+    out.extend(rest.iter().flat_map(|handle| number(handle).to_le_bytes()));
+    for handle in handles.iter().filter(|handle| handle.index().is_none()) {
+        out.extend(handle.0.to_le_bytes());
+    }
+}
+
+/// The number one stands for the index `first`, and each after it for one `step` further.
+fn take_numbers(
+    body: &mut &[u8],
+    count: usize,
+    out: &mut Vec<Handle>,
+    step: u32,
+    first: u32,
+) -> Result<(), Malformed> {
+    if count > MAX_BATCH_EDGES {
+        return Err(Malformed("too many nodes"));
+    }
+    // Zero wraps around to what is no index.
+    let handle = |number: u32| {
+        Handle(u64::from(number.wrapping_sub(1)) * u64::from(step) + u64::from(first))
+    };
+    let (start, packer, mut numbers) = (out.len(), BitPacker4x::new(), [0; BLOCK]);
+    for _ in 0..count / BLOCK {
+        let [bits] = take_array(body, 1)?[0];
+        if !(LEAST_BITS..=u32::BITS as u8).contains(&bits) {
+            return Err(Malformed("a block of an impossible width"));
+        }
+        let packed = take_array::<{ BLOCK / 8 }>(body, bits.into())?;
+        packer.decompress(packed.as_flattened(), &mut numbers, bits);
+        out.extend(numbers.iter().map(|&number| handle(number)));
+    }
+    let rest = take_array(body, count % BLOCK)?;
+    out.extend(rest.iter().map(|number| handle(u32::from_le_bytes(*number))));
+    for handle in out[start..].iter_mut().filter(|handle| handle.index().is_none()) {
+        *handle = Handle::written(NodeId(i64::from_le_bytes(take_array(body, 1)?[0])));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Up to three blocks and a bit, of any width, with a few written nodes.
+    fn handles() -> impl Strategy<Value = Vec<Handle>> {
+        (0..32u32).prop_flat_map(|shift| {
+            let index = prop_oneof![0..=Handle::MAX_INDEX, Just(0), Just(Handle::MAX_INDEX)];
+            let imported = index.prop_map(move |index| Handle::imported(index >> shift));
+            let written = (0..=i64::MAX).prop_map(|id| Handle::written(NodeId(id)));
+            prop::collection::vec(prop_oneof![20 => imported, 1 => written], 0..400)
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn handles_come_back_and_no_shorter_body_passes(handles in handles(), cut in 1..600usize) {
+            let (mut bytes, mut back) = (Vec::new(), Vec::new());
+            put(&mut bytes, &handles);
+            let mut body = &bytes[..];
+            take(&mut body, handles.len(), &mut back)?;
+            prop_assert_eq!((&back, body.len()), (&handles, 0));
+            if let Some(kept) = bytes.len().checked_sub(cut) {
+                prop_assert!(take(&mut &bytes[..kept], handles.len(), &mut back).is_err());
+            }
+        }
+
+        #[test]
+        fn a_piece_comes_back(mut handles in handles(), partitions in 1..5u32) {
+            let (owners, mut bytes, mut back) = (Owners::new(partitions), Vec::new(), Vec::new());
+            let partition = handles.first().map_or(PartitionId(0), |&node| owners.of(node));
+            handles.retain(|&node| owners.of(node) == partition);
+            put_piece(&mut bytes, owners, &handles);
+            take_piece(&mut &bytes[..], (partition, partitions), handles.len(), &mut back)?;
+            prop_assert_eq!(back, handles);
+        }
+    }
+
+    #[test]
+    fn a_row_of_a_partition_of_a_million_takes_twenty_bits() {
+        let handles: Vec<_> = (0..1280).map(|at| Handle::imported(64 * (999_999 - at))).collect();
+        let mut bytes = Vec::new();
+        put_piece(&mut bytes, Owners::new(64), &handles);
+        assert_eq!(bytes.len(), 1280 * 20 / 8 + 10);
+    }
+}
