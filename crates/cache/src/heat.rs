@@ -46,6 +46,12 @@ impl Score {
         }
     }
 
+    /// The same for a node that a write created, of which nothing else is known.
+    #[inline]
+    pub fn of_written(sightings: u16) -> Self {
+        Self(sightings.saturating_sub(1) * 3 * Self::ONE_READ / 2)
+    }
+
     /// After a period with so many hits, in which its class was read at the rate `expected`.
     pub fn aged(self, hits: u16, expected: Self) -> Self {
         Self(((12 * self.0 + 3 * hits * Self::ONE_READ + expected.0 + 8) / 16).min(Self::MAX))

@@ -10,8 +10,7 @@
 //! needs no lock, and may be told twice. A process killed or frozen in the middle of a write costs
 //! the others the four rows of one set.
 //!
-//! **What is kept** is whatever is expected to be read most often: see [`heat`]. Nodes that writes
-//! created are never kept.
+//! **What is kept** is whatever is expected to be read most often: see [`heat`].
 
 mod heat;
 mod set;
@@ -29,11 +28,14 @@ use self::heat::{Heat, Score};
 use self::set::{Entry, SET_WORDS, Set, WAYS};
 
 /// Part of a shared cache's name, so that releases which lay it out differently keep apart.
-const LAYOUT_VERSION: u64 = 1;
+const LAYOUT_VERSION: u64 = 2;
 /// How many nodes ahead sets and rows are prefetched.
 const AHEAD: usize = 12;
 /// A reader this many epochs behind a cached row is on a snapshot, and may put its own in its place.
 const FAR_BEHIND: u64 = 256;
+
+/// The bit of a tag that says that a write created the node.
+const WRITTEN: u32 = 1;
 
 /// A cache of one graph's rows.
 pub struct Cache {
@@ -64,14 +66,14 @@ pub struct Visit {
 }
 
 struct Hit {
-    index: u32,
+    node: Handle,
     place: u32,
     slot: u32,
     version: u64,
 }
 
 struct Wanted {
-    index: u32,
+    node: Handle,
     place: u32,
     score: Score,
 }
@@ -131,10 +133,8 @@ impl Cache {
         let words = self.words();
         for (at, node) in changed.iter().enumerate() {
             self.prefetch_set(&words, changed.get(at + AHEAD));
-            if let Some(index) = node.index() {
-                let (tag, set) = self.split(index);
-                Set(&words.sets[set]).close(tag, epoch);
-            }
+            let (tag, set) = self.split(*node);
+            Set(&words.sets[set]).close(tag, epoch);
         }
         words.spans[partition.index()][1].fetch_max(epoch.0, SeqCst);
     }
@@ -156,8 +156,10 @@ impl Cache {
             words.heat.advance(lookups).map(|turn| (turn % u64::from(self.sets.get())) as u32)
         {
             Set(&words.sets[set as usize]).age(|tag| {
-                let (partition, row) =
-                    self.owners.split(tag.wrapping_mul(self.sets.get()).wrapping_add(set));
+                if tag & WRITTEN != 0 {
+                    return Score::default();
+                }
+                let (partition, row) = self.owners.split((tag >> 1) * self.sets.get() + set);
                 words.heat.expected(partition, heat::class(row))
             });
         }
@@ -182,28 +184,30 @@ impl Cache {
         for at in 0..nodes.len() {
             self.prefetch_set(&words, nodes.get(at + 2 * AHEAD));
             let (node, place) = (nodes[at], places[at]);
-            if let Some(index) = node.index() {
-                let (tag, number) = self.split(index);
-                let set = Set(&words.sets[number]);
-                let version = set.version();
-                match set.find(tag) {
-                    Some((way, entry)) => {
-                        set.count_hit(way);
-                        if let Some(version) = version.filter(|_| answers(entry)) {
-                            let slot = (number * WAYS + way) as u32;
-                            visit.hits.push(Hit { index, place, slot, version });
-                            continue;
-                        }
-                        if !(epoch.0..epoch.0 + FAR_BEHIND).contains(&entry.epoch().0) {
-                            visit.wanted.push(Wanted { index, place, score: Score::default() });
-                        }
+            let (tag, number) = self.split(node);
+            let set = Set(&words.sets[number]);
+            let version = set.version();
+            match set.find(tag) {
+                Some((way, entry)) => {
+                    set.count_hit(way);
+                    if let Some(version) = version.filter(|_| answers(entry)) {
+                        let slot = (number * WAYS + way) as u32;
+                        visit.hits.push(Hit { node, place, slot, version });
+                        continue;
                     }
-                    None => {
-                        let usual = expected[heat::class(self.owners.split(index).1)];
-                        let score = usual.given_sightings(set.count_miss(tag));
-                        if set.victim(score).is_some() {
-                            visit.wanted.push(Wanted { index, place, score });
-                        }
+                    if !(epoch.0..epoch.0 + FAR_BEHIND).contains(&entry.epoch().0) {
+                        visit.wanted.push(Wanted { node, place, score: Score::default() });
+                    }
+                }
+                None => {
+                    let sightings = set.count_miss(tag);
+                    let score = match node.index() {
+                        Some(index) => expected[heat::class(self.owners.split(index).1)]
+                            .given_sightings(sightings),
+                        None => Score::of_written(sightings),
+                    };
+                    if set.victim(score).is_some() {
+                        visit.wanted.push(Wanted { node, place, score });
                     }
                 }
             }
@@ -223,8 +227,9 @@ impl Cache {
             let (slot, place) = (hit.slot as usize, hit.place as usize);
             ids[place] = words.ids[slot].load(SeqCst) as i64;
             x.put_from(place, &rows, slot);
-            if !Set(&words.sets[slot / WAYS]).is_still(hit.version) {
-                nodes.push(Handle::imported(hit.index));
+            let same = hit.node.written_id().is_none_or(|id| id.0 == ids[place]);
+            if !(same && Set(&words.sets[slot / WAYS]).is_still(hit.version)) {
+                nodes.push(hit.node);
                 places.push(hit.place);
             }
         }
@@ -237,10 +242,10 @@ impl Cache {
         let (words, rows) = (self.words(), self.segment.matrix(self.row_bytes));
         for (at, wanted) in visit.wanted.iter().enumerate() {
             if let Some(ahead) = visit.wanted.get(at + AHEAD) {
-                self.prefetch_set(&words, Some(&Handle::imported(ahead.index)));
+                self.prefetch_set(&words, Some(&ahead.node));
                 x.prefetch(ahead.place as usize);
             }
-            let (tag, number) = self.split(wanted.index);
+            let (tag, number) = self.split(wanted.node);
             let Some(entry) = Entry::new(tag, visit.epoch) else { continue };
             Set(&words.sets[number]).put(entry, wanted.score, |way| {
                 let (slot, place) = (number * WAYS + way, wanted.place as usize);
@@ -251,18 +256,22 @@ impl Cache {
         }
     }
 
-    /// An index's tag and set. Rows are numbered hottest first, so taking the remainder deals the hot
-    /// ones out more evenly than any hash would.
+    /// A node's tag and set. Rows are numbered hottest first, so taking the remainder deals the hot
+    /// ones out more evenly than any hash would. Written nodes may share both, and differ in their ids.
     #[inline]
-    fn split(&self, index: u32) -> (u32, usize) {
+    fn split(&self, node: Handle) -> (u32, usize) {
+        let Some(index) = node.index() else {
+            let hash = mix(node.0);
+            return ((hash >> 41) as u32 | WRITTEN, (hash as u32 % self.sets) as usize);
+        };
         let (tag, set) = StrengthReducedU32::div_rem(index, self.sets);
-        (tag, set as usize)
+        (tag.saturating_mul(2), set as usize)
     }
 
     #[inline]
     fn prefetch_set(&self, words: &Words, node: Option<&Handle>) {
         if let Some(node) = node {
-            prefetch_index(words.sets, self.split(node.0 as u32).1);
+            prefetch_index(words.sets, self.split(*node).1);
         }
     }
 

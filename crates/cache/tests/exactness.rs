@@ -3,11 +3,13 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use shoal_cache::{Cache, Piece, Visit};
-use shoal_graph::{Dtype, Epoch, GraphId, Handle, PartitionId, Repeats, Schema};
+use shoal_graph::{Dtype, Epoch, GraphId, Handle, NodeId, PartitionId, Repeats, Schema};
 use shoal_memory::Matrix;
 
 const ONLY: PartitionId = PartitionId(0);
 const ROW_BYTES: usize = 64;
+/// Writes created the nodes from this one on.
+const WRITTEN: u32 = 1 << 31;
 
 fn open(graph: u64, bytes: usize, shared: bool) -> Cache {
     let (graph, dtype, repeats) = (GraphId(graph), Dtype::Float32, Repeats::Keep);
@@ -17,16 +19,22 @@ fn open(graph: u64, bytes: usize, shared: bool) -> Cache {
 
 /// A graph in which node `n` is rewritten at every multiple of `n + 1`.
 fn row(node: u32, epoch: u64) -> Vec<u8> {
-    let version = epoch - epoch % u64::from(node + 1);
+    let version = epoch - epoch % u64::from(node % WRITTEN + 1);
     (version << 32 | u64::from(node)).to_le_bytes().repeat(ROW_BYTES / 8)
+}
+
+fn handle(node: u32) -> Handle {
+    if node < WRITTEN { Handle::imported(node) } else { Handle::written(NodeId(node.into())) }
 }
 
 fn catch_up(cache: &Cache, nodes: u32, epoch: u64) {
     match cache.heard_through(ONLY) {
         None => cache.start_afresh(ONLY, Epoch(epoch)),
         Some(Epoch(since)) if since < epoch => {
-            let changed = (0..nodes).filter(|&node| row(node, since) != row(node, epoch));
-            cache.hear(ONLY, Epoch(epoch), &changed.map(Handle::imported).collect::<Vec<_>>());
+            let changed = (0..nodes)
+                .chain(WRITTEN..WRITTEN + nodes)
+                .filter(|&node| row(node, since) != row(node, epoch));
+            cache.hear(ONLY, Epoch(epoch), &changed.map(handle).collect::<Vec<_>>());
         }
         Some(_) => {}
     }
@@ -35,7 +43,7 @@ fn catch_up(cache: &Cache, nodes: u32, epoch: u64) {
 /// Reads as a client does, checks every row served, and says how many there were.
 fn read(cache: &Cache, wanted: &[u32], epoch: u64, while_fetching: impl FnOnce()) -> usize {
     let (mut ids, mut x) = (vec![-1; wanted.len()], vec![0; wanted.len() * ROW_BYTES]);
-    let mut nodes: Vec<_> = wanted.iter().copied().map(Handle::imported).collect();
+    let mut nodes: Vec<_> = wanted.iter().copied().map(handle).collect();
     let mut places: Vec<_> = (0..wanted.len() as u32).collect();
     let (mut visit, matrix) = (Visit::default(), Matrix::new(&mut x, ROW_BYTES));
     cache.begin(&mut visit, Epoch(epoch), wanted.len());
@@ -43,7 +51,7 @@ fn read(cache: &Cache, wanted: &[u32], epoch: u64, while_fetching: impl FnOnce()
     cache.serve(&mut visit, piece, &mut ids, &matrix);
     while_fetching();
     for (node, &place) in nodes.iter().zip(&places) {
-        ids[place as usize] = node.0 as i64;
+        ids[place as usize] = i64::from(node.0 as u32);
         matrix.put(place as usize, &row(node.0 as u32, epoch));
     }
     cache.keep(&visit, &ids, &matrix);
@@ -84,6 +92,23 @@ fn news_not_heard_is_a_miss() {
 }
 
 #[test]
+fn a_written_node_is_never_taken_for_another_with_the_same_hash() {
+    let cache = open(5, 1700, false);
+    assert_eq!(cache.capacity(), 4);
+    let kept = [1, 2, 3, 4].map(|n| WRITTEN + n);
+    read(&cache, &kept, 1, || ());
+    assert_eq!(read(&cache, &kept, 1, || ()), 4);
+    // Of so many, several have the tag of one of those four.
+    const OTHERS: usize = 1 << 23;
+    let mut nodes: Vec<_> = (0..OTHERS as u32).map(|n| handle(WRITTEN + 5 + n)).collect();
+    let piece = Piece { partition: ONLY, nodes: &mut nodes, places: &mut vec![0; OTHERS] };
+    let (mut visit, mut x) = (Visit::default(), [0; ROW_BYTES]);
+    cache.begin(&mut visit, Epoch(1), OTHERS);
+    cache.serve(&mut visit, piece, &mut [0], &Matrix::new(&mut x, ROW_BYTES));
+    assert_eq!(nodes.len(), OTHERS);
+}
+
+#[test]
 fn a_cache_is_shared_by_graph_and_dies_with_its_last_user() {
     let graph = fastrand::u64(..);
     let first = open(graph, 1 << 20, true);
@@ -103,7 +128,8 @@ fn many_trainers_fighting_over_a_tiny_cache_get_exact_rows() {
         let (cache, mut random) = (open(graph, 4 << 10, true), fastrand::Rng::with_seed(seed));
         let step = |_| {
             let epoch = newest.fetch_add(u64::from(random.u8(..8) == 0), SeqCst) - random.u64(..3);
-            let wanted: Vec<_> = (0..20).map(|_| random.u32(..NODES)).collect();
+            let wanted: Vec<_> =
+                (0..20).map(|n| random.u32(..NODES / 2) + n % 2 * WRITTEN).collect();
             catch_up(&cache, NODES, epoch);
             read(&cache, &wanted, epoch, || ())
         };
@@ -119,11 +145,12 @@ fn many_trainers_fighting_over_a_tiny_cache_get_exact_rows() {
 #[test]
 fn it_follows_a_change_to_hot_rows_that_no_class_gives_away() {
     let (cache, mut random) = (open(4, 200 << 10, false), fastrand::Rng::with_seed(1));
-    for _ in 0..2 {
-        let hot: Vec<_> = (0..cache.capacity() / 4).map(|_| random.u32(..1_000_000)).collect();
+    for first in [0, 0, WRITTEN, WRITTEN] {
+        let mut any = || first + random.u32(..1_000_000);
+        let hot: Vec<_> = (0..cache.capacity() / 4).map(|_| any()).collect();
         let mut hits = 0;
         for _ in 0..100 {
-            let cold = std::iter::repeat_with(|| random.u32(..1_000_000)).take(2 * hot.len());
+            let cold = std::iter::repeat_with(&mut any).take(2 * hot.len());
             hits = read(&cache, &cold.chain(hot.clone()).collect::<Vec<_>>(), 1, || ());
         }
         assert!(hits > hot.len() * 9 / 10, "{hits} hits among {} hot rows", hot.len());

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::thread;
 
+use shoal_check::record::Contents;
 use shoal_client::{Options, Sample};
 
 use crate::common::*;
@@ -39,4 +40,19 @@ fn batches_read_among_writes_are_exact_with_and_without_a_cache() {
     batches.iter().for_each(|batch| assert_exact(&oracle, &sample(batch.seed), batch));
     let epochs: BTreeSet<_> = batches.iter().map(|batch| batch.epoch).collect();
     assert!(epochs.len() > 2, "the reads did not fall among the writes");
+}
+
+#[test]
+fn the_row_of_a_written_node_is_cached_until_it_is_rewritten() {
+    let service = Service::start(3);
+    let client = service.client_with(Options { same_host: false, ..Options::default() });
+    let sample = Sample { seeds: &[7], fanouts: &[1], seed: 1, features: true };
+    for version in 1..=3 {
+        service.write(&client, Contents { src: vec![], dst: vec![], ids: vec![7], version });
+        for hits in [0, 1] {
+            let batch = client.sample(&sample, &CALL).unwrap();
+            assert_exact(&service.oracle(), &sample, &batch);
+            assert_eq!(batch.stats.rows_from_cache, hits);
+        }
+    }
 }

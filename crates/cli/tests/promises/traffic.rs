@@ -29,6 +29,20 @@ fn a_hop_makes_at_most_one_call_to_each_server() {
 }
 
 #[test]
+fn news_for_the_cache_takes_no_call_of_its_own() {
+    let service = Service::holding(payments(), 1, 8, &[]);
+    let client = service.client_with(Options { cache_bytes: Some(1 << 20), ..over_sockets() });
+    let sample =
+        Sample { seeds: &service.graph.ids[..100], fanouts: &[3, 3], seed: 1, features: true };
+    client.sample(&sample, &CALL).unwrap();
+    service.write(&client, service.nth_write(0));
+    let batch = client.sample(&sample, &CALL).unwrap();
+    assert_exact(&service.oracle(), &sample, &batch);
+    assert!(batch.stats.rows_from_cache > 0);
+    assert_eq!(batch.stats.calls, 4, "the seeds, two hops and the rows");
+}
+
+#[test]
 fn a_draw_from_a_long_list_moves_only_what_was_drawn() {
     const DEGREE: i64 = 100_000;
     let (src, dst) = (1..=DEGREE).map(|leaf| (leaf, 0)).unzip();
