@@ -178,8 +178,10 @@ impl<'a> Cast<'a> {
             );
             let phase = Phase { kind, begins, measured_from, ends: measured_from + length, rate };
             let (batches, steps) = self.follow(&phase, log.began_unix)?;
+            let delivered_per_s = batches as f64 / phase.seconds();
+            eprintln!("{kind}: {delivered_per_s:.1} batches/s, not yet checked");
             if kind == PhaseKind::Throughput {
-                throughput = Some(batches as f64 / phase.seconds());
+                throughput = Some(delivered_per_s);
             }
             log.phases.push(phase);
             log.steps.push(steps);

@@ -113,6 +113,9 @@ enum Role {
         /// Write each run's figures to DIR/LABEL.json, and each batch's times to DIR/LABEL.csv.
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
+        /// Check nothing, for a first look. A run that has not been checked has no number.
+        #[arg(long)]
+        unchecked: bool,
     },
     /// Send bytes to `tcp-pull`, until stopped.
     TcpSource {
@@ -152,7 +155,10 @@ pub fn run(mut args: Args) -> Result<()> {
         Some(Role::Check { logs, share }) => {
             shoal_bench::check(&mut Run::read_all(&logs)?, share, &logs)
         }
-        Some(Role::Report { logs, out }) => report(&logs, out.as_deref()),
+        Some(Role::Report { logs, out, unchecked }) => {
+            let runs = if unchecked { Run::read_all(&logs)? } else { checked(&logs)? };
+            report(&runs, out.as_deref())
+        }
         Some(Role::TcpSource { listen: address }) => tcp::source(&listen(&address)?),
         Some(Role::TcpPull { from, batch_bytes, duration }) => {
             let bytes_per_s = tcp::pull(&from, batch_bytes, duration.into())?;
@@ -202,9 +208,9 @@ fn run_here(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn report(logs: &Path, out: Option<&Path>) -> Result<()> {
-    let (runs, mut flawed) = (checked(logs)?, Vec::new());
-    for run in &runs {
+fn report(runs: &[Run], out: Option<&Path>) -> Result<()> {
+    let mut flawed = Vec::new();
+    for run in runs {
         let (label, report) = (run.plan().label.as_str(), Report::new(run));
         println!("\n{report}");
         if let Some(dir) = out {
