@@ -12,6 +12,7 @@ mod import;
 mod ingest;
 mod keys;
 mod logging;
+mod plan;
 mod serve;
 mod server;
 mod status;
@@ -54,6 +55,8 @@ enum Command {
     Generate(generate::Args),
     /// Measure the reference workload, and check every batch.
     Bench(Box<bench::Args>),
+    /// Estimate what a cluster would need and deliver.
+    Plan(plan::Args),
     /// Show how a cluster is doing, and what to do about a problem.
     Status(status::Args),
     /// Add, drain, replace or remove a server.
@@ -74,6 +77,7 @@ impl Command {
             Self::Keys(args) => keys::run(args),
             Self::Generate(args) => generate::run(args),
             Self::Bench(args) => bench::run(*args),
+            Self::Plan(args) => plan::run(args),
             Self::Status(args) => status::run(args),
             Self::Server(args) => server::run(args),
             Self::Check(args) => check::run(args),

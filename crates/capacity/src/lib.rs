@@ -1,0 +1,36 @@
+//! A model of what a cluster needs and what it can deliver. It is arithmetic, and measures nothing.
+//!
+//! A [`Scenario`] gives the graph, the load and the machines. `batch` says what one batch then holds
+//! and moves, `speed` how many of those each resource could sustain alone, and `memory` what a server
+//! must hold. `docs/planning.md` says how the constants were fitted, and how far to trust them.
+
+mod batch;
+mod memory;
+mod scenario;
+mod speed;
+
+use serde::Serialize;
+
+pub use self::batch::Batch;
+pub use self::memory::Memory;
+pub use self::scenario::{Graph, Load, Machines, Network, Scenario};
+pub use self::speed::{Ceiling, Resource, Speed};
+
+/// What the model expects of a scenario.
+#[derive(Clone, Debug, Serialize)]
+pub struct Estimate {
+    /// What one batch holds and moves.
+    pub batch: Batch,
+    /// How many batches are delivered, and what stops there being more.
+    pub speed: Speed,
+    /// What a server holds, and how that grows.
+    pub memory: Memory,
+}
+
+impl Scenario {
+    /// Works the model out.
+    pub fn estimate(&self) -> Estimate {
+        let batch = Batch::of(self);
+        Estimate { speed: Speed::of(self, &batch), memory: Memory::of(self), batch }
+    }
+}

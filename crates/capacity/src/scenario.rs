@@ -1,0 +1,71 @@
+//! What the model is told.
+
+/// A graph, a load, and the machines for them. Servers and trainers are on separate machines.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// What is stored.
+    pub graph: Graph,
+    /// What is asked of it.
+    pub load: Load,
+    /// One partition for each.
+    pub servers: Machines,
+    /// A trainer's share of its host.
+    pub trainers: Machines,
+    /// Of each server.
+    pub server_memory_bytes: f64,
+    /// What using the network costs a machine.
+    pub network: Network,
+}
+
+/// An undirected graph.
+#[derive(Clone, Copy, Debug)]
+pub struct Graph {
+    /// How many nodes it has.
+    pub nodes: f64,
+    /// How many edges it has.
+    pub edges: f64,
+    /// The width of a row.
+    pub row_bytes: f64,
+}
+
+/// Batches of 1,024 seeds with fanouts 15, 10, 5, and writes in the reference workload's mix.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    /// New edges a second.
+    pub edges_per_s: f64,
+    /// The cache that a trainer reads, its own or its host's.
+    pub cache_bytes: f64,
+    /// Whether each trainer's seeds come from one partition.
+    pub home_seeds: bool,
+    /// The nodes in a batch, where that has been measured.
+    pub batch_nodes: Option<f64>,
+    /// The share of rows that the cache finds, where that has been measured.
+    pub cache_hits: Option<f64>,
+}
+
+/// Machines of one kind.
+#[derive(Clone, Copy, Debug)]
+pub struct Machines {
+    /// How many there are.
+    pub count: u32,
+    /// Of each.
+    pub cores: f64,
+    /// The most that each can send or receive.
+    pub link_bytes_per_s: f64,
+}
+
+/// The CPU time that the network takes, at each end.
+#[derive(Clone, Copy, Debug)]
+pub struct Network {
+    /// What one core can send or receive with bare TCP.
+    pub core_bytes_per_s: f64,
+    /// For one small call.
+    pub call_s: f64,
+}
+
+impl Scenario {
+    /// The share of the graph that each server holds.
+    pub(crate) fn share_held(&self) -> f64 {
+        f64::from(self.servers.count.min(3)) / f64::from(self.servers.count)
+    }
+}

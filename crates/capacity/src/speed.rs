@@ -1,0 +1,92 @@
+//! How many batches a second each resource could sustain, and so how many are delivered.
+
+use serde::Serialize;
+
+use crate::{Batch, Scenario};
+
+/// A server's time to draw one neighbor, to find one row, and to copy one of its bytes.
+const DRAW_S: f64 = 45e-9;
+const FIND_ROW_S: f64 = 70e-9;
+const SERVER_BYTE_S: f64 = 0.25e-9;
+/// A trainer's time to number one node and look for it in the cache, and to place one byte of a row.
+const NODE_S: f64 = 80e-9;
+const TRAINER_BYTE_S: f64 = 0.25e-9;
+/// A replica's time to store, apply and compact one written edge, with its share of rewritten rows.
+const WRITTEN_EDGE_S: f64 = 3e-6;
+/// Every write touches every server, so each has this many calls a second however many there are.
+const WRITE_CALLS_PER_S: f64 = 600.0;
+/// Batches wait for their slowest server, so the scarcest resource is never quite used up.
+const USABLE: f64 = 0.9;
+
+/// What can run out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    /// The servers' cores.
+    ServerCores,
+    /// The servers' links.
+    ServerLinks,
+    /// The trainers' cores.
+    TrainerCores,
+    /// The trainers' links.
+    TrainerLinks,
+}
+
+/// The batches a second at which one resource would be used up.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Ceiling {
+    /// Which.
+    pub resource: Resource,
+    /// To all trainers together.
+    pub batches_per_s: f64,
+}
+
+/// What a cluster delivers to trainers that never pause, with the graph in memory.
+#[derive(Clone, Debug, Serialize)]
+pub struct Speed {
+    /// To all trainers together.
+    pub batches_per_s: f64,
+    /// Lowest first, so the first is the bottleneck.
+    pub ceilings: [Ceiling; 4],
+    /// What each server then sends.
+    pub server_bytes_per_s: f64,
+    /// What each trainer then receives.
+    pub trainer_bytes_per_s: f64,
+    /// The cores of each server that writes take, before any read.
+    pub write_cores: f64,
+}
+
+impl Speed {
+    pub(crate) fn of(scenario: &Scenario, batch: &Batch) -> Self {
+        let Scenario { graph, load, servers, trainers, network, .. } = scenario;
+        let network_s = batch.bytes / network.core_bytes_per_s + batch.calls * network.call_s;
+        let server_s = network_s
+            + batch.edges * DRAW_S
+            + batch.rows_fetched() * (FIND_ROW_S + graph.row_bytes * SERVER_BYTE_S);
+        let trainer_s = network_s + batch.nodes * (NODE_S + graph.row_bytes * TRAINER_BYTE_S);
+        let write_calls_per_s = if load.edges_per_s > 0.0 { WRITE_CALLS_PER_S } else { 0.0 };
+        let write_cores = load.edges_per_s * scenario.share_held() * WRITTEN_EDGE_S
+            + write_calls_per_s * network.call_s;
+
+        let (server_count, trainer_count) = (f64::from(servers.count), f64::from(trainers.count));
+        let read_cores = (servers.cores - write_cores).max(0.0);
+        let mut ceilings = [
+            (Resource::ServerCores, server_count * read_cores / server_s),
+            (Resource::ServerLinks, server_count * servers.link_bytes_per_s / batch.bytes),
+            (Resource::TrainerCores, trainer_count * trainers.cores / trainer_s),
+            (Resource::TrainerLinks, trainer_count * trainers.link_bytes_per_s / batch.bytes),
+        ]
+        .map(|(resource, batches_per_s)| Ceiling { resource, batches_per_s });
+        ceilings.sort_by(|one, other| one.batches_per_s.total_cmp(&other.batches_per_s));
+
+        let batches_per_s = USABLE * ceilings[0].batches_per_s;
+        let bytes_per_s = batches_per_s * batch.bytes;
+        Self {
+            batches_per_s,
+            ceilings,
+            server_bytes_per_s: bytes_per_s / server_count,
+            trainer_bytes_per_s: bytes_per_s / trainer_count,
+            write_cores,
+        }
+    }
+}

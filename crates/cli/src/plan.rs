@@ -1,0 +1,178 @@
+//! `shoal plan`: what a cluster would need and deliver, by a model.
+
+use std::fmt::Write as _;
+
+use bytesize::ByteSize;
+use clap::value_parser;
+use indicatif::DecimalBytes;
+use shoal_capacity::{Estimate, Graph, Load, Machines, Network, Resource, Scenario};
+
+const GBIT_BYTES: f64 = 1e9 / 8.0;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Nodes, such as 3e9.
+    #[arg(long, value_parser = positive)]
+    nodes: f64,
+    /// Edges, such as 40e9.
+    #[arg(long, value_parser = positive)]
+    edges: f64,
+    /// Features in a row.
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    dim: u32,
+    /// Rows are float16 or bfloat16.
+    #[arg(long)]
+    half: bool,
+    /// Print the estimate as JSON.
+    #[arg(long)]
+    json: bool,
+
+    /// Trainers, each always asking for batches of 1,024 seeds with fanouts 15, 10, 5.
+    #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Load")]
+    trainers: u32,
+    /// The cache that a trainer reads: its own, or the one that its host's trainers share.
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", help_heading = "Load")]
+    cache: ByteSize,
+    /// Each trainer's seeds come from one partition, as with `locality=True`.
+    #[arg(long, help_heading = "Load")]
+    home_seeds: bool,
+    /// New edges a second.
+    #[arg(long, default_value_t = 200_000, help_heading = "Load")]
+    edges_per_second: u32,
+    /// The nodes in a batch of your own graph [default: as in the generator's payments].
+    #[arg(long, value_name = "N", value_parser = positive, help_heading = "Load")]
+    batch_nodes: Option<f64>,
+    /// The share of their rows that your cache finds [default: as in the generator's payments].
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(..=100), help_heading = "Load")]
+    cache_hits: Option<u8>,
+
+    /// Servers, each on a machine of its own.
+    #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Hardware")]
+    servers: u32,
+    /// Each server's cores.
+    #[arg(long, value_name = "N", default_value = "32", value_parser = positive, help_heading = "Hardware")]
+    server_cores: f64,
+    /// Each server's memory.
+    #[arg(long, value_name = "SIZE", default_value = "512GiB", help_heading = "Hardware")]
+    server_memory: ByteSize,
+    /// Each server's link, in Gbit/s.
+    #[arg(long, value_name = "N", default_value = "100", value_parser = positive, help_heading = "Hardware")]
+    server_gbit: f64,
+    /// The cores that each trainer can spare for its batches.
+    #[arg(long, value_name = "N", default_value = "4", value_parser = positive, help_heading = "Hardware")]
+    trainer_cores: f64,
+    /// Each trainer's share of its host's link, in Gbit/s.
+    #[arg(long, value_name = "N", default_value = "25", value_parser = positive, help_heading = "Hardware")]
+    trainer_gbit: f64,
+    /// What one core sends or receives in a second with bare TCP: see `shoal bench tcp-pull`.
+    #[arg(long, value_name = "SIZE", default_value = "1.5GB", help_heading = "Hardware")]
+    core_moves: ByteSize,
+    /// The CPU time of one small call, at each end.
+    #[arg(long, value_name = "TIME", default_value = "20us", help_heading = "Hardware")]
+    call_cost: humantime::Duration,
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
+    number.ok_or("give a number above zero")
+}
+
+impl Args {
+    fn scenario(&self) -> Scenario {
+        let row_bytes = f64::from(self.dim) * if self.half { 2.0 } else { 4.0 };
+        let machines =
+            |count, cores, gbit| Machines { count, cores, link_bytes_per_s: gbit * GBIT_BYTES };
+        Scenario {
+            graph: Graph { nodes: self.nodes, edges: self.edges, row_bytes },
+            load: Load {
+                edges_per_s: self.edges_per_second.into(),
+                cache_bytes: self.cache.as_u64() as f64,
+                home_seeds: self.home_seeds,
+                batch_nodes: self.batch_nodes,
+                cache_hits: self.cache_hits.map(|percent| f64::from(percent) / 100.0),
+            },
+            servers: machines(self.servers, self.server_cores, self.server_gbit),
+            trainers: machines(self.trainers, self.trainer_cores, self.trainer_gbit),
+            server_memory_bytes: self.server_memory.as_u64() as f64,
+            network: Network {
+                core_bytes_per_s: self.core_moves.as_u64() as f64,
+                call_s: self.call_cost.as_secs_f64(),
+            },
+        }
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    anyhow::ensure!(args.core_moves.as_u64() > 0, "--core-moves must be more than zero");
+    let estimate = args.scenario().estimate();
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&estimate)?);
+    } else {
+        print!("{}", describe(&estimate)?);
+    }
+    Ok(())
+}
+
+fn describe(Estimate { batch, speed, memory }: &Estimate) -> Result<String, std::fmt::Error> {
+    let size = |bytes: f64| DecimalBytes(bytes as u64);
+    let mut text =
+        String::from("Modelled, not measured: docs/planning.md says how far to trust it.\n\n");
+    writeln!(
+        text,
+        "a batch    {:.0} nodes, {:.0}% of them cached; {} and {:.0} calls over the network",
+        batch.nodes,
+        100.0 * batch.cache_hits,
+        size(batch.bytes),
+        batch.calls
+    )?;
+    writeln!(
+        text,
+        "speed      {:.0} batches/s, limited by {}",
+        speed.batches_per_s,
+        name(speed.ceilings[0].resource)
+    )?;
+    for ceiling in &speed.ceilings {
+        writeln!(
+            text,
+            "           {:>7.0} would use up {}",
+            ceiling.batches_per_s,
+            name(ceiling.resource)
+        )?;
+    }
+    writeln!(
+        text,
+        "network    {:.1} Gbit/s out of each server, {:.1} into each trainer",
+        speed.server_bytes_per_s / GBIT_BYTES,
+        speed.trainer_bytes_per_s / GBIT_BYTES
+    )?;
+    writeln!(text, "writes     {:.2} cores of each server", speed.write_cores)?;
+    writeln!(
+        text,
+        "memory     {} a server, and {} with room to stand in for a dead one",
+        size(memory.replicas_bytes),
+        size(memory.needed_bytes)
+    )?;
+    match memory.days_until_full {
+        None => {}
+        Some(0.0) => writeln!(
+            text,
+            "           That does not fit, so the first bottleneck is the disks, and the speed far \
+             lower: add servers or memory"
+        )?,
+        Some(days) => writeln!(
+            text,
+            "growth     {} a day on each server, which fills it in {days:.1} days",
+            size(memory.growth_bytes_per_day)
+        )?,
+    }
+    Ok(text)
+}
+
+fn name(resource: Resource) -> &'static str {
+    match resource {
+        Resource::ServerCores => "the servers' cores",
+        Resource::ServerLinks => "the servers' links",
+        Resource::TrainerCores => "the trainers' cores",
+        Resource::TrainerLinks => "the trainers' links",
+    }
+}
