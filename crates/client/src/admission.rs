@@ -103,3 +103,45 @@ impl Drop for Admitted<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Call, Options};
+
+    const SHAPE: u64 = 7;
+
+    fn within(timeout: Duration) -> Deadline<'static> {
+        let options = Options { timeout: Duration::from_secs(600), ..Options::default() };
+        Deadline::new(&Call { timeout: Some(timeout), interrupted: None }, &options)
+    }
+
+    /// It has learnt that a batch of [`SHAPE`] takes so long.
+    fn knowing(mean_s: f32, max_in_flight: usize) -> Admission {
+        let state = State { shape: Some(SHAPE), mean_s, ..State::default() };
+        Admission { state: Mutex::new(state), freed: Condvar::new(), max_in_flight }
+    }
+
+    #[test]
+    fn a_batch_that_would_be_late_is_refused_unless_it_is_alone() -> Result<(), Error> {
+        let (admission, short) = (knowing(100.0, 8), within(Duration::from_secs(60)));
+        let _alone = admission.admit(SHAPE, &short)?;
+        assert!(matches!(admission.admit(SHAPE, &short), Err(Error::Unavailable { .. })));
+        admission.admit(SHAPE, &within(Duration::from_secs(200)))?;
+        admission.admit(SHAPE + 1, &short).map(drop)
+    }
+
+    #[test]
+    fn a_batch_waits_for_its_turn_until_its_deadline() -> Result<(), Error> {
+        let (admission, brief) = (knowing(0.0, 1), Duration::from_millis(100));
+        let first = admission.admit(SHAPE, &within(brief))?;
+        assert!(admission.admit(SHAPE, &within(brief)).is_err());
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                std::thread::sleep(brief);
+                drop(first);
+            });
+            admission.admit(SHAPE, &within(Duration::from_secs(60))).map(drop)
+        })
+    }
+}

@@ -77,11 +77,7 @@ impl Plan {
             let planned = place(candidate.server).map(|at| self.calls[at].bytes);
             let queued = if bytes == 0 { 0 } else { planned.unwrap_or(0) + bytes };
             let work = queued as f32 / BYTES_A_CALL + f32::from(planned.is_none());
-            let cost = if blind() {
-                work
-            } else {
-                work * candidate.pace * (1.0 + CROWDING * candidate.busy)
-            };
+            let cost = work * candidate.pace * (1.0 + CROWDING * candidate.busy);
             let cost = cost + KNOWN_WITNESS * f32::from(candidate.witness);
             // The noise keeps clients that know the same things from all choosing alike.
             cost * if candidate.local { LOCAL } else { 1.0 } * (1.0 + 0.3 * fastrand::f32())
@@ -96,9 +92,40 @@ impl Plan {
     }
 }
 
-/// For comparing policies: with `SHOAL_BLIND_CHOICE` set, neither latency nor load counts.
-fn blind() -> bool {
-    static BLIND: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("SHOAL_BLIND_CHOICE").is_some());
-    *BLIND
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LARGE: usize = 4 << 20;
+
+    fn three() -> [Candidate; 3] {
+        [0, 1, 2].map(|id| Candidate {
+            server: ServerId(id),
+            busy: 0.0,
+            pace: 1.0,
+            witness: false,
+            local: false,
+        })
+    }
+
+    fn calls_for(bytes: usize) -> usize {
+        let mut plan = Plan::default();
+        (0..3).for_each(|partition| _ = plan.assign(PartitionId(partition), bytes, &three()));
+        plan.calls.len()
+    }
+
+    #[test]
+    fn small_pieces_share_a_call_and_large_ones_spread() {
+        assert_eq!((calls_for(100), calls_for(LARGE)), (1, 3));
+    }
+
+    #[test]
+    fn a_slow_or_crowded_replica_is_passed_over() {
+        let mut candidates = three();
+        (candidates[0].pace, candidates[2].busy) = (2.0, 4.0);
+        for _ in 0..100 {
+            let chosen = Plan::default().assign(PartitionId(0), LARGE, &candidates);
+            assert_eq!(chosen, Some(ServerId(1)));
+        }
+    }
 }
