@@ -113,7 +113,8 @@ impl Planner<'_> {
             if from.is_none() && placement.replicas.len() >= REPLICAS {
                 return None;
             }
-            let to = load.best(with_room.iter().copied(), &placement.replicas)?;
+            // Of equals the last, since the first servers have the catalog's work too.
+            let to = load.best(with_room.iter().rev().copied(), &placement.replicas)?;
             Some((partition, from, to))
         })
     }
