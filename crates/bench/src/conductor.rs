@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use shoal_client::{Call, Client, Options};
+use shoal_client::{Call, Client, Error, Options};
 use shoal_workload::Graph;
 
 use crate::link::{self, Cue, Join, News, Part, Role};
@@ -61,7 +61,10 @@ fn survey(plan: &Plan) -> Result<ConductorLog> {
     let remedy =
         "the cluster holds another graph: give the --graph, --size, --dim and --seed of its import";
     let some_ids: Vec<i64> = graph.node_ids(0..100).collect();
-    client.owner(&some_ids, &Call::default()).context(remedy)?;
+    match client.owner(&some_ids, &Call::default()) {
+        Err(Error::UnknownNode { .. }) => bail!(remedy),
+        found => found?,
+    };
     ensure!(schema.row_bytes() == plan.spec.row_bytes(), remedy);
     Ok(ConductorLog {
         plan: plan.clone(),
