@@ -110,8 +110,11 @@ fn a_cluster_moves_to_other_servers_altogether() {
         service.cluster.add().unwrap();
         service.cluster.wait_until_ready().unwrap();
     }
-    // This one knows of the newcomers, and then sleeps through every move.
-    let client = service.client();
+    // It learns of the newcomers by reading, and then sleeps through every move.
+    eventually("the client knows of the newcomers", || {
+        client.features(&service.graph.ids, &CALL).unwrap();
+        client.servers().len() == 6
+    });
     let newcomers =
         Vec::from_iter(service.cluster.servers()[3..].iter().map(|server| server.address.clone()));
     under_load(&service, || {

@@ -128,6 +128,24 @@ fn an_export_keeps_directions_and_narrow_types_and_an_ingest_rounds_to_them() {
 }
 
 #[test]
+fn an_export_rescues_a_graph_whose_catalog_is_lost_for_good() {
+    let (mut service, dir) = (Service::holding(payments(), 5, 1, &[]), TempDir::new().unwrap());
+    let written = service.nth_write(0);
+    let epoch = service.write(&service.client(), written.clone()).epoch;
+    eventually("every replica has the write", || {
+        let replicas = service.status().map(|mut status| status.partitions.remove(0).replicas);
+        replicas.is_some_and(|replicas| replicas.iter().all(|replica| replica.epoch >= epoch))
+    });
+    let left = service.placement()[0][..2].to_vec();
+    (0..5).filter(|id| !left.contains(id)).for_each(|id| service.cluster.wipe(id).unwrap());
+
+    let output = export(service.cluster.address(), dir.path(), &[]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("may lack the last writes"));
+    assert!(text(output).contains(&format!("of epoch {epoch}.")));
+    assert!(files(dir.path(), false) == expected(&[&service.graph, &written]));
+}
+
+#[test]
 fn an_export_that_fails_leaves_no_tables() {
     let (mut service, dir) = (Service::start(5), TempDir::new().unwrap());
     for id in service.placement()[0][..2].to_vec() {
