@@ -34,6 +34,10 @@ pub fn stopped_leading(member: &Member) {
 
 /// Says what Raft is doing.
 pub fn running(member: &Member, metrics: &Metrics) {
+    // Raft's first metrics are blank, which would read as a lost seat.
+    if metrics.membership_config.log_id().is_none() {
+        return;
+    }
     let membership = metrics.membership_config.membership();
     let leads = metrics.state == ServerState::Leader;
     let hears_leader = metrics.last_leader_contact.is_some_and(|at| at.elapsed() <= SILENCE);
