@@ -22,6 +22,7 @@ runs, and no check was loosened. The machine's load average was 130 to 300, on 3
    promises 2 and 3 hold. What is broken is [checking.md](../docs/checking.md)'s rule that in a trap no answer lacks a write
    that its partition had acknowledged. It was seen in 131 answers: in 1 trap of 8 at first, and in 18 of 18 once twelve
    new clients were kept waiting. It shows on three and on five servers, and in the catalog's trap. **Open at `8de30c1`.**
+   Fixed since, by `0e11cc3` and `b3cd08f`: see [checker.md](checker.md#the-end-of-a-trap).
 2. **A client writes into another graph.** If a new cluster and import take the addresses of the old, a client of the old
    one has its reads refused, but its writes are acknowledged: in epoch 2, after it had seen epoch 41. **Open at `8de30c1`.**
 3. A key sent again with other contents gave `UnknownNode`, not `InvalidArgument`, if those named an unknown node. And

@@ -99,3 +99,39 @@ when no link was faulty, and reads through the proxies taking up to 2.4 s while 
 were starved. In another, six calls of five clients returned at the same instant, 0.5 to 0.6 s late. We kept the
 limits, and count both as misses. The report now says how long the checker itself was held up, which excuses
 nothing but tells the reader.
+
+## The end of a trap
+
+[The audit](audit.md) found what the checker had not: just after a trap, B has caught up and C has not, and the two are a
+majority for C's old epoch. The checker stopped judging the moment A was started again, so it never looked (`4f6ac1a`).
+Now a server tells each reader the epoch that was newest when it started, and a read below that begins again (`0e11cc3`).
+
+A second reader of that fix found two holes (`b3cd08f`):
+
+- `UnknownNode` was taken from one replica, and never held against that epoch. So a node that the trapped write had made
+  was called unknown. It now needs a majority, like any answer. That costs one more round, on the way to an error.
+- A replica that is rebuilt on a server which never restarted vouched for old epochs too. It now counts from its own
+  opening. This one was found by reasoning, and no test shows it.
+
+The random trap is a poor guard here: with the fix taken out, the two traps of `make test` still passed, since the moment
+lasts about 100 ms. So `a_replica_that_has_caught_up_vouches_for_nothing_older` makes it last, by keeping C cut off from
+the servers alone. It fails without either commit. The audit's six traps then had no wrong answer.
+
+The price: with A dead and C cut off from the servers, reads of their partition fail where they would have been stale.
+
+## The replaced tests, reviewed
+
+By someone who wrote neither the tests nor the code. "Broken once" means that the code was broken on purpose, and the test failed.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `a_forgotten_acknowledgement_does_not_complete_a_majority` | Rewritten before its first commit, so the old one cannot be compared. | Sound. It asserts that the race is set up. Broken once, by ignoring seals: a read lacks a command in the first seed. |
+| `a_cluster_moves_to_other_servers_altogether` | Before its first commit. Its client connects after the new servers have joined. | **Weaker than it need be.** A client that knows only dead addresses can find nobody, so some change was right, and the guide now says so. But nothing showed that a client learns of servers. It is the old client again, and must learn of them by reading. |
+| a read at a pin may name no partition (`4a16ec0`) | | The old rule was wrong: the name is looked up in the catalog, before any partition is touched. The excuse needs a pin, no catalog and an empty list, all three. |
+| a drain on three servers (`69b1558`) | It must be refused. | The old rule was wrong, and the new one demands the documented error. Drains are still tried on five and seven. |
+| same-host clients under cuts (`dbad63f`) | They may be answered. | The old rule was wrong: the cut is in a proxy, which they do not pass, so they do reach a majority. Their bytes, order and lag are still judged, and under kills and pauses they must fail. Real cuts need separate machines. |
+| the catalog's trap cuts (n - 1) / 2 (`660f7f2`) | It was n / 2. | The same for three and five members. Of four, the old one left no majority to write the bait. Four cannot be trapped by one disk at all, since any two majorities share two members. |
+| `replicas_that_fall_behind_push_back_on_writers` (`010fbb7`) | A wait was removed, when the rule changed from 80 epochs behind to 2 s behind. | As strict: both assertions stand. With the wait, the backlog is over 2 s old at the first write, so the test could not show that a short one is borne. Broken once. |
+| `a_node_that_was_just_written_is_known_to_every_gateway` (`fb1732c`) | The gateway is cut from the catalog, not from a peer. | Stricter. The old one did not make sure that the gateway was behind; this asserts it. Broken once. |
+
+None hid a defect of the system.
