@@ -44,6 +44,12 @@ lists between passes, where there is room.
 The importer sends all three copies itself. Forwarding between servers would take two thirds off its network, 160 s
 for L at 450 MB/s, but needs a second upload path; shares do the same with none. Not built.
 
+## A server with half the memory
+
+We first emulated one, with `ulimit -m` and a script that kept paging out the colder half of each file. It was exact, and 39 times
+slower, on a busy machine: the script also threw out pages that a kernel would have kept. A machine that really has half
+is [7 times slower](../benchmarks/import/README.md#a-servers-memory), so the script is gone.
+
 ## What went wrong
 
 - A partition with no nodes has no files, so its upload had no chunk, and the server refused it. A test of

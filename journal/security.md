@@ -1,0 +1,51 @@
+# TLS, tokens and hostile input
+
+**The problem.** The graph is a firm's transaction history, and a server has one port for readers, writers, operators and other
+servers. Each must be let do only its part, and every byte of every batch goes through whatever we choose.
+[docs/security.md](../docs/security.md) says what there is; this says why. It was written afterwards, from the code.
+**Only the choices in bold were built. The others were reasoned about.**
+
+## How a caller is known
+
+| option | why, or why not |
+| --- | --- |
+| A certificate for each client | Every team needs one issued, and the authority's key must be kept somewhere. Proxies and many gRPC clients make it awkward. |
+| Signed tokens, as JWT | They can be added without touching the servers, but withdrawing one needs an expiry, and nothing else here reads a wall clock. |
+| **Random tokens, of which servers keep the SHA-256** | A bearer header works in any gRPC client and in Prometheus. A server's disk gives away no client's token, and the time of a look-up says nothing of it. The price: adding or withdrawing one takes a rolling restart. |
+
+Servers are callers like any other, with a token of a fourth right. So there is one check, made before a call's body is read. A path that
+is not listed needs that right, so a call that somebody forgets to list is closed. A test reads every method out of the `.proto`
+files and tries it with every token and with none.
+
+## How a server is known
+
+| option | why, or why not |
+| --- | --- |
+| A certificate for each host | A stolen one could be withdrawn alone. But each new machine needs the authority, and servers trust each other anyway. |
+| **One certificate for the name `shoal`, whose authority's key is dropped** | Machines come and go with the same folder, and nothing else can ever pass for a server. It does not expire, since a date is one more way to stop. The price: after a theft, every server restarts at once. |
+
+A client sends its token only inside TLS, so a wrong address or a forgotten `tls_ca` cannot leak it.
+
+## One port
+
+The first byte tells a reader from HTTP and from TLS, and inside TLS the handshake names the protocol. Separate ports would be simpler, but
+each is a firewall rule, and an address to keep in the roster. AES-128-GCM is offered first, for its speed. There is no resumption: its
+store has a lock, which a forked trainer could find held for ever.
+
+A reader on the server's own host shows the same token, and then lends the server its array. It maps nothing of the server's, so a
+token that is withdrawn leaves nothing behind ([same-host.md](same-host.md)).
+
+## Strangers
+
+A timeout on each read does not stop a caller that sends a byte a second. So a connection has ten seconds in all to be let in, and at
+most 4,096 may be waiting. A request that has begun has a time of its own to arrive in (`20c32b4`). The tests drip on 200 connections,
+and send 1,200 openings that are cut short, changed or followed by noise, with keys and without. The cluster serves throughout.
+
+There are no quotas: a holder of a token can still exhaust a server. That was left out, and the document says so.
+
+## Fuzzing
+
+A fuzzer never guesses a checksum, so each target puts the right one on its input. That is also what an attacker would do. Where it can,
+a target goes on past the decoder: a part is applied and read back, and a request is answered by the real server code.
+
+FUZZ
