@@ -1,14 +1,17 @@
 //! Answers other servers. Questions are answered in every state; Raft's calls reach Raft only if
 //! they are meant for this very member, and it has found out what it may have forgotten.
 
+use std::sync::Arc;
+
 use openraft::raft::{AppendError, VoteRequest};
 use tokio::sync::oneshot;
 
 use crate::member::Member;
+use crate::peers::Peers;
 use crate::seal::Seal;
 use crate::types::{LogId, Raft, Snapshot, Types, Vote};
 use crate::wire::{Call, Enlistment, Envelope, Reply, Request, Response, SnapshotPiece};
-use crate::{founding, lifecycle};
+use crate::{founding, handover, lifecycle};
 
 const MAX_SNAPSHOT_BYTES: usize = 4 << 30;
 
@@ -18,7 +21,7 @@ pub struct PartialSnapshot {
     bytes: Vec<u8>,
 }
 
-pub async fn answer(member: &Member, request: Request) -> Result<Response, String> {
+pub async fn answer(member: &Arc<Member>, request: Request) -> Result<Response, String> {
     if !member.memory.lock().loaded {
         return Err("it has not read its disk yet".into());
     }
@@ -49,7 +52,7 @@ async fn enlist(member: &Member, enlistment: Enlistment) -> Result<Response, Str
     receiver.await.map_err(|_| "it has been shut down".into())
 }
 
-async fn serve(member: &Member, envelope: Envelope, call: Call) -> Result<Response, String> {
+async fn serve(member: &Arc<Member>, envelope: Envelope, call: Call) -> Result<Response, String> {
     member.memory.lock().caller = Some(envelope.from_address);
     let is_addressee = {
         let contents = member.store.contents();
@@ -82,6 +85,12 @@ async fn serve(member: &Member, envelope: Envelope, call: Call) -> Result<Respon
             Err(AppendError::HigherVote(vote)) => Reply::HigherVote(vote),
         }),
         Call::Snapshot(piece) => Ok(take_piece(member, &raft, piece).await?),
+        Call::HandOver(request) => {
+            let peers =
+                Peers { member: member.clone(), group: envelope.group, own_id: envelope.to };
+            Ok(handover::take(peers, &raft, request).await?)
+        }
+        Call::Knock => Ok(Reply::Present),
     };
     let reply = reply.map_err(|error| error.to_string())?;
     // Read last: a reply under an unbroken seal is then one that any later testimony includes.

@@ -14,7 +14,7 @@ use crate::types::{Command, Runtime};
 use crate::wire::{self, Response};
 use crate::{
     Disk, Error, LogIndex, MAX_COMMAND_BYTES, Standing, StateMachine, Status, Transport, Waiting,
-    answer, lifecycle,
+    answer, handover, lifecycle,
 };
 
 /// How one server takes part.
@@ -137,6 +137,11 @@ impl Group {
     /// Moves a seat: adds `new`, waits for it to catch up, and swaps the two.
     pub async fn replace(&self, old: &str, new: &str) -> Result<(), Error> {
         Seating::begin(&self.member).await?.replace(old, new).await
+    }
+
+    /// If this server leads, has another member take over. It gives that a second at most.
+    pub async fn hand_over(&self) {
+        handover::give(&self.member).await;
     }
 
     /// Stops taking part, and returns when the disk is no longer in use.

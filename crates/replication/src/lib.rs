@@ -10,6 +10,7 @@
 //!   decides when it has heard enough, and [`seal`] keeps its earlier answers from being counted.
 //! - `lifecycle` takes a server through these steps, and `peers` and `answer` are the two ends of
 //!   the messages in `wire`.
+//! - `handover` passes the lead on before a planned stop.
 //!
 //! The user supplies a [`StateMachine`], a [`Transport`] and a [`Disk`], and holds a [`Group`].
 //! Time is tokio's and chance comes from [`Config::seed`], so a simulation can run all of it.
@@ -21,6 +22,7 @@ mod founding;
 #[cfg(fuzzing)]
 pub mod fuzzing;
 mod group;
+mod handover;
 mod lifecycle;
 mod member;
 mod peers;

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{BasicNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 
@@ -66,6 +67,11 @@ impl Peer {
                 Err(failure(format!("{} has lost its disk", self.address)))
             }
         }
+    }
+
+    /// Comes to know the member's seal, if it answers.
+    pub async fn knock(&self) {
+        drop(self.call(Call::Knock).await);
     }
 
     fn sight(&self, seal: Seal) -> Sighting<Option<Ballot>> {
@@ -161,6 +167,17 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         match self.call(Call::PreVote(request)).await? {
             (Reply::Vote(response), _) => Ok(response),
+            _ => Err(self.not_counted().into()),
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.call(Call::HandOver(request)).await? {
+            (Reply::HandedOver(response), _) => Ok(response),
             _ => Err(self.not_counted().into()),
         }
     }

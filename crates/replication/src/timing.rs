@@ -35,6 +35,10 @@ pub fn election(write: Duration) -> Duration {
     (3 * write).min(ms(5000))
 }
 
+/// How long a leader that is stopping waits for its heir, and the heir for a silent voter.
+pub const HANDOVER: Duration = ms(1000);
+pub const KNOCK: Duration = ms(50);
+
 /// Between attempts at whatever a member is waiting for.
 pub const RETRY: Duration = ms(100);
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
+use openraft::raft::{
+    AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -49,6 +51,9 @@ pub enum Call {
     Vote(VoteRequest<Types>),
     Append(AppendEntriesRequest<Types>),
     Snapshot(SnapshotPiece),
+    HandOver(TransferLeaderRequest<Types>),
+    /// Asks for nothing but the seal that every answer carries.
+    Knock,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -99,6 +104,8 @@ pub enum Reply {
     HigherVote(Vote),
     PieceTaken,
     SnapshotInstalled(Vote),
+    HandedOver(TransferLeaderResponse<Types>),
+    Present,
 }
 
 pub fn encode(message: &impl Serialize) -> Bytes {

@@ -72,6 +72,10 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
             () = working => Err(StartError::Failed("the replicas' work ended".into())),
         }
     };
+    let stop = async {
+        stop.await;
+        server.member.group().hand_over().await;
+    };
     let ending = tokio::select! {
         ending = life => ending,
         () = stop => Ok(()),

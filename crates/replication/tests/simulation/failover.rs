@@ -62,6 +62,25 @@ fn a_failed_leader_is_replaced_within_two_seconds() {
 }
 
 #[test]
+fn a_leader_that_hands_over_needs_no_election_timeout() {
+    for (members, seed) in [3, 5].into_iter().flat_map(|n| (0..SEEDS).map(move |seed| (n, seed))) {
+        let mut world = World::serving(seed, members, members);
+        // Each leader in turn, as in a rolling restart, so that later heirs meet new seals.
+        for _ in 0..members {
+            let leader = world.leader().unwrap();
+            let (term, ended) = (world.status(leader).unwrap().term, world.hand_over(leader));
+            let mut gap_ms = world.expect("it has handed over", 2000, |_| ended.lock().is_some());
+            world.kill(leader);
+            gap_ms += longest_gap_ms(&mut world, 2000);
+            assert!(gap_ms <= 300, "{members} members, seed {seed}: {gap_ms} ms");
+            assert_eq!(world.status(world.leader().unwrap()).unwrap().term, term + 1);
+            world.start(leader);
+            world.expect_health();
+        }
+    }
+}
+
+#[test]
 fn a_failed_follower_holds_nothing_up() {
     for fault in &FAULTS {
         let gaps = gaps_ms(fault, |leader, members| (leader + 1) % members);

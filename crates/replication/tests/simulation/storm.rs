@@ -54,6 +54,8 @@ struct Storm {
     forgetful: Option<(usize, u64)>,
     /// With fewer than three members, no lost disk can be made up for.
     may_forget: bool,
+    /// Whether the leader begins to hand over around every fault.
+    hands_over: bool,
 }
 
 impl Storm {
@@ -63,7 +65,13 @@ impl Storm {
         world.snapshot_every_entries = *[8, 64, 1024].choose(&mut world.chance).unwrap();
         let copies = world.servers().map(|_| Vec::new()).collect();
         // Until the group exists, nobody may forget either.
-        Self { world, copies, forgetful: Some((0, 0)), may_forget: founders >= 3 }
+        Self {
+            world,
+            copies,
+            forgetful: Some((0, 0)),
+            may_forget: founders >= 3,
+            hands_over: false,
+        }
     }
 
     fn blow(mut self) -> World {
@@ -76,7 +84,9 @@ impl Storm {
             let fault = *DECK.choose(&mut self.world.chance).unwrap();
             let anyone = self.world.chance.random_range(self.world.servers());
             let leader = self.world.leader().filter(|_| self.world.chance.random_ratio(1, 3));
+            self.hand_over();
             self.strike(fault, leader.unwrap_or(anyone));
+            self.hand_over();
             let longest_ms = *[50, 1000, 3000, 5000].choose(&mut self.world.chance).unwrap();
             let gap_ms = self.world.chance.random_range(0..longest_ms);
             self.run(gap_ms);
@@ -84,6 +94,17 @@ impl Storm {
         self.strike(Fault::MendAll, 0);
         self.world.expect_health();
         self.world
+    }
+
+    fn hand_over(&mut self) {
+        if let Some(leader) = self.world.leader().filter(|_| self.hands_over)
+            && self.world.chance.random()
+        {
+            self.world.tell(format_args!("hand over from {leader}"));
+            self.world.hand_over(leader);
+            let gap_ms = self.world.chance.random_range(0..60);
+            self.world.run(gap_ms);
+        }
     }
 
     fn run(&mut self, duration_ms: u64) {
@@ -203,6 +224,15 @@ impl Storm {
 
 #[test]
 fn no_storm_loses_a_command_or_stops_the_group_for_good() {
+    weather(Storm::new);
+}
+
+#[test]
+fn nor_does_a_storm_in_which_leaders_keep_handing_over() {
+    weather(|seed| Storm { hands_over: true, ..Storm::new(seed) });
+}
+
+fn weather(storm: fn(u64) -> Storm) {
     let seeds = std::env::var("SHOAL_SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").expect("SHOAL_SEEDS is a range such as 0..100");
     let (next, end) = (AtomicU64::new(first.parse().unwrap()), end.parse().unwrap());
@@ -210,7 +240,7 @@ fn no_storm_loses_a_command_or_stops_the_group_for_good() {
     let failed = parking_lot::Mutex::new(Vec::new());
     let work = || {
         for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|s| *s < end) {
-            let Ok(world) = catch_unwind(|| Storm::new(seed).blow()) else {
+            let Ok(world) = catch_unwind(|| storm(seed).blow()) else {
                 failed.lock().push(seed);
                 continue;
             };

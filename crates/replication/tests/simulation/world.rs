@@ -186,6 +186,19 @@ impl World {
         outcome
     }
 
+    /// Has a server, if it is up, begin to pass the lead on. Says where to look for the end of that.
+    pub fn hand_over(&mut self, server: usize) -> Arc<Mutex<Option<Result<(), Error>>>> {
+        if self.processes[server].is_none() {
+            return Arc::default();
+        }
+        self.ask(server, |group| {
+            Box::pin(async move {
+                group.hand_over().await;
+                Ok(())
+            })
+        })
+    }
+
     pub fn run(&mut self, duration_ms: u64) {
         (0..duration_ms / TICK_MS).for_each(|_| self.tick());
     }
