@@ -41,6 +41,10 @@ impl Hedging {
     pub fn for_bytes(bytes: usize) -> Self {
         Self(Duration::from_millis(700) + Duration::from_millis(100) * (bytes >> 20) as u32)
     }
+
+    pub fn at_least(self, silence: Duration) -> Self {
+        Self(self.0.max(silence))
+    }
 }
 
 /// A call that got no answer, or an error.
@@ -85,16 +89,16 @@ impl Client {
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<R, Error> {
-        let reply = self.call(deadline, Hedging::for_bytes(0), |_| None, request, send);
+        let reply = self.call(deadline, Hedging::for_bytes(0), None, request, send);
         reply.map(|(_, reply)| reply.into_inner()).map_err(|failed| failed.error)
     }
 
-    /// Gives the reply, and who sent it. Servers are asked in `order`, or else at random.
+    /// Gives the reply, and who sent it. Servers are asked at random, after the `first` if there is one.
     pub(crate) fn call<Q: Clone, R>(
         &self,
         deadline: Deadline,
         Hedging(hedge_delay): Hedging,
-        order: impl FnOnce(&ClusterMap) -> Option<Vec<ServerId>>,
+        first: Option<ServerId>,
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<(ServerId, Response<R>), Failed> {
@@ -102,7 +106,7 @@ impl Client {
         let not_sent = |error| Failed { error, in_doubt: false };
         let runtime = process.control.runtime().map_err(not_sent)?;
         let map = self.cluster.map.load_full();
-        let mut servers = in_order_of_asking(&process, &map, order(&map)).into_iter().cycle();
+        let mut servers = in_order_of_asking(&process, &map, first).into_iter().cycle();
         let send_to = async |server: ServerId| {
             let mut request = Request::new(request.clone());
             request.set_timeout(deadline.left() - deadline.left() / REPLY_SHARE);
@@ -163,15 +167,12 @@ impl Client {
 fn in_order_of_asking(
     process: &Process,
     map: &ClusterMap,
-    preferred: Option<Vec<ServerId>>,
+    preferred: Option<ServerId>,
 ) -> Vec<ServerId> {
-    let mut servers = preferred.unwrap_or_else(|| {
-        let mut servers: Vec<_> = map.servers.keys().copied().collect();
-        fastrand::shuffle(&mut servers);
-        servers
-    });
+    let mut servers = map.servers.keys().copied().collect::<Vec<_>>();
+    fastrand::shuffle(&mut servers);
     let (health, now) = (lock(&process.health), Instant::now());
-    servers.sort_by_key(|&server| health.avoids(server, now));
+    servers.sort_by_key(|&server| (health.avoids(server, now), Some(server) != preferred));
     servers
 }
 

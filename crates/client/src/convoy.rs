@@ -1,54 +1,59 @@
-//! Which server a write goes through.
+//! Which server a write goes through, and how long it is given.
 //!
 //! Small writes that meet at one gateway share their calls to every other server, and its sync. So all
-//! writers use the same one, and take it from the newest epoch, which they all know without asking. The
-//! turn passes on as epochs go by, so no server does that work for long. It is only a hint: any server
-//! takes any write.
+//! writers use the one that acknowledgements name. It is only a hint: any server takes any write.
 
 use std::time::{Duration, Instant};
 
-use shoal_graph::Epoch;
-use shoal_protocol::{ClusterMap, ServerId};
+use shoal_protocol::ServerId;
 
-/// A second or two under load.
-const EPOCHS_A_TURN: u64 = 32;
 /// A larger write costs more in bytes than in calls, and those are better spread.
 const SMALL_BYTES: usize = 256 << 10;
-/// For how long writes are spread once a gateway has said that it is busy.
-const SPREAD: Duration = Duration::from_secs(10);
+/// For how long the hints are not followed, after their gateway has failed or said that it is busy.
+const DETOUR: Duration = Duration::from_secs(10);
+/// A write is overdue after so many times the usual wait.
+const OVERDUE_FACTOR: u32 = 3;
 
 /// What a process has learnt from its writes.
 #[derive(Default)]
 pub struct Convoy {
-    /// A turn, and the server that last answered in it, which need not be the one whose turn it is.
-    answered: Option<(u64, ServerId)>,
-    spread_until: Option<Instant>,
+    gateway: Option<ServerId>,
+    detour_until: Option<Instant>,
+    usual_wait: Duration,
+}
+
+/// How one write went.
+pub struct Trip {
+    /// What [`Convoy::gateway`] said.
+    pub planned: Option<ServerId>,
+    pub acknowledged_by: ServerId,
+    /// The gateway that the acknowledgement named. A busy server names none.
+    pub hint: Option<ServerId>,
+    pub wait: Duration,
 }
 
 impl Convoy {
-    /// The servers in the order of asking, unless this write may as well go anywhere.
-    pub fn order(&self, map: &ClusterMap, seen: Epoch, bytes: usize) -> Option<Vec<ServerId>> {
-        if bytes > SMALL_BYTES || self.spread_until.is_some_and(|until| Instant::now() < until) {
-            return None;
-        }
-        let mut servers: Vec<_> = map.servers.keys().copied().collect();
-        let (turn, count) = (seen.0 / EPOCHS_A_TURN, servers.len().max(1) as u64);
-        let proven = servers.iter().position(|&server| self.answered == Some((turn, server)));
-        servers.rotate_left(proven.unwrap_or((turn % count) as usize));
-        Some(servers)
+    /// Whom to ask first, unless this write may as well go anywhere.
+    pub fn gateway(&self, bytes: usize) -> Option<ServerId> {
+        self.gateway.filter(|_| bytes <= SMALL_BYTES)
     }
 
-    /// A write that was sent in [`Convoy::order`] for the epoch `seen` was acknowledged.
-    pub fn acknowledged(&mut self, seen: Epoch, by: ServerId) {
-        let turn = seen.0 / EPOCHS_A_TURN;
-        if self.answered.is_none_or(|(last, _)| last <= turn) {
-            self.answered = Some((turn, by));
-        }
+    /// When every write is slow, a second copy of each would only make them slower.
+    pub fn overdue_after(&self) -> Duration {
+        self.usual_wait * OVERDUE_FACTOR
     }
 
-    /// A gateway has more writes than one server should take.
-    pub fn spread(&mut self) {
-        self.spread_until = Some(Instant::now() + SPREAD);
+    pub fn note(&mut self, Trip { planned, acknowledged_by, hint, wait }: Trip, now: Instant) {
+        self.usual_wait = (self.usual_wait * 15 + wait) / 16;
+        let was_stood_in_for =
+            planned == self.gateway && planned.is_some_and(|it| it != acknowledged_by);
+        if hint.is_none() {
+            (self.gateway, self.detour_until) = (None, Some(now + DETOUR));
+        } else if was_stood_in_for {
+            (self.gateway, self.detour_until) = (Some(acknowledged_by), Some(now + DETOUR));
+        } else if self.detour_until.is_none_or(|until| until <= now) {
+            self.gateway = hint;
+        }
     }
 }
 
@@ -56,31 +61,39 @@ impl Convoy {
 mod tests {
     use super::*;
 
-    fn first(convoy: &Convoy, seen: u64, bytes: usize) -> Option<u32> {
-        let servers = (0..5).map(|id| (ServerId(id), String::new())).collect();
-        let map = ClusterMap { servers, ..ClusterMap::default() };
-        convoy.order(&map, Epoch(seen), bytes).map(|order| order[0].0)
+    /// Notes a small write, and says where the next one goes.
+    fn after(convoy: &mut Convoy, by: u32, hint: Option<u32>, now: Instant) -> Option<u32> {
+        let (planned, wait) = (convoy.gateway(100), Duration::from_millis(50));
+        convoy.note(
+            Trip { planned, acknowledged_by: ServerId(by), hint: hint.map(ServerId), wait },
+            now,
+        );
+        convoy.gateway(100).map(|server| server.0)
     }
 
     #[test]
-    fn the_turn_passes_with_the_epochs() {
-        let firsts = [0, 31, 32, 159, 160].map(|seen| first(&Convoy::default(), seen, 100));
-        assert_eq!(firsts, [0, 0, 1, 4, 0].map(Some));
+    fn small_writes_follow_the_hints() {
+        let (mut convoy, now) = (Convoy::default(), Instant::now());
+        assert_eq!(after(&mut convoy, 4, Some(1), now), Some(1));
+        assert_eq!(after(&mut convoy, 1, Some(2), now), Some(2));
+        assert_eq!(convoy.gateway(1 << 20), None);
     }
 
     #[test]
-    fn a_stand_in_keeps_the_rest_of_the_turn() {
-        let mut convoy = Convoy::default();
-        convoy.acknowledged(Epoch(33), ServerId(3));
-        convoy.acknowledged(Epoch(31), ServerId(0));
-        assert_eq!([63, 64].map(|seen| first(&convoy, seen, 100)), [3, 2].map(Some));
+    fn a_stand_in_is_kept_for_a_while() {
+        let (mut convoy, now) = (Convoy::default(), Instant::now());
+        after(&mut convoy, 4, Some(1), now);
+        assert_eq!(after(&mut convoy, 3, Some(1), now), Some(3));
+        assert_eq!(after(&mut convoy, 3, Some(1), now + DETOUR / 2), Some(3));
+        assert_eq!(after(&mut convoy, 3, Some(1), now + DETOUR), Some(1));
     }
 
     #[test]
-    fn large_writes_and_busy_gateways_spread_the_work() {
-        let mut convoy = Convoy::default();
-        assert_eq!(first(&convoy, 0, 1 << 20), None);
-        convoy.spread();
-        assert_eq!(first(&convoy, 0, 100), None);
+    fn a_busy_gateway_is_relieved_for_a_while() {
+        let (mut convoy, now) = (Convoy::default(), Instant::now());
+        after(&mut convoy, 4, Some(1), now);
+        assert_eq!(after(&mut convoy, 1, None, now), None);
+        assert_eq!(after(&mut convoy, 2, Some(1), now + DETOUR / 2), None);
+        assert_eq!(after(&mut convoy, 3, Some(1), now + DETOUR), Some(1));
     }
 }

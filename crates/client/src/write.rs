@@ -1,11 +1,14 @@
 //! Writes.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use shoal_graph::{Epoch, Position};
-use shoal_protocol::limits::{BUSY_HEADER, MAX_WRITE_BYTES};
-use shoal_protocol::{Error, proto};
+use shoal_protocol::limits::{GATEWAY_HEADER, MAX_WRITE_BYTES};
+use shoal_protocol::{Error, ServerId, proto};
 
 use crate::control::{Failed, Hedging};
+use crate::convoy::Trip;
 use crate::process::lock;
 use crate::snapshot::checked_name;
 use crate::{Call, Client};
@@ -95,12 +98,15 @@ impl Client {
             bookmark,
         };
         // The key makes it safe to send the write through a second server while the first has it.
-        let hedging = Hedging::for_bytes(bytes);
-        let (process, seen, mut in_convoy) = (self.cluster.process.get(), self.seen(), false);
-        let order =
-            |map: &_| lock(&process.convoy).order(map, seen, bytes).inspect(|_| in_convoy = true);
-        let (gateway, reply) = self
-            .call(self.deadline(call), hedging, order, request, async |mut graph, request| {
+        let (process, deadline, sent) =
+            (self.cluster.process.get(), self.deadline(call), Instant::now());
+        let (planned, overdue) = {
+            let convoy = lock(&process.convoy);
+            (convoy.gateway(bytes), convoy.overdue_after())
+        };
+        let hedging = Hedging::for_bytes(bytes).at_least(overdue.min(deadline.timeout / 2));
+        let (acknowledged_by, reply) = self
+            .call(deadline, hedging, planned, request, async |mut graph, request| {
                 graph.write(request).await
             })
             .map_err(|Failed { error, in_doubt }| match error {
@@ -111,11 +117,11 @@ impl Client {
                 }
                 _ => error,
             })?;
-        if reply.metadata().contains_key(BUSY_HEADER) {
-            lock(&process.convoy).spread();
-        } else if in_convoy {
-            lock(&process.convoy).acknowledged(seen, gateway);
-        }
+        let hint =
+            reply.metadata().get(GATEWAY_HEADER).and_then(|id| id.to_str().ok()?.parse().ok());
+        let trip =
+            Trip { planned, acknowledged_by, hint: hint.map(ServerId), wait: sent.elapsed() };
+        lock(&process.convoy).note(trip, Instant::now());
         let reply = reply.into_inner();
         self.advance_to(Epoch(reply.epoch));
         Ok(Ack { epoch: Epoch(reply.epoch), position: Position(reply.position) })

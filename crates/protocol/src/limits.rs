@@ -17,5 +17,6 @@ pub const MAX_NAME_BYTES: usize = 256;
 /// Bytes in any gRPC message: the largest write, with room for what surrounds it.
 pub const MAX_MESSAGE_BYTES: usize = 4 * MAX_WRITE_BYTES;
 
-/// An acknowledgement has this header if its server has more writes than one should take.
-pub const BUSY_HEADER: &str = "shoal-busy";
+/// An acknowledgement names in this header the server that small writes had best go through. It is
+/// left out by a server that has more writes than one should take.
+pub const GATEWAY_HEADER: &str = "shoal-gateway";

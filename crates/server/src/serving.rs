@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use shoal_catalog::Receipt;
 use shoal_graph::Epoch;
-use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::import_server::ImportServer;
 use shoal_protocol::proto::replicas_server::ReplicasServer;
 use shoal_protocol::proto::{WriteReply, WriteRequest};
+use shoal_protocol::{Error, ServerId};
 use tokio::time::Instant;
 use tonic::service::Routes;
 
@@ -41,7 +41,8 @@ pub(crate) struct Context {
 
 pub(crate) struct Serving {
     replicas: Arc<Replicas>,
-    gateway: Gateway,
+    gateway: Arc<Gateway>,
+    mirror: Mirror,
     reads: Reads,
     routes: axum::Router,
 }
@@ -60,9 +61,13 @@ impl Serving {
         let peers = ReplicasServer::new(Answering(replicas.clone()));
         let routes = Routes::new(peers.max_decoding_message_size(MAX_MESSAGE_BYTES))
             .add_service(ImportServer::from_arc(replicas.clone()));
+        let gateway = Arc::new(Gateway::new(replicas.clone()));
+        let held =
+            Held { replicas: replicas.clone(), mirror: mirror.clone(), gateway: gateway.clone() };
         let serving = Self {
-            gateway: Gateway::new(replicas.clone()),
-            reads: Reads::new(Arc::new(Held { replicas: replicas.clone(), mirror }), keys),
+            gateway,
+            mirror,
+            reads: Reads::new(Arc::new(held), keys),
             routes: routes.prepare().into_axum_router(),
             replicas,
         };
@@ -83,8 +88,15 @@ impl Serving {
         Ok(WriteReply { epoch: ack.epoch.0, position: ack.position.0 })
     }
 
-    pub fn is_busy_with_writes(&self) -> bool {
-        self.gateway.is_busy()
+    /// Where writers should send their small writes, unless this server is too busy to advise that.
+    ///
+    /// It is the catalog's leader. Every write needs that server anyway, and commits there without a
+    /// trip over the network.
+    pub fn next_gateway(&self) -> Option<ServerId> {
+        let (leader, state) = (self.mirror.seats().borrow().leader.clone(), self.mirror.state());
+        let leader = state.layout.roster().find(|(_, it)| Some(&it.address) == leader.as_ref());
+        let gateway = leader.map_or(self.replicas.ports().me.server, |(id, _)| id);
+        (!self.gateway.is_busy()).then_some(gateway)
     }
 
     /// Every replica that this server has or is building. It does not block.

@@ -1,7 +1,7 @@
 //! Asking the directory where a write's nodes live.
 //!
 //! Any one replica of a shard can answer, so the shards are covered with few servers: two in
-//! five of them. If some stay silent for several times the usual wait, their shards are asked
+//! five of them. If some stay silent for twice the usual wait, their shards are asked
 //! of other replicas too, and those servers are passed over for a while.
 
 use std::cmp::Reverse;
@@ -23,7 +23,7 @@ use crate::replicas::Replicas;
 use crate::replicas::messages::{Locate, Located};
 
 /// A hedge is sent after so many times the usual wait, within these bounds.
-const HEDGE_FACTOR: u32 = 4;
+const HEDGE_FACTOR: u32 = 2;
 const MIN_HEDGE: Duration = Duration::from_millis(15);
 const MAX_HEDGE: Duration = Duration::from_millis(500);
 /// And later by this much for each id, so that a very large write is not looked up three times over.

@@ -8,11 +8,12 @@
 //!
 //! Writes that are under way together make the calls of steps 2 and 3 in [`rounds`].
 //!
-//! A gateway keeps nothing, so losing one loses nothing. It is honest about failure: `Unavailable`
+//! A gateway keeps only hints, so losing one loses nothing. It is honest about failure: `Unavailable`
 //! means that no commit of this call can ever be accepted, and `WriteInDoubt` that one was sent and
 //! not answered. The write's key makes sending it again safe.
 
 mod locate;
+mod newcomers;
 pub(crate) mod request;
 mod rounds;
 mod split;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shoal_catalog::{Ack, Command, Commit, Outcome, Refusal, State, WriteId};
 use shoal_graph::{Epoch, GraphId, Handle, NodeId, PartitionId, Schema};
 use shoal_protocol::Error;
@@ -31,6 +33,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::locate::Directory;
+use self::newcomers::Newcomers;
 use self::request::Write;
 use self::rounds::{Company, Rounds};
 use self::split::Split;
@@ -57,6 +60,7 @@ pub struct Gateway {
     directory: Directory,
     stores: Arc<Rounds<Store>>,
     company: Company,
+    newcomers: Mutex<Newcomers>,
     room: Semaphore,
     attempts: AtomicU32,
 }
@@ -69,10 +73,16 @@ impl Gateway {
             directory: Directory::new(replicas.clone(), &company),
             stores: Rounds::new(replicas.clone(), &company),
             company,
+            newcomers: Mutex::default(),
             replicas,
             room: Semaphore::new(IN_FLIGHT_BYTES),
             attempts: 0.into(),
         }
+    }
+
+    /// How many writes are under way.
+    pub fn writes(&self) -> usize {
+        self.company.writes()
     }
 
     /// Whether it has more writes than one server should take.
@@ -102,7 +112,9 @@ impl Gateway {
         };
         let work = move || (Split::new(&schema, &write, &handles), write.name());
         let (split, name) = self.compute(bytes, work).await;
-        self.commit(schema.graph, &split, name, created, deadline).await
+        let ack = self.commit(schema.graph, &split, name, created.len() as u64, deadline).await?;
+        self.newcomers.lock().welcome(&created);
+        Ok(ack)
     }
 
     fn ports(&self) -> &Ports {
@@ -128,21 +140,24 @@ impl Gateway {
         schema.copied().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
     }
 
-    /// A handle for each of the write's ids, and how many nodes it creates.
+    /// A handle for each of the write's ids, and the nodes that it creates.
     async fn resolve(
         &self,
         schema: &Schema,
         write: &Write,
         deadline: Instant,
-    ) -> Result<(Vec<Handle>, u64), Error> {
+    ) -> Result<(Vec<Handle>, Vec<NodeId>), Error> {
         // Nodes are never removed and the import never changes. So an answer from any epoch settles
         // an id that was found, and an id that gets its row here.
         let mut found = self.directory.locate(schema, write.ids(), Epoch(0), deadline).await?;
-        let created = found[write.rows()].iter().filter(|handle| handle.is_none()).count();
-        let mut absent = Vec::new();
+        let (mut created, mut absent) = (Vec::new(), Vec::new());
         for (place, (handle, &id)) in found.iter_mut().zip(write.ids()).enumerate() {
             match handle {
-                None if write.has_row(id) => *handle = Some(Handle::written(id)),
+                None if self.newcomers.lock().contains(id) => *handle = Some(Handle::written(id)),
+                None if write.has_row(id) => {
+                    created.extend(write.rows().contains(&place).then_some(id));
+                    *handle = Some(Handle::written(id));
+                }
                 None => absent.push(place),
                 Some(_) => {}
             }
@@ -152,7 +167,7 @@ impl Gateway {
             let handles = self.confirm(schema, &ids, deadline).await?;
             absent.into_iter().zip(handles).for_each(|(place, handle)| found[place] = Some(handle));
         }
-        Ok((found.into_iter().flatten().collect(), created as u64))
+        Ok((found.into_iter().flatten().collect(), created))
     }
 
     /// Looks again for ids that a replica did not know, since an acknowledged write may have made them.

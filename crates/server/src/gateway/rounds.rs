@@ -22,7 +22,7 @@ use crate::replicas::messages::{Locate, Question, Store};
 
 /// Rounds are further apart the more servers there are, which holds down a gateway's calls a second.
 const GAP_PER_SERVER: Duration = Duration::from_micros(800);
-const MIN_GAP: Duration = Duration::from_millis(20);
+const MIN_GAP: Duration = Duration::from_millis(40);
 const MAX_GAP: Duration = Duration::from_millis(100);
 /// Writes that one answer woke are ready for their next step within about this of each other.
 const STRAGGLERS: Duration = Duration::from_millis(1);
@@ -82,6 +82,12 @@ impl Shared for Store {
 /// Counts a gateway's writes: each holds a clone while it is under way.
 #[derive(Clone, Default)]
 pub(super) struct Company(Arc<()>);
+
+impl Company {
+    pub fn writes(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
 
 type Caller<Q> = oneshot::Sender<Result<<Q as Question>::Answer, String>>;
 type Queue<Q> = Vec<(Q, Caller<Q>)>;

@@ -188,7 +188,7 @@ impl<'a> Call<'a> {
             newest,
             held,
             floor: if ours { holdings.floor() } else { Default::default() },
-            busy,
+            busy: busy + holdings.writes(),
             door: self.reads.door,
         }
     }

@@ -9,11 +9,13 @@ use shoal_protocol::{ClusterMap, ServerId};
 
 use super::Replicas;
 use crate::catalog::Mirror;
+use crate::gateway::Gateway;
 use crate::reads::{At, Holdings};
 
 pub(crate) struct Held {
     pub replicas: Arc<Replicas>,
     pub mirror: Mirror,
+    pub gateway: Arc<Gateway>,
 }
 
 impl Holdings for Held {
@@ -61,5 +63,9 @@ impl Holdings for Held {
 
     fn damaged(&self, partition: PartitionId, damage: &str) {
         self.replicas.condemn(partition, damage);
+    }
+
+    fn writes(&self) -> u32 {
+        self.gateway.writes() as u32
     }
 }

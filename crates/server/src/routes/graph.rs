@@ -2,7 +2,7 @@
 
 use shoal_catalog::{Command, Outcome, Refusal};
 use shoal_graph::Epoch;
-use shoal_protocol::limits::{BUSY_HEADER, MAX_NAME_BYTES};
+use shoal_protocol::limits::{GATEWAY_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
     PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest,
@@ -10,7 +10,6 @@ use shoal_protocol::proto::{
 };
 use shoal_protocol::{Error, GRAPH_HEADER};
 use tokio::time::Instant;
-use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status};
 
 use super::deadline;
@@ -27,8 +26,8 @@ impl Graph for Server {
         let answer = serving.write(write, deadline).await;
         METERS.wrote(&answer, edges, began.elapsed());
         let mut reply = Response::new(answer?);
-        if serving.is_busy_with_writes() {
-            reply.metadata_mut().insert(BUSY_HEADER, MetadataValue::from_static("1"));
+        if let Some(gateway) = serving.next_gateway() {
+            reply.metadata_mut().insert(GATEWAY_HEADER, gateway.0.into());
         }
         Ok(reply)
     }

@@ -17,4 +17,5 @@ mod model;
 mod network;
 mod races;
 mod random;
+mod sharing;
 mod world;

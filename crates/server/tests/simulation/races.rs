@@ -60,7 +60,7 @@ impl World {
     }
 
     /// The servers that would answer for the only partition at an epoch.
-    fn answering(&self, epoch: Epoch) -> Vec<usize> {
+    pub fn answering(&self, epoch: Epoch) -> Vec<usize> {
         let answers = |&id: &usize| self.serving(id, ONLY).is_some_and(|it| it.applied() >= epoch);
         self.ids().filter(answers).collect()
     }

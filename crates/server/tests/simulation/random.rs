@@ -6,17 +6,27 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use shoal_catalog::{Command, Digest};
 use shoal_graph::{Epoch, PartitionId, Repeats, Schema};
 use shoal_protocol::{Error, ServerId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::model::IMPORTED;
 use crate::network::CATALOG;
 use crate::world::{World, schema, simulate};
 
-const WRITERS: i64 = 3;
+/// Who writes, and through whom.
+#[derive(Clone, Copy)]
+struct Crowd {
+    writers: i64,
+    /// Whether they keep to one gateway until it fails them, and so share its rounds.
+    in_convoy: bool,
+}
+
+const SCATTERED: Crowd = Crowd { writers: 3, in_convoy: false };
+const CONVOY: Crowd = Crowd { writers: 6, in_convoy: true };
 /// No write gives this node a row.
 const NOBODY: i64 = 1 << 40;
 
@@ -29,6 +39,15 @@ struct Totals {
 
 #[test]
 fn random_faults_cost_time_but_never_a_write() {
+    run_seeds(SCATTERED);
+}
+
+#[test]
+fn random_faults_spare_writes_that_share_their_calls() {
+    run_seeds(CONVOY);
+}
+
+fn run_seeds(crowd: Crowd) {
     let seeds = std::env::var("SHOAL_SEEDS").unwrap_or("0..100".to_owned());
     let (first, end) = seeds.split_once("..").expect("SHOAL_SEEDS is like 0..100");
     let seeds: Range<u64> = first.parse().unwrap()..end.parse().unwrap();
@@ -38,7 +57,8 @@ fn random_faults_cost_time_but_never_a_write() {
         while let seed = next.fetch_add(1, Ordering::Relaxed)
             && seed < seeds.end
         {
-            failed.extend(std::panic::catch_unwind(|| run(seed, &totals)).err().map(|_| seed));
+            failed
+                .extend(std::panic::catch_unwind(|| run(seed, crowd, &totals)).err().map(|_| seed));
         }
         failed
     };
@@ -54,12 +74,14 @@ fn random_faults_cost_time_but_never_a_write() {
 
 #[test]
 fn a_seed_always_gives_the_same_run() {
-    let run = |seed| run(seed, &Totals::default());
-    (0..5).for_each(|seed| assert_eq!(run(seed), run(seed)));
-    assert_ne!(run(0), run(120));
+    for crowd in [SCATTERED, CONVOY] {
+        let run = |seed| run(seed, crowd, &Totals::default());
+        (0..5).for_each(|seed| assert_eq!(run(seed), run(seed)));
+        assert_ne!(run(0), run(120));
+    }
 }
 
-fn run(seed: u64, totals: &Totals) -> u64 {
+fn run(seed: u64, crowd: Crowd, totals: &Totals) -> u64 {
     let (servers, partitions) = (3 + seed % 4, 1 + seed / 4 % 5);
     let repeats = if seed / 20 % 3 == 2 { Repeats::Merge } else { Repeats::Keep };
     let schema = Schema { directed: seed / 60 % 2 == 1, repeats, ..schema(partitions as u32) };
@@ -69,8 +91,9 @@ fn run(seed: u64, totals: &Totals) -> u64 {
         let stop = Arc::<AtomicBool>::default();
         // Some runs are short and dense. Others are long enough for checkpoints, fences and expiry.
         let pace_ms = [100, 1000, 8000][world.roll(0..3)];
-        let writer = |writer| world.spawn(write(world.clone(), writer, pace_ms, stop.clone()));
-        let writers: Vec<_> = (0..WRITERS).map(writer).collect();
+        let writer =
+            |writer| world.spawn(write(world.clone(), crowd, writer, pace_ms, stop.clone()));
+        let writers: Vec<_> = (0..crowd.writers).map(writer).collect();
 
         let mut victim = None;
         for _ in 0..world.roll(20..60) {
@@ -97,22 +120,36 @@ fn run(seed: u64, totals: &Totals) -> u64 {
 }
 
 /// Writes until told to stop, and settles every doubt.
-async fn write(world: Arc<World>, writer: i64, pace_ms: usize, stop: Arc<AtomicBool>) {
+async fn write(
+    world: Arc<World>,
+    crowd: Crowd,
+    writer: i64,
+    pace_ms: usize,
+    stop: Arc<AtomicBool>,
+) {
     let mut next_node = IMPORTED + writer;
+    let began = Instant::now();
     while !stop.load(Ordering::Relaxed) {
         sleep(world.millis(0..pace_ms)).await;
+        if crowd.in_convoy {
+            // Slow writers would seldom meet, so they set out together.
+            let beat = pace_ms as u64 / 2;
+            sleep(Duration::from_millis(beat - began.elapsed().as_millis() as u64 % beat)).await;
+        }
         let mut known: Vec<i64> = world.model.lock().at(Epoch(u64::MAX)).into_keys().collect();
         let mut ids: Vec<i64> = known.iter().copied().filter(|_| world.chance(4)).collect();
         if world.chance(30) {
             ids.push(next_node);
             known.extend([next_node; 8]);
-            next_node += WRITERS;
+            next_node += crowd.writers;
         }
         let end = || if world.chance(1) { NOBODY } else { known[world.roll(0..known.len())] };
         let edges: Vec<_> = (0..world.roll(0..5)).map(|_| (end(), end())).collect();
         let (write, mut is_in_doubt) = (world.compose(&edges, &ids), false);
+        let mut usual = world.ids().find(|&id| crowd.in_convoy && world.started(id).is_some());
         loop {
-            match world.write(world.roll(world.ids()), &write).await {
+            let gateway = usual.take().unwrap_or_else(|| world.roll(world.ids()));
+            match world.write(gateway, &write).await {
                 // Now and then a write that was acknowledged is sent again.
                 Ok(_) if world.chance(5) => is_in_doubt = true,
                 Ok(_) => break,
