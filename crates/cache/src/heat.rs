@@ -6,6 +6,9 @@
 //! thousands of them is measured well by a single batch. A row starts with its class's rate. Its own
 //! record then takes over: hits while it is cached, and repeated misses while it is not.
 //!
+//! A read of a partition whose replicas are all crowded counts for several, by its [`Price`]. So when
+//! every trainer wants the same partition, their caches take the load that three servers could not.
+//!
 //! Time is counted in look-ups, and a *period* is a fixed number of them for each row of capacity.
 //! So nothing here depends on the size of the cache or of a batch, or on how many share it.
 
@@ -22,7 +25,36 @@ const CLASSES: usize = 128;
 /// Added to a row's number, so that even the first classes have a few rows.
 const FIRST_ROW: u64 = 16;
 
-/// Reads to be expected in a period, in 32nds. It fits in ten bits.
+/// How many times more than usual it costs to fetch a row of some partition.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Price(f32);
+
+impl Price {
+    /// That of a partition which is no more crowded than others.
+    pub const USUAL: Self = Self(1.0);
+    const MOST: f32 = 4.0;
+    /// The weight of one request in the average.
+    const GAIN: f32 = 0.125;
+
+    /// For a partition whose least crowded replica has so many times the usual queue.
+    pub fn of_crowding(crowding: f32) -> Self {
+        Self(crowding.clamp(1.0, Self::MOST))
+    }
+
+    /// A word that was never stored gives the usual price.
+    fn load(word: &AtomicU64) -> Self {
+        Self::of_crowding(f32::from_bits(word.load(Relaxed) as u32))
+    }
+}
+
+/// What is expected of a row that has no record of its own.
+#[derive(Clone, Copy)]
+pub struct Prospect {
+    pub score: Score,
+    pub price: Price,
+}
+
+/// Reads to be expected in a period, times their price, in 32nds. It fits in ten bits.
 #[derive(Clone, Copy, Default)]
 pub struct Score(pub u16);
 
@@ -52,9 +84,10 @@ impl Score {
         Self(sightings.saturating_sub(1) * 3 * Self::ONE_READ / 2)
     }
 
-    /// After a period with so many hits, in which its class was read at the rate `expected`.
-    pub fn aged(self, hits: u16, expected: Self) -> Self {
-        Self(((12 * self.0 + 3 * hits * Self::ONE_READ + expected.0 + 8) / 16).min(Self::MAX))
+    /// After a period with so many hits.
+    pub fn aged(self, hits: u16, Prospect { score, price }: Prospect) -> Self {
+        let earned = ((f32::from(hits * Self::ONE_READ) * price.0) as u16).min(2 * Self::MAX);
+        Self(((12 * self.0 + 3 * earned + score.0 + 8) / 16).min(Self::MAX))
     }
 }
 
@@ -75,18 +108,21 @@ pub struct Heat<'a> {
     clock: &'a AtomicU64,
     /// The look-ups that `reads` are out of. Both are halved now and then, to follow change.
     window: &'a AtomicU64,
+    /// For each partition, a moving average.
+    prices: &'a [AtomicU64],
     reads: &'a [[AtomicU64; CLASSES]],
     capacity: u64,
 }
 
 impl<'a> Heat<'a> {
     pub fn words(partitions: usize) -> usize {
-        2 + partitions * CLASSES
+        2 + partitions * (1 + CLASSES)
     }
 
     pub fn new(words: &'a [AtomicU64], capacity: usize) -> Self {
-        let reads = words[2..].as_chunks().0;
-        Self { clock: &words[0], window: &words[1], reads, capacity: capacity as u64 }
+        let (prices, reads) = words[2..].split_at((words.len() - 2) / (1 + CLASSES));
+        let reads = reads.as_chunks().0;
+        Self { clock: &words[0], window: &words[1], prices, reads, capacity: capacity as u64 }
     }
 
     /// Counts a request's look-ups, and returns the turns of the sets whose period they end.
@@ -108,8 +144,13 @@ impl<'a> Heat<'a> {
     pub fn observe(
         &self,
         partition: PartitionId,
+        price: Price,
         rows: impl Iterator<Item = u32>,
     ) -> [Score; CLASSES] {
+        let before = self.price(partition).0;
+        let average = before + Price::GAIN * (price.0 - before);
+        self.prices[partition.index()].store(average.to_bits().into(), Relaxed);
+
         let mut seen = [0; CLASSES];
         rows.for_each(|row| seen[class(row)] += 1);
         std::array::from_fn(|class| {
@@ -121,11 +162,15 @@ impl<'a> Heat<'a> {
         })
     }
 
+    pub fn price(&self, partition: PartitionId) -> Price {
+        Price::load(&self.prices[partition.index()])
+    }
+
     /// What is expected of one row of a class.
     pub fn expected(&self, partition: PartitionId, class: usize) -> Score {
         let reads = self.reads[partition.index()][class].load(Relaxed) as f32;
         let periods = self.window.load(Relaxed).max(1) as f32 / (PERIOD * self.capacity) as f32;
         let score = reads / rows_in(class) as f32 / periods * f32::from(Score::ONE_READ);
-        Score((score as u16).min(Score::MAX))
+        Score(((score * self.price(partition).0) as u16).min(Score::MAX))
     }
 }

@@ -24,11 +24,12 @@ use shoal_graph::{Epoch, Handle, Owners, PartitionId, Schema};
 use shoal_memory::{HUGE_PAGE_BYTES, Matrix, Segment};
 use strength_reduce::StrengthReducedU32;
 
-use self::heat::{Heat, Score};
+pub use self::heat::Price;
+use self::heat::{Heat, Prospect, Score};
 use self::set::{Entry, SET_WORDS, Set, WAYS};
 
 /// Part of a shared cache's name, so that releases which lay it out differently keep apart.
-const LAYOUT_VERSION: u64 = 2;
+const LAYOUT_VERSION: u64 = 3;
 /// How many nodes ahead sets and rows are prefetched.
 const AHEAD: usize = 12;
 /// A reader this many epochs behind a cached row is on a snapshot, and may put its own in its place.
@@ -50,6 +51,8 @@ pub struct Cache {
 pub struct Piece<'a> {
     /// Their owner.
     pub partition: PartitionId,
+    /// What a miss costs now.
+    pub price: Price,
     /// The nodes.
     pub nodes: &'a mut Vec<Handle>,
     /// Where each one's id and row go.
@@ -157,20 +160,21 @@ impl Cache {
         {
             Set(&words.sets[set as usize]).age(|tag| {
                 if tag & WRITTEN != 0 {
-                    return Score::default();
+                    return Prospect { score: Score::default(), price: Price::USUAL };
                 }
                 let (partition, row) = self.owners.split((tag >> 1) * self.sets.get() + set);
-                words.heat.expected(partition, heat::class(row))
+                let score = words.heat.expected(partition, heat::class(row));
+                Prospect { score, price: words.heat.price(partition) }
             });
         }
     }
 
     /// Copies what it holds of a piece into `ids` and `x`, and leaves in the piece what it does not.
     pub fn serve(&self, visit: &mut Visit, piece: Piece, ids: &mut [i64], x: &Matrix) {
-        let Piece { partition, nodes, places } = piece;
+        let Piece { partition, price, nodes, places } = piece;
         let words = self.words();
         let rows = nodes.iter().filter_map(|node| Some(self.owners.split(node.index()?).1));
-        let expected = words.heat.observe(partition, rows);
+        let expected = words.heat.observe(partition, price, rows);
         let [first, last] = &words.spans[partition.index()];
         let (last, first) = (Epoch(last.load(SeqCst)), Epoch(first.load(SeqCst)));
         let epoch = visit.epoch;

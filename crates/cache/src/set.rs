@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, fence};
 
 use shoal_graph::Epoch;
 
-use crate::heat::Score;
+use crate::heat::{Prospect, Score};
 
 pub const WAYS: usize = 4;
 pub const SET_WORDS: usize = 8;
@@ -154,7 +154,7 @@ impl Set<'_> {
     }
 
     /// Ends a period: folds each way's hits into its score, beside what is `expected` of its tag.
-    pub fn age(self, expected: impl Fn(u32) -> Score) {
+    pub fn age(self, expected: impl Fn(u32) -> Prospect) {
         let mut tallies = self.lanes(TALLIES);
         for (way, tally) in tallies.iter_mut().enumerate() {
             if let Some(tag) = self.entry(way).tag() {

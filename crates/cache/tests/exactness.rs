@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use shoal_cache::{Cache, Piece, Visit};
+use shoal_cache::{Cache, Piece, Price, Visit};
 use shoal_graph::{Dtype, Epoch, GraphId, Handle, NodeId, PartitionId, Repeats, Schema};
 use shoal_memory::Matrix;
 
@@ -47,7 +47,8 @@ fn read(cache: &Cache, wanted: &[u32], epoch: u64, while_fetching: impl FnOnce()
     let mut places: Vec<_> = (0..wanted.len() as u32).collect();
     let (mut visit, matrix) = (Visit::default(), Matrix::new(&mut x, ROW_BYTES));
     cache.begin(&mut visit, Epoch(epoch), wanted.len());
-    let piece = Piece { partition: ONLY, nodes: &mut nodes, places: &mut places };
+    let piece =
+        Piece { partition: ONLY, price: Price::USUAL, nodes: &mut nodes, places: &mut places };
     cache.serve(&mut visit, piece, &mut ids, &matrix);
     while_fetching();
     for (node, &place) in nodes.iter().zip(&places) {
@@ -101,7 +102,12 @@ fn a_written_node_is_never_taken_for_another_with_the_same_hash() {
     // Of so many, several have the tag of one of those four.
     const OTHERS: usize = 1 << 23;
     let mut nodes: Vec<_> = (0..OTHERS as u32).map(|n| handle(WRITTEN + 5 + n)).collect();
-    let piece = Piece { partition: ONLY, nodes: &mut nodes, places: &mut vec![0; OTHERS] };
+    let piece = Piece {
+        partition: ONLY,
+        price: Price::USUAL,
+        nodes: &mut nodes,
+        places: &mut vec![0; OTHERS],
+    };
     let (mut visit, mut x) = (Visit::default(), [0; ROW_BYTES]);
     cache.begin(&mut visit, Epoch(1), OTHERS);
     cache.serve(&mut visit, piece, &mut [0], &Matrix::new(&mut x, ROW_BYTES));

@@ -83,6 +83,13 @@ impl Health {
         self.servers.get(&server).map_or(0.0, |standing| standing.busy)
     }
 
+    /// The shortest queue at any of these servers, over the mean of all.
+    pub fn crowding(&self, servers: &[ServerId]) -> f32 {
+        let all: f32 = self.servers.values().map(|standing| standing.busy).sum();
+        let least = servers.iter().map(|&server| self.busy(server)).reduce(f32::min);
+        (1.0 + least.unwrap_or(0.0)) / (1.0 + all / self.servers.len().max(1) as f32)
+    }
+
     /// How many times longer than others' this server's large answers have been taking.
     pub fn pace(&self, server: ServerId, now: Instant) -> f32 {
         1.0 + self.servers.get(&server).map_or(0.0, |standing| standing.slowness(now))

@@ -3,7 +3,7 @@
 //! A row comes by the cheapest of three ways. A server on this host writes it in place. Failing
 //! that, the cache may have it. Failing that, it comes over the network.
 
-use shoal_cache::{Piece, Visit};
+use shoal_cache::{Piece, Price, Visit};
 use shoal_graph::{Handle, NodeId, PartitionId};
 use shoal_memory::Matrix;
 use shoal_protocol::frames::Malformed;
@@ -17,6 +17,7 @@ use super::session::{Session, Stop};
 use super::too_large;
 use crate::Buffer;
 use crate::buffer::Writers;
+use crate::process::lock;
 
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
@@ -55,10 +56,14 @@ impl Fetcher {
         if let Some(cache) = cache {
             News { cache, partitions: &remote }.catch_up(session)?;
             cache.begin(&mut self.visit, session.epoch, lookups);
+            let map = session.cluster.map.load();
             for &partition in &remote {
                 let nodes = &mut self.pieces.nodes[partition.index()];
                 let places = &mut self.pieces.places[partition.index()];
-                cache.serve(&mut self.visit, Piece { partition, nodes, places }, &mut ids, &matrix);
+                let price =
+                    Price::of_crowding(lock(&process.health).crowding(map.replicas(partition)));
+                let piece = Piece { partition, price, nodes, places };
+                cache.serve(&mut self.visit, piece, &mut ids, &matrix);
             }
             let hits = lookups - self.count(&remote);
             session.stats.rows_from_cache = hits as u64;
