@@ -28,6 +28,8 @@ const HEDGE_DELAY_WHEN_SPENT: Duration = Duration::from_secs(1);
 
 /// What is known of a server's pace fades by half in this long, so that it is tried again.
 const PACE_HALF_LIFE: Duration = Duration::from_secs(10);
+/// The weight of one large answer in what is usual.
+const SPEED_GAIN: f32 = 1.0 / 16.0;
 /// The most that one call says of a server's slowness.
 const MAX_SLOWNESS: f32 = 16.0;
 
@@ -37,6 +39,8 @@ pub struct Health {
     /// The 95th percentile of a call's longest silence, in seconds.
     usual_silence: f32,
     hedges_left: f32,
+    /// A geometric moving average of the time that each byte of a large answer takes.
+    usual_byte_s: Option<f32>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -60,7 +64,12 @@ impl Standing {
 
 impl Default for Health {
     fn default() -> Self {
-        Self { servers: HashMap::default(), usual_silence: 0.05, hedges_left: HEDGE_BUDGET.1 }
+        Self {
+            servers: HashMap::default(),
+            usual_silence: 0.05,
+            hedges_left: HEDGE_BUDGET.1,
+            usual_byte_s: None,
+        }
     }
 }
 
@@ -95,7 +104,15 @@ impl Health {
         1.0 + self.servers.get(&server).map_or(0.0, |standing| standing.slowness(now))
     }
 
-    /// A large answer took, or was going to take, so many times as long as the rest of its round.
+    /// Each byte of a large answer took so long.
+    pub fn observe_speed(&mut self, server: ServerId, byte_s: f32, now: Instant) {
+        let usual = self.usual_byte_s.get_or_insert(byte_s);
+        let pace = byte_s / *usual;
+        *usual *= pace.powf(SPEED_GAIN);
+        self.observe_pace(server, pace, now);
+    }
+
+    /// A large answer took, or was going to take, so many times as long as is usual.
     pub fn observe_pace(&mut self, server: ServerId, pace: f32, now: Instant) {
         let standing = self.servers.entry(server).or_default();
         let slowness = (pace - 1.0).clamp(0.0, MAX_SLOWNESS);

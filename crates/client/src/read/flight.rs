@@ -101,10 +101,15 @@ impl Flight {
         expected.peek().is_some() && expected.all(lost)
     }
 
+    /// How many nodes it asks about.
+    pub fn nodes(&self) -> usize {
+        self.asks.iter().map(|ask| ask.end - ask.first).sum()
+    }
+
     /// The share of its nodes that it has answered for.
     pub fn progress(&self) -> f32 {
         let done: usize = self.asks.iter().map(|ask| ask.next - ask.first).sum();
-        let all: usize = self.asks.iter().map(|ask| ask.end - ask.first).sum();
+        let all = self.nodes();
         if all == 0 { 1.0 } else { done as f32 / all as f32 }
     }
 

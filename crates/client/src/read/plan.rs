@@ -64,6 +64,11 @@ impl Plan {
         Some(call.server)
     }
 
+    /// The server that was given a partition's piece.
+    pub fn asked(&self, partition: PartitionId) -> Option<ServerId> {
+        self.calls.iter().find(|call| call.pieces.contains(&partition)).map(|call| call.server)
+    }
+
     /// Asks a candidate to vouch for a partition, if possible in a call that is going anyway.
     pub fn vouch(&mut self, partition: PartitionId, candidates: &[Candidate]) -> Option<ServerId> {
         let call = self.cheapest(0, candidates)?;

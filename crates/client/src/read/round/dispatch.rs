@@ -13,25 +13,71 @@ use crate::process::lock;
 use crate::read::flight::{Ask, Flight};
 use crate::read::plan::{Candidate, Plan, Planned};
 
+/// The most that a round lets servers put on the network at once. The rest is asked for as calls end.
+/// More would not come sooner. It would queue ahead of writes and small calls, and tie a piece to a
+/// replica before the round has seen which are quick.
+const WINDOW_BYTES: usize = 4 << 20;
+/// A server's send buffer lets no more of one answer be on its way.
+const CALL_BYTES: usize = 512 << 10;
+
 impl Round<'_, '_> {
-    /// Sends whatever is lacking and that no call in good standing will bring.
+    /// Sends what is lacking and that no call in good standing will bring, as far as the window allows.
     pub(super) fn dispatch(&mut self) {
         let now = Instant::now();
         self.next_dispatch = now + RETRY_AFTER.0;
-        let mut lacking: Vec<_> = self.lacking().collect();
-        fastrand::shuffle(&mut lacking);
         let mut plan = Plan::default();
-        let mut asked = vec![None; lacking.len()];
-        for (&partition, asked) in lacking.iter().zip(&mut asked) {
-            let on_its_way = |ask: &Ask| ask.end == self.left(partition).end;
-            if self.lacks_answer(partition) && !self.asks(partition).any(|(_, ask)| on_its_way(ask))
-            {
-                let bytes = self.left(partition).len() * self.session.answer_bytes(self.task.work);
-                *asked = plan.assign(partition, bytes, &self.candidates(partition, now, |_| true));
+        // Any call vouches for all that its server holds, so most will never need asking for.
+        if self.plan_pieces(&mut plan, now) {
+            self.plan_vouches(&mut plan, now);
+        }
+        for planned in plan.calls {
+            self.send(&planned);
+        }
+        if now >= self.next_map_check && self.flights.iter().all(|flight| flight.overdue) {
+            self.next_map_check = now + MAP_CHECK_EVERY;
+            let free = self.map.servers.keys().filter(|&&server| self.flight(server).is_none());
+            if let Some(&server) = fastrand::choice(free.collect::<Vec<_>>()) {
+                self.send(&Planned::empty(server));
             }
         }
-        for (&partition, asked) in lacking.iter().zip(asked) {
-            let coming = self.asks(partition).map(|(server, _)| server).chain(asked);
+    }
+
+    /// Says whether the window had room for all.
+    fn plan_pieces(&self, plan: &mut Plan, now: Instant) -> bool {
+        let unasked = |&partition: &PartitionId| {
+            let on_its_way = |(_, ask): (_, &Ask)| ask.end == self.left(partition).end;
+            self.lacks_answer(partition) && !self.asks(partition).any(on_its_way)
+        };
+        let mut unasked: Vec<_> = self.partitions().filter(unasked).collect();
+        // A piece that is far larger than the rest must not be the last to start.
+        fastrand::shuffle(&mut unasked);
+        unasked.sort_by_key(|&partition| (self.left(partition).len().leading_zeros() + 1) / 2);
+
+        let node_bytes = self.session.answer_bytes(self.task.work);
+        let remote =
+            self.flights.iter().filter(|flight| !flight.overdue && !flight.link.is_local());
+        let mut coming_bytes: usize =
+            remote.map(|flight| (flight.nodes() * node_bytes).min(CALL_BYTES)).sum();
+        let is_local = |&server: &ServerId| self.session.process.doors.is_local(server);
+        let mut all = true;
+        for partition in unasked {
+            if coming_bytes >= WINDOW_BYTES && !self.map.replicas(partition).iter().any(is_local) {
+                all = false;
+                continue;
+            }
+            let bytes = self.left(partition).len() * node_bytes;
+            let server = plan.assign(partition, bytes, &self.candidates(partition, now, |_| true));
+            if server.is_some_and(|server| !is_local(&server)) {
+                coming_bytes += bytes.min(CALL_BYTES);
+            }
+        }
+        all
+    }
+
+    fn plan_vouches(&self, plan: &mut Plan, now: Instant) {
+        for partition in self.partitions().filter(|&p| self.witnesses_missing(p) > 0) {
+            let coming =
+                self.asks(partition).map(|(server, _)| server).chain(plan.asked(partition));
             let mut coming: Vec<_> = coming.filter(|&s| !self.is_witness(partition, s)).collect();
             while coming.len() < self.witnesses_missing(partition) {
                 let new = |server| !coming.contains(&server) && !self.is_witness(partition, server);
@@ -40,18 +86,6 @@ impl Round<'_, '_> {
                     break;
                 };
                 coming.push(server);
-            }
-        }
-        let hedging = self.calls_finished + self.flights.len() + self.setbacks.len() > 0;
-        for planned in plan.calls {
-            self.session.stats.hedges += u64::from(hedging && !planned.pieces.is_empty());
-            self.send(&planned);
-        }
-        if now >= self.next_map_check && self.flights.iter().all(|flight| flight.overdue) {
-            self.next_map_check = now + MAP_CHECK_EVERY;
-            let free = self.map.servers.keys().filter(|&&server| self.flight(server).is_none());
-            if let Some(&server) = fastrand::choice(free.collect::<Vec<_>>()) {
-                self.send(&Planned::empty(server));
             }
         }
     }
@@ -107,6 +141,11 @@ impl Round<'_, '_> {
         let pieces = planned.pieces.iter().map(|&partition| ask(partition, self.left(partition)));
         let vouches = planned.vouches.iter().map(|&partition| ask(partition, 0..0));
         let asks: Vec<_> = pieces.chain(vouches).collect();
+        let mut again = false;
+        for partition in &planned.pieces {
+            again |= std::mem::replace(&mut self.asked[partition.index()], true);
+        }
+        self.session.stats.hedges += u64::from(again);
         let (mut link, reused) = match self.session.link(&self.map, planned.server) {
             Ok(link) => link,
             Err(error) => return self.unreachable(planned.server, &asks, &error),

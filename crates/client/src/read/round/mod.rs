@@ -84,10 +84,11 @@ pub struct Round<'r, 's> {
     map: Arc<ClusterMap>,
     /// For each partition, how many of its nodes have been answered for.
     done: Vec<usize>,
+    /// For each partition, whether its piece has been sent to any replica.
+    asked: Vec<bool>,
     flights: Vec<Flight>,
     calls_finished: usize,
-    /// When half of the calls had ended.
-    half_done: Option<Instant>,
+
     setbacks: HashMap<(PartitionId, ServerId), Setback>,
     unknown: Vec<Handle>,
     began: Instant,
@@ -104,9 +105,10 @@ impl<'r, 's> Round<'r, 's> {
         Self {
             map: session.cluster.map.load_full(),
             done: vec![0; task.pieces.len()],
+            asked: vec![false; task.pieces.len()],
             flights: Vec::new(),
             calls_finished: 0,
-            half_done: None,
+
             setbacks: HashMap::default(),
             unknown: Vec::new(),
             began,
@@ -299,21 +301,14 @@ impl<'r, 's> Round<'r, 's> {
             let mut health = lock(&self.session.process.health);
             health.answered(flight.server, report.busy);
             health.observe_silence(flight.longest_silence(self.idle));
-            if flight.received_bytes >= LARGE_ANSWER_BYTES {
-                let now = Instant::now();
-                let usual = self.half_done.unwrap_or(now) - self.began;
-                health.observe_pace(
-                    flight.server,
-                    (now - flight.sent).div_duration_f32(usual),
-                    now,
-                );
+            if flight.received_bytes >= LARGE_ANSWER_BYTES && !flight.link.is_local() {
+                let byte_s = flight.sent.elapsed().as_secs_f32() / flight.received_bytes as f32;
+                health.observe_speed(flight.server, byte_s, Instant::now());
             }
         }
         self.task.probe.take_if(|probe| flight.ask(*probe).is_some());
         self.calls_finished += 1;
-        if self.calls_finished >= self.flights.len() {
-            self.half_done.get_or_insert_with(Instant::now);
-        }
+
         self.next_dispatch = Instant::now();
         self.session.ended(flight.link, flight.sent, report);
         for ask in flight.asks.iter().filter(|ask| ask.refused) {
@@ -354,7 +349,7 @@ impl<'r, 's> Round<'r, 's> {
 
     /// Stops counting on calls that are late, and cancels those that others have overtaken.
     fn judge(&mut self, hedge_delay: Duration) {
-        let mostly_done = self.half_done.is_some();
+        let mostly_done = self.calls_finished >= self.flights.len();
         for flight in self.flights.iter_mut().filter(|flight| !flight.overdue) {
             if flight.silence(self.idle) >= hedge_delay
                 || (mostly_done && flight.crawls(self.idle, hedge_delay))
