@@ -20,6 +20,8 @@ pub(crate) struct Current {
 pub(crate) struct RowIndex {
     /// By slot: `tick << 32 | version`.
     current: Words,
+    /// By slot, a bit: whether `current` was ever set. These stay in a core's cache, as those do not.
+    written: Words,
     /// For each version after the base's: `tick << 32 | replaced`, then `depth << 32 | jump`.
     links: Words,
     last_of_base: Version,
@@ -40,7 +42,8 @@ impl RowIndex {
     pub const VERSION_BYTES: u64 = 16;
 
     pub fn new(last_of_base: Version) -> Self {
-        Self { current: Words::default(), links: Words::default(), last_of_base }
+        let (current, written, links) = Default::default();
+        Self { current, written, links, last_of_base }
     }
 
     #[inline(always)]
@@ -54,6 +57,12 @@ impl RowIndex {
         Current { tick, version }
     }
 
+    /// If not, the node has its imported row at every tick so far.
+    #[inline(always)]
+    pub fn was_written(&self, slot: u32) -> bool {
+        self.written.get((slot / u64::BITS).into()) >> (slot % u64::BITS) & 1 == 1
+    }
+
     /// Prefetches the first step of [`RowIndex::back_to`].
     #[inline]
     pub fn prefetch_links(&self, version: Version) {
@@ -65,6 +74,10 @@ impl RowIndex {
     /// Notes a row that the base holds.
     pub fn restore(&self, slot: u32, row: Current) {
         self.current.set(slot.into(), joined(row.tick, row.version));
+        if !self.was_written(slot) {
+            let word = (slot / u64::BITS).into();
+            self.written.set(word, self.written.get(word) | 1 << (slot % u64::BITS));
+        }
     }
 
     /// Gives a node the next version. Its links are stored first, so whoever sees it can follow them.

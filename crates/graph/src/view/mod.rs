@@ -13,6 +13,7 @@ mod rows;
 use std::cell::Cell;
 use std::sync::Arc;
 
+use crate::machine::prefetch;
 use crate::retention::Tick;
 use crate::state::State;
 use crate::{Epoch, Handle, NodeId, ReadError};
@@ -22,6 +23,9 @@ const GROUP: usize = 8;
 
 /// How many nodes lie between two links of a chain.
 const AHEAD: usize = 2 * GROUP;
+
+/// The rows of one chunk push the handles of the next out of the cache.
+const HANDLES_AHEAD: usize = 128;
 
 /// A thread keeps room for this many slots between calls.
 const KEPT_SLOTS: usize = 1 << 16;
@@ -72,14 +76,14 @@ impl View {
     /// The id of each node.
     pub fn ids(&self, nodes: &[Handle], ids: &mut Vec<NodeId>) -> Result<(), ReadError> {
         let state = &*self.state;
-        let prefetch = |slot: u32| state.base.nodes.prefetch(slot.into());
+        let far = |slot: u32| state.base.nodes.prefetch(slot.into());
         let work = |slots: &[u32]| {
             for &slot in slots {
                 ids.push(state.node(slot)?.id);
             }
             Ok(())
         };
-        self.with_slots(nodes, |slots| prefetching(slots, prefetch, |_| (), work))
+        self.with_slots(nodes, |slots| prefetching(slots, far, |_| (), work))
     }
 
     /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no more.
@@ -127,6 +131,7 @@ impl View {
         let (state, mut any_written) = (&*self.state, false);
         slots.resize(nodes.len(), 0);
         for (at, (&node, slot)) in nodes.iter().zip(&mut *slots).enumerate() {
+            prefetch(nodes.as_ptr().wrapping_add(at + HANDLES_AHEAD));
             if node.index().is_none() {
                 any_written = true;
                 if let Some(id) = nodes.get(at + AHEAD).and_then(|later| later.written_id()) {
@@ -160,10 +165,16 @@ fn prefetching<T: Copy>(
     mut work: impl FnMut(&[T]) -> Result<(), ReadError>,
 ) -> Result<(), ReadError> {
     let group = |first: usize| &items[first.min(items.len())..(first + GROUP).min(items.len())];
-    items.iter().take(2 * AHEAD).copied().for_each(&far);
+    for &item in items.iter().take(2 * AHEAD) {
+        far(item);
+    }
     for first in (0..items.len()).step_by(GROUP) {
-        group(first + 2 * AHEAD).iter().copied().for_each(&far);
-        group(first + AHEAD).iter().copied().for_each(&near);
+        for &item in group(first + 2 * AHEAD) {
+            far(item);
+        }
+        for &item in group(first + AHEAD) {
+            near(item);
+        }
         work(group(first))?;
     }
     Ok(())

@@ -1,16 +1,19 @@
 //! Reading feature rows, and telling which have changed.
 //!
-//! The chain of misses is the word that says which version a node has, then that version's cell. The cell
-//! is copied straight to the caller's buffer and checked there.
+//! It takes two passes. The first finds where each node's version lies, and the second copies each cell to
+//! the caller's buffer and checks it there. Kept apart, each loop is short enough that the processor has
+//! many misses in flight.
 
-use super::{GROUP, View, prefetching};
+use super::{View, prefetching};
 use crate::disk::history::Of;
 use crate::machine::{prefetch, read_ahead};
 use crate::state::Place;
 use crate::{Epoch, Handle, NodeId, ReadError};
 
-/// How many rows are on their way from memory while others are copied.
-const ROWS_AHEAD: usize = 2 * GROUP;
+/// How many rows are on their way from memory while one is copied.
+const ROWS_AHEAD: usize = 16;
+/// How many rows are asked for, and then copied, at a time.
+const ROWS_TOGETHER: usize = 2;
 
 impl View {
     /// Appends each node's id, as 8 little-endian bytes, and its row. This is the quickest way to read rows.
@@ -58,49 +61,67 @@ impl View {
         nodes: &[Handle],
         mut read: impl FnMut(Place) -> Result<(), ReadError>,
     ) -> Result<(), ReadError> {
+        let (cells, mut places) = (self.state.base.cells, Vec::with_capacity(nodes.len()));
+        self.with_slots(nodes, |slots| self.find_places(slots, &mut places))?;
+        let addresses: Vec<_> = places.iter().map(|place| place.address()).collect();
+        let ask = |&address: &*const u8| {
+            read_ahead(address, cells.bytes);
+            cells.each_line(|offset| prefetch(address.wrapping_add(offset)));
+        };
+        let mut pages = addresses.chunks(ROWS_AHEAD).skip(1);
+        let mut later = addresses.chunks(ROWS_TOGETHER);
+        later.by_ref().take(ROWS_AHEAD / ROWS_TOGETHER).flatten().for_each(ask);
+        for places in places.chunks(ROWS_AHEAD) {
+            // One line of each, so that their misses in the TLB are served side by side.
+            pages.next().unwrap_or_default().iter().for_each(|&address| prefetch(address));
+            for places in places.chunks(ROWS_TOGETHER) {
+                later.next().unwrap_or_default().iter().for_each(ask);
+                for &place in places {
+                    read(place)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a row was ever written is as good as random, so those that were are set aside without a
+    /// branch, and only they are looked up.
+    #[inline(never)]
+    fn find_places<'a>(
+        &'a self,
+        slots: &[u32],
+        places: &mut Vec<Place<'a>>,
+    ) -> Result<(), ReadError> {
         let (state, base) = (&*self.state, &*self.state.base);
         let (rows, looks_back) = (&state.delta.rows, self.tick < base.tick);
-        let far = |slot| {
-            rows.prefetch(slot);
+        places.extend(slots.iter().map(|&slot| state.place_of(slot, 0)));
+        let mut written: Vec<_> = slots.iter().map(|&slot| rows.was_written(slot).into()).collect();
+        let mut count = 0;
+        for at in 0..written.len() {
+            let was_written: usize = written[at];
+            written[count] = at;
+            count += was_written;
+        }
+        let far = |at: usize| {
+            rows.prefetch(slots[at]);
             if looks_back {
-                base.history.prefetch(slot);
+                base.history.prefetch(slots[at]);
             }
         };
-        let near = |slot| {
-            let current = rows.current(slot);
+        let near = |at: usize| {
+            let current = rows.current(slots[at]);
             if current.tick > self.tick {
                 rows.prefetch_links(current.version);
                 if looks_back {
-                    base.history.prefetch_marks(slot, Of::Row);
+                    base.history.prefetch_marks(slots[at], Of::Row);
                 }
             }
         };
-        let (mut places, mut placed, mut done) = ([Place::Memory(&[]); 2 * ROWS_AHEAD], 0, 0);
-        self.with_slots(nodes, |slots| {
-            prefetching(
-                slots,
-                far,
-                near,
-                #[inline(always)]
-                |group| {
-                    let mut addresses = [std::ptr::null(); GROUP];
-                    for (&slot, address) in group.iter().zip(&mut addresses) {
-                        let place = state.place_of(slot, state.version_at(slot, self.tick)?);
-                        (*address, places[placed % places.len()]) = (place.address(), place);
-                        placed += 1;
-                    }
-                    for address in &addresses[..group.len()] {
-                        read_ahead(*address, base.cells.bytes);
-                        base.cells.each_line(|offset| prefetch(address.wrapping_add(offset)));
-                    }
-                    let still_coming = if placed == slots.len() { 0 } else { ROWS_AHEAD };
-                    while done + still_coming < placed {
-                        read(places[done % places.len()])?;
-                        done += 1;
-                    }
-                    Ok(())
-                },
-            )
+        prefetching(&written[..count], far, near, |group| {
+            for &at in group {
+                places[at] = state.place_of(slots[at], state.version_at(slots[at], self.tick)?);
+            }
+            Ok(())
         })
     }
 
