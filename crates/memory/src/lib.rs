@@ -4,15 +4,18 @@
 //!   gathers rows straight into their places.
 //! - A [`Segment`] holds a cache that all of a host's trainers use.
 //! - A [`Matrix`] is how rows are copied in and out of either, while others may be doing the same.
+//! - [`fetch_ahead`] keeps a loop over a long array from waiting for memory.
 //!
 //! Linux only. The system frees all of it when its last user exits, however that happens.
 #![allow(unsafe_code)]
 
+mod ahead;
 mod array;
 mod mapping;
 mod matrix;
 mod segment;
 
+pub use ahead::{fetch_ahead, fetched_ahead};
 pub use array::{Array, Destination};
 pub use mapping::HUGE_PAGE_BYTES;
 pub use matrix::Matrix;

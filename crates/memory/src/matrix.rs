@@ -19,6 +19,9 @@ pub struct Matrix<'a> {
     rows: usize,
     row_bytes: usize,
     whole_lines: bool,
+    /// The processor can store a line at once.
+    #[cfg(target_arch = "x86_64")]
+    wide_stores: bool,
     memory: PhantomData<&'a [u8]>,
 }
 
@@ -34,7 +37,15 @@ impl<'a> Matrix<'a> {
     pub(crate) unsafe fn from_raw(start: *mut u8, bytes: usize, row_bytes: usize) -> Self {
         let rows = bytes.checked_div(row_bytes).unwrap_or(usize::MAX);
         let whole_lines = (start.addr() | row_bytes).is_multiple_of(LINE_BYTES);
-        Self { start, rows, row_bytes, whole_lines, memory: PhantomData }
+        Self {
+            start,
+            rows,
+            row_bytes,
+            whole_lines,
+            #[cfg(target_arch = "x86_64")]
+            wide_stores: is_x86_feature_detected!("avx512f"),
+            memory: PhantomData,
+        }
     }
 
     /// How many rows fit.
@@ -92,20 +103,37 @@ impl<'a> Matrix<'a> {
         let target = self.row(at);
         #[cfg(target_arch = "x86_64")]
         if self.whole_lines {
-            use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_stream_si128};
-            let (source, target) = (source.cast::<__m128i>(), target.cast::<__m128i>());
-            for line in 0..self.row_bytes / LINE_BYTES {
-                for quarter in 4 * line..4 * line + 4 {
-                    // SAFETY: both lie within their rows, and the target is aligned to a line.
-                    unsafe {
-                        _mm_stream_si128(target.add(quarter), _mm_loadu_si128(source.add(quarter)))
-                    };
-                }
+            for at in (0..self.row_bytes / LINE_BYTES).map(|line| line * LINE_BYTES) {
+                // SAFETY: both lie within their rows, and the target is aligned to a line.
+                unsafe { self.stream_line(source.add(at), target.add(at)) };
             }
             return;
         }
         // SAFETY: both are a row long.
         unsafe { std::ptr::copy(source, target, self.row_bytes) }
+    }
+
+    /// # Safety
+    /// A line must be readable at `source`, and `target` must be the start of a writable one.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    unsafe fn stream_line(&self, source: *const u8, target: *mut u8) {
+        use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_stream_si128};
+        // SAFETY: the caller's promise, and `wide_stores` shows that the instructions exist. They are
+        // assembly because their intrinsics cannot be inlined into code built for every x86-64.
+        unsafe {
+            if self.wide_stores {
+                return std::arch::asm!(
+                    "vmovdqu64 zmm16, [{}]", "vmovntdq [{}], zmm16",
+                    in(reg) source, in(reg) target, out("zmm16") _,
+                    options(nostack, preserves_flags)
+                );
+            }
+            let (source, target) = (source.cast::<__m128i>(), target.cast::<__m128i>());
+            for quarter in 0..4 {
+                _mm_stream_si128(target.add(quarter), _mm_loadu_si128(source.add(quarter)));
+            }
+        }
     }
 }
 

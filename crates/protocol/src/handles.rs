@@ -7,6 +7,7 @@
 
 use bitpacking::{BitPacker, BitPacker4x};
 use shoal_graph::{Handle, NodeId, Owners, PartitionId};
+use shoal_memory::fetch_ahead;
 
 use crate::frames::Malformed;
 use crate::limits::MAX_BATCH_EDGES;
@@ -44,18 +45,26 @@ pub fn take_piece(
 fn put_numbers(out: &mut Vec<u8>, handles: &[Handle], shorten: impl Fn(u32) -> u32) {
     let number = |handle: &Handle| handle.index().map_or(0, |index| shorten(index) + 1);
     let (packer, (blocks, rest)) = (BitPacker4x::new(), handles.as_chunks::<BLOCK>());
-    let mut packed = [0; size_of::<u32>() * BLOCK];
+    let (mut packed, mut written) = ([0; size_of::<u32>() * BLOCK], Vec::new());
+    let mut note_written = |handles: &[Handle]| {
+        written.extend(handles.iter().filter_map(|handle| handle.written_id()));
+    };
     for block in blocks {
-        let numbers: [u32; BLOCK] = std::array::from_fn(|at| number(&block[at]));
+        let numbers: [u32; BLOCK] = std::array::from_fn(|at| {
+            fetch_ahead(block, at);
+            number(&block[at])
+        });
         let bits = packer.num_bits(&numbers).max(LEAST_BITS);
         let bytes = packer.compress(&numbers, &mut packed, bits);
         out.push(bits);
         out.extend_from_slice(&packed[..bytes]);
+        if numbers.contains(&0) {
+            note_written(block);
+        }
     }
     out.extend(rest.iter().flat_map(|handle| number(handle).to_le_bytes()));
-    for handle in handles.iter().filter(|handle| handle.index().is_none()) {
-        out.extend(handle.0.to_le_bytes());
-    }
+    note_written(rest);
+    out.extend(written.into_iter().flat_map(|id| Handle::written(id).0.to_le_bytes()));
 }
 
 /// The number one stands for the index `first`, and each after it for one `step` further.
@@ -74,6 +83,8 @@ fn take_numbers(
         Handle(u64::from(number.wrapping_sub(1)) * u64::from(step) + u64::from(first))
     };
     let (start, packer, mut numbers) = (out.len(), BitPacker4x::new(), [0; BLOCK]);
+    // Written nodes are few, so only the stretches that hold one are gone over again.
+    let mut with_written = Vec::new();
     for _ in 0..count / BLOCK {
         let [bits] = take_array(body, 1)?[0];
         if !(LEAST_BITS..=u32::BITS as u8).contains(&bits) {
@@ -81,12 +92,19 @@ fn take_numbers(
         }
         let packed = take_array::<{ BLOCK / 8 }>(body, bits.into())?;
         packer.decompress(packed.as_flattened(), &mut numbers, bits);
+        if numbers.contains(&0) {
+            with_written.push(out.len()..out.len() + BLOCK);
+        }
+        (0..BLOCK).step_by(8).for_each(|at| fetch_ahead(out, out.len() + at));
         out.extend(numbers.iter().map(|&number| handle(number)));
     }
+    with_written.push(out.len()..start + count);
     let rest = take_array(body, count % BLOCK)?;
     out.extend(rest.iter().map(|number| handle(u32::from_le_bytes(*number))));
-    for handle in out[start..].iter_mut().filter(|handle| handle.index().is_none()) {
-        *handle = Handle::written(NodeId(i64::from_le_bytes(take_array(body, 1)?[0])));
+    for stretch in with_written {
+        for handle in out[stretch].iter_mut().filter(|handle| handle.index().is_none()) {
+            *handle = Handle::written(NodeId(i64::from_le_bytes(take_array(body, 1)?[0])));
+        }
     }
     Ok(())
 }

@@ -3,9 +3,10 @@
 //! A row comes by the cheapest of three ways. A server on this host writes it in place. Failing
 //! that, the cache may have it. Failing that, it comes over the network.
 
+use prefetch_index::prefetch_index;
 use shoal_cache::{Piece, Price, Visit};
 use shoal_graph::{Handle, NodeId, PartitionId};
-use shoal_memory::Matrix;
+use shoal_memory::{Matrix, fetch_ahead, fetched_ahead};
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::reads::Work;
@@ -18,6 +19,9 @@ use super::too_large;
 use crate::Buffer;
 use crate::buffer::Writers;
 use crate::process::lock;
+
+/// How many nodes ahead the place of an id is prefetched.
+const AHEAD: usize = 32;
 
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
@@ -39,7 +43,7 @@ impl Fetcher {
         if nodes.len().saturating_mul(row_bytes) > MAX_BATCH_ROW_BYTES {
             return Err(too_large().into());
         }
-        self.pieces.deal(schema.partitions, (0..).zip(nodes.iter().copied()));
+        self.pieces.deal(schema.partitions, (0..).zip(fetched_ahead(nodes)));
         // A partition whose rows all come from the cache must still be heard from.
         session.touch(&self.pieces.nodes);
         let has_rows =
@@ -105,7 +109,13 @@ fn scatter(
     if chunk.body.len() != places.len() * record_bytes {
         return Err(Malformed("rows of another width"));
     }
-    for (&place, record) in places.iter().zip(chunk.body.chunks_exact(record_bytes)) {
+    for (at, (&place, record)) in
+        places.iter().zip(chunk.body.chunks_exact(record_bytes)).enumerate()
+    {
+        fetch_ahead(places, at);
+        if let Some(&later) = places.get(at + AHEAD) {
+            prefetch_index(&*ids, later as usize);
+        }
         let (id, row) = record.split_first_chunk().expect("a record starts with an id");
         ids[place as usize] = i64::from_le_bytes(*id);
         if !row.is_empty() {

@@ -9,8 +9,8 @@
 //! own, so nothing is handed between threads and nothing is locked but hints.
 
 mod discover;
-
 mod doors;
+mod edges;
 mod evidence;
 mod fetch;
 mod flight;

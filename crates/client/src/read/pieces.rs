@@ -1,6 +1,7 @@
 //! Dealing nodes out to their owners, and putting the answers back in order.
 
 use shoal_graph::{Handle, Owners, PartitionId};
+use shoal_memory::{fetch_ahead, fetched_ahead};
 
 /// Some nodes, by partition, each in the order given.
 #[derive(Default)]
@@ -21,8 +22,11 @@ impl Pieces {
         let owners = Owners::new(partitions);
         for (place, node) in nodes {
             let partition = owners.of(node).index();
-            self.nodes[partition].push(node);
-            self.places[partition].push(place);
+            let (nodes, places) = (&mut self.nodes[partition], &mut self.places[partition]);
+            fetch_ahead(nodes, nodes.len());
+            fetch_ahead(places, places.len());
+            nodes.push(node);
+            places.push(place);
         }
     }
 }
@@ -50,22 +54,30 @@ impl Draws {
         &mut self.0[partition.index()]
     }
 
-    /// Appends the neighbors in the order of `frontier`, the nodes that were dealt, and for each the
-    /// label of the node that drew it. The frontier's labels start at `first`.
-    pub fn merge(
-        &self,
-        frontier: &[Handle],
-        first: u32,
-        neighbors: &mut Vec<Handle>,
-        drawn_by: &mut Vec<u32>,
-    ) {
-        let owners = Owners::new(self.0.len() as u32);
-        let mut rest: Vec<_> = self.0.iter().map(|d| (d.counts.iter(), &d.neighbors[..])).collect();
-        for (label, &node) in (first..).zip(frontier) {
-            let (counts, left) = &mut rest[owners.of(node).index()];
-            let count = *counts.next().expect("a round answers for every node") as usize;
-            neighbors.extend_from_slice(left.split_off(..count).expect("counts match neighbors"));
-            drawn_by.extend(std::iter::repeat_n(label, count));
+    /// The draws in the order of the nodes that were dealt.
+    pub fn merged(&self) -> Merged<'_> {
+        let left = self.0.iter().map(|drawn| (&drawn.counts[..], &drawn.neighbors[..])).collect();
+        Merged { owners: Owners::new(self.0.len() as u32), left }
+    }
+}
+
+/// What is left of each partition's counts and neighbors.
+pub struct Merged<'a> {
+    owners: Owners,
+    left: Vec<(&'a [u32], &'a [Handle])>,
+}
+
+impl Merged<'_> {
+    /// Appends the draws of the next `nodes`: how many each made, and their neighbors.
+    pub fn take(&mut self, nodes: &[Handle], counts: &mut Vec<u32>, neighbors: &mut Vec<Handle>) {
+        for node in fetched_ahead(nodes) {
+            let (counts_left, left) = &mut self.left[self.owners.of(node).index()];
+            fetch_ahead(counts_left, 0);
+            fetch_ahead(left, 0);
+            let count = *counts_left.split_off_first().expect("a round answers for every node");
+            counts.push(count);
+            let drawn = left.split_off(..count as usize).expect("counts match neighbors");
+            neighbors.extend_from_slice(drawn);
         }
     }
 }

@@ -1,10 +1,12 @@
 //! The steps of a request, each a round of calls.
 
 use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId};
+use shoal_memory::fetched_ahead;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_IDS};
 use shoal_protocol::reads::{self, Work};
 use shoal_protocol::{Error, handles};
 
+use super::edges::Edges;
 use super::fetch::Fetcher;
 use super::labels::Labels;
 use super::news::News;
@@ -12,9 +14,11 @@ use super::pieces::{Drawn, Draws, Pieces};
 use super::round::{Chunk, Task};
 use super::session::{Session, Stop};
 use super::{PROBE_PATIENCE, Wanted, too_large};
-use crate::buffer::Writers;
 use crate::process::lock;
 use crate::{Batch, Rows};
+
+/// The draws of so many nodes are labelled at a time, while they are in the core's cache.
+const MERGED_NODES: usize = 256;
 
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
@@ -25,10 +29,9 @@ pub struct Scratch {
     fetcher: Fetcher,
     draws: Draws,
     labels: Labels,
-    /// One hop's neighbors, in the batch's order.
+    /// Some of a hop's neighbors, in the batch's order.
     neighbors: Vec<Handle>,
-    /// The two rows of `edge_index`.
-    edges: [Vec<u32>; 2],
+    edges: Edges,
 }
 
 pub struct Steps<'a> {
@@ -66,8 +69,9 @@ impl Steps<'_> {
     pub fn sample(&mut self, fanouts: &[Fanout], seed: u64, features: bool) -> Result<Batch, Stop> {
         let Scratch { given, labels, edges, .. } = &mut *self.scratch;
         labels.clear();
-        labels.label(given, &mut edges[0]);
-        edges.iter_mut().for_each(Vec::clear);
+        labels.reserve(given.len(), &self.session.process.buffers)?;
+        labels.label(given, &mut edges.neighbors);
+        edges.clear();
         let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![given.len()], Vec::new());
         let mut first = 0;
         let partitions = &self.session.remote_partitions();
@@ -83,12 +87,7 @@ impl Steps<'_> {
 
         let Scratch { labels, fetcher, edges, .. } = &mut *self.scratch;
         let (n_id, x) = fetcher.fetch(&mut self.session, labels.nodes(), features)?;
-        let mut edge_index =
-            self.session.process.buffers.take(2 * edges[0].len(), Writers::Client)?;
-        let (neighbors, drawn_by) = edge_index.split_at_mut(edges[0].len());
-        for (wide, narrow) in [neighbors, drawn_by].into_iter().zip(edges) {
-            wide.iter_mut().zip(&*narrow).for_each(|(wide, &label)| *wide = i64::from(label));
-        }
+        let edge_index = edges.index(&self.session.process.buffers)?;
         Ok(Batch {
             n_id,
             edge_index,
@@ -184,10 +183,10 @@ impl Steps<'_> {
         let Scratch { pieces, draws, labels, neighbors, edges, .. } = &mut *self.scratch;
         let partitions = self.session.cluster.schema.partitions;
         let frontier = &labels.nodes()[first..];
-        pieces.deal(partitions, (0..).zip(frontier.iter().copied()));
+        pieces.deal(partitions, (0..).zip(fetched_ahead(frontier)));
         draws.reset(partitions);
         let task = Task { news, ..Task::new(Work::Draw { seed, fanout }, &pieces.nodes) };
-        let room = MAX_BATCH_EDGES - edges[0].len();
+        let room = MAX_BATCH_EDGES - edges.neighbors.len();
         let mut total = 0;
         self.session.round(task, &mut |Chunk { partition, nodes, body, .. }| {
             // Past the limit the rest is thrown away as it comes.
@@ -206,9 +205,14 @@ impl Steps<'_> {
         if total > room {
             return Err(too_large().into());
         }
-        neighbors.clear();
-        draws.merge(frontier, first as u32, neighbors, &mut edges[1]);
-        labels.label(neighbors, &mut edges[0]);
+        labels.reserve(total, &self.session.process.buffers)?;
+        let (mut merged, end) = (draws.merged(), labels.nodes().len());
+        for first in (first..end).step_by(MERGED_NODES) {
+            neighbors.clear();
+            let nodes = &labels.nodes()[first..end.min(first + MERGED_NODES)];
+            merged.take(nodes, &mut edges.counts, neighbors);
+            labels.label(neighbors, &mut edges.neighbors);
+        }
         if labels.nodes().len() > MAX_BATCH_NODES {
             return Err(too_large().into());
         }

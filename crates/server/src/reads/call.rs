@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId, ReadError, Schema, View};
-use shoal_memory::{Destination, Matrix};
+use shoal_memory::{Destination, Matrix, fetch_ahead};
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::handles;
 use shoal_protocol::limits::MAX_BATCH_EDGES;
@@ -142,7 +142,7 @@ impl<'a> Call<'a> {
         let Scratch { nodes, places, out, answer } = &mut *self.scratch;
         let matrix =
             &self.array.map_or(Matrix::new(&mut [], row_bytes), |array| array.matrix(row_bytes));
-        if places.iter().any(|&place| place as usize >= matrix.rows()) {
+        if places.iter().copied().max().is_some_and(|place| place as usize >= matrix.rows()) {
             return Err(Malformed("a place outside the array").into());
         }
         if let Some(&(_, since)) = self.read.changes_since.iter().find(|one| one.0 == partition) {
@@ -239,6 +239,7 @@ impl Answer {
             Work::RowsInPlace => {
                 view.rows(nodes, |at, id, row| {
                     out.extend_from_slice(&id.0.to_le_bytes());
+                    fetch_ahead(places, at);
                     matrix.put(places[at] as usize, row);
                 })?;
                 matrix.publish();

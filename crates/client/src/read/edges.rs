@@ -1,0 +1,44 @@
+//! A batch's edges, in a quarter of the room that they take in `edge_index`.
+
+use std::sync::Arc;
+
+use shoal_memory::fetch_ahead;
+use shoal_protocol::Error;
+
+use crate::Buffer;
+use crate::buffer::{Pool, Writers};
+
+/// A cache line of `edge_index`.
+const LINE: usize = 8;
+
+/// Nodes are expanded once each, in the order of their labels, so an edge need not say who drew it.
+#[derive(Default)]
+pub struct Edges {
+    /// The label of each neighbor drawn.
+    pub neighbors: Vec<u32>,
+    /// By label, how many of them each node drew.
+    pub counts: Vec<u32>,
+}
+
+impl Edges {
+    pub fn clear(&mut self) {
+        self.neighbors.clear();
+        self.counts.clear();
+    }
+
+    /// The two rows of `edge_index`.
+    pub fn index(&self, pool: &Arc<Pool>) -> Result<Buffer<i64>, Error> {
+        let mut index = pool.take(2 * self.neighbors.len(), Writers::Client)?;
+        let (neighbors, mut drawn_by) = index.split_at_mut(self.neighbors.len());
+        for (wide, narrow) in neighbors.chunks_mut(LINE).zip(self.neighbors.chunks(LINE)) {
+            fetch_ahead(wide, 0);
+            fetch_ahead(narrow, 0);
+            wide.iter_mut().zip(narrow).for_each(|(wide, &label)| *wide = label.into());
+        }
+        for (label, &count) in (0..).zip(&self.counts) {
+            fetch_ahead(drawn_by, 0);
+            drawn_by.split_off_mut(..count as usize).expect("counts match neighbors").fill(label);
+        }
+        Ok(index)
+    }
+}
