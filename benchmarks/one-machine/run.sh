@@ -1,16 +1,24 @@
 #!/bin/bash
-# Short runs of M that differ in one thing, for ratios: run.sh SUITE SEED OUT
+# One suite of runs of M, on cores 0 to 15: run.sh SUITE SEED OUT
 #
-# The runs of a suite follow one another against the same clusters, on cores 0 to 15. Then the servers
-# stop, every batch is checked, and the reports go to OUT.
+# Every batch is checked once the servers have stopped. The reports go to the folder OUT, and a line for
+# each of their phases, as in runs.csv, is printed.
 set -eu
 suite=$1 seed=$2 out=$3
 shoal=${SHOAL:-target/release/shoal} size=${SIZE:-M} port=${PORT:-12000}
 case $size in S) nodes=200000 ;; M) nodes=5000000 ;; esac
+mkdir -p "$out"
 dir=$(mktemp -d)
-stop() { for cluster in "$dir"/cluster-*; do "$shoal" down --dir "$cluster"; done; }
+shopt -s nullglob
+stop() { for cluster in "$dir"/cluster-*; do "$shoal" down --dir "$cluster" >&2; done; }
 trap 'stop; rm -rf "$dir"' EXIT
-timed() { taskset -c 0-15 "$shoal" "$@"; }
+timed() { taskset -c 0-15 "$shoal" "$@" >&2; }
+
+# long LABEL [arguments for bench]: 60 s, on a cluster of its own
+long() {
+    timed bench --logs "$dir/logs" --check-later --size "$size" --seed "$seed" --label "$1" \
+        --warm-up 5s "${@:2}" || echo "$1 failed"
+}
 
 # cluster NUMBER GRAPH DIM [arguments for import]
 cluster() {
@@ -19,11 +27,9 @@ cluster() {
         --nodes $nodes --edges $((20 * nodes)) --seed "$seed" "${@:4}"
 }
 
-# run NUMBER LABEL [arguments for bench]
-run() {
-    timed bench --cluster "127.0.0.1:$((port + 10 * $1))" --logs "$dir/logs" --check-later \
-        --size "$size" --seed "$seed" --label "$2" --warm-up 3s --duration "${DURATION:-8s}" "${@:3}" ||
-        echo "$2 failed"
+# short NUMBER LABEL [arguments for bench]: 8 s, on that cluster
+short() {
+    long "$2" --cluster "127.0.0.1:$((port + 10 * $1))" --duration 8s "${@:3}"
 }
 
 secured() {
@@ -33,36 +39,38 @@ secured() {
 rate=(--phases throughput)
 sockets=(--phases throughput --sockets-only)
 case $suite in
-main)
+headline)
+    long same-host "${rate[@]}"
+    long same-host-home "${rate[@]}" --seeds home
+    long sockets "${sockets[@]}"
     cluster 0 payments 64
-    run 0 same-host "${rate[@]}"
-    run 0 no-writes --phases throughput,one-batch,one-seed --edges-per-second 0
-    run 0 same-host-home "${rate[@]}" --seeds home
-    run 0 sockets "${sockets[@]}"
-    run 0 sockets-pooled "${sockets[@]}" --cache-pool 16
-    run 0 writes-alone --phases writes,one-seed --edges-per-second 1000000 --writers 2
+    short 0 idle --phases one-batch,one-seed --edges-per-second 0
+    short 0 no-writes "${rate[@]}" --edges-per-second 0
+    short 0 half-load --phases throughput,waits
     ;;
 flat | wide)
     if [ "$suite" = flat ]; then graph=flat dim=64; else graph=payments dim=256; fi
     cluster 0 $graph $dim
-    for repeat in 1 2 3; do
-        run 0 "$suite-cache-$repeat" "${sockets[@]}" --graph $graph --dim $dim
-        run 0 "$suite-no-cache-$repeat" "${sockets[@]}" --graph $graph --dim $dim --cache-percent 0
+    for round in 1 2 3; do
+        short 0 "$suite-cache-$round" "${sockets[@]}" --graph $graph --dim $dim
+        short 0 "$suite-no-cache-$round" "${sockets[@]}" --graph $graph --dim $dim --cache-percent 0
     done
     ;;
 layout)
-    "$shoal" keys --out "$dir/keys"
+    "$shoal" keys --out "$dir/keys" >&2
     cluster 0 payments 64
     cluster 1 payments 64 --partitioner hash
     secured cluster 2 payments 64
-    for repeat in 1 2 3; do
-        run 0 "locality-$repeat" "${sockets[@]}"
-        secured run 2 "tls-$repeat" "${sockets[@]}"
-        run 1 "hash-$repeat" "${sockets[@]}"
-        run 0 "locality-home-$repeat" "${sockets[@]}" --seeds home
-        run 1 "hash-home-$repeat" "${sockets[@]}" --seeds home
+    for round in 1 2 3; do
+        short 0 "locality-$round" "${sockets[@]}"
+        secured short 2 "tls-$round" "${sockets[@]}"
+        short 1 "hash-$round" "${sockets[@]}"
+        short 0 "pooled-$round" "${sockets[@]}" --cache-pool 16
+        short 1 "hash-home-$round" "${sockets[@]}" --seeds home
+        short 0 "locality-home-$round" "${sockets[@]}" --seeds home
     done
     ;;
 esac
 stop
-"$shoal" bench report --logs "$dir/logs" --out "$out"
+"$shoal" bench report --logs "$dir/logs" --out "$out" >&2 || true
+python3 "$(dirname "$0")/lines.py" "$out"/*.json
