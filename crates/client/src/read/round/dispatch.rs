@@ -51,7 +51,7 @@ impl Round<'_, '_> {
         let mut unasked: Vec<_> = self.partitions().filter(unasked).collect();
         // A piece that is far larger than the rest must not be the last to start.
         fastrand::shuffle(&mut unasked);
-        unasked.sort_by_key(|&partition| (self.left(partition).len().leading_zeros() + 1) / 2);
+        unasked.sort_by_key(|&partition| self.left(partition).len().leading_zeros().div_ceil(2));
 
         let node_bytes = self.session.answer_bytes(self.task.work);
         let remote =
