@@ -21,6 +21,7 @@ mod caching;
 mod client;
 mod control;
 mod convoy;
+pub mod halo;
 mod health;
 mod loader;
 mod options;

@@ -14,6 +14,7 @@ mod edges;
 mod evidence;
 mod fetch;
 mod flight;
+mod halos;
 mod labels;
 mod link;
 mod listing;

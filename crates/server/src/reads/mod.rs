@@ -9,6 +9,7 @@ mod call;
 mod connection;
 mod door;
 mod encrypted;
+mod halo;
 
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -61,6 +62,7 @@ pub trait Holdings: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Reads {
     holdings: Arc<dyn Holdings>,
+    halo: Arc<shoal_client::halo::Halo>,
     keys: Keys,
     connections: Gauge,
     calls: Gauge,
@@ -74,6 +76,7 @@ impl Reads {
         let opened = door::open()
             .inspect_err(|error| tracing::warn!(%error, "clients on this host must use sockets"));
         let reads = Self {
+            halo: halo::start(&holdings),
             holdings,
             keys,
             connections: Gauge::default(),
