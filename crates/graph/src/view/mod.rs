@@ -9,6 +9,7 @@
 mod lists;
 mod picks;
 mod rows;
+mod shared;
 
 use std::cell::Cell;
 use std::sync::Arc;
