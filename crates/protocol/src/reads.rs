@@ -68,13 +68,6 @@ pub enum Work {
         /// This hop's fanout.
         fanout: Fanout,
     },
-    /// As [`Work::Draw`], with random numbers that belong to the neighbors.
-    DrawShared {
-        /// The batch's seed.
-        seed: u64,
-        /// This hop's fanout.
-        fanout: Fanout,
-    },
     /// Each node's id.
     Ids,
     /// Each node's id, followed by its row.
@@ -148,7 +141,7 @@ impl Work {
                 (CHUNK_BYTES / (size_of::<NodeId>() + row_bytes)).clamp(1, CHUNK_NODES)
             }
             Self::Locate { .. } | Self::Draw { .. } | Self::Ids => CHUNK_NODES,
-            Self::DrawShared { .. } | Self::Scan { .. } | Self::Lists { .. } => CHUNK_NODES,
+            Self::Scan { .. } | Self::Lists { .. } => CHUNK_NODES,
         }
     }
 }

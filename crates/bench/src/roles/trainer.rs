@@ -161,7 +161,7 @@ impl Trainer<'_> {
                         *log.bytes_by_server.entry(server.0).or_default() += bytes;
                     }
                 }
-                Outcome::Held(summarize(&batch, batch.seed))
+                Outcome::Held(summarize(&batch, sample.seed))
             }
             Some(Err(error)) => failed(&error, log),
             None => Outcome::Skipped,

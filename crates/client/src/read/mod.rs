@@ -22,7 +22,6 @@ mod news;
 mod pieces;
 mod plan;
 mod round;
-mod sampler;
 mod session;
 mod steps;
 mod tls;
@@ -90,7 +89,6 @@ impl<'a> Reader<'a> {
     pub fn sample(self, sample: &Sample, wanted: Wanted) -> Result<Batch, Error> {
         let fanouts = checked_fanouts(sample.fanouts)?;
         check_distinct(sample.seeds)?;
-        let sample = &Sample { seed: sampler::held(sample.seed), ..*sample };
         let process = Arc::clone(&self.process);
         let shape =
             FixedState::default().hash_one((sample.seeds.len(), sample.fanouts, sample.features));

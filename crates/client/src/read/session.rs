@@ -104,9 +104,7 @@ impl Session<'_> {
     pub fn answer_bytes(&self, work: Work) -> usize {
         match work {
             Work::Locate { .. } | Work::Ids => size_of::<Handle>(),
-            Work::Draw { fanout, .. } | Work::DrawShared { fanout, .. } => {
-                size_of::<Handle>() * fanout.0.min(64) as usize
-            }
+            Work::Draw { fanout, .. } => size_of::<Handle>() * fanout.0.min(64) as usize,
             Work::Scan { limit, .. } | Work::Lists { limit, .. } => {
                 size_of::<Handle>() * limit as usize
             }

@@ -193,7 +193,7 @@ impl Steps<'_> {
         let frontier = &labels.nodes()[first..];
         pieces.deal(partitions, (0..).zip(fetched_ahead(frontier)));
         draws.reset(partitions);
-        let task = Task { news, ..Task::new(super::sampler::work(seed, fanout), &pieces.nodes) };
+        let task = Task { news, ..Task::new(Work::Draw { seed, fanout }, &pieces.nodes) };
         let room = MAX_BATCH_EDGES - edges.neighbors.len();
         let (mut total, mut task) = (0, task);
         if halos::uses("lists") {

@@ -9,7 +9,6 @@
 mod lists;
 mod picks;
 mod rows;
-mod shared;
 
 use std::cell::Cell;
 use std::sync::Arc;

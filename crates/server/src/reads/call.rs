@@ -251,11 +251,6 @@ impl Answer {
                 view.draw(nodes, seed, fanout, MAX_BATCH_EDGES, counts, handles)?;
                 reads::put_drawn(out, fanout, counts, handles);
             }
-            Work::DrawShared { seed, fanout } => {
-                counts.clear();
-                view.draw_shared(nodes, seed, fanout, counts, handles)?;
-                reads::put_drawn(out, fanout, counts, handles);
-            }
             Work::Ids => {
                 view.ids(nodes, ids)?;
                 out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
