@@ -139,7 +139,7 @@ fn history(graph: &Graph, runs: &[&mut Run]) -> Result<History> {
 fn judge(run: &Run, share: Share, graph: &Graph, oracle: &Oracle) -> Result<Verdict> {
     let mut seeds = BTreeMap::new();
     for (&rank, trainer) in &run.trainers {
-        let own = Seeds::new(graph, &trainer.pool, *BATCH_SIZE, run.plan().trainer_key(rank));
+        let own = Seeds::new(graph, &trainer.pool, BATCH_SIZE, run.plan().trainer_key(rank));
         seeds.insert(rank, own.context("a trainer's log does not fit its plan")?);
     }
     let held = run

@@ -139,8 +139,6 @@ pub struct Held {
     pub nodes: u64,
     pub edges: u64,
     pub calls: u64,
-    #[serde(default)]
-    pub rounds: u64,
     pub bytes_received: u64,
     pub bytes_sent: u64,
     pub rows_from_cache: u64,

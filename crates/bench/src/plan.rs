@@ -11,9 +11,7 @@ use shoal_workload::{Spec, Stream, WriteMix};
 use crate::Moment;
 
 /// Seeds in a batch.
-pub(crate) static BATCH_SIZE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-    std::env::var("SHOAL_BATCH_SIZE").ok().and_then(|size| size.parse().ok()).unwrap_or(1024)
-});
+pub(crate) const BATCH_SIZE: u32 = 1024;
 /// The first hop first.
 pub(crate) const FANOUTS: [i32; 3] = [15, 10, 5];
 /// Batches that a trainer has in flight.
@@ -232,6 +230,6 @@ impl Phase {
 
     /// Seeds in each batch, at most.
     pub(crate) fn seeds(&self) -> usize {
-        if self.kind == PhaseKind::OneSeed { 1 } else { *BATCH_SIZE as usize }
+        if self.kind == PhaseKind::OneSeed { 1 } else { BATCH_SIZE as usize }
     }
 }

@@ -93,8 +93,6 @@ impl Lag {
 pub struct Stats {
     /// Calls to servers, hedges included.
     pub calls: u64,
-    /// Times that it waited for calls.
-    pub rounds: u64,
     /// Bytes sent over sockets.
     pub bytes_sent: u64,
     /// Bytes received over sockets.

@@ -21,7 +21,6 @@ mod caching;
 mod client;
 mod control;
 mod convoy;
-pub mod halo;
 mod health;
 mod loader;
 mod options;

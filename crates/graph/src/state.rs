@@ -29,9 +29,6 @@ pub(crate) struct State {
     /// The rows written in every epoch after `recent_since`, oldest first.
     pub recent: Pile<(Handle, Epoch)>,
     pub recent_since: Epoch,
-    /// The same for entries: the list, the neighbor and the epoch.
-    pub appended: Pile<(Handle, Handle, Epoch)>,
-    pub appended_since: Epoch,
     /// The memory that the delta has grown by.
     pub delta_bytes: u64,
     /// The memory that the changes after the checkpoint take, apart from their rows.

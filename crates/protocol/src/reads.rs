@@ -90,54 +90,13 @@ pub enum Work {
         /// The most to give of each.
         limit: u32,
     },
-    /// For nodes of any partition: the id and row if the server's halo has them, and otherwise -1.
-    HaloRows {
-        /// As in [`Work::RowsInPlace`].
-        in_place: bool,
-    },
-    /// As [`Work::Draw`], after the next hop's draws for the neighbors whose lists the server has.
-    DrawOn {
-        /// The batch's seed.
-        seed: u64,
-        /// This hop's fanout.
-        fanout: Fanout,
-        /// The next one's.
-        next: Fanout,
-    },
-    /// The length of each list.
-    Degrees,
-    /// All that was [`Written`] to the partition. A piece has one node, which means nothing.
-    Written {
-        /// After this epoch.
-        since: Epoch,
-        /// Entries of lists, rather than rows.
-        lists: bool,
-    },
-}
-
-/// A row or an entry that was written.
-#[derive(Clone, Copy, zerocopy::FromBytes, zerocopy::IntoBytes, zerocopy::Immutable)]
-#[repr(C)]
-pub struct Written {
-    /// Whose row or list it is.
-    pub node: Handle,
-    /// The entry.
-    pub neighbor: Handle,
-    /// When.
-    pub epoch: Epoch,
 }
 
 impl Work {
-    /// Whether the server writes into the client's array.
-    pub fn is_in_place(self) -> bool {
-        matches!(self, Self::RowsInPlace | Self::HaloRows { in_place: true })
-    }
-
     /// The nodes in every chunk of a piece but the last.
     pub fn chunk_nodes(self, row_bytes: usize) -> usize {
         match self {
-            Self::DrawOn { .. } | Self::Degrees | Self::Written { .. } => CHUNK_NODES,
-            Self::Rows | Self::RowsInPlace | Self::HaloRows { .. } => {
+            Self::Rows | Self::RowsInPlace => {
                 (CHUNK_BYTES / (size_of::<NodeId>() + row_bytes)).clamp(1, CHUNK_NODES)
             }
             Self::Locate { .. } | Self::Draw { .. } | Self::Ids => CHUNK_NODES,

@@ -45,7 +45,6 @@ pub(super) struct PerBatch {
     pub(super) bytes: f64,
     pub(super) bytes_sent: f64,
     pub(super) calls: f64,
-    pub(super) rounds: f64,
     pub(super) hedges: f64,
     /// The share of rows that came from a cache.
     pub(super) cache_hits: f64,
@@ -115,7 +114,6 @@ impl PhaseReport {
                 cpu_s: cores_busy.total() / delivered_per_s,
                 bytes: mean(|held| held.bytes_received + held.bytes_sent),
                 bytes_sent: mean(|held| held.bytes_sent),
-                rounds: mean(|held| held.rounds),
                 calls: mean(|held| held.calls),
                 hedges: mean(|held| held.hedges),
                 cache_hits: mean(|held| held.rows_from_cache) / mean(|held| held.nodes),

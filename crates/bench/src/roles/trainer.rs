@@ -33,7 +33,7 @@ pub fn train(conductor: &str, home: Option<u32>, logs: &Path) -> Result<()> {
     let (plan, rank) = (&session.part.plan, session.part.rank);
     let (graph, client) = (Graph::new(plan.spec)?, session.connect(plan.cache_bytes())?);
     let pool = pool::find(&session.part, &graph, &client)?;
-    let seeds = Seeds::new(&graph, &pool, *BATCH_SIZE, plan.trainer_key(rank))
+    let seeds = Seeds::new(&graph, &pool, BATCH_SIZE, plan.trainer_key(rank))
         .context("no account is left for this trainer: use fewer trainers, or another --home")?;
 
     let source = match &plan.python {
@@ -215,7 +215,6 @@ fn summarize(batch: &Batch, seed: u64) -> Held {
         lag,
         nodes: batch.n_id.len() as u64,
         edges: batch.edge_index.len() as u64 / 2,
-        rounds: batch.stats.rounds,
         calls: batch.stats.calls,
         bytes_received: batch.stats.bytes_received,
         bytes_sent: batch.stats.bytes_sent,

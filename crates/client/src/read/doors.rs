@@ -21,8 +21,7 @@ impl Doors {
     /// Takes the door that a report names, and tries it if it is new.
     pub fn learn(&self, server: ServerId, door: Door, dialer: &Dialer) {
         if lock(&self.0).get(&server).is_none_or(|known| known.0 != door) {
-            let opens = super::halos::BESIDE.is_none_or(|beside| beside == server)
-                && Link::open_local(door, dialer).is_ok();
+            let opens = Link::open_local(door, dialer).is_ok();
             lock(&self.0).insert(server, (door, opens));
         }
     }

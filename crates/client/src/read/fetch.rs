@@ -11,7 +11,6 @@ use shoal_protocol::frames::Malformed;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::reads::Work;
 
-use super::halos;
 use super::news::News;
 use super::pieces::Pieces;
 use super::round::{Chunk, Task};
@@ -56,15 +55,6 @@ impl Fetcher {
         let mut x = process.buffers.take(nodes.len() * row_bytes, writers)?;
 
         let (matrix, file) = x.fill(row_bytes);
-        // A halo on this host comes before the cache, and any other after it.
-        let uses_halo = features && halos::uses("rows") && !nodes.is_empty();
-        let map = session.cluster.map.load_full();
-        let is_beside =
-            |&partition: &PartitionId| process.doors.is_local(map.replicas(partition)[0]);
-        let beside = (0..schema.partitions).map(PartitionId).find(is_beside);
-        if let Some(home) = beside.filter(|_| uses_halo) {
-            halos::take_rows(session, home, &mut self.pieces, (&mut ids, &matrix, file))?;
-        }
         let lookups = self.count(&remote);
         let cache = process.caching.for_request(session.cluster, lookups);
         if let Some(cache) = cache {
@@ -82,10 +72,6 @@ impl Fetcher {
             let hits = lookups - self.count(&remote);
             session.stats.rows_from_cache = hits as u64;
             process.caching.observe(lookups, hits);
-        }
-        if uses_halo && beside.is_none() {
-            let home = schema.owners().of(nodes[0]);
-            halos::take_rows(session, home, &mut self.pieces, (&mut ids, &matrix, None))?;
         }
         let Pieces { nodes, places } = &self.pieces;
         let task = Task {

@@ -14,7 +14,6 @@ mod edges;
 mod evidence;
 mod fetch;
 mod flight;
-mod halos;
 mod labels;
 mod link;
 mod listing;

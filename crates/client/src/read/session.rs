@@ -108,11 +108,7 @@ impl Session<'_> {
             Work::Scan { limit, .. } | Work::Lists { limit, .. } => {
                 size_of::<Handle>() * limit as usize
             }
-            Work::DrawOn { seed, fanout, .. } => self.answer_bytes(Work::Draw { seed, fanout }),
-            Work::Degrees | Work::Written { .. } => size_of::<Handle>(),
-            Work::Rows | Work::RowsInPlace | Work::HaloRows { .. } => {
-                size_of::<NodeId>() + self.cluster.schema.row_bytes()
-            }
+            Work::Rows | Work::RowsInPlace => size_of::<NodeId>() + self.cluster.schema.row_bytes(),
         }
     }
 }

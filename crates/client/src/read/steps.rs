@@ -8,7 +8,6 @@ use shoal_protocol::{Error, handles};
 
 use super::edges::Edges;
 use super::fetch::Fetcher;
-use super::halos::{self, Carried};
 use super::labels::Labels;
 use super::news::News;
 use super::pieces::{Drawn, Draws, Pieces};
@@ -29,7 +28,6 @@ pub struct Scratch {
     pieces: Pieces,
     fetcher: Fetcher,
     draws: Draws,
-    carried: Carried,
     labels: Labels,
     /// Some of a hop's neighbors, in the batch's order.
     neighbors: Vec<Handle>,
@@ -76,19 +74,13 @@ impl Steps<'_> {
         edges.clear();
         let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![given.len()], Vec::new());
         let mut first = 0;
-        self.scratch.carried = Carried::default();
         let partitions = &self.session.remote_partitions();
         let cache = self.session.process.caching.in_use().filter(|_| features);
         let news = cache.map(|cache| News { cache, partitions });
         for (hop, &fanout) in (1..).zip(fanouts) {
             let news = news.as_ref().filter(|_| hop == fanouts.len());
             let reached = self.scratch.labels.nodes().len();
-            num_sampled_edges.push(self.hop(
-                first,
-                seed,
-                (fanout, fanouts.get(hop).copied()),
-                news,
-            )?);
+            num_sampled_edges.push(self.hop(first, seed, fanout, news)?);
             num_sampled_nodes.push(self.scratch.labels.nodes().len() - reached);
             first = reached;
         }
@@ -185,21 +177,17 @@ impl Steps<'_> {
         &mut self,
         first: usize,
         seed: u64,
-        (fanout, next): (Fanout, Option<Fanout>),
+        fanout: Fanout,
         news: Option<&News>,
     ) -> Result<usize, Stop> {
-        let Scratch { carried, pieces, draws, labels, neighbors, edges, .. } = &mut *self.scratch;
+        let Scratch { pieces, draws, labels, neighbors, edges, .. } = &mut *self.scratch;
         let partitions = self.session.cluster.schema.partitions;
         let frontier = &labels.nodes()[first..];
         pieces.deal(partitions, (0..).zip(fetched_ahead(frontier)));
         draws.reset(partitions);
         let task = Task { news, ..Task::new(Work::Draw { seed, fanout }, &pieces.nodes) };
         let room = MAX_BATCH_EDGES - edges.neighbors.len();
-        let (mut total, mut task) = (0, task);
-        if halos::uses("lists") {
-            total = carried.draw(&mut self.session, (seed, fanout, next), news, pieces, draws)?;
-            task.pieces = &[];
-        }
+        let mut total = 0;
         self.session.round(task, &mut |Chunk { partition, nodes, body, .. }| {
             // Past the limit the rest is thrown away as it comes.
             if total > room {

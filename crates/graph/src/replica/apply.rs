@@ -38,9 +38,7 @@ impl Replica {
         draft.require(tick < TICK_LIMIT, || {
             "too many epochs have passed without a compaction".into()
         })?;
-        let (mut lists, mut appended) = (Vec::new(), Vec::new());
         for part in parts {
-            lists.extend(part.entries.iter().map(|entry| entry.0));
             draft.add_rows(part)?;
             draft.add_entries(part)?;
         }
@@ -50,15 +48,12 @@ impl Replica {
             Repeats::Keep => vec![false; entries.len()],
         };
 
-        let mut lists = lists.into_iter();
         changes.lists.reserve_exact(entries.len());
         changes.neighbors.reserve_exact(entries.len());
         for (((slot, neighbor), is_loop), is_repeat) in
             entries.into_iter().zip(self_loops).zip(repeats)
         {
-            let list = lists.next().expect("an entry has a list");
             if !is_repeat && applier.appender.admit(slot, neighbor) {
-                appended.push((list, neighbor, epoch));
                 changes.lists.push(slot);
                 changes.neighbors.push(neighbor);
                 changes.self_loops += u32::from(is_loop);
@@ -76,11 +71,6 @@ impl Replica {
         if let Some(last_forgotten) = state.recent.len().checked_sub(RECENT_ROWS + 1) {
             state.recent_since = state.recent.from(last_forgotten)[0].1;
             state.recent.skip(last_forgotten + 1);
-        }
-        state.appended.push(&appended);
-        if let Some(last_forgotten) = state.appended.len().checked_sub(RECENT_ROWS + 1) {
-            state.appended_since = state.appended.from(last_forgotten)[0].2;
-            state.appended.skip(last_forgotten + 1);
         }
         state.applied = epoch;
         self.state.store(Arc::new(state));

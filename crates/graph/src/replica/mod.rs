@@ -117,8 +117,6 @@ impl Replica {
             fresh: Pile::default(),
             recent: Pile::default(),
             recent_since: epoch,
-            appended: Pile::default(),
-            appended_since: epoch,
             delta_bytes: appender.bytes(),
             unsaved_bytes: 0,
         };

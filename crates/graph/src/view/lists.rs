@@ -56,18 +56,6 @@ impl View {
         Ok(picks.read()?)
     }
 
-    /// Every entry written after `since` and up to this epoch, if they are still known.
-    pub fn appended_since(
-        &self,
-        since: crate::Epoch,
-    ) -> Option<impl Iterator<Item = &(Handle, Handle, crate::Epoch)>> {
-        let pieces = self.state.appended.pieces().flat_map(move |piece| {
-            let after = |epoch| piece.partition_point(|entry| entry.2 <= epoch);
-            &piece[after(since.min(self.epoch))..after(self.epoch)]
-        });
-        (since >= self.state.appended_since).then_some(pieces)
-    }
-
     /// Up to `limit` entries of one list, from position `from`. Returns the degree.
     pub fn list(
         &self,

@@ -100,14 +100,9 @@ impl<'a> Call<'a> {
             self.scratch.nodes.clear();
             // Without the client's graph there is no telling its nodes, and they will be refused.
             let place = schema.map_or((PartitionId(0), 1), |schema| (partition, schema.partitions));
-            let place = if matches!(self.read.work, Work::HaloRows { .. }) {
-                (PartitionId(0), 1)
-            } else {
-                place
-            };
             handles::take_piece(&mut body, place, count as usize, &mut self.scratch.nodes)?;
             self.scratch.places.clear();
-            if self.read.work.is_in_place() {
+            if self.read.work == Work::RowsInPlace {
                 let places = reads::take_array(&mut body, count as usize)?;
                 self.scratch.places.extend(places.iter().map(|place| u32::from_le_bytes(*place)));
             }
@@ -166,16 +161,7 @@ impl<'a> Call<'a> {
                 return Ok(Err(Refusal::Overloaded));
             }
             let head = Reply::Chunk(partition);
-            match frames::try_put(out, &head, |out| {
-                super::halo::put(
-                    self.reads,
-                    &view,
-                    work,
-                    (chunk.nodes, chunk.places, chunk.matrix),
-                    out,
-                )?;
-                answer.put(&view, work, chunk, out)
-            }) {
+            match frames::try_put(out, &head, |out| answer.put(&view, work, chunk, out)) {
                 Ok(()) => {}
                 Err(ReadError::Unknown(_)) => return Ok(Err(unknown(&view, nodes))),
                 Err(ReadError::TooLarge) => return Ok(Err(Refusal::TooLarge)),
@@ -194,11 +180,6 @@ impl<'a> Call<'a> {
         let held = if ours { holdings.held() } else { Vec::new() };
         let asked = |partition| self.read.pieces.iter().any(|piece| piece.0 == partition);
         let newest = held.iter().filter(|held| asked(held.0)).map(|held| held.1).min();
-        // A batch can use a halo only at an epoch that it has reached.
-        let newest = newest.map(|newest| {
-            let near = self.reads.halo.newest().filter(|halo| halo.0 + 64 > newest.0);
-            near.map_or(newest, |halo| halo.min(newest))
-        });
         let lag = |epoch| Some(holdings.confirmed(epoch).filter(|_| ours)?.elapsed());
         Report {
             server: holdings.server(),
@@ -245,8 +226,7 @@ impl Answer {
                 handles.extend(located.iter().zip(nodes).map(|(found, id)| found.unwrap_or(*id)));
                 handles::put(out, handles);
             }
-            Work::HaloRows { .. } | Work::Degrees | Work::Written { .. } => {}
-            Work::Draw { seed, fanout } | Work::DrawOn { seed, fanout, .. } => {
+            Work::Draw { seed, fanout } => {
                 counts.clear();
                 view.draw(nodes, seed, fanout, MAX_BATCH_EDGES, counts, handles)?;
                 reads::put_drawn(out, fanout, counts, handles);

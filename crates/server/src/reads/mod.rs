@@ -9,7 +9,6 @@ mod call;
 mod connection;
 mod door;
 mod encrypted;
-mod halo;
 
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -62,7 +61,6 @@ pub trait Holdings: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Reads {
     holdings: Arc<dyn Holdings>,
-    halo: Arc<shoal_client::halo::Halo>,
     keys: Keys,
     connections: Gauge,
     calls: Gauge,
@@ -76,7 +74,6 @@ impl Reads {
         let opened = door::open()
             .inspect_err(|error| tracing::warn!(%error, "clients on this host must use sockets"));
         let reads = Self {
-            halo: halo::start(&holdings),
             holdings,
             keys,
             connections: Gauge::default(),

@@ -111,7 +111,6 @@ impl Round<'_, '_> {
         let health = lock(&self.session.process.health);
         let usable = self.map.replicas(partition).iter().copied().filter(|&server| {
             wanted(server)
-                && self.task.only.is_none_or(|only| only == server)
                 && self
                     .setbacks
                     .get(&(partition, server))
@@ -153,17 +152,8 @@ impl Round<'_, '_> {
         };
         let in_place =
             self.task.in_place.filter(|(file, _)| !planned.pieces.is_empty() && link.attach(*file));
-        let work = match self.task.work {
-            Work::HaloRows { .. } => Work::HaloRows { in_place: in_place.is_some() },
-            _ if in_place.is_some() => Work::RowsInPlace,
-            work => work,
-        };
+        let work = if in_place.is_some() { Work::RowsInPlace } else { self.task.work };
         let (epoch, owners) = (self.session.epoch, self.session.cluster.schema.owners());
-        let owners = if matches!(work, Work::HaloRows { .. }) {
-            shoal_graph::Owners::new(1)
-        } else {
-            owners
-        };
         let unheard = |&partition| Some((partition, self.task.news?.unheard(partition, epoch)?));
         let read = Read {
             graph: self.session.cluster.schema.graph,
@@ -183,9 +173,8 @@ impl Round<'_, '_> {
                 }
             }
         });
-        let counts = u64::from(crate::read::halos::BESIDE.is_none() || !link.is_local());
-        self.session.stats.calls += counts;
-        self.session.stats.bytes_sent += counts * bytes as u64;
+        self.session.stats.calls += 1;
+        self.session.stats.bytes_sent += bytes as u64;
         let mut flight = Flight::new(planned.server, link, reused, work, asks, self.idle);
         match flight.link.flush() {
             Ok(()) => self.flights.push(flight),

@@ -62,13 +62,11 @@ pub struct Task<'a> {
     pub in_place: Option<(BorrowedFd<'a>, &'a [Vec<u32>])>,
     /// Told which rows have changed, in each partition that has a piece.
     pub news: Option<&'a News<'a>>,
-    /// No other server is asked.
-    pub only: Option<ServerId>,
 }
 
 impl<'a> Task<'a> {
     pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
-        Self { work, pieces, confirm: false, probe: None, in_place: None, news: None, only: None }
+        Self { work, pieces, confirm: false, probe: None, in_place: None, news: None }
     }
 }
 
@@ -124,11 +122,10 @@ impl<'r, 's> Round<'r, 's> {
     }
 
     pub fn run(mut self) -> Result<(), Stop> {
-        let hedge_delay = match self.session.cluster.options.hedging && self.task.only.is_none() {
+        let hedge_delay = match self.session.cluster.options.hedging {
             true => lock(&self.session.process.health).hedge_delay(),
             false => self.session.deadline.timeout,
         };
-        self.session.stats.rounds += u64::from(!self.is_over());
         while !self.is_over() {
             self.session.check_interrupted()?;
             if self.session.deadline.passed() {
@@ -226,8 +223,7 @@ impl<'r, 's> Round<'r, 's> {
         for _ in 0..READS_A_TURN {
             let Some(bytes) = flight.link.receive()? else { break };
             flight.heard(bytes, self.idle);
-            let counts = super::halos::BESIDE.is_none() || !flight.link.is_local();
-            self.session.stats.bytes_received += u64::from(counts) * bytes as u64;
+            self.session.stats.bytes_received += bytes as u64;
             *self.session.stats.bytes_by_server.entry(flight.server).or_default() += bytes as u64;
             let Flight { server, link: Link { inbox, .. }, work, asks, .. } = flight;
             while let Some((reply, body)) = inbox.take()? {
@@ -301,8 +297,7 @@ impl<'r, 's> Round<'r, 's> {
     }
 
     fn finish(&mut self, flight: Flight, report: &Report) -> Result<(), Stop> {
-        if !flight.overdue && self.task.only.is_none() && flight.asks.iter().all(|ask| !ask.refused)
-        {
+        if !flight.overdue && flight.asks.iter().all(|ask| !ask.refused) {
             let mut health = lock(&self.session.process.health);
             health.answered(flight.server, report.busy);
             health.observe_silence(flight.longest_silence(self.idle));
@@ -382,7 +377,7 @@ impl<'r, 's> Round<'r, 's> {
 
     /// Cancels a call. One that was writing into the array may not stop at once.
     fn cancel(&mut self, flight: Flight) {
-        if flight.work.is_in_place() {
+        if flight.work == Work::RowsInPlace {
             self.session.stragglers.push(flight.link.abandon());
         }
     }
