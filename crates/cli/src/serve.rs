@@ -74,6 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(workers())
+        .on_thread_start(shoal_server::be_prompt)
         .enable_all()
         .build()?;
     let ending = runtime.block_on(async {
@@ -92,9 +93,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ending
 }
 
-/// Reads and disks have threads of their own, so a few are enough, and one would be too few.
+/// Reads and disks have threads of their own, so a few are enough, and more only wake each other.
 fn workers() -> usize {
-    std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 8)
+    let cores = std::thread::available_parallelism().map_or(2, usize::from);
+    (cores / 8).clamp(2, 8).min(cores)
 }
 
 fn addresses(list: &str) -> Vec<String> {

@@ -26,4 +26,5 @@ mod serving;
 
 pub use config::Config;
 pub use error::StartError;
+pub use priority::be_prompt;
 pub use server::serve;

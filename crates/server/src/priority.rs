@@ -12,3 +12,33 @@ pub(crate) fn lower(by: i32) {
     // On Linux this is about the thread alone. If it fails, the shares are merely equal.
     rustix::process::nice(by).ok();
 }
+
+/// Has the calling thread get a core sooner when it wakes, though no more often. Threads that it starts
+/// do not inherit that.
+///
+/// A write wakes some twenty threads, one after another, each for microseconds. On a full machine each
+/// would first wait for a reader's time slice to end. Since 6.12, Linux lets a thread ask for a shorter
+/// slice, with which it may cut in. Elsewhere this does nothing.
+#[allow(unsafe_code)]
+pub fn be_prompt() {
+    #[cfg(target_os = "linux")]
+    {
+        const SLICE: std::time::Duration = std::time::Duration::from_micros(300);
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+            sched_priority: 0,
+            sched_runtime: SLICE.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the first call takes no pointer. The second only reads `attributes`, which has its size.
+        unsafe {
+            if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
+                libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+            }
+        }
+    }
+}
