@@ -171,7 +171,7 @@ pub struct Plan {
 
 impl Plan {
     /// Each stream has one write in flight, and so has this long for it before it falls behind.
-    const STREAM_PERIOD: Duration = Duration::from_millis(500);
+    const STREAM_PERIOD: Duration = Duration::from_secs(2);
 
     /// Whether the throughput is known by the time that a phase needs it.
     pub fn has_rates(&self) -> bool {
