@@ -1,11 +1,12 @@
 //! Who gets a busy server's cores: writes and heartbeats, then reads, then upkeep.
 //!
 //! Each step of five leaves a thread about a third of the share. Nothing is ever starved outright.
+//! Shares are by the thread, and under a full load twenty readers want each core at once.
 
 /// How much nicer than the async runtime a reader's thread is.
-pub(crate) const READS: i32 = 5;
+pub(crate) const READS: i32 = 14;
 /// The same, for compaction and scrubbing.
-pub(crate) const UPKEEP: i32 = 8;
+pub(crate) const UPKEEP: i32 = 17;
 
 /// Makes the calling thread nicer, for the rest of its life.
 pub(crate) fn lower(by: i32) {

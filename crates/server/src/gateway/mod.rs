@@ -45,7 +45,7 @@ use crate::replicas::{Ports, Replicas};
 const IN_FLIGHT_BYTES: usize = MAX_WRITE_BYTES;
 const SMALLEST_BYTES: usize = 64 << 10;
 /// With more than this in flight, writers are told to use other gateways too.
-const BUSY_BYTES: usize = 8 << 20;
+const BUSY_BYTES: usize = IN_FLIGHT_BYTES / 2;
 /// How long a write may wait for room.
 const ADMISSION: Duration = Duration::from_millis(250);
 /// Work on a larger write would hold up the other tasks of its thread.

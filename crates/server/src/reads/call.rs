@@ -21,6 +21,8 @@ const FLUSH_BYTES: usize = 128 << 10;
 /// With so many calls under way, no new batch is started here. With twice as many, none goes on.
 /// Refusing a batch's first call wastes nothing, and refusing a later one wastes the rest.
 const MAX_CALLS: u32 = 1024;
+/// A write that is passing through counts for so many calls, since it waits that often on this server.
+const CALLS_A_WRITE: u32 = 4;
 /// The most unknown nodes that one refusal names.
 const MAX_UNKNOWN: usize = 1 << 16;
 
@@ -188,7 +190,7 @@ impl<'a> Call<'a> {
             newest,
             held,
             floor: if ours { holdings.floor() } else { Default::default() },
-            busy: busy + holdings.writes(),
+            busy: busy + CALLS_A_WRITE * holdings.writes(),
             door: self.reads.door,
         }
     }
