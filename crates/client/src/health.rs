@@ -119,13 +119,16 @@ impl Health {
         standing.slowness = Some((standing.slowness(now).midpoint(slowness), now));
     }
 
-    /// A call is overdue.
-    pub fn hedge(&mut self, server: ServerId, now: Instant) {
+    /// A call is overdue, after so long a silence.
+    pub fn hedge(&mut self, server: ServerId, silence: Duration, now: Instant) {
         // One silent server is no sign of overload, however many calls it has swallowed.
         if !self.avoids(server, now) {
             self.hedges_left = (self.hedges_left - 1.0).max(0.0);
         }
         self.strike(server, now);
+        // However good its record, it must not cost the next round of the same batch as much again.
+        let standing = self.servers.entry(server).or_default();
+        standing.avoided_until = standing.avoided_until.max(Some(now + 2 * silence));
     }
 
     /// A server answered in good time.
@@ -152,5 +155,37 @@ impl Health {
         let moved = self.usual_silence * (SILENCE_STEP * (unusual - UNUSUAL_SHARE)).exp();
         let (least, most) = HEDGE_DELAYS;
         self.usual_silence = moved.clamp(least / SILENCE_FACTOR, most / SILENCE_FACTOR);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SILENT: ServerId = ServerId(0);
+
+    #[test]
+    fn a_silent_server_is_avoided_for_longer_than_it_was_waited_for_and_then_tried_again() {
+        let (mut health, now, waited) = (Health::default(), Instant::now(), Duration::from_secs(1));
+        health.hedge(SILENT, waited, now);
+        assert!(health.avoids(SILENT, now + waited));
+        assert!(!health.avoids(SILENT, now + 3 * waited));
+    }
+
+    #[test]
+    fn hedges_stop_when_every_server_is_slow_and_return_with_good_calls() {
+        let (mut health, now) = (Health::default(), Instant::now());
+        (0..100).for_each(|id| health.hedge(ServerId(id), Duration::ZERO, now));
+        assert_eq!(health.hedge_delay(), HEDGE_DELAY_WHEN_SPENT);
+        (0..30).for_each(|_| health.answered(SILENT, 0));
+        assert!(health.hedge_delay() < HEDGE_DELAY_WHEN_SPENT);
+    }
+
+    #[test]
+    fn a_partition_is_crowded_only_if_every_replica_is() {
+        let mut health = Health::default();
+        (0..16).for_each(|id| health.answered(ServerId(id), if id < 3 { 40 } else { 0 }));
+        assert!(health.crowding(&[0, 1, 2].map(ServerId)) > 2.0);
+        assert!(health.crowding(&[0, 1, 3].map(ServerId)) < 1.0);
     }
 }

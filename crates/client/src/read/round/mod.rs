@@ -357,7 +357,7 @@ impl<'r, 's> Round<'r, 's> {
                 flight.overdue = true;
                 self.next_dispatch = Instant::now();
                 let mut health = lock(&self.session.process.health);
-                health.hedge(flight.server, self.next_dispatch);
+                health.hedge(flight.server, flight.silence(self.idle), self.next_dispatch);
                 if flight.received_bytes > 0 {
                     health.observe_pace(
                         flight.server,
