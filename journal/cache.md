@@ -34,7 +34,7 @@ hot rows out perfectly evenly, and four ways are enough.
 
 Measured on M between separate machines, after 10 s (36 batches a trainer): 19.0% of rows, against 22% for
 an ideal cache with no rewrites and no bookkeeping. Ours spends 8.6% of its budget on ids and tags.
-Pooled among 16 trainers it finds 64%.
+Pooled among 16 trainers it finds 64%. [bytes.md](bytes.md) has the figures for L.
 
 ## Staying exact
 
@@ -42,7 +42,7 @@ Pooled among 16 trainers it finds 64%.
 | --- | --- |
 | ask the owner to validate every hit | No news and no races, but 8 bytes and a cache miss on a server for every hit: 1.4 MB a batch on L. Not built. |
 | a hashed table of when each row last changed | Every cell is hit every few minutes at 20,000 rewrites a second, so marginal rows expire unchanged. Not built. |
-| owners send the news, and it closes the row's entry | 80 kB/s for each host, and one more round when no other trainer has fetched it. Kept. |
+| owners send the news, and it closes the row's entry | 80 kB/s for each host, in the calls of the last hop. Kept. |
 
 The row that arrives after the news of its change is caught by one word in each set: the newest epoch of
 any news that fell on that set. News writes that word and then looks for the entry; a writer puts its entry
@@ -57,8 +57,10 @@ A file in `/dev/shm` outlives a killed job, and is capped at 64 MB in most conta
 is a bus error. A System V segment that is marked for removal at birth has neither fault, and on Linux can
 still be attached. Trainers find it by its size and a name in its first word.
 
-## Left alone
+## Nodes that writes created
 
-Nodes that writes created are never cached, since their handles are not ranks. At 1,000 a second that is
-nothing for days, but a graph that is mostly written gets little from the cache until it is exported and
-imported again.
+At first they were never cached, since their handles are not ranks, and a graph that was mostly written got
+nothing. Now a hash of the id gives the set and the tag, and the id that is kept beside every row anyway tells
+two with the same hash apart. They have no class, so they get in by being missed twice in quick succession,
+with less credit than an imported row at the margin has. With every node of L's batches made a written one,
+100 of 136 MB of rows are left to fetch after 60 batches and 97 after 180, against 92 for imported ones.

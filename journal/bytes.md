@@ -1,0 +1,60 @@
+# The bytes of a batch
+
+**The problem.** Between small machines a core moves 250 MB a second, and a small call costs it 200 µs. The
+aim on L, with a cache of 2%, was 95 MB a batch for shuffled seeds, 60 MB for home seeds, and 300 calls.
+**We miss the first two,** with 100.1 and 63.7 MB, counting both directions.
+
+## Where they go
+
+L in 64 partitions on one server, 1.5 batches a second for each trainer, 30 s of warm-up, the full write
+load, every batch checked ([raw](../benchmarks/bytes/full-size.tsv)). Five minutes of writes had come before,
+and had made a shuffled batch 1.7% larger.
+
+| MB a batch | shuffled | home, mean of eight |
+| --- | --- | --- |
+| all rows | 138.8 | 98.6 |
+| rows that the cache lacks | 93.4 | 59.0 |
+| their ids | 2.9 | 1.8 |
+| draws, and news of changes | 2.5 | 1.9 |
+| requests | 1.3 | 0.9 |
+| **over the network** | **100.1** | **63.7** |
+
+We expected to find a few MB in the ranking and the warm-up. To see, we recorded 200 batches, and replayed
+them through the cache and through rankings that keep a count for every row of the graph.
+
+| MB of rows left to fetch | shuffled | one home |
+| --- | --- | --- |
+| the best ranking that we found, with no bookkeeping | 88.9 | 58.9 |
+| the same in the 913,000 rows that ours has room for | 90.5 | 60.4 |
+| by class alone | 90.6 | 61.3 |
+| ours, with no rewrites | 90.5 | 61.9 |
+| ours, with rewrites | 91.7 | |
+| ours, in its second ten batches | 92.7 | 62.6 |
+
+There is next to nothing there. The cache is warm after twenty batches. Bookkeeping costs 1.6 MB and rewrites
+1.2. An ideal cache's misses with their ids are 91.7 MB, before a single neighbor has been drawn. This home
+leaves 59 MB to an ideal cache where the estimate had 52, and its batches have 101 MB of rows where that had 95.
+The estimate was for planted partitions, which cut 29.5% of the edges; ours cut 31.1%.
+
+## What was done
+
+**Handles are packed,** 128 at a time, in as many bits as the largest needs. A request names rows and not
+indexes, since a piece is of one partition. On L that is 20 and 26 bits for 32: 1.2 MB, by arithmetic.
+
+**News rides on the last hop.** It had a round of its own, to a third of the servers. A batch is now five
+rounds, and on a tenth of L with 64 servers 159 calls, or 129 with home seeds.
+
+## What was not
+
+By arithmetic, all of these together would still leave a shuffled batch over 95 MB.
+
+| idea | saves | why not |
+| --- | --- | --- |
+| sort each request, and send differences | 0.4 MB | a sort of 365,000 rows for every batch |
+| eight ways to a line of bookkeeping | 0.5 MB | epochs would have to wrap around |
+| a shorter form for neighbors in the same partition | 0.3 MB | a branch for each, at both ends |
+| pack ids | nothing here | they are scrambled over 63 bits. Dense ids would save 1.5 MB |
+
+What does save bytes is memory, and company. Three trainers that pool their caches leave 74 MB of rows and not
+91, or 44 and not 61 with home seeds. See also [halos.md](halos.md) and
+[shared-randomness.md](shared-randomness.md).
