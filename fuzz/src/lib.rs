@@ -28,6 +28,16 @@ pub fn sealed(bytes: &[u8]) -> Vec<u8> {
     [bytes, &xxh3_64(bytes).to_le_bytes()].concat()
 }
 
+/// Cuts the bytes off, adds one or changes one.
+pub fn damage(bytes: &mut Vec<u8>, [low, high, how, byte]: [u8; 4]) {
+    let at = usize::from(u16::from_le_bytes([low, high])) % (bytes.len() + 1);
+    match how % 8 {
+        0 => bytes.truncate(at),
+        1 | 2 => bytes.insert(at, byte),
+        _ => bytes.get_mut(at).into_iter().for_each(|old| *old = byte),
+    }
+}
+
 /// Makes in `dir` a replica at epoch 2, with imported and written nodes.
 pub fn replica(dir: &Path, schema: &Schema) -> Replica {
     let mut writer = SegmentWriter::create(dir, schema, PARTITION).unwrap();

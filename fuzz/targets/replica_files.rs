@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::fs;
 use std::sync::LazyLock;
 
-use shoal_fuzz::{read_all, replica, schema, sealed};
+use shoal_fuzz::{damage, read_all, replica, schema, sealed};
 use shoal_graph::{Manifest, Repeats, Replica};
 use tempfile::TempDir;
 
@@ -22,15 +22,9 @@ static FILES: LazyLock<Vec<(OsString, Vec<u8>)>> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut files = FILES.clone();
     let manifest = files.iter().position(|file| file.0 == "manifest").unwrap();
-    for &[file, low, high, how, byte] in input.as_chunks().0 {
+    for &[file, edit @ ..] in input.as_chunks().0 {
         let file = if file < 128 { manifest } else { usize::from(file) % files.len() };
-        let bytes = &mut files[file].1;
-        let at = usize::from(u16::from_le_bytes([low, high])) % (bytes.len() + 1);
-        match how % 8 {
-            0 => bytes.truncate(at),
-            1 | 2 => bytes.insert(at, byte),
-            _ => bytes.get_mut(at).into_iter().for_each(|old| *old = byte),
-        }
+        damage(&mut files[file].1, edit);
     }
     let bytes = &mut files[manifest].1;
     *bytes = sealed(&bytes[..bytes.len().saturating_sub(8)]);
