@@ -46,6 +46,10 @@ impl Holdings for OneReplica {
     fn damaged(&self, _: PartitionId, damage: &str) {
         panic!("a request made a sound replica look damaged: {damage}");
     }
+
+    fn writes(&self) -> u32 {
+        0
+    }
 }
 
 /// Millions of TCP connections would use up the machine's ports, so one asks for the door.
@@ -57,7 +61,15 @@ static DOOR: LazyLock<SocketAddr> = LazyLock::new(|| {
     let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     reads.serve(listener.accept().unwrap().0);
     let (graph, epoch, patience) = (GraphId(0), Epoch(1), Duration::ZERO);
-    let read = Read { graph, map_version: 1, epoch, patience, work: Work::Ids, pieces: vec![], changes_since: vec![] };
+    let read = Read {
+        graph,
+        map_version: 1,
+        epoch,
+        patience,
+        work: Work::Ids,
+        pieces: vec![],
+        changes_since: vec![],
+    };
     let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));
     frames::put(&mut bytes, &Request::Read(read), |_| ());
     stream.write_all(&bytes).unwrap();

@@ -22,7 +22,7 @@ static FILES: LazyLock<Vec<(OsString, Vec<u8>)>> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut files = FILES.clone();
     let manifest = files.iter().position(|file| file.0 == "manifest").unwrap();
-    for &[file, edit @ ..] in input.as_chunks().0 {
+    for &[file, edit @ ..] in input.as_chunks::<5>().0 {
         let file = if file < 128 { manifest } else { usize::from(file) % files.len() };
         damage(&mut files[file].1, edit);
     }
