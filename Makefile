@@ -63,7 +63,7 @@ faults: ## Inflict 700 faults on 50 real clusters, JOBS at a time, and check eve
 planted: ## Plant ten bugs, one at a time, and demand that `shoal check` catches each
 	crates/check/planted/run
 
-soak: ## Write to graph M for 30 minutes. Needs 25 GB of memory and 40 GB under target/
+soak: ## Write to graph M for 30 minutes. Needs 50 GB of memory and 60 GB under target/
 	cargo build --release --package shoal-cli --package shoal-check --bin shoal --example soak
 	target/release/examples/soak target/release/shoal target/soak benchmarks/soak 30m
 
