@@ -5,6 +5,7 @@ PYTHON ?= python3
 PROFILE ?= release
 CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shoal
 
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 BIN := .venv/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check --quiet
 OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
@@ -35,7 +36,7 @@ simulate-writes: ## Simulate 10,000 runs of the write path under faults
 	SHOAL_SEEDS=0..10000 cargo test -p shoal-server --test simulation random_faults -- --nocapture
 
 test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8
+	$(BIN)/pytest --numprocesses $(CORES) --maxprocesses 8
 
 test-alerts: ## Raise the alerts in a real Prometheus, which must be installed
 	promtool test rules deploy/alerts.test.yml
@@ -55,7 +56,7 @@ simulate: ## Put the catalog's Raft group through 10,000 simulated storms, or SE
 		-- storm --nocapture
 
 # A cluster under this load wants about four cores to keep its time limits.
-JOBS ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 3) / 4)))
+JOBS ?= $(shell echo $$((($(CORES) + 3) / 4)))
 faults: ## Inflict 700 faults on 50 real clusters, JOBS at a time, and check every promise
 	cargo run --profile $(PROFILE) --package shoal-cli -- check --seeds 50 --faults 14 --servers 5,3,5,7 \
 		--jobs $(JOBS) --json benchmarks/faults/one-machine.json
