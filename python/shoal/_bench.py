@@ -20,16 +20,24 @@ def main() -> None:
     # Stopping and cleaning up is the business of `shoal bench`, so there is nothing to say here.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-    settings = json.loads(input())
+    requests = lines()
+    settings = next(requests)
     graph = connect(**settings["connect"])
     print("connected", flush=True)
     batches: Iterator[LoaderBatch] = iter(())
-    for request in map(json.loads, sys.stdin):
+    for request in requests:
         if request is not None:
             seeds = np.array(request["batches"])
             options = {"batch_size": seeds.shape[1], "seed": request["seed"], **settings["loader"]}
             batches = iter(Loader(graph, input_nodes=seeds.ravel(), **options))
         print(json.dumps(take(batches)), flush=True)
+
+
+def lines() -> Iterator[Any]:
+    """Ends the program with its input, which is cut off anywhere if `shoal bench` is stopped."""
+    while (line := sys.stdin.readline()).endswith("\n"):
+        yield json.loads(line)
+    sys.exit()
 
 
 def take(batches: Iterator[LoaderBatch]) -> dict[str, Any]:

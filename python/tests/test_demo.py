@@ -9,7 +9,7 @@ import sys
 import psutil
 import pytest
 
-from cluster import BIN, eventually
+from cluster import BIN, PATIENCE, eventually, run
 
 
 def demo(folder, python=sys.executable):
@@ -63,3 +63,9 @@ def test_ctrl_c_leaves_nothing_behind(tmp_path, send):
 
     eventually(lambda: not any(map(alive, family)))
     assert list(tmp_path.iterdir()) == []
+
+
+def test_a_trainer_whose_orders_are_cut_off_ends_quietly(cluster):
+    orders = json.dumps({"connect": {"addresses": cluster.address, "timeout": PATIENCE}})
+    for sent, said in [("", ""), (orders + '\n{"batches": [[1, ', "connected\n")]:
+        assert run(sys.executable, "-m", "shoal._bench", input=sent) == said

@@ -29,7 +29,7 @@ pub(crate) fn spawn_detached(mut command: Command) -> Result<Child, Error> {
 
 /// Starts a process that the kernel kills when this one ends, however it ends.
 #[allow(unsafe_code)]
-pub(crate) fn spawn_owned(mut command: Command) -> Result<Child, Error> {
+pub fn spawn_owned(mut command: Command) -> Result<Child, Error> {
     type Order = (Command, mpsc::SyncSender<Result<Child, Error>>);
     // The kernel watches the *thread* that forked, so all children come from one that never ends.
     static PARENT: LazyLock<mpsc::SyncSender<Order>> = LazyLock::new(|| {

@@ -43,7 +43,7 @@ impl Python {
         command.args(["-m", "shoal._bench"]).stdin(Stdio::piped()).stdout(Stdio::piped());
         // NumPy would start a thread a core, for arithmetic that is never done.
         command.env("OPENBLAS_NUM_THREADS", "1");
-        let mut process = command.spawn().with_context(|| {
+        let mut process = shoal_local::spawn_owned(command).with_context(|| {
             format!("cannot run {}: give --python one that can import shoal", python.display())
         })?;
         let pipes = process.stdin.take().zip(process.stdout.take());
