@@ -135,3 +135,18 @@ By someone who wrote neither the tests nor the code. "Broken once" means that th
 | `a_node_that_was_just_written_is_known_to_every_gateway` (`fb1732c`) | The gateway is cut from the catalog, not from a peer. | Stricter. The old one did not make sure that the gateway was behind; this asserts it. Broken once. |
 
 None hid a defect of the system.
+
+## A planted bug that was no longer one
+
+After that fix, `make planted` missed "an answer before catching up". The checker was right: the replica did answer too early, but its
+server named the epoch of its start, so every reader turned the answer down. There are two guards now, and either is enough. The patch
+takes away both, and is caught in the first trap. Two other patches no longer applied, and were made again for the same bugs.
+
+## Starved tests
+
+Once, `make test` got about two cores for sixteen tests at a time, and six of them failed. None saw a wrong answer. Calls ran out of time, as
+leaders kept losing their majorities, and a refusal came back as a doubt, as its hedged copy was still unanswered. We changed no limit. With two
+tests at a time on two cores, which is what a small machine runs, all 290 pass in seven minutes.
+
+Those runs did show two small bugs. A leader that stepped down said for a moment that it had no seat, having read a new Raft's blank
+metrics. And a Python trainer of `shoal bench` printed a traceback if it was stopped in the middle of a line of its orders.
