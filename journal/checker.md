@@ -150,3 +150,7 @@ tests at a time on two cores, which is what a small machine runs, all 290 pass i
 
 Those runs did show two small bugs. A leader that stepped down said for a moment that it had no seat, having read a new Raft's blank
 metrics. And a Python trainer of `shoal bench` printed a traceback if it was stopped in the middle of a line of its orders.
+
+Another starved run found a worse one. A client whose budget of hedges is spent waits a second for a silent server, and then avoided it for only
+20 ms, so each round of one batch could wait again. With one server paused, reads ran out of their three seconds. A silent server is now avoided
+for twice as long as it was waited for (`0296dab`).

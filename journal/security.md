@@ -48,4 +48,24 @@ There are no quotas: a holder of a token can still exhaust a server. That was le
 A fuzzer never guesses a checksum, so each target puts the right one on its input. That is also what an attacker would do. Where it can,
 a target goes on past the decoder: a part is applied and read back, and a request is answered by the real server code.
 
-FUZZ
+Each of these had at least ten minutes of CPU time, with debug assertions and no sanitizer. **None crashed, hung or asked for over 512 MB.**
+
+| target | what it is given | executions | at |
+| --- | --- | --- | --- |
+| `read_calls` | a reader's frames, to the real server code | 1.3 million | `b4c5449` |
+| `read_replies` | a server's frames, packed handles and the cache's news | 9.9 million | `b4c5449` |
+| `raft` | the group's messages, log and snapshot | 14.6 million | `b4c5449` |
+| `messages` | gRPC bodies, servers' messages, the list of tokens, a folder's identity | 61 million | `b3cd08f` |
+| `catalog` | entries, snapshots and a mirror's updates | 7.3 million | `b3cd08f` |
+| `parts` | parts, and the files that hold them | 5.4 million | `b3cd08f` |
+| `replica_files` | a replica's manifest and files | 1.5 million | `b3cd08f` |
+| `parquet` | an import's input, uncompressed | 2.2 million | `b3cd08f` |
+
+What that does not show:
+
+- `read_calls` opens a connection for each input, so it is slow, and was still reaching new code at the end.
+- With no sanitizer, a stray read in `unsafe` code is seen only if it faults or fails an assertion.
+- The Parquet library panics on some damaged files. The importer catches that and names the file, so the target counts only a panic that escapes.
+- TLS and HTTP/2 are left to their libraries, and to the hostile input above. Files that a client writes for itself, such as an import's scratch
+  and the benchmark's logs, were not fuzzed.
+- `make lint` does not build `fuzz/`, and one target had stopped compiling within an hour. Run `make fuzz` after changing a decoder.
