@@ -24,16 +24,17 @@ slow to follow a seed that changes, so the last column is for the best of three 
 | shared, seed kept | 117 | 88 | 49 | 76 |
 | shared over whole lists, seed kept, no writes | 97 | | | 42 |
 
-We had hoped that short lists would give most of the gain, since nearly all lists are short. They give a third.
+We had hoped that short lists would give most of the gain, since nearly all lists are short. They give a third of it.
 It lies in the merchants' long lists, which all come to agree on the same few accounts. Ranking those cost the
 server 0.9 s a batch on this tenth of L.
 
 ## Speed
 
 On M over sockets, in alternating runs of 7 s: **14 and 16 batches a second, against 42 to 64** for the default,
-with 70 MB a batch against 79 to 83. The machine was busy, and two more runs of each stalled and made under 3 or
-gave no figure, so this is only a hint. The draw reads every entry of a list for the five that it takes, and was
-not tuned. On a slow network its best case is the tenth of the bytes above.
+with 70 MB a batch against 79 to 83. This is only a hint. The machine was busy, and two more runs of each
+stalled and made under 3. Two were interrupted and lost their writers' logs, so only the fastest could be checked.
+The draw reads every entry of a list for the five that it takes, and was not tuned. On a slow network its best
+case is the saving in bytes above.
 
 ## Models
 
