@@ -72,7 +72,8 @@ impl Run {
 /// Checks `share` of each run that has not been checked, and saves the verdicts in `logs`.
 pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
     let wanted = |run: &Run| {
-        run.missing_logs().is_none()
+        run.writers.len() as u32 == run.plan().writers()
+            && !run.trainers.is_empty()
             && run.full_verdict().is_none()
             && !run.verdicts.contains_key(&share)
     };

@@ -2,12 +2,13 @@
 //!
 //! It waits for the roles to join, numbers them, and starts each phase when all have finished the one
 //! before. It is also the barrier. No batch or write passes through it, and it starts no process.
+//! Among hundreds of machines one may be lost, so a run goes on without a trainer or a watcher.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufReader, ErrorKind};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -22,8 +23,10 @@ use crate::plan::Phase;
 use crate::time::Clock;
 use crate::{Moment, PhaseKind, Plan, SeedKind};
 
-/// How long roles have to join, to get ready, or to finish after a phase's end.
+/// How long roles have to join, or to get ready.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(300);
+/// How long after its last call's deadline a trainer or a watcher is taken for lost.
+const GRACE: Duration = Duration::from_secs(5);
 /// How long a new connection has to say who it is.
 const GREETING: Duration = Duration::from_secs(10);
 /// How long before a phase begins it is announced.
@@ -48,7 +51,7 @@ pub fn conduct(plan: &Plan, listener: &TcpListener, logs: &Path) -> Result<()> {
     Log::Conductor(Box::new(log.clone())).save(plan.run, logs)?;
 
     let outcome =
-        Cast::assign(plan, log.partitions, members).and_then(|cast| cast.perform(&mut log));
+        Cast::assign(plan, log.partitions, members).and_then(|mut cast| cast.perform(&mut log));
     Log::Conductor(Box::new(log)).save(plan.run, logs)?;
     outcome
 }
@@ -130,8 +133,16 @@ fn greet(stream: TcpStream) -> Result<Member> {
 struct Cast<'a> {
     plan: &'a Plan,
     clock: Clock,
-    links: Vec<(Role, TcpStream)>,
-    news: Receiver<Result<News>>,
+    /// Those that have not been lost, by their number.
+    players: BTreeMap<usize, Player>,
+    /// From whom, and what. `None` is a hanging up.
+    news: Receiver<(usize, Option<News>)>,
+}
+
+struct Player {
+    role: Role,
+    name: String,
+    stream: TcpStream,
 }
 
 impl<'a> Cast<'a> {
@@ -146,29 +157,57 @@ impl<'a> Cast<'a> {
         let homes: Vec<_> = (0..).zip(trainers).map(home).collect();
 
         let (sender, news) = mpsc::sync_channel(NEWS_QUEUE);
-        let mut cast = Self { plan, clock: Clock::showing(Moment(0)), links: Vec::new(), news };
-        for Member { join, mut reader } in members {
-            let rank = cast.links.iter().filter(|(role, _)| *role == join.role).count() as u32;
+        let mut cast =
+            Self { plan, clock: Clock::showing(Moment(0)), players: BTreeMap::new(), news };
+        for (number, Member { join, mut reader }) in members.into_iter().enumerate() {
+            let rank = cast.count(join.role);
             let part =
                 Part { plan: plan.clone(), now: cast.clock.now(), rank, homes: homes.clone() };
             link::send(reader.get_ref(), &part)?;
-            cast.links.push((join.role, reader.get_ref().try_clone()?));
+            let name = format!("{:?} {rank} on {}", join.role, join.machine.host);
+            let stream = reader.get_ref().try_clone()?;
+            cast.players.insert(number, Player { role: join.role, name, stream });
             let sender = sender.clone();
-            let gone =
-                format!("{:?} {rank} on {} stopped: see its output", join.role, join.machine.host);
             thread::spawn(move || {
                 while let Ok(Some(news)) = link::receive(&mut reader) {
-                    let _ = sender.send(Ok(news));
+                    let _ = sender.send((number, Some(news)));
                 }
-                let _ = sender.send(Err(anyhow::Error::msg(gone)));
+                let _ = sender.send((number, None));
             });
         }
         Ok(cast)
     }
 
-    fn perform(&self, log: &mut ConductorLog) -> Result<()> {
-        for _ in &self.links {
-            self.news.recv_timeout(PATIENCE).context("a role never got ready")??;
+    fn count(&self, role: Role) -> u32 {
+        self.players.values().filter(|player| player.role == role).count() as u32
+    }
+
+    /// One that cannot be told is found out by its silence.
+    fn tell(&self, cue: &Cue, whom: impl Fn(Role) -> bool) {
+        for player in self.players.values().filter(|player| whom(player.role)) {
+            let _ = link::send(&player.stream, cue);
+        }
+    }
+
+    /// Goes on without one, unless it is a writer or the last trainer.
+    fn lose(&mut self, number: usize) -> Result<()> {
+        let Some(Player { role, name, stream }) = self.players.remove(&number) else {
+            return Ok(());
+        };
+        let _ = stream.shutdown(Shutdown::Both);
+        ensure!(
+            role != Role::Writer && self.count(Role::Trainer) > 0,
+            "{name} stopped: see its output"
+        );
+        eprintln!("{name} is lost, and the run goes on without it");
+        Ok(())
+    }
+
+    fn perform(&mut self, log: &mut ConductorLog) -> Result<()> {
+        for _ in 0..self.players.len() {
+            let (number, news) =
+                self.news.recv_timeout(PATIENCE).context("a role never got ready")?;
+            ensure!(news.is_some(), "{} stopped: see its output", self.players[&number].name);
         }
         let (mut throughput, mut warm_up) = (self.plan.throughput, self.plan.warm_up);
         for &(kind, length) in &self.plan.phases {
@@ -193,37 +232,39 @@ impl<'a> Cast<'a> {
     }
 
     /// Sees one phase through, and gives the batches and the steps done while it was measured.
-    fn follow(&self, phase: &Phase, began_unix: Duration) -> Result<(u64, u64)> {
-        for (_, stream) in &self.links {
-            link::send(stream, &Cue::Begin(*phase))?;
-        }
+    fn follow(&mut self, phase: &Phase, began_unix: Duration) -> Result<(u64, u64)> {
+        self.tell(&Cue::Begin(*phase), |_| true);
         let unix = began_unix.as_secs_f64() + phase.measured_from.seconds();
         eprintln!("{}: measured for {:.0} s from Unix time {unix:.1}", phase.kind, phase.seconds());
         let style = ProgressStyle::with_template("{bar:40} {pos}/{len} s")?;
         let bar = ProgressBar::new((phase.ends - phase.begins).as_secs()).with_style(style);
 
         let mut arrivals = BTreeMap::<u64, u32>::new();
-        let (mut finished, mut batches, mut met, mut steps) = (0, 0, 0, 0);
-        while finished < self.links.len() {
+        let mut playing: BTreeSet<usize> = self.players.keys().copied().collect();
+        let (mut batches, mut met, mut steps) = (0, 0, 0);
+        while !playing.is_empty() {
             bar.set_position((self.clock.now().min(phase.ends) - phase.begins).as_secs());
             match self.news.recv_timeout(NOTICE) {
-                Ok(news) => match news? {
-                    News::Arrived(step) => *arrivals.entry(step).or_default() += 1,
-                    News::Finished(done) => (finished, batches) = (finished + 1, batches + done),
-                    News::Ready => bail!("a role got ready twice"),
-                },
-                Err(RecvTimeoutError::Timeout) if self.clock.now() < phase.ends + PATIENCE => {}
+                Ok((_, Some(News::Arrived(step)))) => *arrivals.entry(step).or_default() += 1,
+                Ok((number, Some(News::Finished(done)))) => {
+                    playing.remove(&number);
+                    batches += done;
+                }
+                Ok((_, Some(News::Ready))) => bail!("a role got ready twice"),
+                Ok((number, None)) => {
+                    playing.remove(&number);
+                    self.lose(number)?;
+                }
+                Err(_) if self.clock.now() < phase.ends + 2 * self.plan.timeout + GRACE => {}
                 Err(_) => {
-                    bail!("{} roles never finished {}", self.links.len() - finished, phase.kind)
+                    std::mem::take(&mut playing).into_iter().try_for_each(|n| self.lose(n))?
                 }
             }
-            while arrivals.get(&met) == Some(&self.plan.trainers) {
+            while arrivals.get(&met).is_some_and(|&there| there >= self.count(Role::Trainer)) {
                 arrivals.remove(&met);
                 met += 1;
                 steps += u64::from(phase.covers(self.clock.now()));
-                for (_, stream) in self.links.iter().filter(|(role, _)| *role == Role::Trainer) {
-                    link::send(stream, &Cue::Met(met))?;
-                }
+                self.tell(&Cue::Met(met), |role| role == Role::Trainer);
             }
         }
         bar.finish_and_clear();
@@ -233,7 +274,7 @@ impl<'a> Cast<'a> {
 
 impl Drop for Cast<'_> {
     fn drop(&mut self) {
-        for (_, stream) in &self.links {
+        for Player { stream, .. } in self.players.values() {
             // A role that has already gone needs no telling.
             let _ = stream.shutdown(Shutdown::Both);
         }
