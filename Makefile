@@ -32,7 +32,7 @@ test-rust: ## With cargo-nextest, which is faster, if it is installed
 	then cargo nextest run --no-fail-fast && cargo test --doc; \
 	else cargo test --no-fail-fast; fi
 
-simulate-writes: ## Simulate 10,000 runs of the write path under faults
+simulate-writes: ## Simulate the write path under faults: 10,000 runs with scattered writers, and as many in convoy
 	SHOAL_SEEDS=0..10000 cargo test -p shoal-server --test simulation random_faults -- --nocapture
 
 test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch

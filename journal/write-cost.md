@@ -1,0 +1,77 @@
+# What a write costs: rounds, and one gateway
+
+**The problem.** A write of 2,000 edges touches every partition. At 100 writes a second, every server had 100 stores,
+100 syncs and 40 look-ups a second, however many servers there were, each for a few kilobytes. On M the writes took a
+fifth of the batches. With 64 servers on one busy machine they fell seconds behind: that is 6,400 syncs a second on one
+disk, and 9.4 cores. The profile had no peak. It was wake-ups, system calls and cold caches, so the count had to fall.
+
+Figures on M are in [benchmarks/writes](../benchmarks/writes), and predate 951aaae. The others here are single short runs on a shared
+machine, and only hints.
+
+## Options
+
+| | calls to each of 64 servers a second | |
+| --- | --- | --- |
+| each write through any gateway | 140 | 9.4 cores; acknowledged in 38 ms, p99 67 |
+| rounds at each gateway (reasoned about) | 140 | a gateway has 1.5 writes a second, so nothing to gather |
+| **rounds, and one gateway for all small writes** | 28 | 5.1 cores, or 3.9 with two workers; 60 ms, p99 101 |
+| relays that each gather for eight partitions (reasoned about) | 40 | no hot server, but a further hop and a further way to fail |
+| the third copy only fetched, later (reasoned about) | 107, and the fetches | one slow server would then delay every write |
+
+In a round (`gateway/rounds.rs`) each server gets the questions of all waiting writes as one. We did not merge the
+writes themselves, since a write to a dead partition must not hold up the rest. Rounds are 40 ms apart, or 0.8 ms for
+each server if that is more. A write that is alone never waits. Writes over 256 KiB are still spread, and so are all
+writes for ten seconds after a gateway has had 32 MiB in flight.
+
+**The price** is about 15 ms at the median and 40 ms at p99, and one server that does more than the others.
+
+## Which gateway: a wrong guess
+
+First the turn passed every 32 epochs (5bfdc2e, removed by 2507373), so that no server would be hot for long. It was
+fine on one machine. On 64 separate machines under full load a write took 1.5 s, and a third of the edges got through.
+Links that had been idle took up to seconds to wake, and each turn began with 63 of them. We changed four things at
+once, the last two from reading the code, so we cannot say what each gave.
+
+- The gateway is the catalog's leader, and stays. Every write needs that server anyway, and its commit is local.
+- Its writes count towards how busy it tells readers that it is, so they lean on other replicas.
+- It remembers the nodes that it created. A writer that is behind names them before any replica has applied them, and
+  would pay two more round trips for that, which put it further behind.
+- A client sends a second copy of a write after three times the usual wait. At a fixed 700 ms it would send such a
+  write three times.
+
+That was not enough. The round trip was 13 ms and each step still took 300: the gateway's threads were runnable, and
+waiting behind twenty readers. Shares are by the thread, so readers went from 5 steps nicer to 14 (951aaae). We had looked at the network first.
+
+## The runtime
+
+Share of 16 busy cores that the servers' runtimes took, on a graph a fifth of M, one run of 7 s each:
+
+| workers | rounds | also | share | acknowledged, p50 and p99 |
+| --- | --- | --- | --- | --- |
+| 8 | 20 ms | | 10.7% | 66, 151 ms |
+| 2 | 20 ms | | 10.9% | 75, 279 |
+| 1 | 20 ms | | 8.0% | 100, 446 |
+| 1 | 40 ms | | 7.4% | 90, 170 |
+| **2** | **40 ms** | **time slices of 0.3 ms** | 8.6% | 68, 120 |
+| 1 | 40 ms | the same slices | 7.5% | 111, 264 |
+| 1 | 40 ms | applying and looking up on the worker | 6.9% | 122, 317 |
+
+One worker is cheapest, but the gateway then queues behind itself. Applying on the worker saves little, and a page
+fault there would stop heartbeats. mimalloc saved nothing with 64 servers (4.3 cores against 3.9) and took 6.4 GB in
+place of 1.4. Idle lines between servers were each pinged once a second, which at 64 servers would have been more
+messages than the rounds left, so they now hang up.
+
+**What is left.** On M the writes still cost 10 to 12%. Of the runtimes' time, a tenth is appending to lists, which is
+cache misses, and a tenth is page faults. The allocator has 8%, syncs 6%, and the rest is spread over tokio, HTTP/2 and
+the kernel. Compaction adds about 2% of the machine. Rounds further apart would save a little more, but not within 150 ms.
+
+## A leader that is stopped
+
+A rolling restart used to stall writes for an election timeout. The leader now hands over first
+(`replication/src/handover.rs`). Raft's own transfer needed two additions. It lets an heir stand that has not caught
+up, so such an heir declines. And it skips the pre-vote, which is where a candidate learns the voters' seals, so their
+votes would not count. The heir therefore knocks at each voter first.
+
+With five servers under the load of S, the slowest write took 78, 105 and 183 ms when the leader got SIGTERM, and 915,
+952 and 1,022 ms when it was killed, in alternating runs. 1,000 simulated storms in which leaders keep handing over lost
+nothing. Without the knock, the test of a rolling restart fails.
