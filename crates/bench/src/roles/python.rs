@@ -43,9 +43,8 @@ impl Python {
         command.args(["-m", "shoal._bench"]).stdin(Stdio::piped()).stdout(Stdio::piped());
         // NumPy would start a thread a core, for arithmetic that is never done.
         command.env("OPENBLAS_NUM_THREADS", "1");
-        let mut process = shoal_local::spawn_owned(command).with_context(|| {
-            format!("cannot run {}: give --python one that can import shoal", python.display())
-        })?;
+        let mut process =
+            shoal_local::spawn_owned(command).context("give --python one that can import shoal")?;
         let pipes = process.stdin.take().zip(process.stdout.take());
         let (requests, replies) = pipes.context("Python has no pipes")?;
         let mut this =
