@@ -10,6 +10,7 @@ use shoal_protocol::ServerId;
 /// A server is avoided for this long after one failure, and twice as long after each further one.
 const FIRST_AVOIDANCE: Duration = Duration::from_millis(20);
 const MAX_STRIKES: f32 = 8.0;
+const LONGEST_AVOIDANCE: Duration = Duration::from_secs(20);
 /// So many good calls forgive one failure, which makes a server's return gentle.
 const CALLS_TO_FORGIVE: f32 = 4.0;
 
@@ -126,9 +127,10 @@ impl Health {
             self.hedges_left = (self.hedges_left - 1.0).max(0.0);
         }
         self.strike(server, now);
-        // However good its record, it must not cost the next round of the same batch as much again.
+        // Asking a silent server costs a whole wait, where one that refuses costs next to nothing.
         let standing = self.servers.entry(server).or_default();
-        standing.avoided_until = standing.avoided_until.max(Some(now + 2 * silence));
+        let avoidance = silence.mul_f32(standing.strikes.exp2()).min(LONGEST_AVOIDANCE);
+        standing.avoided_until = standing.avoided_until.max(Some(now + avoidance));
     }
 
     /// A server answered in good time.
@@ -170,6 +172,8 @@ mod tests {
         health.hedge(SILENT, waited, now);
         assert!(health.avoids(SILENT, now + waited));
         assert!(!health.avoids(SILENT, now + 3 * waited));
+        health.hedge(SILENT, waited, now + 3 * waited);
+        assert!(health.avoids(SILENT, now + 6 * waited));
     }
 
     #[test]
