@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shoal_graph::Epoch;
 use shoal_protocol::Error;
@@ -152,6 +152,7 @@ impl Loader {
         let worker = self.busy.pop_front().ok_or_else(|| {
             Error::InvalidArgument("no batch is under way: ask for one first".into())
         })?;
+        let began = Instant::now();
         let (order, result) = loop {
             match worker.results.recv_timeout(Deadline::TICK) {
                 Ok(done) => break done,
@@ -169,10 +170,15 @@ impl Loader {
                 // Its memory serves for the new one.
                 drop(batch);
                 let (sample, call) = self.shared.request(&order, interrupted);
-                let level =
-                    || client.read_live(client.reader(&call), &sample, Wanted::Exactly(self.floor));
+                // The caller has been waiting already, and has one deadline.
+                let timeout = call.timeout.unwrap_or(client.options().timeout);
+                let rest =
+                    || Call { timeout: Some(timeout.saturating_sub(began.elapsed())), ..call };
+                let level = || {
+                    client.read_live(client.reader(&rest()), &sample, Wanted::Exactly(self.floor))
+                };
                 batch = match (!over_max_lag).then(level) {
-                    None | Some(Err(Error::EpochExpired(_))) => client.sample(&sample, &call),
+                    None | Some(Err(Error::EpochExpired(_))) => client.sample(&sample, &rest()),
                     Some(result) => result,
                 }?;
                 batch.stats.refetches = 1;
