@@ -20,7 +20,7 @@ use crate::options::Deadline;
 use crate::process::{Process, lock};
 
 /// The most servers that hold one call at a time.
-const MAX_COPIES: usize = 3;
+const MAX_COPIES: usize = 5;
 /// The pause after a failure doubles from the first of these to the second.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(400));
 /// A server is told a deadline earlier by this share, so that its reason arrives before ours passes.

@@ -13,6 +13,8 @@ const SMALL_BYTES: usize = 256 << 10;
 const DETOUR: Duration = Duration::from_secs(10);
 /// A write is overdue after so many times the usual wait.
 const OVERDUE_FACTOR: u32 = 3;
+/// Or after this long, whatever is usual.
+const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 
 /// What a process has learnt from its writes.
 #[derive(Default)]
@@ -40,11 +42,14 @@ impl Convoy {
 
     /// When every write is slow, a second copy of each would only make them slower.
     pub fn overdue_after(&self) -> Duration {
-        self.usual_wait * OVERDUE_FACTOR
+        (self.usual_wait * OVERDUE_FACTOR).min(LONGEST_WAIT)
     }
 
     pub fn note(&mut self, Trip { planned, acknowledged_by, hint, wait }: Trip, now: Instant) {
-        self.usual_wait = (self.usual_wait * 15 + wait) / 16;
+        // A write that needed a stand-in has timed a fault, and not the usual wait.
+        if planned.is_none_or(|planned| planned == acknowledged_by) {
+            self.usual_wait = (self.usual_wait * 15 + wait) / 16;
+        }
         let was_stood_in_for =
             planned == self.gateway && planned.is_some_and(|it| it != acknowledged_by);
         if hint.is_none() {
@@ -86,6 +91,21 @@ mod tests {
         assert_eq!(after(&mut convoy, 3, Some(1), now), Some(3));
         assert_eq!(after(&mut convoy, 3, Some(1), now + DETOUR / 2), Some(3));
         assert_eq!(after(&mut convoy, 3, Some(1), now + DETOUR), Some(1));
+    }
+
+    #[test]
+    fn a_fault_does_not_put_off_the_next_second_copy() {
+        let (mut convoy, now, slow) = (Convoy::default(), Instant::now(), Duration::from_secs(4));
+        let trip = |by| Trip {
+            planned: Some(ServerId(0)),
+            acknowledged_by: ServerId(by),
+            hint: None,
+            wait: slow,
+        };
+        (0..100).for_each(|_| convoy.note(trip(1), now));
+        assert_eq!(convoy.overdue_after(), Duration::ZERO);
+        (0..100).for_each(|_| convoy.note(trip(0), now));
+        assert_eq!(convoy.overdue_after(), LONGEST_WAIT);
     }
 
     #[test]
