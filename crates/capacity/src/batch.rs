@@ -13,11 +13,11 @@ const MOST_EDGES: f64 = 1024.0 * (15.0 + 15.0 * 10.0 + 15.0 * 10.0 * 5.0);
 /// The sizes of graph at which each [`Curves`] was measured.
 const MEASURED_AT: [f64; 2] = [5e6, 5e7];
 
-/// What comes with each row, and what comes for each edge.
+/// What comes with each row, and what is sent and comes for each edge.
 const ROW_OVERHEAD_BYTES: f64 = 8.0;
-const EDGE_BYTES: f64 = 4.0;
+const EDGE_BYTES: f64 = 5.5;
 /// Of all rounds together. Small rounds gather on few servers, and the last asks nearly all.
-const CALLS_A_SERVER: f64 = 3.0;
+const CALLS_A_SERVER: f64 = 3.25;
 
 /// For one way of choosing seeds, at each size of [`MEASURED_AT`].
 struct Curves {
@@ -28,9 +28,9 @@ struct Curves {
 }
 
 const SHUFFLED: Curves =
-    Curves { nodes: [355e3, 528e3], edges: [604e3, 683e3], hit_exponent: [0.42, 0.29] };
+    Curves { nodes: [355e3, 535e3], edges: [604e3, 683e3], hit_exponent: [0.43, 0.29] };
 const HOME: Curves =
-    Curves { nodes: [288e3, 375e3], edges: [498e3, 522e3], hit_exponent: [0.39, 0.23] };
+    Curves { nodes: [288e3, 375e3], edges: [498e3, 522e3], hit_exponent: [0.39, 0.24] };
 
 /// One batch, on average.
 #[derive(Clone, Copy, Debug, Serialize)]

@@ -5,18 +5,18 @@ use serde::Serialize;
 use crate::{Batch, Scenario};
 
 /// A server's time to draw one neighbor, to find one row, and to copy one of its bytes.
-const DRAW_S: f64 = 45e-9;
-const FIND_ROW_S: f64 = 70e-9;
-const SERVER_BYTE_S: f64 = 0.25e-9;
+const DRAW_S: f64 = 70e-9;
+const FIND_ROW_S: f64 = 100e-9;
+const SERVER_BYTE_S: f64 = 0.35e-9;
 /// A trainer's time to number one node and look for it in the cache, and to place one byte of a row.
-const NODE_S: f64 = 80e-9;
-const TRAINER_BYTE_S: f64 = 0.25e-9;
+const NODE_S: f64 = 170e-9;
+const TRAINER_BYTE_S: f64 = 0.35e-9;
 /// A replica's time to store, apply and compact one written edge, with its share of rewritten rows.
 const WRITTEN_EDGE_S: f64 = 3e-6;
-/// Every write touches every server, so each has this many calls a second however many there are.
-const WRITE_CALLS_PER_S: f64 = 600.0;
+/// Rounds of writes, syncs and news of epochs cost each server so many calls, however many there are.
+const WRITE_CALLS_PER_S: f64 = 250.0;
 /// Batches wait for their slowest server, so the scarcest resource is never quite used up.
-const USABLE: f64 = 0.9;
+const USABLE: f64 = 0.78;
 
 /// What can run out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
