@@ -104,8 +104,8 @@ impl Reads {
         }
         let reads = self.clone();
         let spawned = std::thread::Builder::new().name("shoal-read".into()).spawn(move || {
-            let _counted = counted;
-            crate::priority::lower(crate::priority::READS);
+            let counted = counted;
+            crate::priority::lower(crate::priority::of_reader(counted.others));
             if let Err(error) = connection::run(&reads, stream) {
                 tracing::debug!(%error, "a reader's connection ended");
             }
