@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use shoal_graph::{Epoch, PartitionId};
 use shoal_protocol::reads::Report;
 use shoal_protocol::{ClusterMap, ServerId, majority};
@@ -18,8 +19,8 @@ pub struct Evidence {
     partitions: Vec<Heard>,
     /// The newest epoch that each answer offered.
     offers: Vec<Offer>,
-    /// The greatest of the servers' floors.
-    pub floor: Epoch,
+    /// The greatest floor that each server has given.
+    floors: HashMap<ServerId, Epoch>,
     /// Of the epoch being read.
     pub lag: Lag,
 }
@@ -45,7 +46,7 @@ impl Evidence {
             heard.holders.clear();
         }
         self.offers.clear();
-        self.floor = Epoch::default();
+        self.floors.clear();
         self.lag = Lag::default();
     }
 
@@ -55,7 +56,8 @@ impl Evidence {
 
     /// Takes the report that ended a call sent at `asked`.
     pub fn note(&mut self, asked: Instant, report: &Report) {
-        self.floor = self.floor.max(report.floor);
+        let floor = self.floors.entry(report.server).or_default();
+        *floor = report.floor.max(*floor);
         for &(partition, epoch) in &report.held {
             if let Some(heard) = self.partitions.get_mut(partition.index()) {
                 heard.holders.retain(|holder| holder.0 != report.server);
@@ -94,6 +96,21 @@ impl Evidence {
         majority(replicas.len()).saturating_sub(holding.count())
     }
 
+    /// The epoch that must be read in place of `epoch`, if a majority for that one needs a server
+    /// that has returned since. Such a server may have brought writes that the others still lack.
+    pub fn floor_above(&self, map: &ClusterMap, epoch: Epoch) -> Option<Epoch> {
+        let floor = self.floors.values().copied().max().filter(|&floor| floor > epoch)?;
+        let needs_one = |partition| {
+            let vouches = |server: &&ServerId| {
+                self.held(partition, **server) >= Some(epoch) && self.floors[*server] <= epoch
+            };
+            let replicas = map.replicas(partition);
+            replicas.iter().filter(vouches).count() < majority(replicas.len())
+        };
+        let touched = (0..).zip(&self.partitions).filter(|(_, heard)| heard.touched);
+        touched.map(|(partition, _)| PartitionId(partition)).any(needs_one).then_some(floor)
+    }
+
     /// Whether every server that has answered might be a straggler.
     pub fn all_stale(&self) -> bool {
         self.least_lag() > 2 * STRAGGLING
@@ -122,5 +139,32 @@ impl Evidence {
 
     fn least_lag(&self) -> Duration {
         self.offers.iter().map(|offer| offer.lag.now()).min().unwrap_or(Duration::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_has_returned_moves_the_epoch_only_if_its_word_is_needed() {
+        let map =
+            ClusterMap { placement: vec![[0, 1, 2].map(ServerId).into()], ..Default::default() };
+        let report = |server, held, floor| Report {
+            server: ServerId(server),
+            held: vec![(PartitionId(0), Epoch(held))],
+            floor: Epoch(floor),
+            ..Report::default()
+        };
+        let mut evidence = Evidence::default();
+        evidence.reset(1);
+        evidence.touch(PartitionId(0));
+        evidence.note(Instant::now(), &report(0, 5, 1));
+        evidence.note(Instant::now(), &report(1, 9, 9));
+        assert_eq!(evidence.floor_above(&map, Epoch(5)), Some(Epoch(9)));
+        evidence.note(Instant::now(), &report(2, 4, 1));
+        assert_eq!(evidence.floor_above(&map, Epoch(5)), Some(Epoch(9)));
+        evidence.note(Instant::now(), &report(2, 5, 1));
+        assert_eq!(evidence.floor_above(&map, Epoch(5)), None);
     }
 }

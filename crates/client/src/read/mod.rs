@@ -151,20 +151,15 @@ impl<'a> Reader<'a> {
         });
         let result = loop {
             let Session { epoch, ref evidence, .. } = steps.session;
-            let floor = match outcome {
-                // A server that has just returned may make a majority with a replica that is still
-                // waiting for the writes that it brings.
-                Ok(_) | Err(Stop::Failed(Error::UnknownNode { .. }))
-                    if newest && epoch < evidence.floor =>
-                {
-                    evidence.floor
-                }
-                Ok(result) => break Ok(result),
+            let above = evidence.floor_above(&self.cluster.map.load(), epoch).filter(|_| newest);
+            let floor = match (outcome, above) {
+                (Ok(_) | Err(Stop::Failed(Error::UnknownNode { .. })), Some(floor)) => floor,
+                (Ok(result), None) => break Ok(result),
                 // The epoch came from servers that are cut off, or this process slept. Whoever
                 // calls it expired has newer ones.
-                Err(Stop::Failed(Error::EpochExpired(_))) if newest => epoch.next(),
-                Err(Stop::Failed(error)) => break Err(error),
-                Err(Stop::SettleFor(epoch)) => {
+                (Err(Stop::Failed(Error::EpochExpired(_))), _) if newest => epoch.next(),
+                (Err(Stop::Failed(error)), _) => break Err(error),
+                (Err(Stop::SettleFor(epoch)), _) => {
                     steps.choose(epoch);
                     outcome = rest(&mut steps);
                     continue;
