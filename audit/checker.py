@@ -45,7 +45,7 @@ class Checker:
         self.touched = {}
 
     def run(self):
-        for step in self.writes, self.contents, self.forward, self.errors, self.faults:
+        for step in self.writes, self.contents, self.ends, self.forward, self.errors, self.faults:
             step()
         for event in self.of["problem"]:
             (self.wrong if event["safety"] else self.late)[event["what"]].append(event["detail"])
@@ -119,6 +119,9 @@ class Checker:
                 self.note(self.wrong, f"{what} is not what its epoch held", read, f"want {want}")
             self.counts["answers"] += 1
             self.counts["answers over 256 KiB"] += read["bytes"] > 256 << 10
+            self.counts["answers over 20 MB"] += read["bytes"] > 20e6
+            if read.get("young"):
+                self.counts["written rows from caches"] += read["stats"]["rows_from_cache"]
             self.counts["answers at old epochs"] += "at" in read
             self.counts["answers with lag over 5 s"] += read["lag"] > 5 and "at" not in read
             for name, value in read.get("stats", {}).items():
@@ -126,6 +129,25 @@ class Checker:
                     self.counts[name] += value
             if read.get("final") and applied < len(self.order):
                 self.note(self.wrong, "1 the final graph lacks acknowledged writes", read)
+
+    def ends(self):
+        """An edge's ends exist at its place in the order, and a refused write leaves nothing."""
+        self.known = dict.fromkeys(self.spec.ids().tolist(), 0)  # when each was acknowledged
+        for write in self.order:
+            intent = self.intents[write["key"]]
+            ends = {*intent["src"], *intent["dst"]} - set(intent["ids"])
+            if not all(node in self.known for node in ends):
+                self.note(self.wrong, "6 an edge was committed before its end", write)
+            elif any(self.known[node] > write["t0"] - 0.1 for node in ends):
+                self.counts["edges to nodes under 0.1 s old"] += 1
+            for node in intent["ids"]:
+                self.known[node] = min(self.known.get(node, write["t1"]), write["t1"])
+        for read in self.of["rows"]:
+            if "refused" in read:
+                self.counts["refused writes looked for"] += 1
+                if read.get("error") != "UnknownNode":
+                    tries = [e for e in self.of["write"] if e["key"] == read["refused"]]
+                    self.note(self.wrong, "6 a refused write appeared", read, str(tries))
 
     def forward(self):
         """Promise 3."""
@@ -161,15 +183,20 @@ class Checker:
             if error is None:
                 continue
             self.counts[error] += 1
-            doomed = call["op"] == "write" and self.intents[call["key"]].get("doomed")
             if error == "EpochExpired" and "at" in call and not call.get("pinned"):
                 # The next epoch came after every write in it, or before it, had begun.
                 fine = call["t1"] - begun.before(call["at"] + 2) >= self.config["retention"]
+            elif error == "UnknownNode" and call["op"] == "write":
+                # Whoever created the node, a write begun after that was acknowledged must find it.
+                intent, began = self.intents[call["key"]], call["t0"]
+                ends = {*intent["src"], *intent["dst"]} - set(intent["ids"])
+                fine = all(self.known.get(node, began) >= began for node in call["unknown"])
+                fine = fine and call["unknown"] and set(call["unknown"]) <= ends
             elif error == "UnknownNode":
                 floor = self.floors.get(call["client"], Highest([])).before(call["t0"])
                 floor = max(call.get("at", floor), 0)
                 fine = all(self.born.get(node, floor + 1) > floor for node in call["unknown"])
-                fine = fine and call["unknown"] and (doomed or call["op"] != "write")
+                fine = fine and call["unknown"]
             else:
                 fine = error in ("Unavailable", "WriteInDoubt")
                 fine = fine or (error == "InvalidArgument" and call.get("altered"))
@@ -216,6 +243,10 @@ class Checker:
                     self.note(self.late, "a read failed with one server faulty", read)
                 elif read.get("lag", 0) > 5 and "at" not in read and not read.get("ahead"):
                     self.note(self.late, "lag over 5 s with one server faulty", read)
+            for write in self.during(fault, self.of["write"]):
+                took = write["t1"] - write["t0"]
+                if took > 3 and write["client"] != "wire":  # which stays with a silent server
+                    self.note(self.late, "a writer waited over 3 s", write, f"{took:.1f} s")
             inside = acks[bisect_left(acks, fault["t0"]) : bisect_right(acks, fault["t1"])]
             gap = max(b - a for a, b in pairwise([fault["t0"], *inside, fault["t1"]]))
             if gap > 3:
@@ -234,6 +265,10 @@ def prove_fallible(config, events):
     events = [e for e in events if e["op"] not in READS or id(e) in keep]
     whole, owner = {"t0": 0, "t1": read["t1"] + 1}, base.owner[read["ids"][0]]
     moved = {**write, "position": 2**60}
+
+    intent = base.intents[edges["key"]]
+    end = next(node for node in intent["src"] if node not in intent["ids"])
+    write_call = next(e for e in base.of["write"] if e["key"] == edges["key"])
 
     def change(target, **fields):
         return [{**e, **fields} if e is target else e for e in events]
@@ -258,6 +293,9 @@ def prove_fallible(config, events):
             {**e, "position": -1} if e["op"] == "write" and e["key"] == write["key"] else e
             for e in events
         ],
+        "5 a false or": change(write_call, error="UnknownNode", unknown=[end], t0=1e18, t1=1e18),
+        "6 an edge was committed": change(intent, src=[*intent["src"][1:], 2**33]),
+        "6 a refused write": change(read, op="rows", refused="other"),
         "8 an answer": [*events, {"op": "trap", "t0": 0, "partition": owner, "epoch": 2**60}],
     }
     found = {}

@@ -16,12 +16,16 @@ import shoal
 
 TIMEOUT = 5.0
 PIN = "audit"
+THREADS = 12  # of each client that sends small writes
+# Nodes that writes created before the load began, and that are rewritten all the time.
+YOUNG = list(range(2**34, 2**34 + 1500))
 SETTINGS = {
     "cache": {"same_host": False, "share_cache": False, "cache_bytes": 64 << 20},
     "tiny": {"same_host": False, "share_cache": False, "cache_bytes": 600 << 10},
     "shared": {"same_host": False, "cache_bytes": 1 << 20},
     "bare": {"same_host": False, "cache_bytes": 0},
     "local": {},
+    "roomy": {"same_host": False, "cache_bytes": 48 << 20},
 }
 
 
@@ -37,6 +41,7 @@ class Client:
         self.file = os.open(folder / f"{name}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         self.serial, self.created, self.epochs, self.pins = itertools.count(), [], [], {}
         self.graph, self.unsettled, self.held = None, [], []
+        self.gateways, self.recent = None, []
         while self.graph is None:
             self.connect()
 
@@ -80,7 +85,7 @@ class Client:
         """Keeps some rows for a while: a server that wakes late must not write into them."""
         if self.rng.random() < 0.3:
             self.held.append((x, digest(x)))
-        if len(self.held) > 12:
+        if len(self.held) > (12 if x.nbytes < 8 << 20 else 2):
             x, before = self.held.pop(0)
             if digest(x) != before:
                 self.log(op="problem", what="2 rows changed later", detail=self.name, safety=True)
@@ -160,7 +165,7 @@ class Client:
             parts.update(ids=write["ids"], x=x)
         return self.call(
             "write",
-            lambda: self.graph.write(key=write["key"], timeout=timeout, **parts),
+            lambda: (self.gateways or self.graph).write(key=write["key"], timeout=timeout, **parts),
             lambda ack: {"epoch": ack.epoch, "position": ack.position},
             key=write["key"],
             timeout=timeout,
@@ -199,6 +204,42 @@ class Client:
             self.unsettled.pop(0)
         return event
 
+    def dice(self):
+        """A node that may not exist yet. Every client names the same ones at the same time."""
+        return 2**35 + int(time.monotonic() * 10) + self.rng.randrange(-3, 25)
+
+    def small_write(self):
+        """Creates a node of its own, the witness, which shows whether the write was applied."""
+        rng, kind, witness = self.rng, self.rng.random(), self.rng.randrange(2**36, 2**40)
+        ids, ends = [witness], [rng.choice(self.ids[:300])]
+        if kind < 0.5:  # named in a write that is in flight, acknowledged, refused or in doubt
+            ends += rng.sample(self.recent[-16:], min(len(self.recent), rng.choice([1, 2])))
+        elif kind < 0.65:
+            ends.append(self.dice())
+        elif kind < 0.75:  # several clients create the same node at once
+            ids.append(2**35 + int(time.monotonic() * 10))
+        elif kind < 0.8:
+            ends.append(2**33)
+        else:
+            ids += rng.sample(YOUNG, 3)
+            ends.append(rng.choice(YOUNG))
+        src, dst = rng.sample([[witness] * len(ends), ends], 2)
+        write = self.compose(ids, src, dst, witness=witness, doomed=2**33 in ends)
+        if rng.random() < 0.4:
+            self.recent.append(witness)
+        event = self.send(write, rng.uniform(0.001, 0.03) if rng.random() < 0.1 else TIMEOUT)
+        if "error" not in event:
+            self.created.append(witness)
+            self.recent.append(witness)
+            if rng.random() < 0.1 and not self.gateways:
+                self.sample([witness], [-1, 3])
+            if rng.random() < 0.1:
+                self.send(write, altered=rng.random() < 0.5)
+        elif event["error"] == "WriteInDoubt" and rng.random() < 0.5:
+            self.send(write)
+        elif rng.random() < 0.3 and not self.gateways:
+            self.rows([witness])
+
     # Roles
 
     def repeat(self, step, pause):
@@ -224,6 +265,61 @@ class Client:
         reader.start()
         self.repeat(self.write, 0.04)
         reader.join()
+
+    def swarm(self):
+        """Many small writes at once, through whichever server the client prefers."""
+        work = [self.small_write, 0.1]
+        threads = [threading.Thread(target=self.repeat, args=work) for _ in range(THREADS)]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+
+    def wire(self):
+        """The same, through every server."""
+        from wire import Gateways
+
+        self.gateways = Gateways(self.address, self.rng)
+        self.swarm()
+
+    def rewriter(self):
+        """Changes rows that caches hold, of written nodes and of imported ones."""
+
+        def step():
+            ids = self.rng.sample(YOUNG, self.rng.choice([1, 20, 200]))
+            ids += self.rng.sample(self.ids[:3000], self.rng.choice([0, 100]))
+            ends = [self.rng.choices(pool, k=50) for pool in (YOUNG, self.ids[:3000])]
+            self.send(self.compose(ids, *self.rng.sample(ends, 2)))
+
+        self.repeat(step, 0.1)
+
+    def young(self):
+        """Reads written nodes alone, so each row from the cache is a written node's."""
+
+        def step():
+            ids, tags = self.rng.sample(YOUNG, 700), {"young": True}
+            if self.rng.random() < 0.8 or not self.epochs:
+                return self.sample(ids, [], **tags)
+            tags["at"] = self.rng.choice(self.epochs[-50:])
+            if snapshot := self.snapshot(tags["at"], at=tags["at"]):
+                self.sample(ids, [], snapshot, **tags)
+
+        self.repeat(step, 0.05)
+
+    def glutton(self):
+        """Reads batches of tens of megabytes."""
+
+        def step():
+            count = self.rng.choice([1, 2, 4]) * self.spec.nodes // 100
+            ids = self.rng.sample(self.ids, count) + self.rng.sample(YOUNG, 300)
+            source, tags = None, {}
+            if self.epochs and self.rng.random() < 0.2:
+                tags["at"] = self.rng.choice(self.epochs[-5:])
+                if not (source := self.snapshot(tags["at"], **tags)):
+                    return
+            self.sample(ids, [10, 5], source, **tags)
+
+        self.repeat(step, 0.7)
 
     def newcomer(self):
         """Has seen nothing, and knows one server, so nothing shields it from a stale answer."""

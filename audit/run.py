@@ -1,6 +1,7 @@
 """An audit of Shoal's promises, made from its documents and its public interface alone.
 
-    make build && .venv/bin/pip install pyarrow scipy && .venv/bin/python audit/run.py --seed 1
+    make build && .venv/bin/pip install pyarrow scipy grpcio-tools
+    .venv/bin/python audit/run.py --seed 1
 
 It needs Linux, iproute2, util-linux and strace. Each scenario has namespaces of its own, so its
 traffic stays there and its processes end with it. The exit status is 1 if an answer was wrong or
@@ -26,7 +27,7 @@ import shoal
 from cluster import run
 
 FAULT_SECONDS = 220  # no fault begins later than this
-LIMIT_SECONDS = 350
+LIMIT_SECONDS = 480
 
 
 def judge(folder):

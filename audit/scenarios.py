@@ -9,12 +9,13 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import asdict
 from pathlib import Path
 
 from checker import load
-from clients import PIN, Client
+from clients import PIN, YOUNG, Client
 from model import Spec
 
 from cluster import CLIENTS, Cluster, run, use_keys
@@ -31,6 +32,31 @@ CAST = [
     ("newcomer", "newcomer", "bare"),
     ("historian", "historian", "shared"),
     ("loader", "loader", "cache"),
+]
+YOUTH = [
+    ("rewriter", "rewriter", "bare"),
+    ("young-private", "young", "cache"),
+    ("young-tiny", "young", "tiny"),
+    ("young-shared0", "young", "roomy"),
+    ("young-shared1", "young", "roomy"),
+]
+SWARM = [
+    ("swarm0", "swarm", "roomy"),
+    ("swarm1", "swarm", "local"),
+    ("wire", "wire", "bare"),
+    ("cache", "reader", "cache"),
+    ("local", "reader", "local"),
+    ("newcomer", "newcomer", "bare"),
+    *YOUTH,
+]
+GLUTTONS = [
+    ("writer0", "writer", "roomy"),
+    ("rewriter", "rewriter", "bare"),
+    ("private", "glutton", "cache"),
+    ("bare", "glutton", "bare"),
+    ("shared0", "glutton", "roomy"),
+    ("shared1", "glutton", "roomy"),
+    ("local", "glutton", "local"),
 ]
 HALF = {"dtype": "float16", "dim": 256}
 SCENARIOS = {
@@ -81,6 +107,34 @@ SCENARIOS = {
         "cluster": {"replace_after": 12, "tmpfs": True},
         "faults": "full_disk replace:timer replace:command drain join_and_remove restart_all",
     },
+    "swarm": {
+        "partitions": 6,
+        "cast": SWARM,
+        "faults": "kill:leader stop:leader pause:leader stutter:leader stop:leader kill "
+        "wipe:leader pause rollback:image stop two_gone:pause restart_all pause:leader",
+    },
+    "swarm-cuts": {
+        "partitions": 5,
+        "spec": {"directed": True},
+        "cluster": {"routed": True},
+        "cast": SWARM,
+        "faults": "cut:both cut:servers stop:leader cut:clients cut:outbound cut:inbound flap "
+        "split trap:wipe storm",
+    },
+    "waves": {
+        "partitions": 16,
+        "spec": {"nodes": 80_000, "edges": 500_000, "dim": 256},
+        "cast": GLUTTONS,
+        "faults": "kill:leader stutter pause stop:leader flip:running two_gone:kill wipe "
+        "harm_clients stutter",
+    },
+    "waves-cuts": {
+        "partitions": 32,
+        "spec": {"nodes": 25_000, "edges": 200_000, "dim": 2048, "dtype": "float16"},
+        "cluster": {"routed": True},
+        "cast": GLUTTONS,
+        "faults": "cut:both flap cut:outbound kill cut:clients two_gone:cut storm",
+    },
 }
 
 
@@ -106,10 +160,13 @@ class Scenario:
         self.me.log(op="owners", owners=self.owner)
         for _ in range(5):
             self.me.write()
+        young = self.me.compose(YOUNG, YOUNG * 8, self.rng.choices(self.me.ids, k=8 * len(YOUNG)))
+        while "error" in self.me.send(young):
+            pass
         while PIN not in self.me.pins:
             self.me.pin(PIN)
         (folder / "pinned").write_text(str(self.me.pins[PIN]))
-        self.clients = [self.spawn(*part) for part in CAST]
+        self.clients = [self.spawn(*part) for part in plan.get("cast", CAST)]
         self.serial = itertools.count()
         # Damage that nobody has read yet stays on the disk, so all of it goes to one server.
         self.rotten = self.rng.choice(self.cluster.ids)
@@ -171,12 +228,21 @@ class Scenario:
         tries = [e for e in events if e["op"] == "write" and e["key"] in intents]
         acked = {e["key"] for e in tries if "error" not in e}
         doubted = {e["key"] for e in tries if e.get("error") == "WriteInDoubt"} - acked
-        deadline = time.monotonic() + 30
-        for key in [*doubted, *self.rng.sample(sorted(acked), min(len(acked), 30))]:
-            while time.monotonic() < deadline and "error" in me.send(intents[key]):
-                pass
-        me.send(me.compose(me.ids[:1]))
-        written = {node for key in acked | doubted for node in intents[key]["ids"]}
+        deadline, made = time.monotonic() + 60, set()
+
+        def settle(write):
+            while time.monotonic() < deadline and "error" in (event := me.send(write)):
+                if event["error"] == "UnknownNode":
+                    made.update(event["unknown"])
+                    settle(me.compose(event["unknown"]))
+
+        again = [*doubted, *self.rng.sample(sorted(acked), min(len(acked), 30))]
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(settle, [intents[key] for key in again]))
+        settle(me.compose(me.ids[:1]))
+        written = made | {node for key in acked | doubted for node in intents[key]["ids"]}
+        for write in (e for e in events if "witness" in e and e["witness"] not in written):
+            me.rows([write["witness"]], refused=write["key"])
         ids = sorted(written | set(me.ids))
         batch, event = me.sample(ids, [-1], final=True)
         if batch is None:
@@ -244,8 +310,8 @@ class Scenario:
     def kill(self, who=None):
         self.bounce(self.target(who), lambda: time.sleep(4))
 
-    def stop(self):
-        self.bounce(self.target(), lambda: time.sleep(1), signal.SIGTERM)
+    def stop(self, who=None):
+        self.bounce(self.target(who), lambda: time.sleep(1), signal.SIGTERM)
 
     def pause(self, who=None):
         self.cluster.pause(n := self.target(who))
@@ -348,12 +414,12 @@ class Scenario:
             victim.kill()
             victim.wait()
 
-    def stutter(self):
+    def stutter(self, who=None):
         """Freezes servers for moments, while they write into busy same-host readers' memory."""
         victims = [self.spawn(f"victim{next(self.serial)}", "victim", "local") for _ in range(2)]
         self.await_start(victims)
         for _ in range(30):
-            self.cluster.pause(n := self.target())
+            self.cluster.pause(n := self.target(who))
             time.sleep(self.rng.random() * 0.4)
             self.cluster.resume(n)
             time.sleep(0.1)
