@@ -362,7 +362,10 @@ class Probes:
         for _ in range(100):
             new.write(src=ids[:1], dst=ids[1:2])
         self.raises("a read from a graph that is gone", shoal.Error, lambda: old.features(ids))
-        self.raises("a write to it", shoal.Error, lambda: old.write(src=ids[:1], dst=ids[:1]))
+        x = self.x
+        self.raises("a write to it", shoal.Error, lambda: old.write(ids=[7], x=x))
+        new.write(src=ids[:1], dst=ids[1:2])
+        self.raises("reading what it wrote", shoal.UnknownNode, lambda: new.features([7]))
 
     def silence(self):
         """With the catalog's majority frozen, and then every server."""

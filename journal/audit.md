@@ -1,43 +1,71 @@
-# An independent audit
+# Two independent audits
 
-It was made from the documents and the public interface alone: the `shoal` command and the Python package. It has a
-recorder, a model of the graph and a checker of its own, in [audit/](../audit). To repeat it, in about three minutes:
+Each was made by someone who wrote none of Shoal, from the documents and the public interface alone: the `shoal` command,
+the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [audit/](../audit).
+The second reviewed and extended them, and ran them after the last fixes.
+
+**No answer had a wrong byte, no acknowledged write was lost, and no `lag` was false.**
 
 ```sh
-make build && .venv/bin/pip install pyarrow scipy
+make build && .venv/bin/pip install pyarrow scipy grpcio-tools
 .venv/bin/python audit/run.py --seed 1      # --only traps --faults trap:wipe runs one fault
 ```
 
-It needs Linux with iproute2, util-linux and strace, and was run as root.
+That takes about five minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
 
-**Audited:** `f2a60ab` with seeds 1 and 2, and `8de30c1` with seed 3, in the `dev` profile. The audit grew between those
-runs, and no check was loosened. The machine's load average was 130 to 300, on 32 cores.
+## What was audited
+
+| audit | commit | build | seeds | faults | result |
+| --- | --- | --- | --- | --- | --- |
+| first | `f2a60ab`, `8de30c1` | `dev` | 1 to 3 | 163 | findings 1 to 3 |
+| second | `147212d` | release | 4 to 6, each on some scenarios | 144 | findings 4 and 5; a stall |
+| second | `b5de0a6` | release | 7; and 8 with a flapping leader alone | 110 | a stall |
+| second | `142d9cf` | release | 9; and 4 and 5 on the scenarios of findings 4 and 5 | 115 | nothing wrong, no limit missed; finding 6 |
+| second | `aacd37e` | release | 10; and 11 on the probes alone | 98 | nothing wrong, no limit missed |
+
+Every run of the second audit is in this table. The audits grew between runs, and no limit was loosened.
 
 ## Findings
 
-1. **After the trap, answers lack the trapped write.** C is cut off, A and B acknowledge a write, A dies, B returns
-   with an old or empty disk, and C is reconnected. Reads of the partition are rightly refused while it has no majority.
-   But in the first moments after it has one again, a client that has seen nothing is answered at C's old epoch, sometimes
-   after other clients have read the new one. The bytes are right for that epoch and `lag` is true (5 to 15 s), so
-   promises 2 and 3 hold. What is broken is [checking.md](../docs/checking.md)'s rule that in a trap no answer lacks a write
-   that its partition had acknowledged. It was seen in 131 answers: in 1 trap of 8 at first, and in 18 of 18 once twelve
-   new clients were kept waiting. It shows on three and on five servers, and in the catalog's trap. **Open at `8de30c1`.**
-   Fixed since, by `0e11cc3` and `b3cd08f`: see [checker.md](checker.md#the-end-of-a-trap).
-2. **A client writes into another graph.** If a new cluster and import take the addresses of the old, a client of the old
-   one has its reads refused, but its writes are acknowledged: in epoch 2, after it had seen epoch 41. **Open at `8de30c1`.**
-3. A key sent again with other contents gave `UnknownNode`, not `InvalidArgument`, if those named an unknown node. And
-   there was no `shoal export`. Both were seen at `f2a60ab`, and neither at `8de30c1`.
+1. **After the trap, answers lacked the trapped write. Closed.** C is cut off, A and B acknowledge a write, A dies, B returns
+   with an old or empty disk, and C is reconnected. Just after the partition had a majority again, a new client was answered at
+   C's old epoch. It showed in 18 traps of 18. It was fixed by `0e11cc3` and `b3cd08f`: see
+   [checker.md](checker.md#the-end-of-a-trap). The second audit saw it in none of 48.
+2. **A client wrote into another graph. Closed.** A new cluster took the addresses of the old, and acknowledged the writes of the
+   old one's client. Now that client's reads and writes fail, and the new graph does not hold what it sent.
+3. **Two small ones. Closed.** A key sent again with other contents could give `UnknownNode`, not `InvalidArgument`. And there
+   was no `shoal export`.
+4. **Writes waited over 4 s while the leader's link flapped. Fixed by `9c67cc0`.** The limit is 3 s. Six writes that were in flight
+   at the first cut waited 4.1 to 4.6 s, though a new leader acknowledged others after one. It showed in 1 flapping of 20 before the fix.
+   It showed in none of 7 after it, with a longest small write of 2.5 s. One of the 7 had the same seed. So few runs do not prove the fix.
+5. **A loader outlasted its deadline. Fixed by `8ec264b`.** In a trap, one `next` with a timeout of 5 s raised `Unavailable`
+   after 7.3 s. It was seen once, and not after the fix. The audit has no way to cause it at will.
+6. **With the leader cut from the servers alone, writes can wait 2.9 s. Open.** That is within the limit of 3 s, but
+   [faults.md](../docs/faults.md) says one or two. It showed in 2 such cuts of 3 after `9c67cc0`. Two cuts before it took 1.2 and 1.5 s.
 
-No answer had a wrong byte, no acknowledged write was lost, and no `lag` was false. No limit on time was missed.
+### Two stalls
+
+Both count as misses. Neither gave a wrong answer.
+
+- With seed 7, all eleven clusters stalled together for most of a minute. A build at high priority had taken their cores, and the load
+  average reached 330. Limits on time were missed 1,723 times. One probe could not finish, as a write of its set-up ended in doubt.
+- With seed 5, three clusters stalled together for four seconds, and ten writes waited over 3 s. The cause is not known.
+  The clusters shared only the machine.
 
 ## The method
 
-Seven clusters of three to six servers run at once, each with ten client processes: three that write and read on two
-threads, readers with a private, a tiny and a shared cache, a same-host reader, a loader, a reader of old and pinned
-epochs, and one that is a new client for every two calls. The graphs are undirected or directed, keep or merge repeats, and
-have float32 or float16 rows of arbitrary bits, on two to eight partitions. One cluster uses TLS and tokens.
+Up to eleven clusters of three to six servers run at once, each with seven to eleven client processes. Caches, same-host reads
+and hedging are on. The graphs are undirected or directed, keep or merge repeats, and have float32 or float16 rows of arbitrary bits.
+One cluster uses TLS and tokens.
 
-The 163 faults were:
+- **Seven mixed clusters** have two to eight partitions. Their clients are writers, readers with a private, a tiny and a shared cache,
+  a same-host reader, a loader, a reader of old and pinned epochs, and one that is a new client for every two calls.
+- **Two swarms** have 36 threads that send small writes. Of those, 24 go through the server that the client prefers, and 12 call any
+  server through gRPC. They name nodes of writes that are in flight, just acknowledged, refused or in doubt. Each write creates a node
+  of its own, which shows whether it was applied. Four more clients read only written nodes through caches, while those rows are rewritten.
+- **Two large graphs,** on 16 and 32 partitions, are read in batches of 27 to 80 MB. That is many times what a client asks for at once.
+
+The faults were:
 
 - **Processes:** kill, SIGTERM, long and short pauses, the restart of all, and two replicas killed, paused or cut off.
 - **Disks:** wipe, rollback by a copy and in place, bit flips and truncation while stopped and while running, a full disk,
@@ -48,32 +76,42 @@ The 163 faults were:
 - **The roster:** replacement by timer and by command, drain, join and removal.
 - **Clients:** users of the shared cache and same-host readers, frozen and killed.
 
-Many of those that hit one server hit the catalog's leader. The checker applies the acknowledged writes to its model in the
-order of their positions, and computes every answer again. Each run corrupts a true record in 13 ways, such as a wrong row, another draw,
-a write applied twice and a false lag. The checker noticed all 13, with seeds 2 and 3.
+Many of those that hit one server hit the catalog's leader, which is also the server that small writes prefer.
+
+The checker applies the acknowledged writes to its model in the order of their positions, and computes every answer again.
+The second audit added four rules. An edge's ends exist at its place in the order. A write finds every node that was acknowledged
+before it began. A refused write's node does not exist at the end. With one faulty server, no single write waits over 3 s.
+
+Each full run also corrupts a true record in 16 ways, such as a wrong row, another draw, a write applied twice and a false lag.
+The checker noticed all of them.
 
 ## The promises
 
-| promise | how it was checked | counts | verdict |
-| --- | --- | --- | --- |
-| 1. Durable | The whole graph is read at the end. No write is acknowledged while two of its replicas are gone or cannot sync, or with no catalog | 26,100 writes | kept |
-| 2. One epoch | Every answer against the model. Rows that a client holds are looked at again later. No write joins an epoch that was already read | 112,732 answers, 66,811 over 256 KiB, 22 million rows from caches | kept |
-| 3. Forward only | Each client's epochs and acks, across threads and in loaders; `min_epoch` | all answers | kept within one graph: finding 2 |
-| 3. Fresh | No write acknowledged longer ago than `lag` is missing; `LagWarning`, `max_lag` | all but snapshots; 1,378 with a lag over 5 s | kept |
-| 4. Uniform, replayable | Every batch is the documented draw. Chi-square for subsets, and for independence of nodes and of seeds | 6,971 answers at old epochs; 24,000 draws a run | kept |
-| 5. Whole or an error | With two replicas gone, no answer touches their partition, errors name it, and other calls go on. Every error is documented and true | 142 refusals, 31 other answers, 25 other writes | kept |
-| 6. Atomic, ordered | Positions against epochs and real time. A key has one ack, also when sent at once twice, from another client or after a restart. Refused writes never appear | 3,550 repeated acks, 1,748 writes in doubt, 1,447 refused, 1,298 altered | kept; finding 3 |
-| 7. Layout never shows | One model, which knows no layout, judges every cluster and every kind of client | all answers | kept |
-| 8. No amnesia | Promises 1 to 3 after old, empty and damaged disks; the traps | 26 traps | nothing was forgotten, but finding 1 |
+The counts are those of the first audit, and of the second at its last two commits. The second's earlier runs checked 161,391 more
+answers and 86,659 more writes.
 
-| the documents also promise | verdict |
+| promise | how it was checked | first | second | verdict |
+| --- | --- | --- | --- | --- |
+| 1. Durable | The whole graph is read at the end. No write is acknowledged while two of its replicas are gone or cannot sync, or with no catalog | 26,100 writes | 76,283 writes | kept |
+| 2. One epoch | Every answer against the model. Rows that a client holds are looked at again later. No write joins an epoch that was already read | 112,732 answers; 22 million rows from caches | 169,197 answers, 1,361 over 20 MB; 54 million rows from caches, at least 14 million of written nodes; 28,544 hedges | kept |
+| 3. Forward only | Each client's epochs and acks, across threads and in loaders; `min_epoch` | all answers | all answers | kept, since finding 2 |
+| 3. Fresh | No write acknowledged longer ago than `lag` is missing; `LagWarning`, `max_lag` | 1,378 with a lag over 5 s | 936 such | kept |
+| 4. Uniform, replayable | Every batch is the documented draw. Chi-square for subsets, and for independence of nodes and of seeds, on 24,000 draws a run | 6,971 answers at old epochs | 11,634 such | kept |
+| 5. Whole or an error | With two replicas gone, no answer touches their partition, errors name it, and other calls go on. Every error is documented and true | 142 refusals, 31 other answers, 25 other writes | 203, 49 and 71 | kept, since finding 5 |
+| 6. Atomic, ordered | Positions against epochs and real time. A key has one ack, also when sent twice at once, from another client or after a restart. Refused writes never appear | 3,550 repeated acks, 1,748 writes in doubt, 1,447 refused, 1,298 altered | 5,804, 6,204, 20,298 and 3,276; 13,429 writes to nodes under 0.1 s old | kept |
+| 7. Layout never shows | One model, which knows no layout, judges every cluster and every kind of client | all answers | all answers | kept |
+| 8. No amnesia | Promises 1 to 3 after old, empty and damaged disks; the traps | 26 traps | 24 traps | kept, since finding 1 |
+
+| the documents also promise | verdict at the last two commits |
 | --- | --- |
-| With one faulty server no read fails, `lag` stays under 5 s, and the cluster acknowledges writes again within 3 s | kept |
+| With one faulty server no read fails, `lag` stays under 5 s, and no writer waits over 3 s | kept |
+| When the leader fails, writes wait one or two seconds | about 1 s when it is killed or paused, and 0.2 s after SIGTERM; but finding 6, and 2.5 s when it flaps |
 | A call ends within half a second of its deadline | kept |
 | With no catalog, reads go on | kept |
 | Service resumes when one of two replicas returns. The cluster heals within a minute, and no server exits or panics | kept |
 | A dead server is replaced; drain, join and removal work while serving | kept |
 | An epoch lasts for the retention time, and a pinned one through folds and restarts; others expire | kept |
+| Any server takes a gRPC write, and its `Failure` says truly whether anything was written | kept |
 | A batch's fields and order; directed, merged and float16 graphs; NaNs come back | kept |
 | Bad input and requests over a limit raise the documented error and write nothing | kept |
 | Ctrl-C, threads, `fork` and pickling; arrays may be kept and changed | kept |
@@ -81,13 +119,17 @@ a write applied twice and a false lag. The checker noticed all 13, with seeds 2 
 | An export has each row and edge once; ingest writes each record once though it is killed | kept |
 | A missing or wrong token, or one without the right, is `Unauthorized` | kept |
 
-The last five rows come from up to 253 probes on a quiet cluster. Export, ingest and tokens were probed at `8de30c1` alone.
+The last five rows come from about 250 probes a run, on a quiet cluster.
+
+Around a fault, a write that names a missing node may raise `WriteInDoubt`, not `UnknownNode`. That is allowed, since another copy of it
+may still be on its way. Sent again, it is refused or acknowledged.
 
 ## Not checked
 
+- Any commit after `aacd37e`.
 - Power loss. An acknowledgement depends on fsync's success, but not every byte was shown to be synced.
 - Clock jumps, delay and random loss of packets, and separate machines.
-- That a key lasts an hour; bounds on memory; overload; graphs beyond a few thousand nodes under faults.
+- That a key lasts an hour; bounds on memory; overload; graphs beyond 80,000 nodes, or more than about 200 writes a second.
 - The limits on a batch's nodes, edges and bytes, and on partitions.
-- bfloat16, `shoal.torch`, writing through gRPC directly, bookmarks other than through ingest, and the alerts.
+- bfloat16, `shoal.torch`, bookmarks other than through ingest, and the alerts.
 - Clusters of one or two servers, and the combinations that [faults.md](../docs/faults.md) says lose data.

@@ -142,6 +142,8 @@ After that fix, `make planted` missed "an answer before catching up". The checke
 server named the epoch of its start, so every reader turned the answer down. There are two guards now, and either is enough. The patch
 takes away both, and is caught in the first trap. Two other patches no longer applied, and were made again for the same bugs.
 
+An independent audit read it again (`419716d`): the same bug, as strictly, with the same command and promise. It is caught, the old patch gives no wrong answer, and the two of `8e8c801` read as the same bugs.
+
 ## Starved tests
 
 Once, `make test` got about two cores for sixteen tests at a time, and six of them failed. None saw a wrong answer. Calls ran out of time, as
