@@ -259,14 +259,17 @@ def prove_fallible(config, events):
     last = max((e for e in base.answers if e.get("final")), key=lambda e: e["bytes"])
     fresh = [e for e in base.answers if e["op"] == "sample" and e["client"] == "cache"]
     read, write = fresh[-1], base.order[len(base.order) // 2]
-    edges = next(e for e in base.order if len(base.intents[e["key"]]["src"]) >= 10)
+    edges, intent = next(
+        (e, sent)
+        for e in base.order
+        if len((sent := base.intents[e["key"]])["src"]) >= 10 and {*sent["src"]} - {*sent["ids"]}
+    )
     # The corruptions need few reads, and leaving out the others saves most of the time.
     keep = {id(e) for e in [last, *fresh[-5:]]}
     events = [e for e in events if e["op"] not in READS or id(e) in keep]
     whole, owner = {"t0": 0, "t1": read["t1"] + 1}, base.owner[read["ids"][0]]
     moved = {**write, "position": 2**60}
 
-    intent = base.intents[edges["key"]]
     end = next(node for node in intent["src"] if node not in intent["ids"])
     write_call = next(e for e in base.of["write"] if e["key"] == edges["key"])
 

@@ -22,26 +22,28 @@ That takes about five minutes and wants 16 free cores. It needs Linux with iprou
 | second | `b5de0a6` | release | 7; and 8 with a flapping leader alone | 110 | a stall |
 | second | `142d9cf` | release | 9; and 4 and 5 on the scenarios of findings 4 and 5 | 115 | nothing wrong, no limit missed; finding 6 |
 | second | `aacd37e` | release | 10; and 11 on the probes alone | 98 | nothing wrong, no limit missed |
+| second | `8c84e91` | release | 12 and 13, each on some scenarios, with 19 traps | 76 | nothing wrong, no limit missed |
 
-Every run of the second audit is in this table. The audits grew between runs, and no limit was loosened.
+Every run of the second audit is in this table. The audits grew between runs, and no limit was loosened. With seed 12 the
+audit's own corrupting of a record crashed. That was fixed, and the same record was judged again.
 
 ## Findings
 
 1. **After the trap, answers lacked the trapped write. Closed.** C is cut off, A and B acknowledge a write, A dies, B returns
    with an old or empty disk, and C is reconnected. Just after the partition had a majority again, a new client was answered at
    C's old epoch. It showed in 18 traps of 18. It was fixed by `0e11cc3` and `b3cd08f`: see
-   [checker.md](checker.md#the-end-of-a-trap). The second audit saw it in none of 48.
+   [checker.md](checker.md#the-end-of-a-trap). The second audit saw it in none of 67.
 2. **A client wrote into another graph. Closed.** A new cluster took the addresses of the old, and acknowledged the writes of the
    old one's client. Now that client's reads and writes fail, and the new graph does not hold what it sent.
 3. **Two small ones. Closed.** A key sent again with other contents could give `UnknownNode`, not `InvalidArgument`. And there
    was no `shoal export`.
 4. **Writes waited over 4 s while the leader's link flapped. Fixed by `9c67cc0`.** The limit is 3 s. Six writes that were in flight
-   at the first cut waited 4.1 to 4.6 s, though a new leader acknowledged others after one. It showed in 1 flapping of 20 before the fix.
-   It showed in none of 7 after it, with a longest small write of 2.5 s. One of the 7 had the same seed. So few runs do not prove the fix.
+   at the first cut waited 4.1 to 4.6 s, though a new leader acknowledged others after one. It showed in 1 flapping of 17 before the fix, the stalled run aside.
+   It showed in none of 9 after it, with a longest small write of 2.5 s. One of the 9 had the same seed. So few runs do not prove the fix.
 5. **A loader outlasted its deadline. Fixed by `8ec264b`.** In a trap, one `next` with a timeout of 5 s raised `Unavailable`
    after 7.3 s. It was seen once, and not after the fix. The audit has no way to cause it at will.
 6. **With the leader cut from the servers alone, writes can wait 2.9 s. Open.** That is within the limit of 3 s, but
-   [faults.md](../docs/faults.md) says one or two. It showed in 2 such cuts of 3 after `9c67cc0`. Two cuts before it took 1.2 and 1.5 s.
+   [faults.md](../docs/faults.md) says one or two. It showed in 2 such cuts of 4 after `9c67cc0`. Two cuts before it took 1.2 and 1.5 s.
 
 ### Two stalls
 
@@ -87,8 +89,8 @@ The checker noticed all of them.
 
 ## The promises
 
-The counts are those of the first audit, and of the second at its last two commits. The second's earlier runs checked 161,391 more
-answers and 86,659 more writes.
+The counts are those of the first audit, and of the second at `142d9cf` and `aacd37e`. The second's other runs checked over 210,000 more
+answers and 106,000 more writes.
 
 | promise | how it was checked | first | second | verdict |
 | --- | --- | --- | --- | --- |
@@ -102,7 +104,7 @@ answers and 86,659 more writes.
 | 7. Layout never shows | One model, which knows no layout, judges every cluster and every kind of client | all answers | all answers | kept |
 | 8. No amnesia | Promises 1 to 3 after old, empty and damaged disks; the traps | 26 traps | 24 traps | kept, since finding 1 |
 
-| the documents also promise | verdict at the last two commits |
+| the documents also promise | verdict since `142d9cf` |
 | --- | --- |
 | With one faulty server no read fails, `lag` stays under 5 s, and no writer waits over 3 s | kept |
 | When the leader fails, writes wait one or two seconds | about 1 s when it is killed or paused, and 0.2 s after SIGTERM; but finding 6, and 2.5 s when it flaps |
@@ -126,7 +128,7 @@ may still be on its way. Sent again, it is refused or acknowledged.
 
 ## Not checked
 
-- Any commit after `aacd37e`.
+- Any commit after `8c84e91`. At that one, the large graphs, TLS, the flood and the probes were not run.
 - Power loss. An acknowledgement depends on fsync's success, but not every byte was shown to be synced.
 - Clock jumps, delay and random loss of packets, and separate machines.
 - That a key lasts an hour; bounds on memory; overload; graphs beyond 80,000 nodes, or more than about 200 writes a second.
