@@ -18,10 +18,9 @@ pub struct Matrix<'a> {
     start: *mut u8,
     rows: usize,
     row_bytes: usize,
-    whole_lines: bool,
-    /// The processor can store a line at once.
+    /// Rows are whole cache lines, and the processor has the stores that pass its caches.
     #[cfg(target_arch = "x86_64")]
-    wide_stores: bool,
+    streams: bool,
     memory: PhantomData<&'a [u8]>,
 }
 
@@ -36,14 +35,13 @@ impl<'a> Matrix<'a> {
     /// The bytes must stay mapped for `'a`, and no reference may point into them meanwhile.
     pub(crate) unsafe fn from_raw(start: *mut u8, bytes: usize, row_bytes: usize) -> Self {
         let rows = bytes.checked_div(row_bytes).unwrap_or(usize::MAX);
-        let whole_lines = (start.addr() | row_bytes).is_multiple_of(LINE_BYTES);
         Self {
             start,
             rows,
             row_bytes,
-            whole_lines,
             #[cfg(target_arch = "x86_64")]
-            wide_stores: is_x86_feature_detected!("avx512f"),
+            streams: (start.addr() | row_bytes).is_multiple_of(LINE_BYTES)
+                && is_x86_feature_detected!("avx"),
             memory: PhantomData,
         }
     }
@@ -102,38 +100,25 @@ impl<'a> Matrix<'a> {
     unsafe fn copy(&self, at: usize, source: *const u8) {
         let target = self.row(at);
         #[cfg(target_arch = "x86_64")]
-        if self.whole_lines {
-            for at in (0..self.row_bytes / LINE_BYTES).map(|line| line * LINE_BYTES) {
-                // SAFETY: both lie within their rows, and the target is aligned to a line.
-                unsafe { self.stream_line(source.add(at), target.add(at)) };
-            }
-            return;
+        if self.streams {
+            // SAFETY: both are a row long, and `streams` stands for the rest.
+            return unsafe { stream(source, target, self.row_bytes / LINE_BYTES) };
         }
         // SAFETY: both are a row long.
         unsafe { std::ptr::copy(source, target, self.row_bytes) }
     }
+}
 
-    /// # Safety
-    /// A line must be readable at `source`, and `target` must be the start of a writable one.
-    #[cfg(target_arch = "x86_64")]
-    #[inline(always)]
-    unsafe fn stream_line(&self, source: *const u8, target: *mut u8) {
-        use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_stream_si128};
-        // SAFETY: the caller's promise, and `wide_stores` shows that the instructions exist. They are
-        // assembly because their intrinsics cannot be inlined into code built for every x86-64.
-        unsafe {
-            if self.wide_stores {
-                return std::arch::asm!(
-                    "vmovdqu64 zmm16, [{}]", "vmovntdq [{}], zmm16",
-                    in(reg) source, in(reg) target, out("zmm16") _,
-                    options(nostack, preserves_flags)
-                );
-            }
-            let (source, target) = (source.cast::<__m128i>(), target.cast::<__m128i>());
-            for quarter in 0..4 {
-                _mm_stream_si128(target.add(quarter), _mm_loadu_si128(source.add(quarter)));
-            }
-        }
+/// # Safety
+/// The processor must have AVX, both pointers must lead to so many lines, and the target's must be aligned.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx")]
+unsafe fn stream(source: *const u8, target: *mut u8, lines: usize) {
+    use std::arch::x86_64::{__m256i, _mm256_loadu_si256, _mm256_stream_si256};
+    let (source, target) = (source.cast::<__m256i>(), target.cast::<__m256i>());
+    for half in 0..2 * lines {
+        // SAFETY: the caller's promise.
+        unsafe { _mm256_stream_si256(target.add(half), _mm256_loadu_si256(source.add(half))) };
     }
 }
 

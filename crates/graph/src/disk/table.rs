@@ -98,7 +98,7 @@ impl<T: Record> TableWriter<T> {
     fn seal(&mut self) -> Result<(), StoreError> {
         let seed = self.file.salt.seed(((self.count - 1) / T::PER_LINE) as usize);
         let mut line = std::mem::take(&mut self.line);
-        line[7] |= u64::from(crc::line(seed, &line)) << 32;
+        line[7] |= u64::from(crc::line(seed, |at| line[at])) << 32;
         self.file.write(line.as_bytes())
     }
 }

@@ -6,15 +6,16 @@
 
 use zerocopy::IntoBytes;
 
-/// The CRC of a line's first 60 bytes, which belongs in its last four.
+/// The CRC of a line's first 60 bytes, which belongs in its last four. Each of its eight words is asked
+/// for only when it is needed, as there are not the registers to hold them.
 #[inline(always)]
-pub(crate) fn line(seed: u32, words: &[u64; 8]) -> u32 {
+pub(crate) fn line(seed: u32, word: impl Fn(usize) -> u64) -> u32 {
     #[cfg(target_arch = "x86_64")]
     if let Some(cpu) = Sse42::detect() {
-        let crc = words[..7].iter().fold(seed.into(), |crc, &word| cpu.step(crc, word));
-        return cpu.half_step(crc, words[7] as u32);
+        let crc = (0..7).fold(seed.into(), |crc, at| cpu.step(crc, word(at)));
+        return cpu.half_step(crc, word(7) as u32);
     }
-    portable_line(seed, *words)
+    portable_line(seed, std::array::from_fn(word))
 }
 
 /// The checksum that belongs in the last four bytes of a cell, whose length is a multiple of 8.
@@ -117,7 +118,7 @@ mod tests {
             assert_eq!(cell(77, bytes), portable_cell(77, bytes));
         }
         let first = words.first_chunk().unwrap();
-        assert_eq!(line(77, first), portable_line(77, *first));
+        assert_eq!(line(77, |at| words[at]), portable_line(77, *first));
         assert_eq!(!portable(!0, b"123456789"), 0xe306_9283);
     }
 }

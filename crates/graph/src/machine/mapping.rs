@@ -70,9 +70,9 @@ impl Mapping {
         // SAFETY: the value is inside the line, the line is inside the mapping, and any bytes are a `T`.
         let value = unsafe { start.add(offset).cast::<T>().read_unaligned() };
         fence(Ordering::Acquire);
-        // SAFETY: the line is inside the mapping, which is page-aligned.
-        let words = unsafe { start.cast::<[u64; 8]>().read() };
-        (crc::line(seed, &words) == (words[7] >> 32) as u32).then_some(value)
+        // SAFETY: the word is inside the line, and so the mapping, which is page-aligned.
+        let word = |at: usize| unsafe { start.cast::<u64>().add(at % 8).read_volatile() };
+        (crc::line(seed, word) == (word(7) >> 32) as u32).then_some(value)
     }
 
     /// Appends `bytes` from `offset`, unless that passes the end, and returns the copy to be checked.

@@ -95,12 +95,16 @@ impl View {
         let (state, base) = (&*self.state, &*self.state.base);
         let (rows, looks_back) = (&state.delta.rows, self.tick < base.tick);
         places.extend(slots.iter().map(|&slot| state.place_of(slot, 0)));
-        let mut written: Vec<_> = slots.iter().map(|&slot| rows.was_written(slot).into()).collect();
-        let mut count = 0;
-        for at in 0..written.len() {
-            let was_written: usize = written[at];
-            written[count] = at;
-            count += was_written;
+        let mut written = Vec::with_capacity(slots.len());
+        for (first, slots) in
+            (0..).step_by(u64::BITS as usize).zip(slots.chunks(u64::BITS as usize))
+        {
+            let mut mask =
+                slots.iter().rfold(0, |mask, &slot| mask << 1 | u64::from(rows.was_written(slot)));
+            while mask != 0 {
+                written.push(first + mask.trailing_zeros() as usize);
+                mask &= mask - 1;
+            }
         }
         let far = |at: usize| {
             rows.prefetch(slots[at]);
@@ -117,7 +121,7 @@ impl View {
                 }
             }
         };
-        prefetching(&written[..count], far, near, |group| {
+        prefetching(&written, far, near, |group| {
             for &at in group {
                 places[at] = state.place_of(slots[at], state.version_at(slots[at], self.tick)?);
             }
