@@ -17,7 +17,7 @@ timed() { taskset -c 0-15 "$shoal" "$@" >&2; }
 # long LABEL [arguments for bench]: 60 s, on a cluster of its own
 long() {
     timed bench --logs "$dir/logs" --check-later --size "$size" --seed "$seed" --label "$1" \
-        --warm-up 5s "${@:2}" || echo "$1 failed"
+        --warm-up 4s "${@:2}" || echo "$1 failed"
 }
 
 # cluster NUMBER GRAPH DIM [arguments for import]
@@ -27,9 +27,9 @@ cluster() {
         --nodes $nodes --edges $((20 * nodes)) --seed "$seed" "${@:4}"
 }
 
-# short NUMBER LABEL [arguments for bench]: 8 s, on that cluster
+# short NUMBER LABEL [arguments for bench]: on that cluster
 short() {
-    long "$2" --cluster "127.0.0.1:$((port + 10 * $1))" --duration 8s "${@:3}"
+    long "$2" --cluster "127.0.0.1:$((port + 10 * $1))" "${@:3}"
 }
 
 secured() {
@@ -37,16 +37,15 @@ secured() {
 }
 
 rate=(--phases throughput)
-sockets=(--phases throughput --sockets-only)
+sockets=(--phases throughput --sockets-only --duration 6s)
 case $suite in
 headline)
     long same-host "${rate[@]}"
-    long same-host-home "${rate[@]}" --seeds home
-    long sockets "${sockets[@]}"
+    long sockets "${rate[@]}" --sockets-only
     cluster 0 payments 64
-    short 0 idle --phases one-batch,one-seed --edges-per-second 0
-    short 0 no-writes "${rate[@]}" --edges-per-second 0
-    short 0 half-load --phases throughput,waits
+    short 0 idle --phases one-batch,one-seed --edges-per-second 0 --duration 4s
+    short 0 same-host-home "${rate[@]}" --seeds home --duration 20s
+    short 0 half-load --phases throughput,waits --duration 10s
     ;;
 flat | wide)
     if [ "$suite" = flat ]; then graph=flat dim=64; else graph=payments dim=256; fi
