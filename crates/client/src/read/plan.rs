@@ -13,10 +13,6 @@ const KNOWN_WITNESS: f32 = 0.4;
 
 /// What asking a server on this host costs, against asking one over the network.
 const LOCAL: f32 = 0.1;
-/// The same, for a partition's first replica. Servers on one host share its cores, so spreading reads
-/// over them gains nothing. Keeping to the first leaves the processor's caches one copy of each hot row
-/// to hold, and gives each server one piece of a round.
-const LOCAL_FIRST: f32 = 0.05;
 
 /// A replica that could be asked now.
 #[derive(Clone, Copy, Debug)]
@@ -29,8 +25,6 @@ pub struct Candidate {
     /// It has already said that it holds the epoch.
     pub witness: bool,
     pub local: bool,
-    /// It is the first of its partition's replicas.
-    pub first: bool,
 }
 
 /// The calls to send: for each server, its pieces.
@@ -90,13 +84,8 @@ impl Plan {
             let work = queued as f32 / BYTES_A_CALL + f32::from(planned.is_none());
             let cost = work * candidate.pace * (1.0 + CROWDING * candidate.busy);
             let cost = cost + KNOWN_WITNESS * f32::from(candidate.witness);
-            let distance = match (candidate.local, candidate.first) {
-                (true, true) => LOCAL_FIRST,
-                (true, false) => LOCAL,
-                (false, _) => 1.0,
-            };
             // The noise keeps clients that know the same things from all choosing alike.
-            cost * distance * (1.0 + 0.3 * fastrand::f32())
+            cost * if candidate.local { LOCAL } else { 1.0 } * (1.0 + 0.3 * fastrand::f32())
         };
         let costs = candidates.iter().map(|candidate| (cost(candidate), candidate.server));
         let (_, server) = costs.min_by(|a, b| a.0.total_cmp(&b.0))?;
@@ -121,7 +110,6 @@ mod tests {
             pace: 1.0,
             witness: false,
             local: false,
-            first: id == 0,
         })
     }
 
@@ -134,15 +122,6 @@ mod tests {
     #[test]
     fn small_pieces_share_a_call_and_large_ones_spread() {
         assert_eq!((calls_for(100), calls_for(LARGE)), (1, 3));
-    }
-
-    #[test]
-    fn on_one_host_the_first_replica_is_asked_unless_it_is_slow() {
-        let mut candidates = three().map(|candidate| Candidate { local: true, ..candidate });
-        let choose = |among: &[Candidate]| Plan::default().assign(PartitionId(0), LARGE, among);
-        assert!((0..100).all(|_| choose(&candidates) == Some(ServerId(0))));
-        candidates[0].pace = 3.0;
-        assert!((0..100).all(|_| choose(&candidates) != Some(ServerId(0))));
     }
 
     #[test]

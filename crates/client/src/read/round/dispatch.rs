@@ -126,7 +126,6 @@ impl Round<'_, '_> {
             pace: health.pace(server, now),
             witness: self.is_witness(partition, server),
             local: self.session.process.doors.is_local(server),
-            first: self.map.replicas(partition).first() == Some(&server),
         })
         .collect()
     }
