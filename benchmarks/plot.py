@@ -2,7 +2,7 @@
 
 For each folder here that holds reports of `shoal bench`, `plots/FOLDER.svg` compares their
 batches/s. Runs whose labels differ only in a final number are repeats of one bar.
-`plots/headline.svg` sets the peers and the baseline beside the folder `one-machine`.
+`plots/headline.svg` sets the `runs.csv` of the peers and the baseline beside that of `one-machine`.
 
 For each timeline, LABEL.csv or LABEL.csv.gz beside LABEL.json, `plots/FOLDER-LABEL.svg` shows waits
 and throughput over time. If there is a LABEL.events, each line of it, `UNIX_TIME what happened`, is
@@ -42,6 +42,15 @@ def rates(folder: Path) -> dict[str, list[float]]:
         for run in content if isinstance(content, list) else [content]:
             if run.get("batches_per_s"):
                 found[re.sub(r"-\d+$", "", run["label"])].append(run["batches_per_s"])
+    return found
+
+
+def listed_rates(path: Path) -> dict[str, list[float]]:
+    """The same, from a table with a line for each run."""
+    found = defaultdict(list)
+    for run in csv.DictReader(path.read_text().splitlines()):
+        if run["batches_per_s"]:
+            found[run["label"]].append(float(run["batches_per_s"]))
     return found
 
 
@@ -119,7 +128,7 @@ def main() -> None:
         [
             (prefixes[folder] + label, runs, color)
             for folder, color in HEADLINE.items()
-            for label, runs in rates(HERE / folder).items()
+            for label, runs in listed_rates(HERE / folder / "runs.csv").items()
         ],
     )
 
