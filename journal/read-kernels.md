@@ -17,6 +17,8 @@ That is 1.6 and 2.5 times the floor, which is a miss for rows. Of a row's 84 ns 
 checksum, and 15 the look-up of its version with the scattering of rewritten rows. An epoch 20 s back costs about
 twice as much as a recent one, and a pin at the import about a quarter more.
 
+[read-path.md](read-path.md) has what came after: the row kernel is now two passes, and prefetches differently.
+
 ## How many prefetches at once
 
 We first blamed the mapped files. A small C program said otherwise: they were as quick as anonymous memory, 23 ns for

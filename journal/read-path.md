@@ -1,0 +1,79 @@
+# Where a batch's CPU goes
+
+**The problem.** With same-host reads M made about 100 batches/s on 16 cores, and one batch alone took 41 ms. The
+kernels had been timed one by one, but nobody had profiled the whole path.
+
+## The profile
+
+Shares of 16 busy cores (AMD Zen 3, virtual), with the write load on: `perf record -C 0-15` during `shoal bench --size M`.
+Before is `1e053ce`, and after has `3160370` and `9d5ed44`. The machine has no hardware counters.
+
+| | same host, before | after | sockets, before | after |
+| --- | --- | --- | --- | --- |
+| **batches/s**, three alternating runs of 7 s | 100, 112, 93 | 112, 120, 124 | 80, 74, 65 | 84, 81, 73 |
+| server: finding, copying and checking rows | 42% | 38% | 26% | 23% |
+| server: drawing | 16% | 21% | 12% | 14% |
+| client: labelling, dealing, edges, placing what comes | 14% | 12% | 14% | 11% |
+| client: the cache | | | 7% | 8% |
+| the kernel's copies to and from sockets | 2% | 2% | 10% | 11% |
+| the trainer's digest | 6% | 8% | 5% | 5% |
+| the write path | 10% | 9% | 10% | 11% |
+
+One batch alone went from 41, 42 and 47 ms to 31, 30 and 31. We had expected the sockets to be the largest cost. On
+loopback they are a tenth, so zero-copy sends and other buffer sizes were not tried. Most of the time is spent waiting for memory.
+
+## Rows: two short loops
+
+One loop used to look up each row's version, prefetch eight rows, and copy and check eight others. Now a first pass finds
+where every row of a chunk lies, and a second only prefetches and copies. Variants were drawn at random in one
+process, on 16 threads, behind switches that were not committed. In ns a row:
+
+| | Zen 5 | Zen 3 |
+| --- | --- | --- |
+| finding the rows, by each one's version word | 26 | |
+| the same, with a bit for "ever written" in front | **17** | **19 to 22** |
+| all of it, prefetching one row at a time | 104 | 114 to 122 |
+| eight rows at a time, as before | 83 | 137 to 146 |
+| **one line of each of 16 rows, then the rest two rows at a time** | **81** | **103 to 109** |
+| the same, into L2 only; non-temporal | | 101 to 108; 102 to 108 |
+| the same, compiled for this one width | | 102 to 109 |
+| no prefetch beyond the first line | | 231 to 248 |
+
+So the bursts of eight that [read-kernels.md](read-kernels.md) found best suit one processor and not another. Asking for one
+line of many rows suits both. Our reading is that it lets their page walks run side by side.
+
+Our first version prefetched a row at a time, because a small C program said that was best. In the server it was twice as
+slow as what it replaced, with 81% of its samples on the prefetch. That entry had warned of exactly this.
+
+The C program also says how little is left. With no versions and no checksums, moving a row into an array took 55 to 85 ns on
+16 threads of Zen 5. Sorting the rows by handle helped one thread (49 to 34 ns to gather) and did nothing for sixteen.
+
+## The client
+
+**Plain loops were slow.** Reading an array from front to back cost 50 ns a line, as if nothing were prefetching it. A batch's
+rows push every other array out of the caches. `fetch_ahead` now runs in each long loop.
+
+**Labels.** Whether a neighbor is new is a coin toss, which a branch mispredicts. For 600,000 neighbors, on one idle core:
+
+| table | ms |
+| --- | --- |
+| linear probing, as before | 6.0 |
+| **buckets of one line, eight keys compared at once, no branch** | **4.6** |
+| the same, looking up 8 to 64 nodes before storing any | 6.2 to 7.2 |
+
+The table is also on huge pages now, and starts at the last batch's size instead of being rebuilt at the last hop. Draws are
+merged and labelled 256 nodes at a time, and an edge no longer records who drew it.
+
+## What failed
+
+**Keeping to one replica.** Servers on one host share its caches, so reading each partition from its first replica should
+leave a third as many hot lines, and give each server one piece. It made 150 batches/s against 153, and one batch took 36 and
+39 ms against 39 and 34 (single runs on a busy machine, and not the only difference between the two builds). A fault test also
+failed with it, in reads that waited for a paused server. It is commit `AFFINITY`, and `REMOVED` removes it.
+
+**Drawing.** No size of burst or distance of prefetch, of twenty tried, moved it by more than the noise.
+
+## Not tried
+
+Several cores for labelling one batch. On an idle cluster about 17 ms of a batch's 31 are the client's one thread, so that is
+where the next gain for a lone batch is. It would not add to the batches/s of busy cores.
