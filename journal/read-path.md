@@ -69,7 +69,7 @@ merged and labelled 256 nodes at a time, and an edge no longer records who drew 
 **Keeping to one replica.** Servers on one host share its caches, so reading each partition from its first replica should
 leave a third as many hot lines, and give each server one piece. It made 150 batches/s against 153, and one batch took 36 and
 39 ms against 39 and 34 (single runs on a busy machine, and not the only difference between the two builds). A fault test also
-failed with it, in reads that waited for a paused server. It is commit `AFFINITY`, and `REMOVED` removes it.
+failed with it, in reads that waited for a paused server. It is commit `8beb4a3`, and `7e61427` removes it.
 
 **Drawing.** No size of burst or distance of prefetch, of twenty tried, moved it by more than the noise.
 
