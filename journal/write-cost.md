@@ -40,7 +40,8 @@ once, the last two from reading the code, so we cannot say what each gave.
   write three times.
 
 That was not enough. The round trip was 13 ms and each step still took 300: the gateway's threads were runnable, and
-waiting behind twenty readers. Shares are by the thread, so readers went from 5 steps nicer to 14 (951aaae). We had looked at the network first.
+waiting behind twenty readers. Shares are by the thread, so readers went from 5 steps nicer to as many as 14. We had looked at
+the network first. [full-size.md](full-size.md) has the rest, and the final figures.
 
 ## The runtime
 

@@ -33,6 +33,14 @@ def test_the_reference(own_cluster):
     run(sys.executable, "-c", program.replace("graph1:7400,graph2:7400", own_cluster.address))
 
 
+def test_the_readme(own_cluster):
+    (program,) = (code for kind, code in code_blocks("README.md") if kind == "python")
+    output = run(
+        sys.executable, "-c", program.replace("graph1:7400,graph2:7400", own_cluster.address)
+    )
+    assert output.count("torch.Size") == 4
+
+
 def test_export_and_ingest(own_cluster, start_cluster, tmp_path):
     script = "".join(code for _, code in code_blocks("docs/export-and-ingest.md"))
     restored = start_cluster(1)

@@ -1,0 +1,54 @@
+//! `shoal plan`, against what was measured on separate machines.
+
+mod common;
+
+use serde_json::Value;
+
+/// The machines of `benchmarks/full-size`.
+const MACHINES: &str = "--server-cores 2 --server-memory 8GiB --server-gbit 3 --trainer-cores 1 \
+                        --trainer-gbit 3 --core-moves 300MB --call-cost 150us";
+const L: &str = "--nodes 50e6 --edges 1e9 --dim 64 --cache 256MB --servers 64 --trainers 200";
+
+fn plan(arguments: &str) -> Value {
+    let words: Vec<_> =
+        ["plan", "--json"].into_iter().chain(arguments.split_whitespace()).collect();
+    serde_json::from_slice(&common::shoal(&words).stdout).expect("an estimate")
+}
+
+fn number(value: &Value) -> f64 {
+    value.as_f64().expect("a number")
+}
+
+#[test]
+fn it_expects_the_bytes_and_calls_that_the_full_size_had() {
+    let report: Value =
+        serde_json::from_str(include_str!("../../../benchmarks/full-size/shuffled.json"))
+            .expect("a report");
+    let (expected, measured) =
+        (&plan(&format!("{L} {MACHINES}"))["batch"], &report["phases"][0]["per_batch"]);
+    for key in ["nodes", "bytes", "calls", "cache_hits"] {
+        let ratio = number(&expected[key]) / number(&measured[key]);
+        assert!((0.9..1.1).contains(&ratio), "{key}: {ratio}");
+    }
+}
+
+#[test]
+fn the_bottleneck_is_whatever_is_scarce() {
+    for (scarce, resource) in [
+        ("--server-cores 0.1", "server_cores"),
+        ("--server-gbit 1", "server_links"),
+        ("--trainer-cores 0.1", "trainer_cores"),
+        ("--trainer-gbit 0.1", "trainer_links"),
+    ] {
+        assert_eq!(plan(&format!("{L} {scarce}"))["speed"]["ceilings"][0]["resource"], resource);
+    }
+}
+
+#[test]
+fn writes_fill_memory_and_a_graph_may_never_fit() {
+    let days = |more: &str| plan(&format!("{L} {more}"))["memory"]["days_until_full"].clone();
+    assert_eq!(days("--server-memory 1GB"), 0.0);
+    assert_eq!(days("--edges-per-second 0"), Value::Null);
+    let ratio = number(&days("--edges-per-second 1000")) / number(&days("--edges-per-second 2000"));
+    assert!((ratio - 2.0).abs() < 1e-9);
+}
