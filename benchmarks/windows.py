@@ -16,7 +16,8 @@ import numpy as np
 def describe(path: Path) -> None:
     stem = path.with_name(path.name.removesuffix(".csv.gz"))
     began = json.loads(Path(f"{stem}.json").read_text())["began_unix_s"]
-    rows = [row for row in csv.DictReader(gzip.open(path, "rt")) if row["what"] != "write"]
+    with gzip.open(path, "rt") as file:
+        rows = [row for row in csv.DictReader(file) if row["what"] != "write"]
     due, done = (np.array([float(row[key]) for row in rows]) for key in ("due_s", "done_s"))
     ok = np.array([row["outcome"] == "ok" for row in rows])
     lines = (line.split(maxsplit=1) for line in Path(f"{stem}.events").read_text().splitlines())

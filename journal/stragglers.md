@@ -71,5 +71,6 @@ Locality then works against us: a third of each batch is on three servers. The c
 partitions away, and that gave 29 batches/s against 38 with hash partitioning (16 servers, one run each).
 
 The second design uses the cache. A row's worth is its rate of reads times the *price* of its partition, which is the queue at its
-least crowded replica over the mean, from 1 to 4. With homes spread evenly every price is 1, so nothing changes. Splitting one
+least crowded replica over the mean, from 1 to 4. With homes spread evenly every price is 1, so nothing changes. It made 85, 80 and 67
+batches/s against 87, 78 and 52 with hashing, on larger machines and with the window too, so the gain is not the price's alone. Splitting one
 piece among its three replicas was not built: it would shorten a batch's wait, but the three servers would have as much to do.

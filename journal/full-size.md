@@ -1,0 +1,55 @@
+# What showed only at full size
+
+64 servers of two cores, 200 trainers of one, and L. The final figures are in [benchmarks/full-size](../benchmarks/full-size). Those
+here are single short runs whose batches were not checked. 64 servers on one machine, and 16 on separate ones, had shown none of this.
+
+## The writes fell behind
+
+The first run made 179 batches/s and had no number: 66,000 of the 200,000 edges a second were acknowledged. Alone, a write took
+83 ms. Under the reads it took 1.5 s.
+
+| guess | what we did | edges/s |
+| --- | --- | --- |
+| Writes queue behind rows in the network. | A [window](stragglers.md#a-window) in the client. The round trip fell from 49 ms to 11. | 60,000 to 114,000 |
+| The gateway keeps changing, and its links are cold. | It [stays on the leader](write-cost.md). | 80,000 to 102,000 |
+| The write path's threads do not get a core. | Readers are nicer, a gateway's writes weigh more in the load that it reports, and the bench may have 200 writes in flight. | **200,000** |
+
+The first two guesses were true, and were not the cause. We should have timed each step before changing anything. When we did, the
+look-up, the store and the commit each took 300 ms on a 13 ms round trip. The scheduler's own accounts then showed a gateway's threads
+running 14% of the time and waiting for a core 180% of it. Shares are by the thread. One reader was given a third of the runtime's share,
+but twenty readers had nearly seven times it. The leader also kept losing its majority, for the same reason.
+
+The last row is three changes at once, and one of them is to the bench. It had allowed 50 writes in flight, so any wait over half a second
+looked like a lack of throughput. It still gives a run no number if a second's worth of writes is outstanding. The final runs acknowledge
+in 415 ms at the median, so they would have been near that old limit, and perhaps over it.
+
+Niceness has a cost. It also counts against other programs, and at 14 a trainer that fills a laptop would leave its own server's readers a
+twentieth of a core. So a reader's niceness rises from 5 to 14 with the number of readers for each core. Reasoned about and not built: a
+fixed pool of reading threads, which would settle this for good, and needs sockets that do not block.
+
+## Machines went away
+
+Half an hour into the first cluster its machines began to be taken from us, about one a minute. The servers that we replaced came back with empty disks and
+caught up by themselves. Two things gave way. The bench stopped at the loss of any trainer, and now goes on. And clients kept returning
+to silent servers ([stragglers.md](stragglers.md)). With up to five servers gone the cluster made 148 batches/s. The figures are from a
+second cluster.
+
+## A returning server cost a whole batch
+
+In the run with faults, 18 batches passed their 5 s deadline where none should, in the seconds when rebuilt or restarted replicas began to
+serve. A read that hears from a server which started after its epoch was begun again at a newer one, which is the guard against the end of
+[a trap](checker.md). At full load a batch takes 1.8 s, and some took twice that and more. The guard is needed only if that server's word makes up a
+majority, and `8c84e91` asks just that. We inferred the cause from the timing, and **did not run the fix at full size**. It should spare
+four batches in five. Asking the third replica before giving up would spare the rest.
+
+## Where the time goes
+
+A server's two cores, in percent of one: 39 in user code, 63 in the kernel, 32 in soft interrupts, 22 taken by the host, and 44 idle. From outside, the busiest were at 99%. So the network's cost on the servers is the bottleneck, and trainers
+are half idle.
+
+That is why the same cores do twice as well as 64 hosts that each have a server and three trainers. Every core can then do either
+job, the caches pool, and with home seeds a third fewer bytes leave a host. We had thought 400 batches/s doubtful, from a probe in which a
+machine moved no more than 500 MB/s whatever its cores. These moved that much each way at once.
+
+Not built: trainers serving each other's cached rows. Together they cache four times the graph, and their idle half would take load from the
+servers. But a trainer can be killed at any time, and would have to be trusted with others' batches.
