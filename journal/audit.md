@@ -43,7 +43,7 @@ audit's own corrupting of a record crashed. That was fixed, and the same record 
 5. **A loader outlasted its deadline. Fixed by `8ec264b`.** In a trap, one `next` with a timeout of 5 s raised `Unavailable`
    after 7.3 s. It was seen once, and not after the fix. The audit has no way to cause it at will.
 6. **With the leader cut from the servers alone, writes can wait 2.9 s. Open.** That is within the limit of 3 s, but
-   [faults.md](../docs/faults.md) says one or two. It showed in 2 such cuts of 4 after `9c67cc0`. Two cuts before it took 1.2 and 1.5 s.
+   [faults.md](../docs/faults.md) said one or two. It showed in 2 such cuts of 4 after `9c67cc0`. Two cuts before it took 1.2 and 1.5 s.
 
 ### Two stalls
 
