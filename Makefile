@@ -1,15 +1,14 @@
-# Needs Rust, a C compiler and Python. Every target does its own set-up, and none needs root.
+# Needs Linux, Rust, a C compiler and Python. Every target does its own set-up, and none needs root.
 
 PYTHON ?= python3
 # `make build PROFILE=dev` compiles sooner and runs slower.
 PROFILE ?= release
 CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shoal
 
-CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+CORES := $(shell nproc)
 BIN := .venv/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check --quiet
 OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
-DYLIB := $(if $(filter Darwin,$(shell uname)),dylib,so)
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
@@ -19,7 +18,7 @@ TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
 	cargo build --profile $(PROFILE)
 	install -C $(OUT)/shoal $(BIN)/shoal
-	install -C $(OUT)/libshoal_python.$(DYLIB) python/shoal/_native.abi3.so
+	install -C $(OUT)/libshoal_python.so python/shoal/_native.abi3.so
 
 demo: build ## Start five servers, stream writes, feed Python trainers, and check every batch
 	$(BIN)/shoal bench --size S --label demo --python $(BIN)/python --phases throughput,waits --duration 10s

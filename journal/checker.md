@@ -142,7 +142,8 @@ After that fix, `make planted` missed "an answer before catching up". The checke
 server named the epoch of its start, so every reader turned the answer down. There are two guards now, and either is enough. The patch
 takes away both, and is caught in the first trap. Two other patches no longer applied, and were made again for the same bugs.
 
-An independent audit read it again (`419716d`): the same bug, as strictly, with the same command and promise. It is caught, the old patch gives no wrong answer, and the two of `8e8c801` read as the same bugs.
+An independent audit reviewed the new patch (`419716d`). It plants the same bug, and is judged as strictly, by the same command and promise.
+The audit saw it caught, and saw the old patch give no wrong answer. It also read the two that were made again (`8e8c801`), as the same bugs.
 
 ## Starved tests
 

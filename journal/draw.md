@@ -17,7 +17,7 @@ The alternatives were reasoned about, not built.
 The stream is keyed by the node's *id*, not its handle, so that the number of partitions never shows. That
 is why the id sits in the record that a draw reads anyway. A number is brought into range by a
 multiplication with no rejection; the bias is under degree / 2^64. Floyd's algorithm makes every *set*
-equally likely but not every order, and the contract promises no more.
+equally likely but not every order, and [no more is promised](../docs/promises.md).
 
 **Evidence.** The tests read the vectors from `docs/draw.md` itself. Chi-square holds, within five
 deviations on either side, for all 495 subsets of 4 in 12 over consecutive seeds and over consecutive ids;

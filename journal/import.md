@@ -7,7 +7,7 @@ must survive a kill.
 ## Sort first
 
 The first step numbers the nodes by ascending id and sorts the edges into lists on disk. It pays three times: the
-partitioner gets a node's neighbors together, sorting by number gives the contract's order for nothing, and merging
+partitioner gets a node's neighbors together, sorting by number gives the promised order of a list for nothing, and merging
 repeats is dropping equal neighbors. We first meant to number nodes by their ids' hash, which makes the look-up
 table smaller, but each list would then have been sorted again by id. A spilled entry takes 6 bytes on L and not 8,
 which is 12 GB at the peak and not 16.

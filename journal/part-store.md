@@ -3,7 +3,7 @@
 **The problem.** A server must sync every part that it is sent before it gives a receipt, read each
 once a few milliseconds later, keep it for a minute or two in case a peer lacks it or the server
 restarts, and then drop it. At the reference load that is 100 calls a second of three parts: 1.8 KB each
-on 64 servers, 15 KB on 8. The starting design named fjall, and we prefer a library to our own code.
+on 64 servers, 15 KB on 8. We had planned to use fjall, a key-value store, and we prefer a library to our own code.
 
 **What made us doubt it.** Nothing here is ever updated, and parts die in the order of their birth, so
 sorting them into levels buys nothing. And the store needs unusual manners on failure. Damage should

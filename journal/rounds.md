@@ -8,7 +8,7 @@ a majority of every touched partition heard from during the request.
 
 ## One thread a batch, and a thread a connection
 
-The starting design had an async runtime at both ends, with connections shared among batches. We did not
+Our first plan had an async runtime at both ends, with connections shared among batches. We did not
 build that for reads. Sharing a connection means that one task reads rows which another is waiting to
 place, so either the rows are copied once more or the matrix is shared between threads; a small call waits
 behind a large one; a page fault on a mapped file stalls a worker; and a runtime does not survive `fork`.

@@ -8,8 +8,8 @@ gather into a buffer, copy into the kernel, copy out, scatter into the matrix. T
 
 ## Options
 
-**The client maps the server's data and reads it itself.** This is what the starting design and DistDGL
-do. Reasoned about and not built. The imported files are easy, since they never change. But under the
+**The client maps the server's data and reads it itself.** This is what DistDGL does, and what we
+first planned. Reasoned about and not built. The imported files are easy, since they never change. But under the
 write load the hottest rows are the ones rewritten most, and nearly every hot list has a written tail, so
 the deltas would have to be in shared memory too, with versions, and with reclamation that a frozen
 client cannot hold up and a killed one cannot break. Every client would also hold a map of data that its
@@ -57,4 +57,4 @@ before overwriting it. They are used wherever rows are a whole number of cache l
 ## What it bought
 
 On those 8 cores, on M with writes: 92 batches/s and 5.4 MB over sockets, against 76 and 37 MB for sockets
-with a pooled cache. One run each; `benchmarks/README.md` has the alternating runs on 16 cores.
+with a pooled cache. One run each; [benchmarks/one-machine](../benchmarks/one-machine) has the alternating runs on 16 cores.

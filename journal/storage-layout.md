@@ -59,7 +59,8 @@ a loop that prefetches random lines, anonymous memory took 7 to 10 ns a line in 
 ones; for files the gap was far smaller than we guessed (7 to 10 against 9 to 10).
 
 Under `MADV_HUGEPAGE` a miss reads at least 2 MiB for one row, so a server whose files outgrow its memory turns
-that advice off. That switch is reasoned, and has not been measured under a memory limit.
+that advice off. That switch was reasoned. A server with half the memory was [measured later](import.md#a-server-with-half-the-memory), but only
+with it.
 
 ## Do the tests bite?
 

@@ -1,3 +1,5 @@
+"""The clusters and the graph that tests share."""
+
 import itertools
 import os
 from contextlib import ExitStack

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Ack, Digest, Refusal, Time};
 
-/// The contract's hour, and some slack.
+/// The hour that is promised, and some slack.
 const LIFETIME: Duration = Duration::from_secs(65 * 60);
 
 /// A thousand writes a second for a lifetime, in about 400 MB. At the limit a write is refused,

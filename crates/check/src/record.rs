@@ -222,15 +222,15 @@ pub struct Ack {
 /// An error.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Failure {
-    /// Which of the contract's.
+    /// Which error it is.
     pub kind: Kind,
     /// What it said.
     pub message: String,
 }
 
-/// The contract's errors.
+/// The errors that a user can get.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the contract documents them")]
+#[allow(missing_docs, reason = "docs/python.md describes them")]
 pub enum Kind {
     Unavailable(Vec<PartitionId>),
     WriteInDoubt,

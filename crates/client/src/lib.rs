@@ -12,6 +12,16 @@
 //! println!("{} nodes at epoch {}", batch.n_id.len(), batch.epoch);
 //! # Ok::<(), shoal_client::Error>(())
 //! ```
+//!
+//! | to change | look in |
+//! | --- | --- |
+//! | the steps of a batch, its epoch, hedging and retries | `read` |
+//! | which replica is trusted to be quick, and what is refused under load | `health`, `admission` |
+//! | when the cache is used, and where a batch's arrays come from | `caching`, `buffer` |
+//! | fetching ahead | `loader` |
+//! | writes, and the server that they go through | `write`, `convoy`, `control` |
+//! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
+//! | what is begun afresh after a `fork` | `process` |
 
 pub mod admin;
 mod admission;

@@ -48,7 +48,7 @@ fn a_list_is_imported_entries_by_id_and_then_written_ones_in_order() {
 }
 
 #[test]
-fn a_batch_is_as_the_contract_says() {
+fn a_batch_is_as_promised() {
     let oracle = small(Rules::default()).unwrap();
     let batch = oracle.sample(3, &[5], &[-1, -1], 0).unwrap();
     let by_hand = Parts {

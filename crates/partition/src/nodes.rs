@@ -1,7 +1,7 @@
 //! Checking the nodes and numbering them.
 //!
 //! A node's *rank* is the place of its id among all ids. Ranks fit in 32 bits and index every table
-//! of an import. Because they keep the ids' order, a list sorted by rank is in the contract's order.
+//! of an import. Because they keep the ids' order, a list sorted by rank is in the promised order.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 

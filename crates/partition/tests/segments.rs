@@ -22,7 +22,7 @@ fn cramped(source: &Memory, options: Options) -> Options {
     }
 }
 
-/// The contract's lists, and how many edges they make.
+/// The lists that `docs/promises.md` describes, and how many edges they make.
 fn expected_lists(source: &Memory, options: &Options) -> (HashMap<i64, Vec<i64>>, u64) {
     let mut edges: Vec<_> = source.src.iter().copied().zip(source.dst.iter().copied()).collect();
     if !options.directed {
@@ -86,7 +86,7 @@ fn check(source: &Memory, partitions: u32, options: &Options) {
 }
 
 #[test]
-fn every_row_and_list_is_as_the_contract_says() {
+fn every_row_and_list_is_as_promised() {
     for directed in [false, true] {
         for repeats in [Repeats::Keep, Repeats::Merge] {
             let options = Options { directed, repeats, ..Options::default() };

@@ -3,6 +3,16 @@
 //! Every server is alike. It listens on one port (`listener`, `routes`), takes part in the catalog
 //! (`catalog`), and once that has let it start (`joining`) it holds replicas, takes writes and
 //! answers reads (`serving`). [`serve`] is the whole of its life.
+//!
+//! | to change | look in |
+//! | --- | --- |
+//! | how a write is checked, split, stored and committed | [`gateway`] |
+//! | how replicas follow the log of epochs, are copied and compact | [`replicas`] |
+//! | how a batch's calls are answered | [`reads`] |
+//! | Raft, the mirror, and what the leader does unasked | `catalog` |
+//! | who is let in | [`keys`], `routes`, `caller` |
+//! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring` |
+//! | the data folder, the settings, and who gets the cores | `folder`, `config`, `priority` |
 
 mod admin;
 mod caller;

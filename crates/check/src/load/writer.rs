@@ -1,6 +1,6 @@
 //! One thread's writes: of every size, some sent twice, some that must be refused.
 //!
-//! It does as the contract says. A write in doubt is sent again until it is settled, often through
+//! It does as `docs/writing.md` says. A write in doubt is sent again until it is settled, often through
 //! another client. One that was `Unavailable` from the start is given up, and must never show.
 
 use std::thread::sleep;

@@ -1,0 +1,55 @@
+# The journal
+
+One entry for each decision: the problem, the options with their numbers, the choice, and what failed. An entry tells how things
+stood when it was written. [docs/](../docs) says how they are now, and [benchmarks/](../benchmarks) has the figures to quote.
+
+Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, and keep [the glossary](../docs/glossary.md) at hand. *M* and *L* are the benchmark's
+graphs, of 100 million and a billion edges. *Reasoned about* marks an option that was never built. An option that was built and lost is
+in the history, at the commit that its entry names.
+
+| the design | decided |
+| --- | --- |
+| [replication](replication.md) | One Raft group orders the writes, and partitions have no leader. |
+| [epochs](epochs.md) | An epoch is the writes that one entry of that group accepts. |
+| [ids](ids.md) | Lists hold four-byte handles, and users see only their own ids. |
+| [draw](draw.md) | Neighbors are drawn by Floyd's algorithm, from the seed and the node's id. |
+| [lag](lag.md) | Staleness and expiry are measured without synchronized clocks. |
+| [placement](placement.md) | Where replicas go, and how one moves while writes go on. |
+
+| writes and storage | decided |
+| --- | --- |
+| [write-path](write-path.md) | What a write waits for, and how that is tested. |
+| [write-cost](write-cost.md) | Small writes meet at one gateway, and share their calls. |
+| [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
+| [storage-layout](storage-layout.md) | A replica is one base and one delta, read without locks. |
+| [compaction](compaction.md) | Checkpoints are frequent and cheap, and folds are rare. |
+| [checksums](checksums.md) | Every read of a file is checked. |
+| [catch-up](catch-up.md) | A restart, an old disk, an empty disk and damage are mended in one way. |
+
+| reads | decided |
+| --- | --- |
+| [rounds](rounds.md) | The calling thread drives a batch, with no async runtime. |
+| [transport](transport.md) | Batches travel in plain frames, and not in gRPC. |
+| [same-host](same-host.md) | A server on the trainer's host writes rows straight into the trainer's array. |
+| [cache](cache.md) | Which rows are cached, and how they stay exact. |
+| [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |
+| [loader](loader.md) | How a loader fetches ahead and never goes back. |
+| [read-kernels](read-kernels.md), [read-path](read-path.md) | The inner loops, and where a batch's CPU goes. |
+| [bytes](bytes.md) | Where a batch's bytes go, and why few more can be saved. |
+| [halos](halos.md), [shared-randomness](shared-randomness.md) | Two ways to save bytes that were built, measured and removed. |
+| [full-size](full-size.md) | What showed only with 64 servers and 200 trainers. |
+
+| loading and operating | decided |
+| --- | --- |
+| [partitioner](partitioner.md) | A multilevel partitioner that streams the edges. |
+| [import](import.md) | Every step of an import is a pure function, so that it can be resumed and split. |
+| [export-and-ingest](export-and-ingest.md) | An export reads as a trainer does, and an ingest keeps its place in the catalog. |
+| [security](security.md) | One certificate, random tokens, and what was fuzzed. |
+| [monitoring](monitoring.md) | What is worth waking someone for. |
+| [wheel](wheel.md) | One wheel holds both the package and the command. |
+
+| evidence | tells |
+| --- | --- |
+| [oracle](oracle.md) | How every batch of a benchmark is checked. |
+| [checker](checker.md) | How faults are inflicted and judged, and the bugs that this found. |
+| [audit](audit.md) | What independent audits of the promises found. |
