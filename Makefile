@@ -72,15 +72,17 @@ model-check: ## Explore larger models of a member's return and of store-then-com
 	cargo test --package shoal-catalog --test catalog -- model --ignored --nocapture
 
 FUZZ_SECONDS ?= 600
-fuzz: ## Fuzz each decoder for ten minutes. Needs `cargo install --locked cargo-fuzz`
+fuzz: export CARGO_PROFILE_RELEASE_OPT_LEVEL = 1
+fuzz: export CARGO_PROFILE_RELEASE_LTO = false
+fuzz: ## Fuzz each decoder for ten minutes. Needs a C++ compiler and `cargo install --locked cargo-fuzz`
 	for target in $$(cargo fuzz list); do \
-		cargo fuzz run --sanitizer none --debug-assertions --codegen-units 16 $$target -- \
+		cargo fuzz run --sanitizer none --debug-assertions --codegen-units 16 --target-dir target/fuzz $$target -- \
 			-max_total_time=$(FUZZ_SECONDS) -max_len=2048 -malloc_limit_mb=512 || exit 1; \
 	done
 
 lint: .venv/.test .venv/.torch ## Check formatting, lints and types
 	cargo fmt --all --check
-	cargo clippy --all-targets -- -D warnings
+	cargo clippy --workspace --all-targets --no-default-features -- -D warnings
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy

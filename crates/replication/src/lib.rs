@@ -19,7 +19,7 @@ mod answer;
 mod disk;
 mod error;
 mod founding;
-#[cfg(fuzzing)]
+#[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod group;
 mod handover;

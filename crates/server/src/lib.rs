@@ -20,7 +20,7 @@ mod catalog;
 mod config;
 mod error;
 mod folder;
-#[cfg(fuzzing)]
+#[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 pub mod gateway;
 mod joining;
