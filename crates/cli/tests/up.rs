@@ -92,6 +92,7 @@ fn up_starts_again_what_down_stopped_with_its_graph() {
     let running = pids(folder.layout());
     succeeds(folder.run("up", &[]));
     assert_eq!(pids(folder.layout()), running, "running servers were not left alone");
+    assert_refused(folder.run("up", &["--retention", "1h"]), &["--retention", "shoal down"]);
 }
 
 #[test]
@@ -105,6 +106,19 @@ fn one_server_says_that_nothing_is_replicated_and_down_finds_it_when_run_by_hand
     eventually("it is ready", || matches!(http_get(&server.address, "/ready"), Ok((200, _))));
     assert!(succeeds(folder.run("down", &[])).contains("Stopped 1 server"));
     assert!(by_hand.wait().unwrap().success());
+}
+
+#[test]
+fn up_finds_its_servers_in_a_folder_that_it_made_by_a_roundabout_name() {
+    let folder = Folder::new();
+    std::fs::create_dir(folder.dir.path().join("here")).unwrap();
+    let (dir, port) = (folder.dir.path().join("here/../new"), folder.ports[0].number().to_string());
+    let dir = dir.to_str().unwrap();
+    let ups = [(); 2].map(|()| shoal(&["up", "--dir", dir, "--servers", "1", "--port", &port]));
+    assert!(succeeds(shoal(&["down", "--dir", dir])).contains("Stopped 1 server"));
+    for up in ups {
+        succeeds(up);
+    }
 }
 
 #[test]

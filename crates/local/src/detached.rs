@@ -1,9 +1,9 @@
 //! `shoal up` and `shoal down`: servers that keep running after the command has returned.
 
-use std::fs;
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use rustix::process::Signal;
 
@@ -33,10 +33,7 @@ pub struct Up {
 ///
 /// `program` is the `shoal` binary. If that fails, those that it started are stopped again.
 pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
-    let dir = &dir
-        .canonicalize()
-        .or_else(|_| std::path::absolute(dir))
-        .map_err(Error::io("find", dir))?;
+    let dir = &real_path(dir).map_err(Error::io("find", dir))?;
     let mut layout = lay_out(program, dir, asked)?;
     let mut stopped = Vec::new();
     for server in &mut layout.servers {
@@ -72,6 +69,15 @@ pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
     Ok(layout)
 }
 
+/// The same name for a folder before and after it is made, since servers are found by that name.
+fn real_path(dir: &Path) -> io::Result<PathBuf> {
+    let dir = std::path::absolute(dir)?;
+    match (dir.canonicalize(), dir.parent().zip(dir.file_name())) {
+        (Err(_), Some((parent, name))) => Ok(real_path(parent)?.join(name)),
+        (found, _) => found,
+    }
+}
+
 /// The layout that `dir` holds, if any, reconciled with what was asked.
 fn lay_out(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
     let held = Layout::read(dir)?;
@@ -93,7 +99,12 @@ fn lay_out(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
     }
     let mut settings = Vec::new();
     for (flag, asked) in [("--retention", &asked.retention), ("--keys", &asked.keys)] {
-        let value = asked.as_deref().or_else(|| first?.setting(flag));
+        let before = first.and_then(|server| server.setting(flag));
+        let value = asked.as_deref().or(before);
+        let mut servers = held.iter().flat_map(|held| &held.servers);
+        if value != before && servers.any(|server| process::find(server).is_some()) {
+            return Err(Error::Running { dir: dir.to_owned(), flag });
+        }
         settings.extend(value.into_iter().flat_map(|value| [flag, value]).map(String::from));
     }
     Ok(Layout::new(program, dir, &addresses, &addresses, &settings))

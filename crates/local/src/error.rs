@@ -20,6 +20,8 @@ pub enum Error {
         dir.display()
     )]
     Differs { dir: PathBuf, flag: &'static str, held: usize, asked: usize },
+    #[error("the servers in {} run with another {flag}: stop them with `shoal down` first", dir.display())]
+    Running { dir: PathBuf, flag: &'static str },
     #[error("{servers} servers do not fit from port {port} up: choose a lower --port")]
     PortRange { port: u16, servers: usize },
     #[error("cannot listen on {address} ({cause}): stop what uses it, or choose another --port")]
