@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -53,7 +54,7 @@ def test_ctrl_c_leaves_nothing_behind(tmp_path, send):
             assert sum("shoal._bench" in process.cmdline() for process in family) == 2
         finally:
             send(bench.pid, signal.SIGINT)
-        assert "Traceback" not in bench.stderr.read()
+        assert not re.search("Traceback|is lost|error", bench.stderr.read())
 
     def alive(process):
         try:

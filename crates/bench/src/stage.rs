@@ -2,8 +2,9 @@
 
 use std::ffi::OsStr;
 use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -115,7 +116,9 @@ impl Stage {
         let mut command = Command::new(&self.program);
         // Standard output is kept for the report.
         command.args(arguments).env("TMPDIR", &self.dir).stdout(std::io::stderr());
-        self.owned.lock().0.0.push(command.spawn()?);
+        // Ctrl-C is for this process alone, which would otherwise report each child as lost.
+        command.stdin(Stdio::null()).process_group(0);
+        self.owned.lock().0.0.push(shoal_local::spawn_owned(command)?);
         Ok(())
     }
 

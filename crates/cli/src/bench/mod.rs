@@ -173,6 +173,8 @@ fn run_here(args: &Args) -> Result<()> {
     let stage = Arc::new(Stage::new(std::env::current_exe()?, &args.dir)?);
     let doomed = Arc::downgrade(&stage);
     ctrlc::set_handler(move || {
+        // Held to the end, so that no thread reports what is being cleared away as a fault.
+        let _silence = std::io::stderr().lock();
         doomed.upgrade().inspect(|stage| stage.clear());
         std::process::exit(INTERRUPTED);
     })?;
