@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use shoal_client::{At, Call, Client, Epoch, Options, PartitionId, Snapshot};
 use shoal_graph::Repeats;
 
+use crate::cluster::Cluster;
 use crate::tables;
 
 /// Where the tables are until they are complete.
@@ -23,9 +24,8 @@ const INTERRUPTED: i32 = 130;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Any of the cluster's servers, as host:port, separated by commas.
-    #[arg(long, value_name = "ADDRS")]
-    cluster: String,
+    #[command(flatten)]
+    cluster: Cluster,
     /// Gets the folders `nodes` and `edges`, and `export.json`, which says what they are.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -45,7 +45,7 @@ pub fn run(args: Args) -> Result<()> {
         ensure!(!table.exists(), "{} exists: remove it, or choose another --out", table.display());
     }
     let options = Options { timeout: *args.patience, cache_bytes: Some(0), ..Options::default() };
-    let client = Client::connect(&args.cluster, options)?;
+    let client = Client::connect(&args.cluster.addresses, options)?;
     if let Err(error) = args.epoch.map_or_else(|| client.catch_up(&briefly()), |_| Ok(())) {
         eprintln!("warning: the export may lack the last writes: {error}");
     }

@@ -21,7 +21,7 @@ const ID_BYTES: u64 = 8;
 pub struct Args {
     /// payments, flat, rmat, or hub (payments with a merchant ten times as busy).
     graph: Shape,
-    /// How many nodes.
+    /// How many nodes: at least 100.
     #[arg(long)]
     nodes: u64,
     /// How many edges.

@@ -5,6 +5,7 @@
 
 mod bench;
 mod check;
+mod cluster;
 mod down;
 mod export;
 mod generate;

@@ -14,7 +14,7 @@ const NOTICE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Any of the cluster's servers, separated by commas.
+    /// Any of the cluster's servers, as host:port, separated by commas.
     #[arg(long, global = true, value_name = "ADDRS", env = "SHOAL_CLUSTER")]
     cluster: Option<String>,
     #[command(subcommand)]

@@ -8,6 +8,8 @@ use indicatif::{HumanBytes, HumanCount};
 use shoal_client::admin::{Admin, ClusterStatus, ServerStatus};
 use shoal_protocol::Dialer;
 
+use crate::cluster::Cluster;
+
 const WATCH_EVERY: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 const HEADINGS: [&str; 11] = [
@@ -19,9 +21,8 @@ const WORDS: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Any of the cluster's servers, separated by commas.
-    #[arg(long, value_name = "ADDRS", env = "SHOAL_CLUSTER")]
-    cluster: String,
+    #[command(flatten)]
+    cluster: Cluster,
     /// Print everything, as JSON. The exit status then says only whether a server answered.
     #[arg(long)]
     json: bool,
@@ -31,7 +32,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let admin = Admin::new(&args.cluster, &Dialer::from_environment()?)?;
+    let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
     let render = |status: &ClusterStatus| {
         anyhow::Ok(if args.json {
             serde_json::to_string(status)? + "\n"

@@ -15,11 +15,12 @@ use shoal_import::source::{Generated, Parquet, Source};
 use shoal_import::{Options, Share};
 use shoal_workload::{Graph, Shape, Spec};
 
+use crate::cluster::Cluster;
+
 #[derive(clap::Args)]
 pub struct Args {
-    /// Any of the cluster's servers, as host:port, separated by commas.
-    #[arg(long, value_name = "ADDRS")]
-    cluster: String,
+    #[command(flatten)]
+    cluster: Cluster,
     /// Parquet with the columns id and x: a file, a folder, or a URL such as s3://bucket/nodes.
     /// With --generate, how many nodes.
     #[arg(long, value_name = "PATH")]
@@ -123,9 +124,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let bars = bars::Bars::new();
     let (source, options) = (args.source()?, args.options());
     let options = Options { dialer: shoal_protocol::Dialer::from_environment()?, ..options };
-    let imported = shoal_import::import_with_progress(&args.cluster, &*source, &options, &bars);
+    let imported =
+        shoal_import::import_with_progress(&args.cluster.addresses, &*source, &options, &bars);
     if imported.as_ref().is_ok_and(|imported| imported.committed) {
-        settle::wait(&args.cluster)?;
+        settle::wait(&args.cluster.addresses)?;
     }
     let timing = bars.finish();
     if args.json {

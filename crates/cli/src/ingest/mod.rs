@@ -16,6 +16,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::{Bookmark, Call, Client, Error, Options, Write};
 
 use self::progress::{Backlog, Progress};
+use crate::cluster::Cluster;
 
 /// How much of the input is read ahead, in records of a row each.
 const AHEAD_BYTES: usize = 16 << 20;
@@ -28,9 +29,8 @@ const RETRY: Duration = Duration::from_millis(200);
   {"src": 17, "dst": 42}          adds an edge"#
 )]
 pub struct Args {
-    /// Any of the cluster's servers, as host:port, separated by commas.
-    #[arg(long, value_name = "ADDRS")]
-    cluster: String,
+    #[command(flatten)]
+    cluster: Cluster,
     /// Names this input. Run again under the same name, it goes on where it stopped.
     #[arg(long)]
     name: String,
@@ -56,7 +56,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let Args { cluster, name, nodes, edges, after, count, forget, patience } = args;
-    let client = Client::connect(&cluster, Options::default())?;
+    let client = Client::connect(&cluster.addresses, Options::default())?;
     let ingest = Ingest { client, name, patience: patience.into() };
     let before = ingest.progress()?;
     if count {
