@@ -39,7 +39,7 @@ def ids(name: str, value: Any) -> Ids:
     """A one-dimensional array of node ids."""
     given = array(name, value)
     if given.ndim != 1:
-        shape = f"has shape {given.shape}" if given.ndim else f"is a {type(value).__name__}"
+        shape = f"has shape {given.shape}" if given.ndim else f"is of type {type(value).__name__}"
         raise InvalidArgument(f"{name} must be a flat array or list of ids, but {shape}")
     if given.size == 0:
         return np.empty(0, np.int64)
@@ -60,7 +60,8 @@ def rows(value: Any, count: int, dim: int, dtype: str) -> bytes:
         x, given = array("x", value.detach().view(sys.modules["torch"].int16)), "bfloat16"
     else:
         x = array("x", value)
-        if isinstance(value, list | tuple) and x.dtype.kind in "if":
+        plain = isinstance(value, list | tuple) and not any(hasattr(row, "dtype") for row in value)
+        if plain and x.dtype.kind in "if":
             # Python's numbers have no width of their own.
             x = x.astype(np.float32 if dtype == "bfloat16" else NUMPY_DTYPES[dtype])
         given = "bfloat16" if x.dtype == np.uint16 and dtype == "bfloat16" else str(x.dtype)
@@ -85,6 +86,12 @@ def integer(name: str, value: Any, least: int = 0, most: int = MAX_UINT64) -> in
     if number is None or not least <= number <= most:
         raise InvalidArgument(f"{name} must be an integer from {least} to {most}, not {value!r}")
     return number
+
+
+def size(name: str, value: Any) -> int:
+    """A number of bytes, which may be written as `2e9` or as a share of something."""
+    is_float = isinstance(value, float) and 0 <= value < math.inf
+    return integer(name, int(value) if is_float else value)
 
 
 def seed(value: Any) -> int:

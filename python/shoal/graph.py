@@ -27,7 +27,7 @@ def connect(
     addresses: str | Sequence[str],
     timeout: float = 5.0,
     *,
-    cache_bytes: int | None = None,
+    cache_bytes: float | None = None,
     share_cache: bool = True,
     min_epoch: int | None = None,
     max_lag: float | None = None,
@@ -56,7 +56,7 @@ def connect(
     settings = {
         "addresses": _checks.text("addresses", addresses),
         "timeout": _checks.seconds("timeout", timeout),
-        "cache_bytes": None if cache_bytes is None else _checks.integer("cache_bytes", cache_bytes),
+        "cache_bytes": None if cache_bytes is None else _checks.size("cache_bytes", cache_bytes),
         "share_cache": _checks.flag("share_cache", share_cache),
         "max_lag": _checks.seconds("max_lag", max_lag, zero=True),
         "token": None if token is None else _checks.text("token", token),

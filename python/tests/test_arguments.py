@@ -19,8 +19,8 @@ WRONG = [
     (f"is {2**63}", lambda g: g.sample(np.array([2**63], np.uint64), [1])),
     (r"shape \(1, 2\)", lambda g: g.sample([[1, 2]], [1])),
     ("seeds must be an array", lambda g: g.sample([[1], [2, 3]], [1])),
-    ("is a NoneType", lambda g: g.sample(None, [1])),
-    ("is a set", lambda g: g.sample({1}, [1])),
+    ("type NoneType", lambda g: g.sample(None, [1])),
+    ("type set", lambda g: g.sample({1}, [1])),
     ("7 is among the seeds", lambda g: g.sample([7, 1, 7], [1])),
     ("fanouts must be a list", lambda g: g.sample([1], 5)),
     ("fanout", lambda g: g.sample([1], [-2])),
@@ -39,6 +39,7 @@ WRONG = [
     ("pair up", lambda g: g.write(src=[1], dst=[1, 2])),
     ("ids and x", lambda g: g.write(x=ROW)),
     ("holds float64", lambda g: g.write(ids=[1], x=ROW.astype(np.float64))),
+    ("holds float64", lambda g: g.write(ids=[1], x=list(ROW.astype(np.float64)))),
     ("holds >f4", lambda g: g.write(ids=[1], x=ROW.astype(">f4"))),
     (r"shape \(2, 6\)", lambda g: g.write(ids=[1, 2], x=ROW)),
     (r"shape \(1, 6\)", lambda g: g.write(ids=[1], x=ROW.T)),
@@ -52,6 +53,8 @@ WRONG = [
     ("name must", lambda g: g.snapshot().pin(3)),
     ("addresses must", lambda g: shoal.connect("")),
     ("no-port", lambda g: shoal.connect("no-port")),
+    ("not an address", lambda g: shoal.connect("http://a:1")),
+    ("cache_bytes must", lambda g: shoal.connect("a:1", cache_bytes=np.inf)),
     ("cache_bytes must", lambda g: shoal.connect("a:1", cache_bytes=-1)),
 ]
 
@@ -75,6 +78,10 @@ def test_a_wrong_argument_is_refused_by_name(graph, message, call):
 )
 def test_ids_come_in_any_integer_form(graph, ids):
     assert graph.sample(ids, np.array([0]), np.int64(1), timeout=np.inf).n_id.tolist() == [2, 4]
+
+
+def test_a_size_may_be_a_float(cluster):
+    assert cluster.connect(cache_bytes=2.5e6, same_host=False).features([1]).x.shape == (1, 6)
 
 
 def test_rows_come_in_any_layout(graph, new_ids):

@@ -33,6 +33,20 @@ def test_a_seed_left_out_is_random_and_reported(graph, reference):
     reference.check(second, [1, 2, 3], [2, 2])
 
 
+def test_a_node_that_another_client_has_just_written_is_not_unknown(cluster, graph, new_ids):
+    other = cluster.connect()
+    reads = [other.features, other.owner, lambda ids: other.sample(ids, [1])]
+    for read in reads * 20:
+        ids = new_ids(1)
+        graph.write(ids=ids, x=rows_of(1, 1, graph))
+        read(ids)
+
+
+def test_connecting_before_the_import_says_what_is_missing(start_cluster):
+    with pytest.raises(shoal.Unavailable, match="no graph yet: run `shoal import`"):
+        start_cluster(1).connect(timeout=3)
+
+
 def test_features_can_be_left_out(graph):
     whole, bare = (graph.sample([5], [3, 3], 1, features=wanted) for wanted in (True, False))
     assert bare.x is None

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use shoal_graph::{Epoch, PartitionId, Schema};
@@ -11,6 +12,9 @@ use crate::options::Deadline;
 use crate::process::PerProcess;
 use crate::read::{self, Reader, Wanted};
 use crate::{Batch, Call, Lag, Options, Rows, Sample};
+
+/// How long a read may spend on making sure that a node is unknown.
+const SECOND_LOOK: Duration = Duration::from_millis(500);
 
 /// A connection to a cluster. Clones are the same client.
 #[derive(Clone)]
@@ -94,7 +98,7 @@ impl Client {
 
     /// Samples a batch from the newest epoch.
     pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
-        self.read_live(self.reader(call), sample, Wanted::Newest(self.seen()))
+        self.read_newest(call, |reader, wanted| self.read_live(reader, sample, wanted))
     }
 
     /// Samples a batch that is held to `max_lag`, and raises the floor.
@@ -110,15 +114,39 @@ impl Client {
 
     /// Fetches rows from the newest epoch. An id may be given more than once.
     pub fn features(&self, ids: &[i64], call: &Call) -> Result<Rows, Error> {
-        let rows = self.reader(call).features(ids, Wanted::Newest(self.seen()))?;
+        let rows = self.read_newest(call, |reader, wanted| reader.features(ids, wanted))?;
         self.hand_over(rows.epoch, rows.lag).map(|()| rows)
     }
 
     /// The partition that owns each node.
     pub fn owner(&self, ids: &[i64], call: &Call) -> Result<Vec<PartitionId>, Error> {
-        let (epoch, owners) = self.reader(call).owners(ids, Wanted::Newest(self.seen()))?;
+        let (epoch, owners) =
+            self.read_newest(call, |reader, wanted| reader.owners(ids, wanted))?;
         self.advance_to(epoch);
         Ok(owners)
+    }
+
+    /// A read may be a moment behind other clients' writes, and its `lag` says so. `UnknownNode` has
+    /// no lag, and is taken for final. So before giving it, this looks for the nodes in the catalog's
+    /// newest epoch. If that cannot be done soon, the first answer stands.
+    fn read_newest<T>(
+        &self,
+        call: &Call,
+        read: impl Fn(Reader, Wanted) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let deadline = self.deadline(call);
+        let reader = |deadline| Reader::new(&self.cluster, deadline);
+        let ids = match read(reader(deadline), Wanted::Newest(self.seen())) {
+            Err(Error::UnknownNode { ids }) => ids,
+            outcome => return outcome,
+        };
+        let soon = deadline.within(SECOND_LOOK);
+        let look = |newest| reader(soon).owners(&ids, Wanted::Newest(newest));
+        match self.resolve(None, soon).and_then(look) {
+            Ok((epoch, _)) => read(reader(deadline), Wanted::Newest(epoch.max(self.seen()))),
+            Err(error @ (Error::UnknownNode { .. } | Error::Interrupted)) => Err(error),
+            Err(_) => Err(Error::UnknownNode { ids }),
+        }
     }
 
     pub(crate) fn deadline<'a>(&self, call: &Call<'a>) -> Deadline<'a> {

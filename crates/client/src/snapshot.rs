@@ -70,7 +70,8 @@ impl Client {
         .map(|proto::UnpinReply {}| ())
     }
 
-    fn resolve(&self, pin: Option<String>, deadline: Deadline) -> Result<Epoch, Error> {
+    /// Asks the catalog for the epoch of a pin, or for the newest.
+    pub(crate) fn resolve(&self, pin: Option<String>, deadline: Deadline) -> Result<Epoch, Error> {
         let request = proto::ResolveRequest { pin };
         self.ask(deadline, request, async |mut graph, request| graph.resolve(request).await)
             .map(|reply| Epoch(reply.epoch))

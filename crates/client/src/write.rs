@@ -113,7 +113,8 @@ impl Client {
                 Error::WriteInDoubt { .. } | Error::Interrupted => error,
                 // This copy changed nothing, but another may yet be committed.
                 Error::Unavailable { .. } | Error::UnknownNode { .. } if in_doubt => {
-                    Error::WriteInDoubt { key, cause: error.to_string() }
+                    let cause = format!("one try is unanswered; of another, {error}");
+                    Error::WriteInDoubt { key, cause }
                 }
                 _ => error,
             })?;

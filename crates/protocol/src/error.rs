@@ -32,7 +32,10 @@ pub enum Error {
         cause: String,
     },
     /// The epoch does not hold these nodes.
-    #[error("the graph has no node {}: import it, or write its row first", some_of(ids))]
+    #[error(
+        "the graph has no node {}: check the id and the epoch, or write its row first",
+        some_of(ids)
+    )]
     UnknownNode {
         /// The nodes' ids.
         ids: Vec<i64>,

@@ -13,6 +13,7 @@ use crate::options::Deadline;
 
 /// How long the addresses already asked have before one more is.
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(50);
+const NO_GRAPH: &str = "has no graph yet: run `shoal import`";
 
 /// Asks one address after another, without waiting long for any, until one has a graph.
 pub fn discover(
@@ -50,7 +51,7 @@ pub fn discover(
                 Ok(Some(Reply::Map(map))) => match map.schema {
                     Some(schema) if is_sound(&schema) => return Ok((schema, map)),
                     _ if map.version == 0 => "is still starting".to_owned(),
-                    _ => "has no graph yet: run `shoal import`".to_owned(),
+                    _ => NO_GRAPH.to_owned(),
                 },
                 Ok(Some(Reply::Rejected(why))) => return Err(Error::unavailable(why)),
                 Ok(Some(Reply::Unauthorized(why))) => return Err(Error::Unauthorized(why)),
@@ -59,6 +60,9 @@ pub fn discover(
             };
             asking.swap_remove(place);
         }
+    }
+    if problems.iter().all(|problem| problem == NO_GRAPH) {
+        return Err(Error::unavailable(format!("the cluster {NO_GRAPH}")));
     }
     let each = addresses.iter().zip(problems).map(|(address, why)| format!("{address}: {why}"));
     Err(Error::unavailable(format!(
@@ -69,8 +73,9 @@ pub fn discover(
 }
 
 fn parse(addresses: &str) -> Result<Vec<&str>, Error> {
+    let is_host = |host: &str| !host.is_empty() && !host.contains('/');
     let checked = |address| match str::rsplit_once(address, ':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(address),
+        Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok() => Ok(address),
         _ => Err(Error::InvalidArgument(format!(
             "{address:?} is not an address: write host:port, with commas between several"
         ))),
