@@ -40,7 +40,12 @@ In the run with faults, 18 batches passed their 5 s deadline where none should, 
 serve. A read that hears from a server which started after its epoch was begun again at a newer one, which is the guard against the end of
 [a trap](checker.md). At full load a batch takes 1.8 s, and some took twice that and more. The guard is needed only if that server's word makes up a
 majority, and `8c84e91` asks just that. We inferred the cause from the timing, and **did not run the fix at full size**. It should spare
-four batches in five. Asking the third replica before giving up would spare the rest.
+four batches in five.
+
+For the rest, the read now asks the replicas that have not spoken, in one small round, before it gives up. The rule for handing a batch over is
+the same: a majority of every partition, without the server that returned. So this can only add witnesses. The round ends as soon as a replica that it
+needs is late, refuses, or turns out to have returned too, and then the read begins again as before. That costs one hedge's delay at the end of a real trap.
+In `a_read_does_not_begin_again_for_a_server_that_it_can_do_without`, 8 reads of 12 began again before, and none does now. This too was not run at full size.
 
 ## Where the time goes
 

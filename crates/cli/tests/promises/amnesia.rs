@@ -1,7 +1,10 @@
 //! Promise 8: a server with an old, empty or damaged disk catches up before it counts.
 
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
 use shoal_check::record::Contents;
 use shoal_check::{Host, Link, Machine};
+use shoal_client::{Call, Options};
 use shoal_graph::{NodeId, PartitionId};
 use shoal_protocol::Error;
 
@@ -107,4 +110,43 @@ fn a_replica_that_has_caught_up_vouches_for_nothing_older() {
         *service.client().features(&[new], &CALL).unwrap().x,
         rows(&[new], 2).rows(ROW_BYTES)
     );
+}
+
+/// Reads choose their epoch and wait for a partition, one of whose servers restarts meanwhile. Its
+/// word does not count for that epoch, but the other two replicas make a majority without it.
+#[test]
+fn a_read_does_not_begin_again_for_a_server_that_it_can_do_without() {
+    const READS: usize = 12;
+    let (mut service, network) = Service::on_a_network(8);
+    let (writer, placement) = (service.client(), service.placement());
+    let owners = writer.owner(&service.graph.ids, &CALL).unwrap();
+    let is_found_elsewhere = |(id, owner): &(&i64, PartitionId)| {
+        let shard = &placement[writer.schema().shard_of(NodeId(**id)).index()];
+        shard.iter().all(|server| !placement[owner.index()].contains(server))
+    };
+    let (&id, owner) = service.graph.ids.iter().zip(owners).find(is_found_elsewhere).unwrap();
+    let (before, replicas) = (writer.seen(), placement[owner.index()].clone());
+    let returning = replicas[0];
+    // Without hedging, a read stays with the two replicas that it asked first.
+    let options = || Options { hedging: false, same_host: false, ..Options::default() };
+    let readers = [(); READS].map(|()| (service.client_with(options()), AtomicU32::new(0)));
+    network.spoil(Link::Cut, move |from, to| {
+        from == Host::Clients && replicas.iter().any(|&server| to == Host::Server(server))
+    });
+
+    std::thread::scope(|scope| {
+        let reads = readers.each_ref().map(|(client, ticks)| {
+            scope.spawn(move || {
+                let tick = || ticks.fetch_add(1, SeqCst) == u32::MAX;
+                client.features(&[id], &Call { interrupted: Some(&tick), ..CALL }).unwrap().epoch
+            })
+        });
+        eventually("all are held up", || readers.iter().all(|(_, ticks)| ticks.load(SeqCst) > 40));
+        service.write(&writer, service.nth_write(0));
+        service.cluster.kill(returning);
+        service.cluster.restart(returning).unwrap();
+        eventually("it has returned", || service.status().is_some_and(|status| status.healthy));
+        network.heal();
+        assert_eq!(reads.map(|read| read.join().unwrap()), [before; READS]);
+    });
 }

@@ -100,15 +100,25 @@ impl Evidence {
     /// that has returned since. Such a server may have brought writes that the others still lack.
     pub fn floor_above(&self, map: &ClusterMap, epoch: Epoch) -> Option<Epoch> {
         let floor = self.floors.values().copied().max().filter(|&floor| floor > epoch)?;
-        let needs_one = |partition| {
-            let vouches = |server: &&ServerId| {
-                self.held(partition, **server) >= Some(epoch) && self.floors[*server] <= epoch
-            };
-            let replicas = map.replicas(partition);
-            replicas.iter().filter(vouches).count() < majority(replicas.len())
+        let mut partitions = (0..self.partitions.len() as u32).map(PartitionId);
+        partitions.any(|at| self.steady_witnesses_missing(map, at, epoch) > 0).then_some(floor)
+    }
+
+    /// As [`Evidence::witnesses_missing`], without the servers that have returned since `epoch`.
+    pub fn steady_witnesses_missing(
+        &self,
+        map: &ClusterMap,
+        partition: PartitionId,
+        epoch: Epoch,
+    ) -> usize {
+        if !self.partitions[partition.index()].touched {
+            return 0;
+        }
+        let vouches = |server: &&ServerId| {
+            self.held(partition, **server) >= Some(epoch) && self.floors[*server] <= epoch
         };
-        let touched = (0..).zip(&self.partitions).filter(|(_, heard)| heard.touched);
-        touched.map(|(partition, _)| PartitionId(partition)).any(needs_one).then_some(floor)
+        let replicas = map.replicas(partition);
+        majority(replicas.len()).saturating_sub(replicas.iter().filter(vouches).count())
     }
 
     /// Whether every server that has answered might be a straggler.

@@ -150,11 +150,13 @@ impl<'a> Reader<'a> {
             rest(&mut steps)
         });
         let result = loop {
-            let Session { epoch, ref evidence, .. } = steps.session;
-            let above = evidence.floor_above(&self.cluster.map.load(), epoch).filter(|_| newest);
+            let is_answer = matches!(outcome, Ok(_) | Err(Stop::Failed(Error::UnknownNode { .. })));
+            let above = if newest && is_answer { steps.floor_above() } else { Ok(None) };
+            let epoch = steps.session.epoch;
             let floor = match (outcome, above) {
-                (Ok(_) | Err(Stop::Failed(Error::UnknownNode { .. })), Some(floor)) => floor,
-                (Ok(result), None) => break Ok(result),
+                (_, Err(interrupted)) => break Err(interrupted),
+                (_, Ok(Some(floor))) => floor,
+                (Ok(result), _) => break Ok(result),
                 // The epoch came from servers that are cut off, or this process slept. Whoever
                 // calls it expired has newer ones.
                 (Err(Stop::Failed(Error::EpochExpired(_))), _) if newest => epoch.next(),

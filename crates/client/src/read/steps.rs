@@ -165,10 +165,28 @@ impl Steps<'_> {
 
     /// Waits until a majority of each partition touched so far has said that it holds the epoch.
     pub fn hear_majority(&mut self) -> Result<(), Stop> {
+        self.hear(false)
+    }
+
+    /// The epoch at which a finished read must begin again, if its majorities need a server that has
+    /// returned since. The replicas that have not spoken yet are asked first, as that is far cheaper.
+    pub fn floor_above(&mut self) -> Result<Option<Epoch>, Error> {
+        let above = |Session { evidence, cluster, epoch, .. }: &Session| {
+            evidence.floor_above(&cluster.map.load(), *epoch)
+        };
+        if above(&self.session).is_some()
+            && let Err(Stop::Failed(Error::Interrupted)) = self.hear(true)
+        {
+            return Err(Error::Interrupted);
+        }
+        Ok(above(&self.session))
+    }
+
+    fn hear(&mut self, steady: bool) -> Result<(), Stop> {
         let work = Work::Locate { or_newer: true };
         let Scratch { pieces, .. } = &mut *self.scratch;
         pieces.deal(self.session.cluster.schema.partitions, []);
-        let task = Task { confirm: true, ..Task::new(work, &pieces.nodes) };
+        let task = Task { confirm: true, steady, ..Task::new(work, &pieces.nodes) };
         self.session.round(task, &mut |_| Ok(()))
     }
 

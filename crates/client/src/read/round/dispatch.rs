@@ -95,7 +95,7 @@ impl Round<'_, '_> {
     }
 
     /// What calls in good standing are asking of a partition.
-    fn asks(&self, partition: PartitionId) -> impl Iterator<Item = (ServerId, &Ask)> {
+    pub(super) fn asks(&self, partition: PartitionId) -> impl Iterator<Item = (ServerId, &Ask)> {
         let trusted = self.flights.iter().filter(|flight| !flight.overdue);
         trusted.filter_map(move |flight| Some((flight.server, flight.ask(partition)?)))
     }

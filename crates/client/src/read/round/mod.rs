@@ -56,6 +56,9 @@ pub struct Task<'a> {
     pub pieces: &'a [Vec<Handle>],
     /// Whether it also waits until a majority of every touched partition has vouched for the epoch.
     pub confirm: bool,
+    /// Whether that majority is to do without servers that have returned since the epoch. The round
+    /// then waits for nobody who is late, and may end without one.
+    pub steady: bool,
     /// A partition that is asked even though its piece is empty.
     pub probe: Option<PartitionId>,
     /// The array that a server on this host may write rows into, and the pieces' places in it.
@@ -66,7 +69,15 @@ pub struct Task<'a> {
 
 impl<'a> Task<'a> {
     pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
-        Self { work, pieces, confirm: false, probe: None, in_place: None, news: None }
+        Self {
+            work,
+            pieces,
+            confirm: false,
+            steady: false,
+            probe: None,
+            in_place: None,
+            news: None,
+        }
     }
 }
 
@@ -136,6 +147,9 @@ impl<'r, 's> Round<'r, 's> {
             }
             if Instant::now() >= self.next_dispatch {
                 self.dispatch();
+                if self.task.steady && self.lacking().any(|at| self.asks(at).next().is_none()) {
+                    break;
+                }
             }
             let ready = self.wait(hedge_delay);
             for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
@@ -181,7 +195,12 @@ impl<'r, 's> Round<'r, 's> {
         if !self.task.confirm || !self.unknown.is_empty() {
             return 0;
         }
-        self.session.evidence.witnesses_missing(&self.map, partition, self.session.epoch)
+        let Session { evidence, epoch, .. } = &self.session;
+        if self.task.steady {
+            evidence.steady_witnesses_missing(&self.map, partition, *epoch)
+        } else {
+            evidence.witnesses_missing(&self.map, partition, *epoch)
+        }
     }
 
     fn is_witness(&self, partition: PartitionId, server: ServerId) -> bool {
