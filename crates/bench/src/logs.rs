@@ -96,10 +96,26 @@ pub struct TrainerPhase {
     pub attempts: Vec<Attempt>,
     /// The bytes of its measured batches, by the server that sent them.
     pub bytes_by_server: BTreeMap<u32, u64>,
-    /// What the first failure said.
-    pub first_error: Option<String>,
+    /// What its failures said, those of the warm-up included.
+    pub errors: Messages,
     /// What the trainer used.
     pub usage: Usage,
+}
+
+/// The first message of each kind. Those that differ only in their numbers are of one kind.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Messages(pub Vec<String>);
+
+impl Messages {
+    const MAX_KINDS: usize = 8;
+
+    /// Keeps a message if it is news.
+    pub fn note(&mut self, message: &str) {
+        let kind = |message: &str| message.replace(|c: char| !c.is_alphabetic(), "");
+        if self.0.len() < Self::MAX_KINDS && self.0.iter().all(|kept| kind(kept) != kind(message)) {
+            self.0.push(message.to_owned());
+        }
+    }
 }
 
 /// One batch that a trainer wanted.

@@ -102,6 +102,19 @@ fn a_sound_run_has_the_figures_worked_out_by_hand() {
 }
 
 #[test]
+fn each_kind_of_failed_read_is_quoted_once() {
+    let mut run = sound();
+    let errors = &mut run.trainers.get_mut(&0).unwrap().phases[0].errors;
+    for said in ["partition 3 is lost", "overloaded", "partition 14, 15 is lost"] {
+        errors.note(said);
+    }
+    let report = Report::new(&run);
+    assert!(report.to_string().contains("  partition 3 is lost\n  overloaded\n"), "{report}");
+    let quoted = &serde_json::to_value(report).unwrap()["read_error_messages"];
+    assert_eq!(*quoted, serde_json::json!(["partition 3 is lost", "overloaded"]));
+}
+
+#[test]
 fn each_flaw_takes_the_number_away() {
     let assert_flaw = |flaw: &str, spoil: fn(&mut Run)| {
         let mut run = sound();

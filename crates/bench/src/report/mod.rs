@@ -12,7 +12,7 @@ use serde::Serialize;
 use shoal_workload::Shape;
 use spread::Spread;
 
-use crate::logs::{Machine, Outcome, Run};
+use crate::logs::{Machine, Messages, Outcome, Run};
 use crate::{PhaseKind, SeedKind, Size};
 
 /// All that is reported of one run. It displays as a summary, and serializes in full.
@@ -51,6 +51,7 @@ pub struct Report {
     batches_checked: u64,
     batches_wrong: u64,
     read_errors: u64,
+    read_error_messages: Messages,
     write_errors: u64,
     phases: Vec<PhaseReport>,
 }
@@ -65,6 +66,10 @@ impl Report {
         let first = |kind| phases.iter().find(|phase| phase.phase == kind && flaws.is_empty());
         let verdicts = run.full_verdict().unwrap_or_default();
         let outcomes = || run.attempts().map(|(.., attempt)| &attempt.outcome);
+        let mut read_error_messages = Messages::default();
+        for log in run.trainers.values().flat_map(|trainer| &trainer.phases) {
+            log.errors.0.iter().for_each(|message| read_error_messages.note(message));
+        }
         Self {
             label: plan.label.clone(),
             commit: plan.commit.clone(),
@@ -94,6 +99,7 @@ impl Report {
             batches_wrong: verdicts.iter().map(|verdict| verdict.wrong).sum(),
             read_errors: outcomes().filter(|outcome| matches!(outcome, Outcome::Failed)).count()
                 as u64,
+            read_error_messages,
             write_errors: run.streams().map(|stream| stream.errors).sum(),
             flaws,
             phases,

@@ -24,7 +24,6 @@ pub(super) struct PhaseReport {
     pub(super) steps_per_s: Option<f64>,
     pub(super) failed: usize,
     pub(super) skipped: usize,
-    pub(super) first_error: Option<String>,
     pub(super) wait_ms: Option<Spread>,
     pub(super) lag_ms: Option<Spread>,
     pub(super) per_batch: Option<PerBatch>,
@@ -103,7 +102,6 @@ impl PhaseReport {
             steps_per_s: steps.map(|&steps| steps as f64 / phase.seconds()),
             failed: due().filter(|attempt| matches!(attempt.outcome, Outcome::Failed)).count(),
             skipped: due().filter(|attempt| matches!(attempt.outcome, Outcome::Skipped)).count(),
-            first_error: logs.iter().find_map(|log| log.first_error.clone()),
             wait_ms: Spread::of(
                 due().filter(|one| one.held().is_some()).map(|one| one.done - one.due),
             ),

@@ -18,6 +18,7 @@ impl Display for Report {
         let Self { batches, batches_checked, batches_wrong, read_errors, write_errors, .. } = self;
         writeln!(f, "\n{batches_checked} of {batches} batches checked, {batches_wrong} wrong")?;
         writeln!(f, "{read_errors} reads failed, {write_errors} writes were sent again")?;
+        self.read_error_messages.0.iter().try_for_each(|message| writeln!(f, "  {message}"))?;
         self.flaws.iter().try_for_each(|flaw| writeln!(f, "NO NUMBER: {flaw}"))?;
         match (self.batches_per_s, self.wait_ms) {
             (Some(rate), Some(wait)) => {
@@ -72,10 +73,7 @@ impl Display for PhaseReport {
             line("then readable", writes.readable_ms.map(|time| time.to_string()))?;
         }
         let Self { failed, skipped, .. } = self;
-        line(
-            "failed",
-            self.first_error.as_ref().map(|error| format!("{failed}, the first with: {error}")),
-        )?;
+        line("failed", (*failed > 0).then(|| failed.to_string()))?;
         line(
             "skipped",
             (*skipped > 0).then(|| format!("{skipped}, whose deadlines passed in the trainer")),

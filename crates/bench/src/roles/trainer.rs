@@ -195,7 +195,7 @@ impl Trainer<'_> {
 }
 
 fn failed(error: &impl ToString, log: &Mutex<TrainerPhase>) -> Outcome {
-    log.lock().first_error.get_or_insert_with(|| error.to_string());
+    log.lock().errors.note(&error.to_string());
     Outcome::Failed
 }
 
