@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use shoal_check::record::Contents;
-use shoal_client::{Options, Sample};
+use shoal_client::{Call, Options, Sample};
 use shoal_graph::{NodeId, PartitionId};
 use shoal_local::Cluster;
 use shoal_protocol::Error;
@@ -61,4 +61,13 @@ fn two_dead_replicas_fail_what_touches_them_and_nothing_else_until_one_returns()
 #[test]
 fn two_frozen_replicas_do_the_same() {
     two_replicas_gone(Cluster::pause, Cluster::resume);
+}
+
+#[test]
+fn a_read_that_runs_out_of_time_by_itself_blames_no_server() {
+    let service = Service::start(3);
+    let no_time = Call { timeout: Some(Duration::ZERO), ..CALL };
+    let error = service.client().features(&service.graph.ids, &no_time).unwrap_err();
+    assert!(matches!(error, Error::Unavailable { .. }), "{error}");
+    assert!(error.to_string().contains("no server that it still needed had failed"), "{error}");
 }

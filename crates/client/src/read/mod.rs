@@ -132,6 +132,7 @@ impl<'a> Reader<'a> {
             floor,
             stats: Stats::default(),
             stragglers: Vec::new(),
+            waited: Duration::ZERO,
             last_interruption_check: Instant::now(),
         };
         let mut steps = Steps { session, scratch: &mut lane.scratch };

@@ -1,7 +1,7 @@
 //! What the rounds of one request share.
 
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use shoal_graph::{Epoch, Handle, NodeId, PartitionId};
@@ -45,6 +45,8 @@ pub struct Session<'a> {
     pub stats: Stats,
     /// Calls given up on while they were writing to the request's array.
     pub stragglers: Vec<Straggler>,
+    /// How long its rounds have had nothing to do but wait for servers.
+    pub waited: Duration,
     pub last_interruption_check: Instant,
 }
 

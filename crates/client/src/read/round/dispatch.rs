@@ -12,6 +12,7 @@ use super::{MAP_CHECK_EVERY, RETRY_AFTER, Round};
 use crate::process::lock;
 use crate::read::flight::{Ask, Flight};
 use crate::read::plan::{Candidate, Plan, Planned};
+use crate::read::session::Session;
 
 /// The most that a round lets servers put on the network at once. The rest is asked for as calls end.
 /// More would not come sooner. It would queue ahead of writes and small calls, and tie a piece to a
@@ -190,6 +191,18 @@ impl Round<'_, '_> {
         let mut partitions: Vec<_> = self.lacking().filter(stuck).collect();
         if partitions.is_empty() {
             partitions = self.lacking().collect();
+        }
+        let Session { deadline, waited, .. } = *self.session;
+        let is_late =
+            |flight: &Flight| flight.overdue || 2 * flight.silence(self.idle) > deadline.timeout;
+        if self.setbacks.is_empty() && !self.flights.iter().any(is_late) {
+            let message = format!(
+                "the read did not end within {:?}, though no server that it still needed had failed. \
+                 It waited {waited:.1?} for servers, and the rest went by in this process: try again, \
+                 allow longer, or ask for less at a time",
+                deadline.timeout
+            );
+            return Error::Unavailable { partitions, message };
         }
         let first = partitions[0];
         let replicas = self.map.replicas(first).iter().map(|&server| {

@@ -218,7 +218,9 @@ impl<'r, 's> Round<'r, 's> {
             .min(Deadline::TICK);
         let ready = link::wait(self.flights.iter().map(|flight| &flight.link), timeout);
         // Beyond the timeout, it was this process that was not running.
-        self.idle += before.elapsed().min(timeout);
+        let waited = before.elapsed().min(timeout);
+        self.idle += waited;
+        self.session.waited += waited;
         ready
     }
 
