@@ -4,6 +4,7 @@
 //! `docs/draw.md` states it for other implementations, with test vectors.
 
 use std::collections::HashSet;
+use std::hint::select_unpredictable;
 
 use foldhash::fast::RandomState;
 
@@ -59,11 +60,9 @@ pub(crate) fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
         for at in 0..out.len() {
             let last = first_last + at as u64;
             let pick = up_to(last);
-            out[at] = pick;
-            // The search ends at `at` at the latest. It is not `contains`, which is built for long slices.
-            if out.iter().position(|&taken| taken == pick) != Some(at) {
-                out[at] = last;
-            }
+            // In a short list a repeat is a coin toss, so nothing here branches on one.
+            let repeats = out[..at].iter().fold(false, |repeats, &taken| repeats | (taken == pick));
+            out[at] = select_unpredictable(repeats, last, pick);
         }
     } else {
         let mut taken = HashSet::with_capacity_and_hasher(out.len(), RandomState::default());

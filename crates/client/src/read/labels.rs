@@ -17,7 +17,7 @@ use crate::Buffer;
 use crate::buffer::{Pool, Writers};
 
 /// How many nodes ahead the table is prefetched.
-const AHEAD: usize = 32;
+const AHEAD: usize = 64;
 const WAYS: usize = 8;
 /// If every neighbor were new, buckets would hold this many on average.
 const MAX_LOAD: usize = 6;
