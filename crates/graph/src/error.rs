@@ -115,3 +115,13 @@ pub enum ReadError {
     #[error(transparent)]
     Damaged(#[from] Damage),
 }
+
+impl ReadError {
+    /// The same error, of a request that had so many more nodes in front.
+    pub(crate) fn after(self, nodes: usize) -> Self {
+        match self {
+            Self::Unknown(at) => Self::Unknown(nodes + at),
+            other => other,
+        }
+    }
+}

@@ -44,4 +44,4 @@ pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position};
 pub use part::Part;
 pub use replica::{Checkpoint, Replica, Stats};
 pub use schema::{Dtype, Owners, Repeats, Schema};
-pub use view::View;
+pub use view::{Rows, View};

@@ -12,6 +12,7 @@ use crate::disk::base::{Base, Node};
 use crate::disk::history::Of;
 use crate::disk::manifest::Tally;
 use crate::disk::rows::{RowFile, SavedRows, Version};
+use crate::machine::Cell;
 use crate::retention::Tick;
 use crate::{Damage, Epoch, Handle, NodeId};
 
@@ -42,23 +43,26 @@ pub(crate) enum Place<'a> {
     Memory(&'a [u8]),
 }
 
-impl Place<'_> {
+impl<'a> Place<'a> {
     #[inline(always)]
-    pub fn address(self) -> *const u8 {
+    pub fn cell(self) -> Cell<'a> {
         match self {
-            Self::File(file, index) => file.address(index),
-            Self::Memory(cell) => cell.as_ptr(),
+            Self::File(file, index) => file.cell(index),
+            Self::Memory(cell) => Cell::trusted(cell),
         }
     }
 
-    /// Appends the row's cell, checked.
-    #[inline(always)]
+    /// Appends the row's cell, checked. If it is damaged, it may have been appended all the same.
     pub fn append(self, out: &mut Vec<u8>) -> Result<(), Damage> {
+        self.cell().append(out).then_some(()).ok_or_else(|| self.damage())
+    }
+
+    /// What to say if its cell failed its check.
+    pub fn damage(self) -> Damage {
         match self {
-            Self::File(file, index) => return file.append(index, out),
-            Self::Memory(cell) => out.extend_from_slice(cell),
+            Self::File(file, index) => file.damage_at(index),
+            Self::Memory(_) => unreachable!("a cell in memory is not checked"),
         }
-        Ok(())
     }
 }
 

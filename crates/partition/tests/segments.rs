@@ -74,7 +74,9 @@ fn check(source: &Memory, partitions: u32, options: &Options) {
     let mut cut_entries = 0;
     for (&handle, id) in &ids {
         let (view, mut list) = (&views[owners.of(handle).index()], Vec::new());
-        view.rows(&[handle], |_, held, row| assert_eq!((held.0, row), (*id, rows[id]))).unwrap();
+        let mut record = Vec::new();
+        view.append_rows(&[handle], &mut record).unwrap();
+        assert_eq!(record, [&id.to_le_bytes(), rows[id]].concat());
         view.list(handle, 0, usize::MAX, &mut list).unwrap();
         assert!(list.iter().map(|other| &ids[other]).eq(&lists[id]), "the list of node {id}");
         cut_entries += list.iter().filter(|&&other| owners.of(other) != owners.of(handle)).count();

@@ -63,6 +63,11 @@ impl RowIndex {
         self.written.get((slot / u64::BITS).into()) >> (slot % u64::BITS) & 1 == 1
     }
 
+    #[inline(always)]
+    pub fn prefetch_was_written(&self, slot: u32) {
+        self.written.prefetch((slot / u64::BITS).into());
+    }
+
     /// Prefetches the first step of [`RowIndex::back_to`].
     #[inline]
     pub fn prefetch_links(&self, version: Version) {

@@ -8,14 +8,11 @@ use std::sync::Arc;
 use zerocopy::IntoBytes;
 
 use super::folder::{FileEntry, FileWriter, Folder, MappedFile};
-use crate::machine::{LINE_BYTES, crc};
+use crate::machine::{Cell, crc};
 use crate::{Damage, NodeId, Schema, StoreError};
 
 /// A written row's number, from 1. Zero stands for the node as it was imported.
 pub(crate) type Version = u32;
-
-/// Of a wider row only this much is prefetched: the processor sees the pattern and fetches the rest.
-const PREFETCH_BYTES: usize = 1088;
 
 /// The form in which a graph's rows are stored: the id, the row, zeros, and four bytes of checksum.
 #[derive(Clone, Copy)]
@@ -38,17 +35,6 @@ impl Cells {
         out.extend_from_slice(row);
         out.resize(out.len() + self.bytes - self.content_bytes, 0);
     }
-
-    /// Gives `prefetch` an offset in each line of a cell, wherever in a line it starts.
-    #[inline(always)]
-    pub fn each_line(self, prefetch: impl Fn(usize)) {
-        let (mut offset, last) = (0, self.bytes.min(PREFETCH_BYTES) - 16);
-        while offset < last {
-            prefetch(offset);
-            offset += LINE_BYTES;
-        }
-        prefetch(last);
-    }
 }
 
 pub(crate) struct RowFile {
@@ -66,19 +52,14 @@ impl RowFile {
     }
 
     #[inline(always)]
-    pub fn address(&self, index: u32) -> *const u8 {
-        self.file.mapping.address(index as usize * self.cells.bytes)
+    pub fn cell(&self, index: u32) -> Cell<'_> {
+        let (index, bytes) = (index as usize, self.cells.bytes);
+        self.file.mapping.cell(index * bytes, bytes, self.file.salt.seed(index))
     }
 
-    /// Appends a cell. If it is damaged, it may have been appended all the same.
-    #[inline(always)]
-    pub fn append(&self, index: u32, out: &mut Vec<u8>) -> Result<(), Damage> {
-        let (offset, seed) =
-            (index as usize * self.cells.bytes, self.file.salt.seed(index as usize));
-        match self.file.mapping.append(offset, self.cells.bytes, out) {
-            Some(cell) if cell.last_chunk() == Some(&crc::cell(seed, cell).to_le_bytes()) => Ok(()),
-            _ => Err(self.file.damage_at(offset)),
-        }
+    /// What to say of a cell that failed its check.
+    pub fn damage_at(&self, index: u32) -> Damage {
+        self.file.damage_at(index as usize * self.cells.bytes)
     }
 }
 

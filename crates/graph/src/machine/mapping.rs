@@ -12,7 +12,7 @@ use memmap2::{MmapOptions, MmapRaw};
 use zerocopy::FromBytes;
 
 use super::registry::Registration;
-use super::{LINE_BYTES, crc, prefetch, read_ahead};
+use super::{Cell, LINE_BYTES, crc, prefetch, read_ahead};
 
 /// The default is an empty file.
 #[derive(Default)]
@@ -75,29 +75,18 @@ impl Mapping {
         (crc::line(seed, word) == (word(7) >> 32) as u32).then_some(value)
     }
 
-    /// Appends `bytes` from `offset`, unless that passes the end, and returns the copy to be checked.
+    /// The cell of so many `bytes` at `offset`. One that passes the end fails its check.
     #[inline(always)]
-    pub fn append<'a>(
-        &self,
-        offset: usize,
-        bytes: usize,
-        out: &'a mut Vec<u8>,
-    ) -> Option<&'a [u8]> {
-        if offset.checked_add(bytes)? > self.bytes {
-            return None;
+    pub fn cell(&self, offset: usize, bytes: usize, seed: u32) -> Cell<'_> {
+        if offset.checked_add(bytes).is_none_or(|end| end > self.bytes) {
+            return Cell::missing();
         }
-        let length = out.len();
-        out.reserve(bytes);
-        // SAFETY: the source is inside the mapping, and the copy fills the room that was just reserved.
-        unsafe {
-            self.address(offset).copy_to_nonoverlapping(out.as_mut_ptr().add(length), bytes);
-            out.set_len(length + bytes);
-        }
-        Some(&out[length..])
+        // SAFETY: it is inside the mapping, which is borrowed.
+        unsafe { Cell::new(self.address(offset), bytes, seed) }
     }
 
     #[inline(always)]
-    pub fn address(&self, offset: usize) -> *const u8 {
+    fn address(&self, offset: usize) -> *const u8 {
         std::ptr::with_exposed_provenance(self.start.wrapping_add(offset))
     }
 }

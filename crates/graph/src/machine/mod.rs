@@ -5,15 +5,17 @@
 //! fetching it (CRC instructions). All of the crate's `unsafe` is here.
 #![allow(unsafe_code)]
 
+mod cell;
 pub(crate) mod crc;
 mod mapping;
 mod memory;
 mod registry;
 mod words;
 
+pub(crate) use cell::Cell;
 pub(crate) use mapping::Mapping;
 pub(crate) use memory::memory_bytes;
-pub(crate) use registry::read_ahead;
+use registry::read_ahead;
 pub(crate) use words::Words;
 
 /// The unit in which memory is fetched.

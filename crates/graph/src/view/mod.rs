@@ -13,6 +13,7 @@ mod rows;
 use std::cell::Cell;
 use std::sync::Arc;
 
+pub use self::rows::Rows;
 use crate::machine::prefetch;
 use crate::retention::Tick;
 use crate::state::State;

@@ -4,97 +4,115 @@
 //! the caller's buffer and checks it there. Kept apart, each loop is short enough that the processor has
 //! many misses in flight.
 
+use std::ops::Range;
+
 use super::{View, prefetching};
 use crate::disk::history::Of;
-use crate::machine::{prefetch, read_ahead};
-use crate::state::Place;
-use crate::{Epoch, Handle, NodeId, ReadError};
+use crate::machine::Cell;
+use crate::{Epoch, Handle, ReadError};
 
+/// How many rows are found at a time. Copying rows pushes the tables that find them out of the cache,
+/// and this many share the cost of fetching those again.
+const STRETCH: usize = 8192;
 /// How many rows are on their way from memory while one is copied.
 const ROWS_AHEAD: usize = 16;
 /// How many rows are asked for, and then copied, at a time.
 const ROWS_TOGETHER: usize = 2;
 
-impl View {
-    /// Appends each node's id, as 8 little-endian bytes, and its row. This is the quickest way to read rows.
-    pub fn append_rows(&self, nodes: &[Handle], out: &mut Vec<u8>) -> Result<(), ReadError> {
-        let cells = self.state.base.cells;
-        self.places(
-            nodes,
-            #[inline(always)]
-            |place| {
-                let end = out.len() + cells.content_bytes;
-                place.append(out)?;
-                out.truncate(end);
-                Ok(())
-            },
-        )
+/// The rows of some nodes, to be read in order, as few at a time as suits the reader.
+pub struct Rows<'a> {
+    view: &'a View,
+    nodes: &'a [Handle],
+    /// The cells of the nodes from `first` on, as far as they have been found.
+    cells: Vec<Cell<'a>>,
+    first: usize,
+    /// The first node that has not been read.
+    next: usize,
+}
+
+impl Rows<'_> {
+    /// Appends the next `count` nodes, or all that are left: each one's id, as 8 little-endian bytes,
+    /// and its row. A node that is unknown may be reported before its turn.
+    pub fn append(&mut self, count: usize, out: &mut Vec<u8>) -> Result<(), ReadError> {
+        let end = self.next + count.min(self.nodes.len() - self.next);
+        while self.next < end {
+            if self.next == self.first + self.cells.len() {
+                self.find_more()?;
+            }
+            let cells = self.next - self.first..self.cells.len().min(end - self.first);
+            self.next += cells.len();
+            self.copy(cells, out)?;
+        }
+        Ok(())
     }
 
-    /// Calls `each` with every node's place in `nodes`, its id and its row, in order.
-    ///
-    /// The row is a copy that has been checked, so `each` may put it where others can already see it.
-    pub fn rows(
-        &self,
-        nodes: &[Handle],
-        mut each: impl FnMut(usize, NodeId, &[u8]),
-    ) -> Result<(), ReadError> {
-        let (row_bytes, mut cell, mut at) = (self.state.base.schema.row_bytes(), Vec::new(), 0);
-        self.places(
-            nodes,
-            #[inline(always)]
-            |place| {
-                cell.clear();
-                place.append(&mut cell)?;
-                let (id, rest) = cell.split_first_chunk().expect("a cell starts with an id");
-                each(at, NodeId(i64::from_le_bytes(*id)), &rest[..row_bytes]);
-                at += 1;
-                Ok(())
-            },
-        )
-    }
-
-    /// Gives `read` the place of each node's row, once it has had time to arrive in the cache.
-    #[inline(always)]
-    fn places(
-        &self,
-        nodes: &[Handle],
-        mut read: impl FnMut(Place) -> Result<(), ReadError>,
-    ) -> Result<(), ReadError> {
-        let (cells, mut places) = (self.state.base.cells, Vec::with_capacity(nodes.len()));
-        self.with_slots(nodes, |slots| self.find_places(slots, &mut places))?;
-        let addresses: Vec<_> = places.iter().map(|place| place.address()).collect();
-        let ask = |&address: &*const u8| {
-            read_ahead(address, cells.bytes);
-            cells.each_line(|offset| prefetch(address.wrapping_add(offset)));
-        };
-        let mut pages = addresses.chunks(ROWS_AHEAD).skip(1);
-        let mut later = addresses.chunks(ROWS_TOGETHER);
-        later.by_ref().take(ROWS_AHEAD / ROWS_TOGETHER).flatten().for_each(ask);
-        for places in places.chunks(ROWS_AHEAD) {
-            // One line of each, so that their misses in the TLB are served side by side.
-            pages.next().unwrap_or_default().iter().for_each(|&address| prefetch(address));
-            for places in places.chunks(ROWS_TOGETHER) {
-                later.next().unwrap_or_default().iter().for_each(ask);
-                for &place in places {
-                    read(place)?;
-                }
+    fn find_more(&mut self) -> Result<(), ReadError> {
+        let Self { view, nodes, cells, first, next } = self;
+        *first = *next;
+        cells.clear();
+        let stretch = &nodes[*first..nodes.len().min(*first + STRETCH)];
+        match view.with_slots(stretch, |slots| view.find_cells(slots, cells)) {
+            Ok(()) => cells.iter().take(ROWS_AHEAD).for_each(|cell| cell.prefetch()),
+            Err(error) => {
+                cells.clear();
+                return Err(error.after(*first));
             }
         }
         Ok(())
     }
 
+    fn copy(&self, cells: Range<usize>, out: &mut Vec<u8>) -> Result<(), ReadError> {
+        let content_bytes = self.view.state.base.cells.content_bytes;
+        for at in cells {
+            let later = self.cells.get(at + ROWS_AHEAD..).unwrap_or_default().iter();
+            if at.is_multiple_of(ROWS_AHEAD) {
+                // One line of each, so that their misses in the TLB are served side by side.
+                later.clone().take(ROWS_AHEAD).for_each(|cell| cell.prefetch_start());
+            }
+            if at.is_multiple_of(ROWS_TOGETHER) {
+                later.take(ROWS_TOGETHER).for_each(|cell| cell.prefetch());
+            }
+            let end = out.len() + content_bytes;
+            if !self.cells[at].append(out) {
+                return Err(self.view.damage_of(self.nodes[self.first + at]));
+            }
+            out.truncate(end);
+        }
+        Ok(())
+    }
+}
+
+impl View {
+    /// The rows of these nodes. None is read yet.
+    pub fn rows<'a>(&'a self, nodes: &'a [Handle]) -> Rows<'a> {
+        Rows { view: self, nodes, cells: Vec::new(), first: 0, next: 0 }
+    }
+
+    /// Appends all of [`View::rows`] at once.
+    pub fn append_rows(&self, nodes: &[Handle], out: &mut Vec<u8>) -> Result<(), ReadError> {
+        self.rows(nodes).append(nodes.len(), out)
+    }
+
+    /// Finds the file of a row that failed its check.
+    #[cold]
+    fn damage_of(&self, node: Handle) -> ReadError {
+        let state = &*self.state;
+        let blame = |slots: &[u32]| {
+            Err(state.place_of(slots[0], state.version_at(slots[0], self.tick)?).damage().into())
+        };
+        self.with_slots(&[node], blame).expect_err("it always blames something")
+    }
+
     /// Whether a row was ever written is as good as random, so those that were are set aside without a
     /// branch, and only they are looked up.
     #[inline(never)]
-    fn find_places<'a>(
-        &'a self,
-        slots: &[u32],
-        places: &mut Vec<Place<'a>>,
-    ) -> Result<(), ReadError> {
+    fn find_cells<'a>(&'a self, slots: &[u32], cells: &mut Vec<Cell<'a>>) -> Result<(), ReadError> {
         let (state, base) = (&*self.state, &*self.state.base);
         let (rows, looks_back) = (&state.delta.rows, self.tick < base.tick);
-        places.extend(slots.iter().map(|&slot| state.place_of(slot, 0)));
+        cells.extend(slots.iter().map(|&slot| {
+            rows.prefetch_was_written(slot);
+            state.place_of(slot, 0).cell()
+        }));
         let mut written = Vec::with_capacity(slots.len());
         for (first, slots) in
             (0..).step_by(u64::BITS as usize).zip(slots.chunks(u64::BITS as usize))
@@ -123,7 +141,8 @@ impl View {
         };
         prefetching(&written, far, near, |group| {
             for &at in group {
-                places[at] = state.place_of(slots[at], state.version_at(slots[at], self.tick)?);
+                let version = state.version_at(slots[at], self.tick)?;
+                cells[at] = state.place_of(slots[at], version).cell();
             }
             Ok(())
         })

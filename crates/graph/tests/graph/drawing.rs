@@ -123,6 +123,22 @@ fn only_a_partitions_own_nodes_are_known_to_it() {
     assert_eq!(found, [None; 4]);
 }
 
+#[test]
+fn many_rows_are_the_same_however_many_are_read_at_a_time() {
+    let pair = Pair::new(schema(3, Repeats::Keep), &[1; 7], 3);
+    let view = pair.replica.view(Epoch::IMPORT).unwrap();
+    let mut nodes: Vec<_> = pair.model.handles.iter().copied().cycle().take(20_000).collect();
+    let mut singly = Vec::new();
+    nodes.iter().for_each(|&node| view.append_rows(&[node], &mut singly).unwrap());
+    for count in [1, 17, 8_192, 9_000] {
+        let (mut rows, mut read) = (view.rows(&nodes), Vec::new());
+        nodes.chunks(count).for_each(|_| rows.append(count, &mut read).unwrap());
+        assert!(read == singly, "{count} at a time");
+    }
+    nodes[19_000] = Handle(u64::MAX);
+    assert_eq!(view.append_rows(&nodes, &mut vec![]), Err(ReadError::Unknown(19_000)));
+}
+
 proptest! {
     #[test]
     fn positions_are_distinct_and_in_range(seed: u64, id in 0..i64::MAX, degree in 0..400_u64, fanout in 0..200_u32) {

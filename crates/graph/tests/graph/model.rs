@@ -184,31 +184,27 @@ impl Model {
             present.iter().copied().map(Some).chain(absent.iter().map(|_| None)).collect();
         assert_eq!(located, expected);
 
-        let (mut named, mut rows) = (Vec::new(), 0);
+        let mut named = Vec::new();
         view.ids(&present, &mut named)?;
         assert_eq!(named, ids[..present.len()]);
-        view.rows(&present, |at, id, row| {
-            assert_eq!(
-                (at, id, Some(row)),
-                (rows, ids[at], self.row(present[at], epoch)),
-                "epoch {epoch}"
-            );
-            rows += 1;
-        })?;
-        assert_eq!(rows, present.len());
         let (mut packed, mut expected) = (vec![42], vec![42]);
-        view.append_rows(&present, &mut packed)?;
+        let mut rows = view.rows(&present);
+        for count in [0, 1, 3, usize::MAX] {
+            rows.append(count, &mut packed)?;
+        }
         for (&node, id) in present.iter().zip(&ids) {
             expected.extend(id.0.to_le_bytes());
             expected.extend_from_slice(self.row(node, epoch).unwrap());
         }
-        assert!(packed == expected);
+        assert!(packed == expected, "epoch {epoch}");
 
         self.check_lists(view, &present)?;
         for &node in absent.iter().take(2) {
             let nodes = [&present[..], &[node]].concat();
             let drawn = view.draw(&nodes, 0, Fanout(1), usize::MAX, &mut vec![], &mut vec![]);
-            for result in [drawn, view.rows(&nodes, |_, _, _| ()), view.ids(&nodes, &mut vec![])] {
+            for result in
+                [drawn, view.append_rows(&nodes, &mut vec![]), view.ids(&nodes, &mut vec![])]
+            {
                 match result.unwrap_err() {
                     ReadError::Unknown(at) => assert_eq!(at, present.len()),
                     error => return Err(error),

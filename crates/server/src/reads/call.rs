@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId, ReadError, Schema, View};
+use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId, ReadError, Rows, Schema, View};
 use shoal_memory::{Destination, Matrix, fetch_ahead};
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::handles;
@@ -29,6 +29,9 @@ const MAX_UNKNOWN: usize = 1 << 16;
 /// A client that has missed more changes to a partition than this starts its cache afresh.
 const MAX_CHANGES: usize = 1 << 18;
 
+/// Rows that go into a client's array are checked so many at a time, in the first-level cache.
+const STAGED_ROWS: usize = 16;
+
 /// A connection's working memory, so that a call allocates nothing.
 #[derive(Default)]
 pub struct Scratch {
@@ -47,11 +50,14 @@ struct Answer {
     counts: Vec<u32>,
     handles: Vec<Handle>,
     changes: Vec<(Handle, Epoch)>,
+    staged: Vec<u8>,
 }
 
 /// What one chunk is about.
-struct Chunk<'a> {
+struct Chunk<'a, 'p> {
     nodes: &'a [Handle],
+    /// Those of the whole piece, of which these nodes' come next.
+    rows: &'a mut Rows<'p>,
     /// For [`Work::RowsInPlace`].
     places: &'a [u32],
     matrix: &'a Matrix<'a>,
@@ -153,8 +159,10 @@ impl<'a> Call<'a> {
             });
         }
         let mut places = places.chunks(work.chunk_nodes(row_bytes));
+        let mut rows = view.rows(nodes);
         for chunk in nodes.chunks(work.chunk_nodes(row_bytes)) {
-            let chunk = Chunk { nodes: chunk, places: places.next().unwrap_or_default(), matrix };
+            let places = places.next().unwrap_or_default();
+            let chunk = Chunk { nodes: chunk, rows: &mut rows, places, matrix };
             // Flushing before a chunk, not after, lets the last one travel with the report.
             if out.len() >= FLUSH_BYTES {
                 flush(out, stream)?;
@@ -213,10 +221,10 @@ impl Answer {
         &mut self,
         view: &View,
         work: Work,
-        Chunk { nodes, places, matrix }: Chunk,
+        Chunk { nodes, rows, places, matrix }: Chunk,
         out: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        let Self { ids, located, counts, handles, .. } = self;
+        let Self { ids, located, counts, handles, staged, .. } = self;
         ids.clear();
         handles.clear();
         match work {
@@ -237,13 +245,19 @@ impl Answer {
                 view.ids(nodes, ids)?;
                 out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
             }
-            Work::Rows => view.append_rows(nodes, out)?,
+            Work::Rows => rows.append(nodes.len(), out)?,
             Work::RowsInPlace => {
-                view.rows(nodes, |at, id, row| {
-                    out.extend_from_slice(&id.0.to_le_bytes());
-                    fetch_ahead(places, at);
-                    matrix.put(places[at] as usize, row);
-                })?;
+                for places in places.chunks(STAGED_ROWS) {
+                    fetch_ahead(places, 0);
+                    staged.clear();
+                    rows.append(places.len(), staged)?;
+                    let records = staged.chunks_exact(staged.len() / places.len());
+                    for (&place, record) in places.iter().zip(records) {
+                        let (id, row) = record.split_at(size_of::<NodeId>());
+                        out.extend_from_slice(id);
+                        matrix.put(place as usize, row);
+                    }
+                }
                 matrix.publish();
             }
             Work::Scan { limit, .. } | Work::Lists { limit, .. }

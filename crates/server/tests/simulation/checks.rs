@@ -144,7 +144,8 @@ impl World {
         for (&id, expected) in nodes.iter().filter(|(id, _)| owners.of(handle(**id)) == partition) {
             let mut node = Node::default();
             view.list(handle(id), 0, usize::MAX, &mut node.list)?;
-            view.rows(&[handle(id)], |_, _, row| node.row = row.to_vec())?;
+            view.append_rows(&[handle(id)], &mut node.row)?;
+            node.row.drain(..size_of::<i64>());
             assert_eq!(&node, expected, "node {id} at epoch {}", view.epoch());
         }
         let named = model.sent.values().flat_map(|write| &write.ids);
