@@ -14,7 +14,7 @@ use crate::access::Token;
 /// The first bytes from a reader, by which a server tells it from an HTTP client.
 pub const MAGIC: [u8; 7] = *b"SHOALRD";
 /// The byte after [`MAGIC`]. It changes whenever a head or a body does.
-pub const VERSION: u8 = 5;
+pub const VERSION: u8 = 6;
 
 const PREFIX_BYTES: usize = 8;
 const MAX_HEAD_BYTES: usize = 4 << 20;

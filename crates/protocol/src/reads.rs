@@ -22,7 +22,9 @@ pub const MAX_REQUEST_BYTES: usize = 16 * MAX_BATCH_NODES;
 /// The longest body of a reply: a batch's edges, all of them to written nodes.
 pub const MAX_REPLY_BYTES: usize = 13 * MAX_BATCH_EDGES;
 
-const CHUNK_BYTES: usize = 256 << 10;
+/// Rows are copied four times on their way, and a chunk this small stays in the cache for each. It is
+/// also just under the 64 KiB that the kernel sends in one piece.
+const CHUNK_BYTES: usize = 56 << 10;
 const CHUNK_NODES: usize = 4096;
 
 /// What a client sends.

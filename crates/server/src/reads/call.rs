@@ -16,8 +16,9 @@ use crate::monitoring::METERS;
 
 /// A replica that is further behind than this says so, and the client tries another.
 const EPOCH_WAIT: Duration = Duration::from_millis(250);
-/// Chunks are gathered until there is this much to write.
-const FLUSH_BYTES: usize = 128 << 10;
+/// Chunks are gathered until there is this much to write: any one chunk of rows, or many of their ids.
+const FLUSH_BYTES: usize = 28 << 10;
+const FLUSH_IN_PLACE_BYTES: usize = 128 << 10;
 /// With so many calls under way, no new batch is started here. With twice as many, none goes on.
 /// Refusing a batch's first call wastes nothing, and refusing a later one wastes the rest.
 const MAX_CALLS: u32 = 1024;
@@ -159,12 +160,14 @@ impl<'a> Call<'a> {
             });
         }
         let mut places = places.chunks(work.chunk_nodes(row_bytes));
+        let flush_bytes =
+            if work == Work::RowsInPlace { FLUSH_IN_PLACE_BYTES } else { FLUSH_BYTES };
         let mut rows = view.rows(nodes);
         for chunk in nodes.chunks(work.chunk_nodes(row_bytes)) {
             let places = places.next().unwrap_or_default();
             let chunk = Chunk { nodes: chunk, rows: &mut rows, places, matrix };
             // Flushing before a chunk, not after, lets the last one travel with the report.
-            if out.len() >= FLUSH_BYTES {
+            if out.len() >= flush_bytes {
                 flush(out, stream)?;
             }
             if self.began.elapsed() > patience {

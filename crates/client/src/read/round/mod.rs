@@ -32,7 +32,7 @@ const SETTLE_AFTER: Duration = Duration::from_millis(600);
 /// How often a round that is stuck asks some other server whether the map has changed.
 const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
 /// A link is read this many times in a row, while its inbox is in the core's cache.
-const READS_A_TURN: usize = 16;
+const READS_A_TURN: usize = 64;
 
 /// An answer this long says something of its server's pace.
 const LARGE_ANSWER_BYTES: usize = 256 << 10;
