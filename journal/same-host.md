@@ -40,6 +40,24 @@ a second process's first pass over it took 32 to 54 ms on small pages and 0.7 ms
 `MADV_COLLAPSE` gives them to a memfd without any system setting. The first try failed with `EINVAL`, and
 looked like a refusal; it was only that the mapping did not start on a 2 MiB boundary.
 
+### The first batches
+
+On a fresh cluster 30 reads once failed in a warm-up, saying that no majority had answered, and that every server was well. The time had gone by in
+the trainers. We guessed at memory that the virtual machine had never used, which cost 4 to 8 s a gigabyte at times. But the larger cause was ours: we
+asked for each huge page with a call of its own, and every such call waits for all cores, and for the calls of other processes. Now one call
+collapses the whole array. In a probe on 16 busy cores, 32 processes that each made 106 MB took 12.8 to 13.6 s before, and 0.2 s after.
+
+The median wait of the first 32 batches of 16 trainers, in seconds, in alternating runs on a machine whose host was busy:
+
+| | a call for each page | one call |
+| --- | --- | --- |
+| same host | 3.9, 2.5, 2.9 | 1.8, 2.0, 1.5 |
+| sockets, where the cache is collapsed | 2.1, 3.0, 1.6 | 0.8, 1.3, 0.8 |
+
+The last figures also had the cache get its memory only after the first batch. Alone, on a quieter machine, that made 0.38, 0.52, 0.19, 0.20 and 0.21 s of
+1.29, 0.38, 0.24, 0.32 and 0.38. The two overlap, and it needed three more flags, so it was not kept. A read that runs out of time with no server at fault now says so, and
+how long it waited for servers.
+
 ## Streaming stores
 
 Copying random 256-byte rows into a large matrix, in ns a row, on an 8-core virtual machine:

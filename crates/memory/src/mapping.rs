@@ -65,18 +65,14 @@ impl Mapping {
     /// Asks for shared memory to be moved to huge pages, which it does not get by default. Every
     /// process that maps it gains. Where the system declines, the memory is slower and as good.
     pub fn collapse(&self) {
-        for at in (0..self.len).step_by(HUGE_PAGE_BYTES) {
-            // SAFETY: the page is within the mapping, and neither call changes its contents. A
-            // range must have one page before it can be collapsed.
-            unsafe {
-                let page = self.start.add(at).cast();
-                libc::madvise(page, 1, libc::MADV_POPULATE_READ);
-                if libc::madvise(page, HUGE_PAGE_BYTES, MADV_COLLAPSE) != 0
-                    && io::Error::last_os_error().raw_os_error() == Some(libc::EINVAL)
-                {
-                    return;
-                }
+        // SAFETY: the pages are within the mapping, and neither call changes their contents.
+        unsafe {
+            // A range must have one page before it can be collapsed.
+            for at in (0..self.len).step_by(HUGE_PAGE_BYTES) {
+                libc::madvise(self.start.add(at).cast(), 1, libc::MADV_POPULATE_READ);
             }
+            // All at once, since each call waits for every core, and for every other process's call.
+            libc::madvise(self.start.cast(), self.len, MADV_COLLAPSE);
         }
     }
 
