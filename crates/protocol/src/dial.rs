@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use hyper_util::client::legacy::connect::HttpConnector;
 use rustls::client::Resumption;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -19,6 +20,13 @@ use crate::Error;
 use crate::access::{READS_PROTOCOL, SERVER_NAME, Token, ciphers};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Either end gives up a gRPC connection whose bytes the other's kernel has not taken for this long.
+///
+/// TCP doubles its pause after each loss. A connection that sat out a cut would stay silent for as
+/// long again after the cut had ended, where a new one works at once.
+pub const UNDELIVERED: Duration = Duration::from_secs(2);
 
 /// Makes connections to servers. The default has no TLS and no token.
 #[derive(Clone, Debug, Default)]
@@ -97,17 +105,25 @@ impl Dialer {
             Some(own) => Endpoint::from_shared(format!("https://{address}"))
                 .and_then(|endpoint| endpoint.tls_config(own.grpc.clone())),
         };
-        // Pings find a connection that was cut silently, which TCP would retry for minutes.
+        // Pings find a connection that was cut while it only waited for answers.
         let connection = endpoint
             .map_err(not_an_address)?
-            .connect_timeout(Duration::from_secs(1))
             .http2_keep_alive_interval(Duration::from_secs(1))
             .keep_alive_timeout(Duration::from_secs(5))
             .initial_stream_window_size(8 << 20)
             .initial_connection_window_size(32 << 20)
-            .connect_lazy();
+            .connect_with_connector_lazy(connector());
         Ok(Channel { connection, bearer: self.token().map(bearer) })
     }
+}
+
+fn connector() -> HttpConnector {
+    let mut connector = HttpConnector::new();
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    connector.set_tcp_user_timeout(Some(UNDELIVERED));
+    connector
 }
 
 fn bearer(token: &Token) -> HeaderValue {
@@ -141,5 +157,25 @@ impl Service<Request<Body>> for Channel {
             request.headers_mut().insert(AUTHORIZATION, bearer.clone());
         }
         self.connection.call(request)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    /// Without root no packet can be dropped, but to TCP a peer that takes no more bytes is as bad.
+    #[tokio::test]
+    async fn a_connection_that_delivers_nothing_is_given_up()
+    -> Result<(), Box<dyn std::error::Error>> {
+        let deaf = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let uri = format!("http://{}", deaf.local_addr()?).parse()?;
+        let mut stream = connector().call(uri).await?.into_inner();
+        let flood = vec![0; 64 << 20];
+        let ended = tokio::time::timeout(Duration::from_secs(60), stream.write_all(&flood)).await?;
+        assert_eq!(ended.map_err(|error| error.kind()), Err(std::io::ErrorKind::TimedOut));
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@ mod map;
 pub mod reads;
 pub mod status;
 
-pub use dial::{Channel, Dialer};
+pub use dial::{Channel, Dialer, UNDELIVERED};
 pub use error::Error;
 pub use map::{ClusterMap, ServerId, majority};
 

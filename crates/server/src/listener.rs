@@ -9,6 +9,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::net::sockopt::set_tcp_user_timeout;
+use shoal_protocol::UNDELIVERED;
 use shoal_protocol::access::READS_PROTOCOL;
 use shoal_protocol::frames::MAGIC;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
@@ -117,12 +119,21 @@ async fn sort(
                 keys.tls().ok_or_else(|| io::Error::other("TLS, but this server has no keys"))?;
             let stream = TlsAcceptor::from(tls).accept(stream).await?;
             if stream.get_ref().1.alpn_protocol() != Some(READS_PROTOCOL) {
+                limit_silence(stream.get_ref().0)?;
                 return Ok(Some(Caller::new(stream, true, probation)));
             }
             let (stream, session) = stream.into_inner();
             reads()?.serve_encrypted(session, stream.into_std()?);
         }
-        _ => return Ok(Some(Caller::new(stream, false, probation))),
+        _ => {
+            limit_silence(&stream)?;
+            return Ok(Some(Caller::new(stream, false, probation)));
+        }
     }
     Ok(None)
+}
+
+/// Not for readers, who may leave a long answer unread while they work on another.
+fn limit_silence(stream: &TcpStream) -> io::Result<()> {
+    Ok(set_tcp_user_timeout(stream, UNDELIVERED.as_millis() as u32)?)
 }
