@@ -11,13 +11,14 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::graph_client::GraphClient;
-use shoal_protocol::{Channel, ClusterMap, Dialer, Error, GRAPH_HEADER, ServerId};
+use shoal_protocol::{Channel, Dialer, Error, GRAPH_HEADER, ServerId};
 use tokio::runtime::Runtime;
 use tonic::{Request, Response, Status};
 
 use crate::Client;
 use crate::options::Deadline;
-use crate::process::{Process, lock};
+use crate::process::lock;
+use crate::route::Route;
 
 /// The most servers that hold one call at a time.
 const MAX_COPIES: usize = 5;
@@ -93,12 +94,12 @@ impl Client {
         reply.map(|(_, reply)| reply.into_inner()).map_err(|failed| failed.error)
     }
 
-    /// Gives the reply, and who sent it. Servers are asked at random, after the `first` if there is one.
+    /// Gives the reply, and who sent it. A write in the convoy names its `gateway`.
     pub(crate) fn call<Q: Clone, R>(
         &self,
         deadline: Deadline,
         Hedging(hedge_delay): Hedging,
-        first: Option<ServerId>,
+        gateway: Option<ServerId>,
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<(ServerId, Response<R>), Failed> {
@@ -106,7 +107,7 @@ impl Client {
         let not_sent = |error| Failed { error, in_doubt: false };
         let runtime = process.control.runtime().map_err(not_sent)?;
         let map = self.cluster.map.load_full();
-        let mut servers = in_order_of_asking(&process, &map, first).into_iter().cycle();
+        let mut route = Route::new(&process, &map, gateway);
         let send_to = async |server: ServerId| {
             let mut request = Request::new(request.clone());
             request.set_timeout(deadline.left() - deadline.left() / REPLY_SHARE);
@@ -124,14 +125,13 @@ impl Client {
             while !deadline.passed() {
                 deadline.check_interrupted().map_err(not_sent)?;
                 let now = Instant::now();
-                if now >= next_copy {
+                if route.is_left_behind() || now >= next_copy {
                     holders.iter().for_each(|&slow| lock(&process.health).strike(slow, now));
                     // A copy sent with no time to be answered could only add doubt.
                     let useful = !failures.any() || deadline.left() > deadline.timeout / 4;
-                    let mut others = servers.by_ref().take(map.servers.len());
-                    if let Some(server) = others.find(|server| !holders.contains(server))
-                        && holders.len() < MAX_COPIES
+                    if holders.len() < MAX_COPIES
                         && useful
+                        && let Some(server) = route.next(&holders, now)
                     {
                         holders.push(server);
                         copies.push(send_to(server));
@@ -161,19 +161,6 @@ impl Client {
             Err(failures.conclude(!holders.is_empty(), deadline))
         })
     }
-}
-
-/// As preferred or at random, with those that failed lately last.
-fn in_order_of_asking(
-    process: &Process,
-    map: &ClusterMap,
-    preferred: Option<ServerId>,
-) -> Vec<ServerId> {
-    let mut servers = map.servers.keys().copied().collect::<Vec<_>>();
-    fastrand::shuffle(&mut servers);
-    let (health, now) = (lock(&process.health), Instant::now());
-    servers.sort_by_key(|&server| (health.avoids(server, now), Some(server) != preferred));
-    servers
 }
 
 /// What the copies of a call have come to so far.

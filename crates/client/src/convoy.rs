@@ -2,10 +2,15 @@
 //!
 //! Small writes that meet at one gateway share their calls to every other server, and its sync. So all
 //! writers use the one that acknowledgements name. It is only a hint: any server takes any write.
+//!
+//! When that gateway falls silent the writes leave it together, for one stand-in that every process
+//! agrees on. Scattered, each would call every server by itself, just as the catalog holds an election.
 
 use std::time::{Duration, Instant};
 
-use shoal_protocol::ServerId;
+use foldhash::HashMap;
+use shoal_graph::draw::mix;
+use shoal_protocol::{ClusterMap, ServerId};
 
 /// A larger write costs more in bytes than in calls, and those are better spread.
 const SMALL_BYTES: usize = 256 << 10;
@@ -15,6 +20,13 @@ const DETOUR: Duration = Duration::from_secs(10);
 const OVERDUE_FACTOR: u32 = 3;
 /// Or after this long, whatever is usual.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
+/// A gateway that has acknowledged a write within this time is at work, however late another is.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
+
+/// Stand-ins are taken in this order. It is not that of the ids, since neighbors often fail together.
+pub fn rank(server: ServerId) -> u64 {
+    mix(!u64::from(server.0))
+}
 
 /// What a process has learnt from its writes.
 #[derive(Default)]
@@ -22,6 +34,11 @@ pub struct Convoy {
     gateway: Option<ServerId>,
     detour_until: Option<Instant>,
     usual_wait: Duration,
+    last_acknowledged: Option<Instant>,
+    /// The gateway is a stand-in that has acknowledged nothing yet.
+    is_untried: bool,
+    /// When each gateway was last left for its silence.
+    left: HashMap<ServerId, Instant>,
 }
 
 /// How one write went.
@@ -35,6 +52,13 @@ pub struct Trip {
 }
 
 impl Convoy {
+    /// Until an acknowledgement has named a gateway, writes keep together at the first stand-in.
+    pub fn begin(&mut self, map: &ClusterMap) {
+        if self.last_acknowledged.is_none() && self.gateway.is_none() {
+            self.gateway = map.servers.keys().copied().min_by_key(|&server| rank(server));
+        }
+    }
+
     /// Whom to ask first, unless this write may as well go anywhere.
     pub fn gateway(&self, bytes: usize) -> Option<ServerId> {
         self.gateway.filter(|_| bytes <= SMALL_BYTES)
@@ -45,10 +69,41 @@ impl Convoy {
         (self.usual_wait * OVERDUE_FACTOR).min(LONGEST_WAIT)
     }
 
+    /// A write is overdue at one server, and goes to a `stand_in`. If the first is the gateway, and has
+    /// fallen silent, all the others go too.
+    pub fn overdue(&mut self, at: ServerId, stand_in: ServerId, now: Instant) {
+        let is_silent = self.last_acknowledged.is_none_or(|then| then + SIGN_OF_LIFE <= now);
+        if self.gateway == Some(at) && is_silent {
+            (self.gateway, self.detour_until) = (Some(stand_in), Some(now + DETOUR));
+            self.left.insert(at, now);
+            self.is_untried = true;
+        }
+    }
+
+    /// Whether a server has been left for its silence `since` then.
+    pub fn has_left(&self, server: ServerId, since: Instant) -> bool {
+        self.left.get(&server).is_some_and(|&left| left >= since)
+    }
+
+    /// Whether a server was left too lately to be a stand-in.
+    pub fn shuns(&self, server: ServerId, now: Instant) -> bool {
+        self.left.get(&server).is_some_and(|&left| now < left + DETOUR)
+    }
+
     pub fn note(&mut self, Trip { planned, acknowledged_by, hint, wait }: Trip, now: Instant) {
+        self.last_acknowledged = Some(now);
         // A write that needed a stand-in has timed a fault, and not the usual wait.
         if planned.is_none_or(|planned| planned == acknowledged_by) {
             self.usual_wait = (self.usual_wait * 15 + wait) / 16;
+        }
+        // In an election every gateway is silent, and the stand-in may be the one that has failed.
+        if planned.is_some()
+            && std::mem::take(&mut self.is_untried)
+            && let Some(stand_in) = self.gateway.filter(|&it| it != acknowledged_by)
+        {
+            self.gateway = Some(acknowledged_by);
+            self.left.remove(&acknowledged_by);
+            self.left.insert(stand_in, now);
         }
         let was_stood_in_for =
             planned == self.gateway && planned.is_some_and(|it| it != acknowledged_by);
@@ -65,6 +120,12 @@ impl Convoy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Convoy {
+        pub fn through(gateway: ServerId) -> Self {
+            Self { gateway: Some(gateway), ..Self::default() }
+        }
+    }
 
     /// Notes a small write, and says where the next one goes.
     fn after(convoy: &mut Convoy, by: u32, hint: Option<u32>, now: Instant) -> Option<u32> {
@@ -91,6 +152,35 @@ mod tests {
         assert_eq!(after(&mut convoy, 3, Some(1), now), Some(3));
         assert_eq!(after(&mut convoy, 3, Some(1), now + DETOUR / 2), Some(3));
         assert_eq!(after(&mut convoy, 3, Some(1), now + DETOUR), Some(1));
+    }
+
+    #[test]
+    fn a_gateway_is_left_for_one_late_write_only_if_it_acknowledges_no_others() {
+        let (mut convoy, now) = (Convoy::default(), Instant::now());
+        after(&mut convoy, 1, Some(1), now);
+        convoy.overdue(ServerId(1), ServerId(2), now + SIGN_OF_LIFE / 2);
+        assert_eq!(convoy.gateway(100), Some(ServerId(1)));
+        convoy.overdue(ServerId(1), ServerId(2), now + SIGN_OF_LIFE);
+        assert_eq!(convoy.gateway(100), Some(ServerId(2)));
+    }
+
+    #[test]
+    fn a_gateway_that_answers_before_its_stand_in_gets_the_writes_back() {
+        let (mut convoy, now) = (Convoy::through(ServerId(1)), Instant::now());
+        convoy.overdue(ServerId(1), ServerId(2), now);
+        let (planned, hint) = (Some(ServerId(1)), Some(ServerId(4)));
+        convoy.note(Trip { planned, acknowledged_by: ServerId(1), hint, wait: DETOUR }, now);
+        assert_eq!(convoy.gateway(100), planned);
+        assert!(convoy.has_left(ServerId(2), now));
+    }
+
+    #[test]
+    fn the_first_writes_keep_together_until_they_have_a_hint() {
+        let servers = (0..64).map(|id| (ServerId(id), String::new())).collect();
+        let (mut convoy, map) = (Convoy::default(), ClusterMap { servers, ..Default::default() });
+        convoy.begin(&map);
+        let first = convoy.gateway(100).map(|server| server.0);
+        assert_eq!(first.and_then(|by| after(&mut convoy, by, Some(99), Instant::now())), Some(99));
     }
 
     #[test]

@@ -19,7 +19,7 @@
 //! | which replica is trusted to be quick, and what is refused under load | `health`, `admission` |
 //! | when the cache is used, and where a batch's arrays come from | `caching`, `buffer` |
 //! | fetching ahead | `loader` |
-//! | writes, and the server that they go through | `write`, `convoy`, `control` |
+//! | writes, and the server that they go through | `write`, `convoy`, `route`, `control` |
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
 //! | what is begun afresh after a `fork` | `process` |
 
@@ -36,6 +36,7 @@ mod loader;
 mod options;
 mod process;
 mod read;
+mod route;
 mod scan;
 mod snapshot;
 mod write;

@@ -101,7 +101,8 @@ impl Client {
         let (process, deadline, sent) =
             (self.cluster.process.get(), self.deadline(call), Instant::now());
         let (planned, overdue) = {
-            let convoy = lock(&process.convoy);
+            let mut convoy = lock(&process.convoy);
+            convoy.begin(&self.cluster.map.load());
             (convoy.gateway(bytes), convoy.overdue_after())
         };
         let hedging = Hedging::for_bytes(bytes).at_least(overdue.min(deadline.timeout / 2));
