@@ -42,7 +42,7 @@ audit's own corrupting of a record crashed. That was fixed, and the same record 
    It showed in none of 9 after it, with a longest small write of 2.5 s. One of the 9 had the same seed. So few runs do not prove the fix.
 5. **A loader outlasted its deadline. Fixed by `8ec264b`.** In a trap, one `next` with a timeout of 5 s raised `Unavailable`
    after 7.3 s. It was seen once, and not after the fix. The audit has no way to cause it at will.
-6. **With the leader cut from the servers alone, writes can wait 2.9 s. Open.** That is within the limit of 3 s, but
+6. **With the leader cut from the servers alone, writes could wait 2.9 s. [Changed since](write-cost.md#a-leader-that-is-cut-off), and not yet audited.** That is within the limit of 3 s, but
    [faults.md](../docs/faults.md) said one or two. It showed in 2 such cuts of 4 after `9c67cc0`. Two cuts before it took 1.2 and 1.5 s.
 
 ### Two stalls

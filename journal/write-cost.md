@@ -76,3 +76,30 @@ votes would not count. The heir therefore knocks at each voter first.
 With five servers under the load of S, the slowest write took 78, 105 and 183 ms when the leader got SIGTERM, and 915,
 952 and 1,022 ms when it was killed, in alternating runs. 1,000 simulated storms in which leaders keep handing over lost
 nothing. Without the knock, the test of a rolling restart fails.
+
+## A leader that is cut off
+
+With the leader cut off, a write once waited 6.3 s [at full size](../benchmarks/full-size), and 2.9 s in [the audit](audit.md). The limit is 3 s,
+and the election takes one. We took these for one problem, and they were two.
+
+**Writes scattered.** Each overdue write chose its second server at random, and new writes went on trying the silent one first. So for some seconds there
+were no rounds: every gateway called every server, over connections that it had yet to make, just as the catalog needed its cores. Now a silent gateway is left by all of a process's writes at
+once, for a stand-in that every process agrees on (`client/src/route.rs`). A process's first writes go there too. The price is that if this one server is
+cut off, every new writer's first write waits 0.7 s, and not one writer's in 64.
+
+The longest wait of any write, in seconds, at each cut. Servers had network namespaces on one machine, with 10,000 edges a second and four trainers. Each row is one run of each.
+
+| servers | at random | together |
+| --- | --- | --- |
+| 24 | 1.2, 1.0, 1.0, 1.1, 1.4 | 1.1, 1.1, 1.0, 1.3, 1.3 |
+| 64 | 3.0, 1.6, 1.7, **4.5**, 1.2 | 1.1, 1.1, 1.1, 1.2, 1.2 |
+| 48, two trainers, while the host took about half of the machine's time | the catalog never settled, even before a cut; writes waited over a minute | 3.0, 2.8, 2.8, 2.3, where 1 was usual |
+
+With 64 the leader lost its majority a second time in the worst cut, and the run made 38 batches/s against 89. On the starved machine the old client
+also waited up to 4.2 s with 24 servers, and never got going with 64. It was not run again on separate machines.
+
+**Connections outlived the cut before.** The audit's 2.9 s came back when we repeated its faults, in a cut that followed another. TCP doubles its pause after each loss, so
+seconds after a cut had healed, `ss` showed connections to that server that would not try again for 3 to 13 s. A write sent over one waits, though the server is well. Pings
+take six seconds to find that, and only while a call is waiting. Both ends now give up a connection whose bytes have not been taken for 2 s (`TCP_USER_TIMEOUT`), and none was then found in
+that state. With cuts of 4 s every 5.5 s, on three and five servers, the longest wait in ten cuts went from 1.8 and 2.1 s to 1.3 and 1.6. In the audit's seven it went from 2.9 to 1.4. Both changes were
+in those runs, so that this one cured the 2.9 s is an inference. The price is that a process which is frozen while much is being sent to it loses the connection. Every call is safe to repeat.
