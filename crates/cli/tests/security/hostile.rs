@@ -126,3 +126,13 @@ fn a_reader_that_was_let_in_cannot_drag_a_request_out() {
     stream.write_all(&[frames::greeting(None), lengths].concat()).unwrap();
     eventually("the server hangs up", || stream.write(&[0]).is_err());
 }
+
+/// To TCP that is like a cut, after which the connection would stay silent for seconds.
+#[test]
+fn a_caller_that_was_let_in_and_takes_no_answers_is_given_up() {
+    let service = Service::start(1);
+    let mut stream = TcpStream::connect(service.cluster.address()).unwrap();
+    stream.write_all(&b"GET /metrics HTTP/1.1\r\nhost: shoal\r\n\r\n".repeat(1000)).unwrap();
+    // Empty lines may come before a request.
+    eventually("the server hangs up", || stream.write(b"\r\n").is_err());
+}
