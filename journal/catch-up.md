@@ -38,6 +38,19 @@ replica at a time. They are chosen, not tuned: a copy takes a fifth of what a sm
 moves, and rebuilds a partition of 50 GB in eight minutes. Files are written in aligned pieces of 2 MiB,
 since Linux maps only such files in huge pages.
 
+**A copy yields to reads.** At full load a rebuild [cost 12.2% of the batches](../benchmarks/stragglers), half of that for the dead server. A copy's
+reading, writing and checking had the priority of writes. They now have that of compaction; only its calls do not. Four servers shared four cores
+that readers kept full, and one came back empty and copied 795 MB. Four runs of each, on a machine whose speed wandered:
+
+| | as writes | as compaction |
+| --- | --- | --- |
+| batches lost in the first 8 s, against the 8 s before | 19, 20, 23, 18% | **11, 0, 2, 14%** |
+| seconds to rebuild | **9.3, 9.4, 9.3, 9.4** | 29, 15, 15, 19 |
+
+The work is the same, and only spread out. So the price is that on servers with no idle time, a partition has two replicas for up to three times as long. A lower rate
+would have cost that on idle ones too. With over 16 readers a core, readers are as nice as upkeep or nicer, so the gain will be less. That was the case on the
+separate machines, which were not run again.
+
 **A hazard found by reading.** To count an upload's nodes, the import opened it as a replica, and opening
 deletes what looks like an unfinished compaction. An importer run again after the commit could have done
 that to a live replica. It now reads only the manifest.

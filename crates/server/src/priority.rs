@@ -7,7 +7,7 @@
 use std::num::NonZero;
 use std::sync::LazyLock;
 
-/// How much nicer than the async runtime compaction and scrubbing are.
+/// How much nicer than the async runtime compaction, scrubbing and copying are.
 pub(crate) const UPKEEP: i32 = 11;
 
 /// The same for a reader's thread, when so many others are connected.

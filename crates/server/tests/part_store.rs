@@ -25,6 +25,10 @@ impl Disk for Watched {
         Threads.execute(bytes_per_s, job).await;
     }
 
+    async fn execute_behind_reads(&self, job: Job) {
+        Threads.execute_behind_reads(job).await;
+    }
+
     async fn save(
         &self,
         path: &Path,

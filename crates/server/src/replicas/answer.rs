@@ -129,7 +129,7 @@ impl Replicas {
                 Err(error) => Err(format!("cannot read {}: {error}", path.display())),
             }
         };
-        self.ports.disk.run(job).await
+        self.ports.disk.behind_reads(job).await
     }
 
     async fn survey(&self, graph: GraphId) -> Surveyed {

@@ -123,7 +123,7 @@ impl Copier<'_> {
             let manifest = Manifest::read(&dir).ok()?;
             manifest.files.iter().all(|file| file.verify(&dir).is_ok()).then_some(manifest)
         };
-        let manifest = self.replicas.ports.disk.run(whole).await?;
+        let manifest = self.replicas.ports.disk.behind_reads(whole).await?;
         self.install(self.stage(manifest).await.ok()?).await.ok()
     }
 
@@ -153,7 +153,8 @@ impl Copier<'_> {
     async fn stage(&self, manifest: Manifest) -> Result<Arc<Staging>, String> {
         let home = self.slot.home.clone();
         let job = move || Staging::begin(home.copy(), manifest, home.newest().as_deref());
-        self.replicas.ports.disk.run(job).await.map(Arc::new).map_err(|error| error.to_string())
+        let staging = self.replicas.ports.disk.behind_reads(job).await;
+        staging.map(Arc::new).map_err(|error| error.to_string())
     }
 
     async fn transfer(&self, peer: ServerId, staging: &Arc<Staging>) -> Result<(), String> {
@@ -171,7 +172,7 @@ impl Copier<'_> {
                     return Err(format!("server {peer} sent too little of {}", file.name));
                 }
                 let (into, entry) = (staging.clone(), file.clone());
-                let written = disk.run(move || into.write(&entry, offset, &piece)).await;
+                let written = disk.behind_reads(move || into.write(&entry, offset, &piece)).await;
                 written.map_err(|error| format!("cannot write {}: {error}", file.name))?;
                 offset += bytes;
                 sleep_until(self.book(bytes)).await;
@@ -192,7 +193,8 @@ impl Copier<'_> {
         let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
         let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
         let job = move || staging.install(&dir).map(|()| dir);
-        let dir = self.replicas.ports.disk.run(job).await.map_err(|error| error.to_string())?;
+        let dir =
+            self.replicas.ports.disk.behind_reads(job).await.map_err(|error| error.to_string())?;
         self.open(dir).await.map_err(|error| error.to_string())
     }
 }

@@ -69,6 +69,10 @@ impl Disk for Threads {
         }
     }
 
+    async fn execute_behind_reads(&self, job: Job) {
+        self.execute(Some(u64::MAX), job).await;
+    }
+
     async fn save(&self, _: &Path, file: Arc<File>, offset: u64, bytes: Vec<u8>) -> io::Result<()> {
         spawn_blocking(move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()))
             .await?

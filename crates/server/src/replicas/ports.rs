@@ -84,6 +84,8 @@ pub type Job = Box<dyn FnOnce(&mut dyn FnMut(u64)) + Send>;
 pub trait Disk: Send + Sync {
     /// Runs a job to its end, at no more than `bytes_per_s` if that is given.
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job);
+    /// Runs a job to its end, with the cores that reads leave.
+    async fn execute_behind_reads(&self, job: Job);
     /// Writes to `file`, which is at `path`, and syncs it, so that it survives a loss of power.
     async fn save(
         &self,
@@ -103,18 +105,38 @@ impl dyn Disk {
         self.paced(None, |_| job()).await
     }
 
-    /// Runs a job that yields to reads.
+    /// Runs a job that yields to reads, and whose caller sets the pace.
+    pub(crate) async fn behind_reads<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (job, result) = with_result(|_| job());
+        self.execute_behind_reads(job).await;
+        result.await
+    }
+
+    /// Runs a job that yields to reads, if it has a rate.
     pub(crate) async fn paced<T: Send + 'static>(
         &self,
         bytes_per_s: Option<u64>,
         job: impl FnOnce(&mut dyn FnMut(u64)) -> T + Send + 'static,
     ) -> T {
-        let (done, result) = oneshot::channel();
-        self.execute(bytes_per_s, Box::new(move |pace| drop(done.send(job(pace))))).await;
+        let (job, result) = with_result(job);
+        self.execute(bytes_per_s, job).await;
+        result.await
+    }
+}
+
+fn with_result<T: Send + 'static>(
+    job: impl FnOnce(&mut dyn FnMut(u64)) -> T + Send + 'static,
+) -> (Job, impl Future<Output = T>) {
+    let (done, result) = oneshot::channel();
+    let result = async {
         match result.await {
             Ok(result) => result,
             // Only a runtime that is shutting down drops a job, and it will drop this task too.
             Err(_) => std::future::pending().await,
         }
-    }
+    };
+    (Box::new(move |pace| drop(done.send(job(pace)))), result)
 }

@@ -28,6 +28,7 @@ pub struct Drive {
     /// It was wiped or rolled back, and the catalog has seen no start since.
     pub forgot_unnoticed: bool,
     pub has_flipped_bits: bool,
+    pub jobs_behind_reads: usize,
 }
 
 impl Drive {
@@ -153,6 +154,11 @@ impl Disk for Process {
         self.wait_for_disk(if bytes_per_s.is_some() { 200 } else { 2 }).await;
         job(&mut |_| {});
         self.wait_for_disk(2).await;
+    }
+
+    async fn execute_behind_reads(&self, job: Job) {
+        self.world.machines[self.id].drive.lock().jobs_behind_reads += 1;
+        self.execute(None, job).await;
     }
 
     async fn save(

@@ -127,6 +127,20 @@ fn a_committed_part_is_kept_until_it_is_in_checkpoints() {
 }
 
 #[test]
+fn a_copy_yields_to_reads_at_both_ends() {
+    scenario(4, 1, async |world| {
+        let holders = world.replicas_of(ONLY);
+        let d = world.ids().find(|id| !holders.contains(id)).unwrap();
+        let (from, to) = (Some(ServerId(holders[0] as u32)), ServerId(d as u32));
+        world.decide(Command::BeginMove { partition: ONLY, from, to }).await.unwrap();
+        world.until("it has moved", || world.replicas_of(ONLY).contains(&d)).await;
+        let jobs = |&id: &usize| world.machines[id].drive.lock().jobs_behind_reads;
+        let pieces: usize = holders.iter().map(jobs).sum();
+        assert!(pieces > 0 && jobs(&d) > pieces, "{pieces} pieces, {} jobs", jobs(&d));
+    });
+}
+
+#[test]
 fn a_receipt_from_a_replica_that_has_moved_away_does_not_count() {
     scenario(4, 1, async |world| {
         let [a, b, c] = world.replicas_of(ONLY)[..] else { panic!("three replicas") };
