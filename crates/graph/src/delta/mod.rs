@@ -35,6 +35,8 @@ const SEEN_SHARDS: usize = 256;
 pub(crate) struct Delta {
     pub tails: Tails,
     pub rows: RowIndex,
+    /// How many of the base's versions were current at its epoch.
+    pub current_in_base: u32,
     /// The slots of the nodes created since the base.
     slots: papaya::HashMap<NodeId, u32, RandomState>,
     /// Their ids, in order of creation.
@@ -69,17 +71,26 @@ impl Appender {
     /// Starts an empty delta above `base`.
     pub fn new(base: &Base) -> Result<Self, Damage> {
         let tally = base.layout.tally;
-        let rows = RowIndex::new(tally.versions);
+        let (rows, mut current_in_base) = (RowIndex::new(tally.versions), 0);
         for index in 0..base.newest.capacity() {
             let Newest { slot, tick, version } = base.newest.get(index)?;
             if (1..=tally.versions).contains(&version) && slot < tally.nodes {
                 rows.restore(slot, Current { tick, version });
+                current_in_base += 1;
             }
         }
+        base.newest.release();
         let (tails, slots, ids) = Default::default();
         let shards = if base.schema.repeats == Repeats::Merge { SEEN_SHARDS } else { 0 };
         Ok(Self {
-            delta: Arc::new(Delta { tails, rows, slots, ids, first_slot: tally.nodes }),
+            delta: Arc::new(Delta {
+                tails,
+                rows,
+                current_in_base,
+                slots,
+                ids,
+                first_slot: tally.nodes,
+            }),
             tally,
             base: tally,
             used: TailsUsed::default(),

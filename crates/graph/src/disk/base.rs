@@ -70,6 +70,8 @@ pub(crate) struct Base {
     pub tick: Tick,
     /// The size of the files that a fold replaces, and so the cost of one.
     pub bytes: u64,
+    /// The size of those that reads of recent epochs touch, written rows aside.
+    pub hot_bytes: u64,
     pub imported: Arc<Imported>,
     /// By slot.
     pub nodes: Table<Node>,
@@ -97,6 +99,9 @@ impl Base {
         let map = |kind| folder.map(manifest.files_of(kind).next());
         let own =
             manifest.files.iter().filter(|file| Kind::of(&file.name).is_some_and(Self::is_made_of));
+        let hot =
+            [Kind::Rows, Kind::Directory, Kind::Nodes, Kind::Lists, Kind::ListsWide, Kind::Written];
+        let hot = hot.into_iter().flat_map(|kind| manifest.files_of(kind));
         Ok(Self {
             schema: manifest.schema,
             owners: manifest.schema.owners(),
@@ -105,6 +110,7 @@ impl Base {
             layout: manifest.layout.clone(),
             tick: manifest.layout.kept.tick(manifest.layout.epoch),
             bytes: own.map(|file| file.bytes).sum(),
+            hot_bytes: hot.map(|file| file.bytes).sum(),
             imported,
             nodes: Table::new(map(Kind::Nodes)?),
             lists: Lists::new(map(Kind::Lists)?, map(Kind::ListsWide)?),

@@ -13,6 +13,9 @@ use super::table::{Table, TableWriter};
 use crate::retention::Tick;
 use crate::{Damage, StoreError};
 
+/// A pass over the history keeps about this many marks in memory.
+const RELEASE_MARKS: u64 = 1 << 19;
+
 /// A change to a degree or a row.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -27,6 +30,15 @@ pub(crate) struct Mark {
 pub(crate) enum Of {
     Degree,
     Row,
+}
+
+impl Of {
+    fn choose<T>(self, [degree, row]: [T; 2]) -> T {
+        match self {
+            Self::Degree => degree,
+            Self::Row => row,
+        }
+    }
 }
 
 /// Where one node's marks are: those of its degree, then those of its row, each by ascending tick.
@@ -78,21 +90,29 @@ impl History {
         Ok(value)
     }
 
-    /// Appends all of a node's marks of one kind.
+    /// Appends all of a node's marks of one kind. It is for a pass over all the nodes, which would bring
+    /// the whole history into memory, so now and then it lets go of what lies behind.
     pub fn read(&self, slot: u32, of: Of, out: &mut Vec<Mark>) -> Result<(), Damage> {
-        self.range(slot, of)?.try_for_each(|index| self.marks.get(index).map(|mark| out.push(mark)))
+        let [degree, row] = self.ranges(slot)?;
+        if degree.start / RELEASE_MARKS != row.end / RELEASE_MARKS {
+            self.past.release();
+            self.marks.release();
+        }
+        self.marks.read(of.choose([degree, row]), out)
     }
 
     fn range(&self, slot: u32, of: Of) -> Result<Range<u64>, Damage> {
+        Ok(of.choose(self.ranges(slot)?))
+    }
+
+    #[inline(always)]
+    fn ranges(&self, slot: u32) -> Result<[Range<u64>; 2], Damage> {
         if u64::from(slot) >= self.past.capacity() {
-            return Ok(0..0);
+            return Ok([0..0, 0..0]);
         }
         let past = self.past.get(slot.into())?;
         let middle = past.start.saturating_add(past.degree_marks.into());
-        Ok(match of {
-            Of::Degree => past.start..middle,
-            Of::Row => middle..middle.saturating_add(past.row_marks.into()),
-        })
+        Ok([past.start..middle, middle..middle.saturating_add(past.row_marks.into())])
     }
 }
 
@@ -111,7 +131,8 @@ impl HistoryWriter {
     pub fn push(&mut self, degree: &[Mark], row: &[Mark]) -> Result<(), StoreError> {
         let (degree_marks, row_marks) = (degree.len() as u32, row.len() as u32);
         self.past.push(Past { start: self.marks.count(), degree_marks, row_marks })?;
-        degree.iter().chain(row).try_for_each(|&mark| self.marks.push(mark))
+        self.marks.extend(degree)?;
+        self.marks.extend(row)
     }
 
     pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<(), StoreError> {

@@ -51,6 +51,11 @@ impl RowFile {
         (self.file.mapping.len() / self.cells.bytes) as u32
     }
 
+    /// Lets what has been read so far leave memory.
+    pub fn release(&self) {
+        self.file.mapping.release();
+    }
+
     #[inline(always)]
     pub fn cell(&self, index: u32) -> Cell<'_> {
         let (index, bytes) = (index as usize, self.cells.bytes);

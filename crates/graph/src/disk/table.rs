@@ -4,6 +4,7 @@
 //! checking it costs eight instructions and no further miss.
 
 use std::marker::PhantomData;
+use std::ops::Range;
 use std::path::Path;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -36,6 +37,11 @@ impl<T: Record> Table<T> {
         (self.file.mapping.len() / LINE_BYTES) as u64 * T::PER_LINE
     }
 
+    /// Lets what has been read so far leave memory.
+    pub fn release(&self) {
+        self.file.mapping.release();
+    }
+
     #[inline(always)]
     pub fn prefetch(&self, index: u64) {
         self.file.mapping.prefetch(((index / T::PER_LINE) as usize).wrapping_mul(LINE_BYTES));
@@ -44,6 +50,21 @@ impl<T: Record> Table<T> {
     #[inline(always)]
     pub fn get(&self, index: u64) -> Result<T, Damage> {
         self.field(index, 0)
+    }
+
+    /// Appends a stretch of records, checking each line once.
+    #[inline]
+    pub fn read(&self, mut indices: Range<u64>, out: &mut Vec<T>) -> Result<(), Damage> {
+        while !indices.is_empty() {
+            let first = indices.start % T::PER_LINE;
+            let count = (indices.end - indices.start).min(T::PER_LINE - first);
+            let line: [u8; PAYLOAD_BYTES] = self.field(indices.start - first, 0)?;
+            let records = line[first as usize * size_of::<T>()..].chunks_exact(size_of::<T>());
+            let record = |bytes| T::read_from_bytes(bytes).expect("it has a record's size");
+            out.extend(records.take(count as usize).map(record));
+            indices.start += count;
+        }
+        Ok(())
     }
 
     /// One field of a record, by its offset.
@@ -86,6 +107,11 @@ impl<T: Record> TableWriter<T> {
         self.line.as_mut_bytes()[offset..][..size_of::<T>()].copy_from_slice(record.as_bytes());
         self.count += 1;
         if self.count.is_multiple_of(T::PER_LINE) { self.seal() } else { Ok(()) }
+    }
+
+    #[inline]
+    pub fn extend(&mut self, records: &[T]) -> Result<(), StoreError> {
+        records.iter().try_for_each(|&record| self.push(record))
     }
 
     pub fn finish(mut self, files: &mut Vec<FileEntry>) -> Result<(), StoreError> {

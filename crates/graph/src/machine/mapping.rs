@@ -49,6 +49,15 @@ impl Mapping {
         }
     }
 
+    /// Tells the kernel that the pages read so far will not be wanted soon, so that they are the first
+    /// that it takes back. They can still be read.
+    pub fn release(&self) {
+        // SAFETY: the range is this mapping, which is shared, so its bytes come back from the file.
+        unsafe {
+            libc::madvise(self.address(0).cast_mut().cast(), self.bytes, libc::MADV_DONTNEED)
+        };
+    }
+
     #[inline(always)]
     pub fn len(&self) -> usize {
         self.bytes

@@ -1,38 +1,19 @@
 //! When to compact, and what the two kinds of compaction share.
 //!
 //! A *checkpoint* appends what was applied since the last one to the folder, at a cost that follows what
-//! was written. A *fold* rewrites the lists with the delta in them, and forgets what has expired. It costs
-//! as much as the base is large, so it waits until the delta is a fixed share of that: each byte written
-//! then pays for a constant number of bytes rewritten. Imported rows are never rewritten at all.
+//! was written. A *fold* rewrites the lists with the delta in them, and forgets what has expired. `footprint`
+//! says when that is worth it.
 
 use std::collections::HashSet;
 use std::sync::{Arc, Weak};
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::Replica;
 use crate::disk::folder::FileSet;
-use crate::retention::TICK_LIMIT;
 use crate::state::State;
 use crate::{Epoch, Manifest, StoreError};
 
 /// A checkpoint is wanted once this much is in memory only.
 const UNSAVED_BYTES: u64 = 16 << 20;
-
-/// No fold is worth its fsyncs for less than this.
-const LEAST_FOLD_BYTES: u64 = 8 << 20;
-
-/// A fold is due when the delta is this many hundredths of the base. Each folder takes its own value in
-/// the range, so that replicas written to alike do not all fold at once.
-const FOLD_PERCENT: std::ops::Range<u64> = 35..55;
-
-/// Opening replays the delta, and this much of it takes a few seconds. Only a base over
-/// `LARGEST_AMPLIFICATION` times as large may have more, so that the cost of folds stays proportional.
-const REPLAY_BYTES: u64 = 512 << 20;
-const LARGEST_AMPLIFICATION: u64 = 16;
-
-/// Written rows wait for a fold on disk, not in memory, so they count for this many times less.
-const ROW_DISCOUNT: u64 = 4;
 
 /// `pace` is called about this often.
 const PACE_BYTES: u64 = 1 << 20;
@@ -114,17 +95,6 @@ impl Replica {
         });
         let swept = self.sweep(&compactor);
         compacted.and(swept)
-    }
-
-    fn is_fold_due(&self, state: &State) -> bool {
-        let (base, spread) = (&*state.base, FOLD_PERCENT.end - FOLD_PERCENT.start);
-        let percent =
-            FOLD_PERCENT.start + xxh3_64(self.folder.dir.as_os_str().as_encoded_bytes()) % spread;
-        let versions = u64::from(state.tally.versions - base.layout.tally.versions);
-        let written = state.delta_bytes + versions * base.cells.bytes as u64 / ROW_DISCOUNT;
-        let most = REPLAY_BYTES.max(base.bytes / LARGEST_AMPLIFICATION);
-        written >= (base.bytes / 100 * percent).clamp(LEAST_FOLD_BYTES, most)
-            || state.applied.0 - base.layout.epoch.0 > u64::from(TICK_LIMIT / 4)
     }
 
     pub(super) fn next_files(&self, compactor: &mut Compactor, epoch: Epoch) -> FileSet {

@@ -11,6 +11,7 @@ mod apply;
 mod checkpoint;
 mod compact;
 mod fold;
+mod footprint;
 mod versions;
 
 use std::fs::File;
@@ -21,10 +22,9 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 use self::compact::{Compactor, Leftovers};
+use self::footprint::Footprint;
 use crate::delta::Appender;
-use crate::delta::lists::Tails;
 use crate::delta::pile::Pile;
-use crate::delta::rows::RowIndex;
 use crate::disk::base::{Base, Imported};
 use crate::disk::changes::Changes;
 use crate::disk::folder::{Folder, Kind};
@@ -176,23 +176,11 @@ impl Replica {
     /// How much it holds.
     pub fn stats(&self) -> Stats {
         let (state, manifest) = (self.state.load(), self.manifest.load());
-        let (nodes, entries) = (u64::from(state.tally.nodes), state.tally.entries);
-        let read =
-            [Kind::Rows, Kind::Directory, Kind::Nodes, Kind::Lists, Kind::ListsWide, Kind::Written];
-        let files =
-            read.into_iter().flat_map(|kind| manifest.files_of(kind)).map(|file| file.bytes);
-        // At a fold, files that are under half current leave memory.
-        let of_base = u64::from(state.base.layout.tally.versions);
-        let versions =
-            u64::from(state.saved.last()) - of_base + of_base.min(2 * state.base.newest.capacity());
-        let written_rows = versions * state.base.cells.bytes as u64;
-        let delta = nodes * (Tails::NODE_BYTES + RowIndex::NODE_BYTES) + state.delta_bytes;
-        let unsaved = state.unsaved_bytes + state.fresh.len() as u64;
         Stats {
-            nodes,
-            entries,
+            nodes: state.tally.nodes.into(),
+            entries: state.tally.entries,
             edge_ends: state.tally.edge_ends(&self.schema),
-            memory_bytes: files.sum::<u64>() + written_rows + delta + unsaved,
+            memory_bytes: Footprint::of(&state).bytes() + state.unsaved_bytes,
             disk_bytes: manifest.bytes(),
         }
     }

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use super::compact::{Pacer, SMALL_FILE_BYTES};
 use crate::disk::folder::{FileSet, Kind};
-use crate::disk::rows::{RowWriter, Version};
-use crate::state::State;
+use crate::disk::rows::{RowFile, RowWriter, Version};
+use crate::state::{Place, State};
 use crate::{FileEntry, StoreError};
 
 /// A file also goes if it holds less than one in this many of the versions, which bounds their count.
@@ -45,7 +45,7 @@ impl Renumbering {
         let mut new = Self { numbers: vec![0; needs.len()], last: 0 };
         let all_bytes: u64 = state.saved.files.iter().map(|(entry, _)| entry.bytes).sum();
         let small = SMALL_FILE_BYTES.max(all_bytes / MOST_FILES);
-        let (mut first, mut moving): (_, Vec<(Need, Range<usize>)>) = (1, Vec::new());
+        let (mut first, mut moving): (_, Vec<(Need, &RowFile, Range<usize>)>) = (1, Vec::new());
         for (entry, file) in &state.saved.files {
             let versions = first..first + file.count() as usize;
             first = versions.end;
@@ -62,15 +62,22 @@ impl Renumbering {
                 files.push(entry.clone());
                 versions.clone().for_each(|version| new.add(version));
             }
-            moving.extend(leaving.iter().map(|&need| (need, versions.clone())));
+            moving.extend(leaving.iter().map(|&need| (need, &**file, versions.clone())));
         }
         for (need, set) in [Need::Past, Need::Current].into_iter().zip(sets) {
             let mut file = RowWriter::new(set.create(Kind::Versions));
-            let versions = moving.iter().filter(|it| it.0 == need).flat_map(|it| it.1.clone());
-            for version in versions.filter(|&version| needs[version] == need) {
-                file.push(|cell| state.place_of_written(version as Version).append(cell))?;
-                new.add(version);
-                pacer.add(state.base.cells.bytes);
+            for (_, source, versions) in moving.iter().filter(|it| it.0 == need) {
+                for version in versions.clone().filter(|&version| needs[version] == need) {
+                    file.push(|cell| {
+                        Place::File(source, (version - versions.start) as u32).append(cell)
+                    })?;
+                    new.add(version);
+                    pacer.add(state.base.cells.bytes);
+                }
+                if versions.start <= state.base.layout.tally.versions as usize && need == Need::Past
+                {
+                    source.release();
+                }
             }
             file.finish(files)?;
         }
