@@ -12,6 +12,7 @@ mod checkpoint;
 mod compact;
 mod fold;
 mod footprint;
+mod needs;
 mod versions;
 
 use std::fs::File;
