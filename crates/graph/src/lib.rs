@@ -17,7 +17,7 @@
 //!
 //! Four words are private to the crate. A *slot* is a node's number in its partition: imported nodes
 //! by row, then written nodes in order of creation. A *version* is one written row, numbered from 1;
-//! version 0 is the row in the imported nodes' file, or no row at all for a written node. A *tick* is an epoch's number
+//! version 0 is the row as imported, or no row at all for a written node. A *tick* is an epoch's number
 //! among those that can still be read. A *fold* merges the delta into a new base.
 
 #[cfg(target_endian = "big")]

@@ -74,10 +74,9 @@ impl Appender {
         let (rows, mut current_in_base) = (RowIndex::new(tally.versions), 0);
         for index in 0..base.newest.capacity() {
             let Newest { slot, tick, version } = base.newest.get(index)?;
-            // The table is padded with zeros.
-            if (tick, version) != (0, 0) && version <= tally.versions && slot < tally.nodes {
+            if (1..=tally.versions).contains(&version) && slot < tally.nodes {
                 rows.restore(slot, Current { tick, version });
-                current_in_base += u32::from(version != 0);
+                current_in_base += 1;
             }
         }
         base.newest.release();

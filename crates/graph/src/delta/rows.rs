@@ -20,7 +20,7 @@ pub(crate) struct Current {
 pub(crate) struct RowIndex {
     /// By slot: `tick << 32 | version`.
     current: Words,
-    /// By slot, a bit: whether `current` names a version. These stay in a core's cache, as those do not.
+    /// By slot, a bit: whether `current` was ever set. These stay in a core's cache, as those do not.
     written: Words,
     /// For each version after the base's: `tick << 32 | replaced`, then `depth << 32 | jump`.
     links: Words,
@@ -57,7 +57,7 @@ impl RowIndex {
         Current { tick, version }
     }
 
-    /// If not, the node has version 0 at the base's tick and at every one since.
+    /// If not, the node has its imported row at every tick so far.
     #[inline(always)]
     pub fn was_written(&self, slot: u32) -> bool {
         self.written.get((slot / u64::BITS).into()) >> (slot % u64::BITS) & 1 == 1
@@ -79,7 +79,7 @@ impl RowIndex {
     /// Notes a row that the base holds.
     pub fn restore(&self, slot: u32, row: Current) {
         self.current.set(slot.into(), joined(row.tick, row.version));
-        if row.version != 0 && !self.was_written(slot) {
+        if !self.was_written(slot) {
             let word = (slot / u64::BITS).into();
             self.written.set(word, self.written.get(word) | 1 << (slot % u64::BITS));
         }

@@ -37,7 +37,7 @@ impl Node {
     }
 }
 
-/// The row of a node that has a version, or had another at some epoch that is kept.
+/// The row of a node that has ever had one written.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Newest {
@@ -46,7 +46,7 @@ pub(crate) struct Newest {
     pub version: Version,
 }
 
-/// The files that only imported nodes are in, which most folds leave alone.
+/// The files that only the import writes.
 pub(crate) struct Imported {
     pub rows: RowFile,
     pub directory: Directory,

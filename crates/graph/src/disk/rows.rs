@@ -1,6 +1,6 @@
 //! Feature rows on disk, each in a *cell* with its node's id and a checksum.
 //!
-//! The imported nodes have a row each in one file, by slot. Rows written since it was made lie in files of
+//! The imported rows lie in one file, by slot, which is never rewritten. Written rows lie in files of
 //! versions, in the order of their numbers. A cell holds all that a read of a row returns, in one piece.
 
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use super::folder::{FileEntry, FileWriter, Folder, MappedFile};
 use crate::machine::{Cell, crc};
 use crate::{Damage, NodeId, Schema, StoreError};
 
-/// A written row's number, from 1. Zero stands for the row in the file by slot.
+/// A written row's number, from 1. Zero stands for the node as it was imported.
 pub(crate) type Version = u32;
 
 /// The form in which a graph's rows are stored: the id, the row, zeros, and four bytes of checksum.

@@ -27,13 +27,11 @@ pub(super) struct Compactor {
     serial: u64,
     /// Manifests that a crash might bring back, because replacing the old one failed halfway.
     in_doubt: Vec<Manifest>,
-    /// Whether the last fold failed. The next then does without a second copy of the rows.
-    pub is_short_of_room: bool,
 }
 
 impl Compactor {
     pub fn new(manifest: &Manifest) -> Self {
-        Self { serial: manifest.serial, in_doubt: Vec::new(), is_short_of_room: false }
+        Self { serial: manifest.serial, in_doubt: Vec::new() }
     }
 }
 
@@ -93,12 +91,7 @@ impl Replica {
     ) -> Result<(), StoreError> {
         let (mut compactor, mut pacer) = (self.compactor.lock(), Pacer { pace, untold: 0 });
         let compacted = self.save(&mut compactor, &mut pacer).and_then(|saved| {
-            if !folds(&saved) {
-                return Ok(());
-            }
-            let folded = self.fold(&mut compactor, &saved, &mut pacer);
-            compactor.is_short_of_room = folded.is_err();
-            folded
+            if folds(&saved) { self.fold(&mut compactor, &saved, &mut pacer) } else { Ok(()) }
         });
         let swept = self.sweep(&compactor);
         compacted.and(swept)

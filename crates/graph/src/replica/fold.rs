@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::compact::{Compactor, Pacer};
-use super::needs::Needs;
-use super::versions::Renumbering;
+use super::versions::{Need, Renumbering};
 use crate::delta::Appender;
 use crate::delta::rows::Current;
-use crate::disk::base::{Base, Imported, Newest, Node};
+use crate::disk::base::{Base, Newest, Node};
 use crate::disk::directory::Directory;
 use crate::disk::folder::{FileSet, Kind};
 use crate::disk::history::{HistoryWriter, Mark, Of};
@@ -46,25 +45,21 @@ impl Replica {
         let fold = Fold { state, tick: old.kept.tick(state.applied), kept: &kept };
 
         let mut manifest = Manifest::clone(&self.manifest.load());
-        let mut needs = fold.needs()?;
-        let settles = !compactor.is_short_of_room && needs.is_worth_settling(state);
-        manifest.files.retain(|file| file.is(Kind::Directory) || (file.is(Kind::Rows) && !settles));
-        if settles {
-            needs.settle(state, &set, &mut manifest.files, pacer)?;
-        }
+        manifest.files.retain(|file| file.is(Kind::Rows) || file.is(Kind::Directory));
         let second_set = self.next_files(compactor, state.applied);
-        let numbers =
-            Renumbering::new(state, &needs, [&set, &second_set], &mut manifest.files, pacer)?;
+        let numbers = Renumbering::new(
+            state,
+            &fold.needs()?,
+            [&set, &second_set],
+            &mut manifest.files,
+            pacer,
+        )?;
         fold.write_base(&numbers, &set, &mut manifest.files, pacer)?;
         let tally = Tally { versions: numbers.last, ..state.tally };
         manifest.layout = Layout { epoch: state.applied, kept, imported: old.imported, tally };
         manifest.serial = second_set.serial;
 
-        let imported = match settles {
-            true => Arc::new(Imported::open(&self.folder, &manifest)?),
-            false => state.base.imported.clone(),
-        };
-        let base = Base::open(&self.folder, &manifest, imported)?;
+        let base = Base::open(&self.folder, &manifest, state.base.imported.clone())?;
         // Files that stay are mapped afresh too, which lets go of the pages that are no longer read.
         let saved = SavedRows::default().reopened(
             &self.folder,
@@ -122,10 +117,12 @@ struct Fold<'a> {
 
 impl Fold<'_> {
     /// Who needs each version.
-    fn needs(&self) -> Result<Needs, Damage> {
-        let (mut needs, mut marks) = (Needs::new(self.state), Vec::new());
+    fn needs(&self) -> Result<Vec<Need>, Damage> {
+        let (mut needs, mut marks) =
+            (vec![Need::None; self.state.tally.versions as usize + 1], Vec::new());
         for slot in 0..self.state.tally.nodes {
-            needs.note(slot, self.row(slot, &mut marks)?.version, &marks);
+            needs[self.row(slot, &mut marks)?.version as usize] = Need::Current;
+            marks.iter().for_each(|mark| needs[mark.before as usize] = Need::Past);
         }
         Ok(needs)
     }
@@ -163,11 +160,10 @@ impl Fold<'_> {
             }
 
             let Current { tick, version } = self.row(slot, &mut row_marks)?;
-            let version = numbers.of(version);
-            if (tick, version) != (0, 0) {
-                newest.push(Newest { slot, tick, version })?;
+            if version != 0 {
+                newest.push(Newest { slot, tick, version: numbers.of(version) })?;
             }
-            row_marks.iter_mut().for_each(|mark| mark.before = numbers.of_past(slot, mark.before));
+            row_marks.iter_mut().for_each(|mark| mark.before = numbers.of(mark.before));
             history.push(&degree_marks, &row_marks)?;
             if slot >= base.layout.imported {
                 written.push((node.id, slot));
@@ -213,9 +209,8 @@ impl Fold<'_> {
     fn row(&self, slot: u32, marks: &mut Vec<Mark>) -> Result<Current, Damage> {
         let (base, rows) = (&*self.state.base, &self.state.delta.rows);
         marks.clear();
-        let newest = rows.current(slot);
-        let version = rows.back_to(newest.version, self.tick);
-        if (newest.tick, newest.version) != (0, 0) {
+        let version = rows.back_to(rows.current(slot).version, self.tick);
+        if version != 0 {
             base.history.read(slot, Of::Row, marks)?;
             marks.retain(|mark| mark.before <= base.layout.tally.versions);
             let of_base = marks.len();

@@ -12,7 +12,6 @@ mod checkpoint;
 mod compact;
 mod fold;
 mod footprint;
-mod needs;
 mod versions;
 
 use std::fs::File;

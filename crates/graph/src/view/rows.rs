@@ -117,8 +117,8 @@ impl View {
         for (first, slots) in
             (0..).step_by(u64::BITS as usize).zip(slots.chunks(u64::BITS as usize))
         {
-            let may_differ = |slot| u64::from(looks_back | rows.was_written(slot));
-            let mut mask = slots.iter().rfold(0, |mask, &slot| mask << 1 | may_differ(slot));
+            let mut mask =
+                slots.iter().rfold(0, |mask, &slot| mask << 1 | u64::from(rows.was_written(slot)));
             while mask != 0 {
                 written.push(first + mask.trailing_zeros() as usize);
                 mask &= mask - 1;
