@@ -8,9 +8,10 @@
 //!
 //! | module | holds |
 //! | --- | --- |
-//! | `replica` | opening, applying, checkpoints and folds: everything that makes a new state |
+//! | `replica` | opening, applying, checkpoints, folds and settling: everything that makes a new state |
 //! | `view` | the read kernels |
 //! | `state` | what readers see: a base, a delta, and how to look back through them |
+//! | `settled` | each node's recent row at its slot |
 //! | `delta` | in memory: what was written since the base, append-only and free of locks |
 //! | `disk` | immutable files, each checked on every read |
 //! | `machine` | checksums, prefetching and mappings: all of the `unsafe` |
@@ -34,6 +35,7 @@ mod part;
 mod replica;
 mod retention;
 mod schema;
+mod settled;
 mod state;
 mod view;
 

@@ -14,6 +14,7 @@ use crate::disk::manifest::Tally;
 use crate::disk::rows::{RowFile, SavedRows, Version};
 use crate::machine::Cell;
 use crate::retention::Tick;
+use crate::settled::Settled;
 use crate::{Damage, Epoch, Handle, NodeId};
 
 #[derive(Clone)]
@@ -25,6 +26,7 @@ pub(crate) struct State {
     /// It may hold later epochs too.
     pub delta: Arc<Delta>,
     pub saved: Arc<SavedRows>,
+    pub settled: Settled,
     /// The cells of the versions after the saved ones.
     pub fresh: Pile<u8>,
     /// The rows written in every epoch after `recent_since`, oldest first.
@@ -115,14 +117,22 @@ impl State {
         Ok(self.delta.rows.back_to(current.version, tick))
     }
 
-    /// Where the row is that a node has at a version that exists.
+    /// Where the row is that a node has at an epoch, in which it exists, and which has this tick.
     #[inline(always)]
-    pub fn place_of(&self, slot: u32, version: Version) -> Place<'_> {
-        if version == 0 {
-            Place::File(&self.base.imported.rows, slot)
+    pub fn place_of(&self, slot: u32, epoch: Epoch, tick: Tick) -> Result<Place<'_>, Damage> {
+        let Settled { rows, stale, floor, .. } = &self.settled;
+        let is_settled = if self.delta.rows.current(slot).tick <= tick {
+            !stale.contains(slot)
         } else {
-            self.place_of_written(version)
+            epoch >= *floor && !stale.is_at(slot, epoch)
+        };
+        if is_settled {
+            return Ok(Place::File(rows, slot));
         }
+        Ok(match self.version_at(slot, tick)? {
+            0 => Place::File(&self.base.imported.rows, slot),
+            version => self.place_of_written(version),
+        })
     }
 
     /// Where a version from 1 on is.

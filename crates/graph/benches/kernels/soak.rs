@@ -56,11 +56,16 @@ pub fn run(dir: &Path, random: &mut Random) {
             let mut watch = |_| worst = worst.max(share_of_goal(&replica));
             compacting += nanoseconds(|| replica.compact(&mut watch).unwrap());
         }
+        if replica.wants_settling() {
+            let mut watch = |_| worst = worst.max(share_of_goal(&replica));
+            let floor = Epoch(epoch.0.saturating_sub(60));
+            compacting += nanoseconds(|| replica.settle(floor, &mut watch).unwrap());
+        }
         if epoch == PIN {
             pinned = batch(&replica, PIN, &mut Random(0)).0;
         }
         if epoch.0 % (EPOCHS_A_MINUTE / 12) == 0 {
-            reading.push(batch(&replica, epoch, random).1);
+            reading.push(batch(&replica, Epoch(epoch.0 - 3), random).1);
             shares.push(share_of_goal(&replica));
         }
         if epoch.0 % (3 * EPOCHS_A_MINUTE) == 0 {

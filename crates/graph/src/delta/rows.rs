@@ -20,8 +20,6 @@ pub(crate) struct Current {
 pub(crate) struct RowIndex {
     /// By slot: `tick << 32 | version`.
     current: Words,
-    /// By slot, a bit: whether `current` was ever set. These stay in a core's cache, as those do not.
-    written: Words,
     /// For each version after the base's: `tick << 32 | replaced`, then `depth << 32 | jump`.
     links: Words,
     last_of_base: Version,
@@ -42,8 +40,8 @@ impl RowIndex {
     pub const VERSION_BYTES: u64 = 16;
 
     pub fn new(last_of_base: Version) -> Self {
-        let (current, written, links) = Default::default();
-        Self { current, written, links, last_of_base }
+        let (current, links) = Default::default();
+        Self { current, links, last_of_base }
     }
 
     #[inline(always)]
@@ -57,17 +55,6 @@ impl RowIndex {
         Current { tick, version }
     }
 
-    /// If not, the node has its imported row at every tick so far.
-    #[inline(always)]
-    pub fn was_written(&self, slot: u32) -> bool {
-        self.written.get((slot / u64::BITS).into()) >> (slot % u64::BITS) & 1 == 1
-    }
-
-    #[inline(always)]
-    pub fn prefetch_was_written(&self, slot: u32) {
-        self.written.prefetch((slot / u64::BITS).into());
-    }
-
     /// Prefetches the first step of [`RowIndex::back_to`].
     #[inline]
     pub fn prefetch_links(&self, version: Version) {
@@ -79,10 +66,6 @@ impl RowIndex {
     /// Notes a row that the base holds.
     pub fn restore(&self, slot: u32, row: Current) {
         self.current.set(slot.into(), joined(row.tick, row.version));
-        if !self.was_written(slot) {
-            let word = (slot / u64::BITS).into();
-            self.written.set(word, self.written.get(word) | 1 << (slot % u64::BITS));
-        }
     }
 
     /// Gives a node the next version. Its links are stored first, so whoever sees it can follow them.
@@ -105,6 +88,13 @@ impl RowIndex {
             version = if is_later(far).is_some() { far } else { mark.before };
         }
         version
+    }
+
+    /// When a node's row was first written after `tick`, which is not before the base's.
+    pub fn first_after(&self, slot: u32, tick: Tick) -> Option<Tick> {
+        let newest = self.mark(self.current(slot).version);
+        let marks = std::iter::successors(newest, |mark| self.mark(mark.before));
+        marks.map(|mark| mark.tick).take_while(|&written| written > tick).last()
     }
 
     /// When a version was written and what it replaced, unless it is one of the base's.

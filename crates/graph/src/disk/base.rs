@@ -48,14 +48,14 @@ pub(crate) struct Newest {
 
 /// The files that only the import writes.
 pub(crate) struct Imported {
-    pub rows: RowFile,
+    pub rows: Arc<RowFile>,
     pub directory: Directory,
 }
 
 impl Imported {
     pub fn open(folder: &Folder, manifest: &Manifest) -> Result<Self, StoreError> {
         let map = |kind| folder.map(manifest.files_of(kind).next());
-        let rows = RowFile::new(map(Kind::Rows)?, &manifest.schema);
+        let rows = Arc::new(RowFile::new(map(Kind::Rows)?, &manifest.schema));
         Ok(Self { rows, directory: Directory::new(map(Kind::Directory)?) })
     }
 }

@@ -189,6 +189,11 @@ pub(crate) struct MappedFile {
 }
 
 impl MappedFile {
+    /// Memory that stands in for this file.
+    pub fn with(&self, mapping: Mapping) -> Self {
+        Self { mapping, salt: self.salt, path: self.path.clone() }
+    }
+
     #[cold]
     #[inline(never)]
     pub fn damage_at(&self, offset: usize) -> Damage {

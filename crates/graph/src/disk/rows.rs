@@ -3,6 +3,7 @@
 //! The imported rows lie in one file, by slot, which is never rewritten. Written rows lie in files of
 //! versions, in the order of their numbers. A cell holds all that a read of a row returns, in one piece.
 
+use std::io;
 use std::sync::Arc;
 
 use zerocopy::IntoBytes;
@@ -49,6 +50,19 @@ impl RowFile {
 
     pub fn count(&self) -> u32 {
         (self.file.mapping.len() / self.cells.bytes) as u32
+    }
+
+    /// A copy in memory of up to `count` cells, with room for more. `pace` is told each amount copied.
+    pub fn copy(&self, count: u32, room: u32, pace: impl FnMut(usize)) -> io::Result<Self> {
+        let [bytes, room] = [count, room.max(1)].map(|cells| cells as usize * self.cells.bytes);
+        Ok(Self { file: self.file.with(self.file.mapping.copy(bytes, room, pace)?), ..*self })
+    }
+
+    /// Replaces a cell of a copy, with the checksum that it needs there.
+    pub fn overwrite(&self, index: u32, cell: &mut [u8]) {
+        let checksum = crc::cell(self.file.salt.seed(index as usize), cell);
+        *cell.last_chunk_mut().expect("a cell is never empty") = checksum.to_le_bytes();
+        self.file.mapping.overwrite(index as usize * self.cells.bytes, cell);
     }
 
     /// Lets what has been read so far leave memory.

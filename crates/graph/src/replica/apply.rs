@@ -61,6 +61,8 @@ impl Replica {
         }
         if !changes.is_empty() {
             applier.appender.append(&changes, tick);
+            state.settled.stale.add(&changes.rows, epoch);
+            state.settled.waiting += changes.rows.len() as u64;
             state.tally = applier.appender.tally;
             state.delta_bytes = applier.appender.bytes();
             state.unsaved_bytes += changes.bytes();

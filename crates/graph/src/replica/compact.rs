@@ -50,7 +50,11 @@ pub(super) struct Pacer<'a> {
     untold: u64,
 }
 
-impl Pacer<'_> {
+impl<'a> Pacer<'a> {
+    pub fn new(pace: &'a mut dyn FnMut(u64)) -> Self {
+        Self { pace, untold: 0 }
+    }
+
     #[inline]
     pub fn add(&mut self, bytes: usize) {
         self.untold += bytes as u64;
@@ -89,7 +93,7 @@ impl Replica {
         pace: &mut dyn FnMut(u64),
         folds: impl Fn(&State) -> bool,
     ) -> Result<(), StoreError> {
-        let (mut compactor, mut pacer) = (self.compactor.lock(), Pacer { pace, untold: 0 });
+        let (mut compactor, mut pacer) = (self.compactor.lock(), Pacer::new(pace));
         let compacted = self.save(&mut compactor, &mut pacer).and_then(|saved| {
             if folds(&saved) { self.fold(&mut compactor, &saved, &mut pacer) } else { Ok(()) }
         });

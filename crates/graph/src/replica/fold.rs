@@ -121,7 +121,9 @@ impl Fold<'_> {
         let (mut needs, mut marks) =
             (vec![Need::None; self.state.tally.versions as usize + 1], Vec::new());
         for slot in 0..self.state.tally.nodes {
-            needs[self.row(slot, &mut marks)?.version as usize] = Need::Current;
+            let is_stale = self.state.settled.stale.contains(slot);
+            needs[self.row(slot, &mut marks)?.version as usize] =
+                if is_stale { Need::Current } else { Need::Past };
             marks.iter().for_each(|mark| needs[mark.before as usize] = Need::Past);
         }
         Ok(needs)

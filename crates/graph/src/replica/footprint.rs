@@ -13,6 +13,7 @@ use super::Replica;
 use crate::delta::lists::Tails;
 use crate::delta::rows::RowIndex;
 use crate::retention::TICK_LIMIT;
+use crate::settled::Stale;
 use crate::state::State;
 
 /// No fold is worth its fsyncs for less than this.
@@ -38,7 +39,7 @@ const CROWDED_PERCENT: Range<u64> = 20..28;
 pub(super) struct Footprint {
     /// What there was after the last fold.
     base: u64,
-    /// The delta and the rows since.
+    /// The delta, and the rows since unless they are being settled.
     written: u64,
     goal: u64,
 }
@@ -46,12 +47,16 @@ pub(super) struct Footprint {
 impl Footprint {
     pub fn of(state: &State) -> Self {
         let (base, nodes) = (&*state.base, u64::from(state.tally.nodes));
-        let current_rows = u64::from(state.delta.current_in_base) * base.cells.bytes as u64;
+        let of_nodes = nodes * (Tails::NODE_BYTES + RowIndex::NODE_BYTES + Stale::NODE_BYTES);
+        let cell_bytes = base.cells.bytes as u64;
+        let (rows, written_row_bytes) = if state.settled.is_copy(base) {
+            (nodes - u64::from(base.layout.imported) + state.settled.waiting, 0)
+        } else {
+            (state.delta.current_in_base.into(), written_row_bytes(state))
+        };
         Self {
-            base: base.hot_bytes
-                + current_rows
-                + nodes * (Tails::NODE_BYTES + RowIndex::NODE_BYTES),
-            written: state.delta_bytes + written_row_bytes(state),
+            base: base.hot_bytes + rows * cell_bytes + of_nodes,
+            written: state.delta_bytes + written_row_bytes,
             goal: nodes * base.schema.row_bytes() as u64 * 5 / 4 + state.tally.entries * 8,
         }
     }

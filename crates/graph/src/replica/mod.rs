@@ -12,6 +12,7 @@ mod checkpoint;
 mod compact;
 mod fold;
 mod footprint;
+mod settle;
 mod versions;
 
 use std::fs::File;
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 
 use self::compact::{Compactor, Leftovers};
 use self::footprint::Footprint;
+use self::settle::Leases;
 use crate::delta::Appender;
 use crate::delta::pile::Pile;
 use crate::disk::base::{Base, Imported};
@@ -30,6 +32,7 @@ use crate::disk::changes::Changes;
 use crate::disk::folder::{Folder, Kind};
 use crate::disk::rows::SavedRows;
 use crate::retention::Retention;
+use crate::settled::Settled;
 use crate::state::State;
 use crate::{Damage, Epoch, FileEntry, Manifest, PartitionId, Schema, StoreError, View, ViewError};
 
@@ -48,6 +51,8 @@ pub struct Replica {
     /// Taken before `applier`.
     compactor: Mutex<Compactor>,
     leftovers: Mutex<Leftovers>,
+    /// Changed only by whoever holds `compactor`.
+    leases: Mutex<Leases>,
 }
 
 struct Applier {
@@ -111,6 +116,7 @@ impl Replica {
         let state = State {
             applied: epoch,
             tally: appender.tally,
+            settled: Settled::imported(&base, &appender),
             base: Arc::new(base),
             delta: appender.delta.clone(),
             saved: Arc::new(saved),
@@ -129,6 +135,7 @@ impl Replica {
             applier: Mutex::new(Applier { appender, unsaved: Vec::new() }),
             compactor: Mutex::new(Compactor::new(&manifest)),
             leftovers: Mutex::default(),
+            leases: Mutex::default(),
             manifest: ArcSwap::new(manifest),
         };
         replica.sweep(&replica.compactor.lock())?;

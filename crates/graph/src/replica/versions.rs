@@ -20,7 +20,7 @@ const MOST_FILES: u64 = 256;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Need {
     None,
-    /// Only epochs before the fold's.
+    /// Only epochs before the fold's, or a restart, as it is settled.
     Past,
     Current,
 }

@@ -9,6 +9,8 @@ use std::ops::Range;
 use super::{View, prefetching};
 use crate::disk::history::Of;
 use crate::machine::Cell;
+use crate::settled::Settled;
+use crate::state::Place;
 use crate::{Epoch, Handle, ReadError};
 
 /// How many rows are found at a time. Copying rows pushes the tables that find them out of the cache,
@@ -98,27 +100,34 @@ impl View {
     fn damage_of(&self, node: Handle) -> ReadError {
         let state = &*self.state;
         let blame = |slots: &[u32]| {
-            Err(state.place_of(slots[0], state.version_at(slots[0], self.tick)?).damage().into())
+            // If it is now found in memory, it was read from its slot, which has gone stale since.
+            let place = match state.place_of(slots[0], self.epoch, self.tick)? {
+                Place::Memory(_) => Place::File(&state.settled.rows, slots[0]),
+                place => place,
+            };
+            Err(place.damage().into())
         };
         self.with_slots(&[node], blame).expect_err("it always blames something")
     }
 
-    /// Whether a row was ever written is as good as random, so those that were are set aside without a
+    /// Whether a slot is stale is as good as random, so those that are get set aside without a
     /// branch, and only they are looked up.
     #[inline(never)]
     fn find_cells<'a>(&'a self, slots: &[u32], cells: &mut Vec<Cell<'a>>) -> Result<(), ReadError> {
         let (state, base) = (&*self.state, &*self.state.base);
         let (rows, looks_back) = (&state.delta.rows, self.tick < base.tick);
+        let Settled { rows: settled, stale, floor, .. } = &state.settled;
+        let is_old = self.epoch < *floor;
         cells.extend(slots.iter().map(|&slot| {
-            rows.prefetch_was_written(slot);
-            state.place_of(slot, 0).cell()
+            stale.prefetch(slot);
+            settled.cell(slot)
         }));
         let mut written = Vec::with_capacity(slots.len());
         for (first, slots) in
             (0..).step_by(u64::BITS as usize).zip(slots.chunks(u64::BITS as usize))
         {
-            let mut mask =
-                slots.iter().rfold(0, |mask, &slot| mask << 1 | u64::from(rows.was_written(slot)));
+            let is_unsure = |slot| u64::from(is_old | stale.contains(slot));
+            let mut mask = slots.iter().rfold(0, |mask, &slot| mask << 1 | is_unsure(slot));
             while mask != 0 {
                 written.push(first + mask.trailing_zeros() as usize);
                 mask &= mask - 1;
@@ -141,8 +150,7 @@ impl View {
         };
         prefetching(&written, far, near, |group| {
             for &at in group {
-                let version = state.version_at(slots[at], self.tick)?;
-                cells[at] = state.place_of(slots[at], version).cell();
+                cells[at] = state.place_of(slots[at], self.epoch, self.tick)?.cell();
             }
             Ok(())
         })

@@ -7,7 +7,7 @@ use shoal_graph::*;
 use crate::model::{Pair, Random, check_all, copy, schema};
 
 /// Sets a flag when dropped, so that a panic in one thread ends the others.
-struct SetOnDrop<'a>(&'a AtomicBool);
+pub struct SetOnDrop<'a>(pub &'a AtomicBool);
 
 impl Drop for SetOnDrop<'_> {
     fn drop(&mut self) {

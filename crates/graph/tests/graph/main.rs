@@ -7,4 +7,5 @@ mod drawing;
 mod hostile;
 mod model;
 mod random_histories;
+mod settling;
 mod upkeep;

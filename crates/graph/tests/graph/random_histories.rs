@@ -17,11 +17,14 @@ enum Step {
     },
     Checkpoint,
     Fold,
+    /// Steps towards settling the rows of so many epochs ago.
+    Settle(u64),
     /// Moves the horizon on. It may pass what has been applied, as when a replica is behind.
     Expire(u64),
     Pin(u64),
     Unpin(usize),
     HoldView,
+    DropViews,
     Restart,
     Copy,
 }
@@ -34,6 +37,8 @@ fn step() -> impl Strategy<Value = Step> {
         ),
         2 => Just(Step::Checkpoint),
         3 => Just(Step::Fold),
+        8 => (0..4_u64).prop_map(Step::Settle),
+        1 => Just(Step::DropViews),
         2 => (0..8_u64).prop_map(Step::Expire),
         2 => (0..6_u64).prop_map(Step::Pin),
         1 => (0..4_usize).prop_map(Step::Unpin),
@@ -70,6 +75,10 @@ impl Run {
             }
             Step::Checkpoint => replica.compact(&mut |_| ()).unwrap(),
             Step::Fold => replica.compact_fully(&mut |_| ()).unwrap(),
+            Step::Settle(ago) => {
+                replica.settle(Epoch(applied.0.saturating_sub(ago)), &mut |_| ()).unwrap()
+            }
+            Step::DropViews => self.held.clear(),
             Step::Expire(epochs) => self.horizon.0 = (self.horizon.0 + epochs).min(applied.0 + 2),
             Step::Pin(after) => self.pins.push(Epoch(self.horizon.0 + after)),
             Step::Unpin(at) if at < self.pins.len() => drop(self.pins.remove(at)),
@@ -123,13 +132,13 @@ proptest! {
         repeats in prop::sample::select(vec![Repeats::Keep, Repeats::Merge]),
         degrees in prop_oneof![Just(vec![]), prop::collection::vec(0..120_usize, 0..6), prop::collection::vec(0..30_usize, 0..150)],
         seed: u64,
-        steps in prop::collection::vec(step(), 0..70),
+        steps in prop::collection::vec(step(), 0..100),
     ) {
         let pair = Pair::new(schema(dim, repeats), &degrees, seed);
         let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
         let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };
         for step in steps {
-            let checks = matches!(step, Step::Fold | Step::Restart | Step::Copy);
+            let checks = matches!(step, Step::Fold | Step::Settle(_) | Step::Restart | Step::Copy);
             run.take(step);
             if checks {
                 run.check();

@@ -1,0 +1,107 @@
+//! Rows are put in their slots while readers of any epoch go on.
+
+use std::fs::File;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use shoal_graph::*;
+
+use crate::concurrency::SetOnDrop;
+use crate::model::{Pair, Random, check_all, schema};
+
+/// Takes both steps.
+fn settle(replica: &Replica, epoch: Epoch) {
+    (0..2).for_each(|_| replica.settle(epoch, &mut |_| ()).unwrap());
+}
+
+#[test]
+fn reads_from_the_floor_on_need_no_file_of_rows() {
+    let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 100], 1);
+    // The second round outgrows the first copy.
+    for created in [10, 300] {
+        pair.write(created, 60, 10);
+        pair.write(0, 60, 10);
+        pair.replica.compact_fully(&mut |_| ()).unwrap();
+        assert!(pair.replica.wants_settling());
+        settle(&pair.replica, pair.replica.applied());
+        assert!(!pair.replica.wants_settling());
+        pair.check_all();
+    }
+    let (floor, checkpoint) = (pair.replica.applied(), pair.replica.checkpoint());
+    (0..3).for_each(|_| drop(pair.write(2, 60, 10)));
+    for file in &checkpoint.manifest().files {
+        if file.name.starts_with("rows.") || file.name.starts_with("versions.") {
+            File::create(checkpoint.path(file)).unwrap();
+        }
+    }
+    (floor.0..=floor.0 + 3).for_each(|epoch| pair.check(Epoch(epoch)));
+    assert!(pair.model.check(&pair.replica.view(Epoch(2)).unwrap()).is_err());
+}
+
+#[test]
+fn no_cell_is_overwritten_under_a_view() {
+    let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 20], 2);
+    for _ in 0..3 {
+        let held = pair.replica.view(pair.replica.applied()).unwrap();
+        pair.write(1, 20, 0);
+        settle(&pair.replica, pair.replica.applied());
+        // A fold makes it begin again, which must not forget the view.
+        pair.write(1, 20, 0);
+        pair.replica.compact_fully(&mut |_| ()).unwrap();
+        settle(&pair.replica, pair.replica.applied());
+        pair.model.check(&held).unwrap();
+        assert!(!pair.replica.wants_settling());
+        drop(held);
+        assert!(pair.replica.wants_settling());
+        pair.replica.settle(Epoch(0), &mut |_| ()).unwrap();
+        pair.check_all();
+    }
+}
+
+#[test]
+fn readers_see_exact_epochs_while_rows_are_written_and_settled() {
+    let Pair { replica, mut model, mut random, dir: _dir } =
+        Pair::new(schema(64, Repeats::Keep), &[0; 70], 3);
+    let mut part = |epoch| {
+        let part = model.part(&mut random, usize::from(epoch % 20 == 0), 8, 0);
+        model.apply(Epoch(epoch), &part);
+        (Epoch(epoch), part)
+    };
+    let parts: Vec<_> = (2..2000).map(&mut part).collect();
+    let (done, reads, steps) = (AtomicBool::new(false), AtomicUsize::new(0), AtomicUsize::new(0));
+    let (replica, model, done, reads) = (&replica, &model, &done, &reads);
+    std::thread::scope(|scope| {
+        for seed in 0..3 {
+            scope.spawn(move || {
+                let (_end, mut random) = (SetOnDrop(done), Random(seed));
+                while !done.load(SeqCst) {
+                    let newest = replica.applied().0;
+                    let epoch = Epoch(newest - random.skewed(newest.min(30) as usize) as u64);
+                    model.check(&replica.view(epoch).unwrap()).unwrap();
+                    reads.fetch_add(1, SeqCst);
+                }
+            });
+        }
+        scope.spawn(|| {
+            let (_end, mut random, mut next_fold) = (SetOnDrop(done), Random(4), 200);
+            while !done.load(SeqCst) {
+                let newest = replica.applied().0;
+                let floor = Epoch(newest.saturating_sub(random.below(6) as u64));
+                replica.settle(floor, &mut |_| ()).unwrap();
+                if newest > next_fold {
+                    replica.compact_fully(&mut |_| ()).unwrap();
+                    next_fold += 200;
+                }
+                steps.fetch_add(1, SeqCst);
+            }
+        });
+        let _end = SetOnDrop(done);
+        for (at, (epoch, part)) in parts.iter().enumerate() {
+            // The applier keeps in step with the others, however the threads are scheduled.
+            while reads.load(SeqCst).min(steps.load(SeqCst)) < at && !done.load(SeqCst) {
+                std::thread::yield_now();
+            }
+            replica.apply(*epoch, [part]).unwrap();
+        }
+    });
+    check_all(model, replica).unwrap();
+}
