@@ -43,6 +43,7 @@ pub use disk::{FileEntry, Manifest, SegmentWriter};
 pub use draw::Fanout;
 pub use error::{Damage, DecodeError, ReadError, StoreError, ViewError};
 pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position};
+pub use machine::Memory;
 pub use part::Part;
 pub use replica::{Checkpoint, Replica, Stats};
 pub use schema::{Dtype, Owners, Repeats, Schema};

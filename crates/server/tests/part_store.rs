@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use futures::future::join_all;
 use shoal_catalog::{Time, WriteId};
-use shoal_graph::PartitionId;
+use shoal_graph::{Memory, PartitionId};
 use shoal_server::replicas::{Disk, Job, PartName, PartStore, SealedPart, Threads};
 
 #[derive(Default)]
@@ -41,6 +41,10 @@ impl Disk for Watched {
             return Err(io::ErrorKind::StorageFull.into());
         }
         Threads.save(path, file, offset, bytes).await
+    }
+
+    fn memory(&self) -> Memory {
+        Threads.memory()
     }
 }
 

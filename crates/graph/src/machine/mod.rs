@@ -14,8 +14,8 @@ mod words;
 
 pub(crate) use cell::Cell;
 pub(crate) use mapping::Mapping;
+pub use memory::Memory;
 pub(crate) use memory::memory_bytes;
-pub(crate) use registry::has_room_for;
 use registry::read_ahead;
 pub(crate) use words::Words;
 

@@ -103,11 +103,6 @@ fn advise(range: Range<usize>, fits: bool) {
     }
 }
 
-/// Whether all the mapped files would fit in memory with so many bytes more.
-pub(crate) fn has_room_for(bytes: u64) -> bool {
-    *MAPPED_BYTES.lock() + bytes <= memory_bytes()
-}
-
 /// Has the disk start on these bytes, unless all files fit in memory. The address need not be valid.
 #[inline(always)]
 pub(crate) fn read_ahead(address: *const u8, bytes: usize) {

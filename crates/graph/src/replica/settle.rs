@@ -4,17 +4,18 @@
 //! such a state never use the cell of a slot that went stale at or before the floor. The second step
 //! comes when the last reader of an earlier state has gone, and overwrites just those cells.
 //!
-//! None of this is durable, or need be: every row is in a file too, or in a part that is kept.
+//! None of this is durable, or need be: every row is in a file too, or in a part that is kept. So the
+//! copy can be given up at any time. That happens when memory runs short, as the kernel cannot page it out.
 
 use std::sync::atomic::{Ordering, fence};
 use std::sync::{Arc, Weak};
 
 use super::Replica;
 use super::compact::Pacer;
-use crate::machine::has_room_for;
+use crate::disk::rows::RowFile;
 use crate::settled::Settled;
 use crate::state::State;
-use crate::{Epoch, StoreError};
+use crate::{Epoch, Memory, StoreError};
 
 /// Rows are settled when one has been written for so many nodes.
 const ONE_IN: u64 = 64;
@@ -22,19 +23,27 @@ const ONE_IN: u64 = 64;
 /// How many slots are settled together, and hold the applier up.
 const GROUP: usize = 256;
 
+/// A copy is made only if it leaves one part in so many of memory available...
+const SPARE_TO_COPY: u64 = 2;
+/// ...and is given up when less than this is.
+const SPARE_TO_KEEP: u64 = 4;
+
+/// Copying memory counts for this many times less work than writing a file.
+const COPY_DISCOUNT: usize = 8;
+
 /// The leases of earlier states, from a first step until its second.
 pub(super) type Leases = Vec<Weak<()>>;
 
 impl Replica {
     /// Whether [`Replica::settle`] has a useful step to take.
-    pub fn wants_settling(&self) -> bool {
+    pub fn wants_settling(&self, memory: Memory) -> bool {
         let (state, leases) = (self.state.load(), self.leases.lock());
         let is_copy = state.settled.is_copy(&state.base);
-        if is_copy && !has_room_for(0) {
+        if is_copy && is_short(memory) {
             true
         } else if leases.is_empty() {
             state.settled.waiting > u64::from(state.tally.nodes) / ONE_IN
-                && (is_copy || has_room_for(bytes_to_copy(&state)))
+                && (is_copy || has_room_for_copy(&state, memory))
         } else {
             have_ended(&leases)
         }
@@ -42,18 +51,25 @@ impl Replica {
 
     /// Takes a step towards having the rows of `epoch` side by side in memory, where they are read
     /// fastest, and the files of rows out of it. Most reads should be of that epoch or a later one.
-    /// `pace` is as for [`Replica::compact`].
-    pub fn settle(&self, epoch: Epoch, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
+    /// `pace` is as for [`Replica::compact`]. It fails only on damage.
+    pub fn settle(
+        &self,
+        epoch: Epoch,
+        memory: Memory,
+        pace: &mut dyn FnMut(u64),
+    ) -> Result<(), StoreError> {
         let (_no_fold, mut pacer) = (self.compactor.lock(), Pacer::new(pace));
         let state = self.state.load_full();
         let (is_begun, is_ready) = {
             let leases = self.leases.lock();
             (!leases.is_empty(), have_ended(&leases))
         };
-        if !has_room_for(0) {
+        if is_short(memory) {
             self.give_up_copy();
         } else if !is_begun || state.settled.floor < state.base.layout.epoch {
-            self.raise_floor(&state, epoch, &mut pacer)?;
+            if let Some(rows) = self.copy_for(&state, memory, &mut pacer) {
+                self.raise_floor(rows, epoch);
+            }
         } else if is_ready {
             self.overwrite(&state, &mut pacer)?;
             self.leases.lock().clear();
@@ -61,35 +77,29 @@ impl Replica {
         Ok(())
     }
 
-    /// The first step. It is taken again after a fold, so that the delta can tell the rows at the floor.
-    fn raise_floor(
-        &self,
-        state: &State,
-        epoch: Epoch,
-        pacer: &mut Pacer,
-    ) -> Result<(), StoreError> {
-        let mut rows = state.settled.rows.clone();
-        let bytes = bytes_to_copy(state);
-        if bytes > 0 && has_room_for(bytes) {
-            // Room for new nodes takes no memory until they come.
-            let room = state.tally.nodes.saturating_mul(2);
-            let copy = rows.copy(state.tally.nodes, room, |bytes| pacer.add(bytes));
-            let copy = Arc::new(copy.map_err(StoreError::at(&self.folder.dir))?);
-            let replaced = std::mem::replace(&mut rows, copy);
-            if state.settled.is_copy(&state.base) {
-                self.leave(replaced);
-            }
-        } else if !state.settled.is_copy(&state.base) {
-            return Ok(());
+    /// The copy to settle rows in: a new one if it is needed and can be had, or else the old one, if any.
+    fn copy_for(&self, state: &State, memory: Memory, pacer: &mut Pacer) -> Option<Arc<RowFile>> {
+        let (rows, nodes) = (&state.settled.rows, state.tally.nodes);
+        let old = state.settled.is_copy(&state.base).then(|| rows.clone());
+        if old.as_ref().is_some_and(|old| nodes <= old.count()) || !has_room_for_copy(state, memory)
+        {
+            return old;
         }
-        let floor = epoch.clamp(state.base.layout.epoch, state.applied).max(state.settled.floor);
+        // Room for new nodes takes no memory until they come.
+        let pace = |bytes| pacer.add(bytes / COPY_DISCOUNT);
+        let Ok(new) = rows.copy(nodes, nodes.saturating_mul(2), pace) else { return old };
+        old.into_iter().for_each(|old| self.leave(old));
+        Some(Arc::new(new))
+    }
+
+    /// The first step. It is taken again after a fold, so that the delta can tell the rows at the floor.
+    fn raise_floor(&self, rows: Arc<RowFile>, epoch: Epoch) {
         let _applier = self.applier.lock();
-        let mut newest = State::clone(&self.state.load());
-        self.leases.lock().push(Arc::downgrade(&newest.settled.lease));
-        newest.settled =
-            Settled { rows, floor, waiting: 0, lease: Arc::default(), ..newest.settled };
-        self.state.store(Arc::new(newest));
-        Ok(())
+        let mut state = State::clone(&self.state.load());
+        let floor = epoch.clamp(state.base.layout.epoch, state.applied).max(state.settled.floor);
+        self.leases.lock().push(Arc::downgrade(&state.settled.lease));
+        state.settled = Settled { rows, floor, waiting: 0, lease: Arc::default(), ..state.settled };
+        self.state.store(Arc::new(state));
     }
 
     /// The second step.
@@ -123,7 +133,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Goes back to the files when they have outgrown memory, since the kernel cannot page a copy out.
+    /// Goes back to the files. Earlier states keep the copy and its marks, which no longer change.
     fn give_up_copy(&self) {
         let applier = self.applier.lock();
         let mut newest = State::clone(&self.state.load());
@@ -137,11 +147,13 @@ impl Replica {
     }
 }
 
-/// Nothing, if there is a copy with a cell for every node.
-fn bytes_to_copy(state: &State) -> u64 {
-    let has_one =
-        state.settled.is_copy(&state.base) && state.tally.nodes <= state.settled.rows.count();
-    if has_one { 0 } else { u64::from(state.tally.nodes.max(1)) * state.base.cells.bytes as u64 }
+fn has_room_for_copy(state: &State, memory: Memory) -> bool {
+    let bytes = u64::from(state.tally.nodes) * state.base.cells.bytes as u64;
+    memory.available_bytes >= bytes + memory.total_bytes / SPARE_TO_COPY
+}
+
+fn is_short(memory: Memory) -> bool {
+    memory.available_bytes < memory.total_bytes / SPARE_TO_KEEP
 }
 
 /// If so, all that their readers did has happened before.

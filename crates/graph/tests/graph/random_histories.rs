@@ -4,6 +4,7 @@ use proptest::prelude::*;
 use shoal_graph::*;
 
 use crate::model::{Pair, copy, schema};
+use crate::settling::SHORT;
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -19,11 +20,13 @@ enum Step {
     Fold,
     /// Steps towards settling the rows of so many epochs ago.
     Settle(u64),
+    RunShortOfMemory,
     /// Moves the horizon on. It may pass what has been applied, as when a replica is behind.
     Expire(u64),
     Pin(u64),
     Unpin(usize),
-    HoldView,
+    /// Of so many epochs ago.
+    HoldView(u64),
     DropViews,
     Restart,
     Copy,
@@ -38,11 +41,12 @@ fn step() -> impl Strategy<Value = Step> {
         2 => Just(Step::Checkpoint),
         3 => Just(Step::Fold),
         8 => (0..4_u64).prop_map(Step::Settle),
+        1 => Just(Step::RunShortOfMemory),
         1 => Just(Step::DropViews),
         2 => (0..8_u64).prop_map(Step::Expire),
         2 => (0..6_u64).prop_map(Step::Pin),
         1 => (0..4_usize).prop_map(Step::Unpin),
-        1 => Just(Step::HoldView),
+        2 => prop_oneof![Just(0), 0..8_u64].prop_map(Step::HoldView),
         1 => Just(Step::Restart),
         1 => Just(Step::Copy),
     ]
@@ -76,14 +80,18 @@ impl Run {
             Step::Checkpoint => replica.compact(&mut |_| ()).unwrap(),
             Step::Fold => replica.compact_fully(&mut |_| ()).unwrap(),
             Step::Settle(ago) => {
-                replica.settle(Epoch(applied.0.saturating_sub(ago)), &mut |_| ()).unwrap()
+                let epoch = Epoch(applied.0.saturating_sub(ago));
+                replica.settle(epoch, Memory::AMPLE, &mut |_| ()).unwrap();
             }
+            Step::RunShortOfMemory => replica.settle(applied, SHORT, &mut |_| ()).unwrap(),
             Step::DropViews => self.held.clear(),
             Step::Expire(epochs) => self.horizon.0 = (self.horizon.0 + epochs).min(applied.0 + 2),
             Step::Pin(after) => self.pins.push(Epoch(self.horizon.0 + after)),
             Step::Unpin(at) if at < self.pins.len() => drop(self.pins.remove(at)),
             Step::Unpin(_) => (),
-            Step::HoldView => self.held.extend(replica.view(applied)),
+            Step::HoldView(ago) => {
+                self.held.extend(replica.view(Epoch(applied.0.saturating_sub(ago).max(1))));
+            }
             Step::Restart => self.reopen(),
             Step::Copy => {
                 *dir = copy(&replica.checkpoint());

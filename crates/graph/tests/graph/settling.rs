@@ -1,6 +1,7 @@
 //! Rows are put in their slots while readers of any epoch go on.
 
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use shoal_graph::*;
@@ -8,9 +9,11 @@ use shoal_graph::*;
 use crate::concurrency::SetOnDrop;
 use crate::model::{Pair, Random, check_all, schema};
 
+pub const SHORT: Memory = Memory { total_bytes: 1 << 30, available_bytes: 200 << 20 };
+
 /// Takes both steps.
 fn settle(replica: &Replica, epoch: Epoch) {
-    (0..2).for_each(|_| replica.settle(epoch, &mut |_| ()).unwrap());
+    (0..2).for_each(|_| replica.settle(epoch, Memory::AMPLE, &mut |_| ()).unwrap());
 }
 
 #[test]
@@ -21,9 +24,9 @@ fn reads_from_the_floor_on_need_no_file_of_rows() {
         pair.write(created, 60, 10);
         pair.write(0, 60, 10);
         pair.replica.compact_fully(&mut |_| ()).unwrap();
-        assert!(pair.replica.wants_settling());
+        assert!(pair.replica.wants_settling(Memory::AMPLE));
         settle(&pair.replica, pair.replica.applied());
-        assert!(!pair.replica.wants_settling());
+        assert!(!pair.replica.wants_settling(Memory::AMPLE));
         pair.check_all();
     }
     let (floor, checkpoint) = (pair.replica.applied(), pair.replica.checkpoint());
@@ -49,12 +52,59 @@ fn no_cell_is_overwritten_under_a_view() {
         pair.replica.compact_fully(&mut |_| ()).unwrap();
         settle(&pair.replica, pair.replica.applied());
         pair.model.check(&held).unwrap();
-        assert!(!pair.replica.wants_settling());
+        assert!(!pair.replica.wants_settling(Memory::AMPLE));
         drop(held);
-        assert!(pair.replica.wants_settling());
-        pair.replica.settle(Epoch(0), &mut |_| ()).unwrap();
+        assert!(pair.replica.wants_settling(Memory::AMPLE));
+        pair.replica.settle(Epoch(0), Memory::AMPLE, &mut |_| ()).unwrap();
         pair.check_all();
     }
+}
+
+#[test]
+fn a_copy_is_made_only_in_spare_memory_and_given_up_when_that_runs_short() {
+    let tight = Memory { available_bytes: 400 << 20, ..SHORT };
+    let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 100], 4);
+    pair.write(5, 60, 10);
+    assert!(!pair.replica.wants_settling(tight));
+    settle(&pair.replica, pair.replica.applied());
+    assert!(!pair.replica.wants_settling(tight) && pair.replica.wants_settling(SHORT));
+
+    let held = pair.replica.view(pair.replica.applied()).unwrap();
+    pair.replica.settle(Epoch(0), SHORT, &mut |_| ()).unwrap();
+    assert!(!pair.replica.wants_settling(SHORT) && !pair.replica.wants_settling(tight));
+    pair.write(5, 60, 10);
+    pair.check_all();
+    settle(&pair.replica, pair.replica.applied());
+    pair.check_all();
+    pair.model.check(&held).unwrap();
+}
+
+#[test]
+fn damage_is_not_made_good_by_being_copied_or_settled() {
+    for kind in ["rows.", "versions."] {
+        let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 100], 5);
+        pair.write(0, 10, 0);
+        pair.replica.compact(&mut |_| ()).unwrap();
+        let checkpoint = pair.replica.checkpoint();
+        let file = checkpoint.manifest().files.iter().find(|file| file.name.starts_with(kind));
+        let (path, bytes) = (checkpoint.path(file.unwrap()), file.unwrap().bytes);
+        let file = File::options().write(true).open(path).unwrap();
+        // A bit of each row, so that some that are current have it.
+        (20..bytes).step_by(32).for_each(|at| file.write_all_at(&[0xa5; 2], at).unwrap());
+
+        let (replica, epoch) = (&pair.replica, pair.replica.applied());
+        let settled = (0..2).try_for_each(|_| replica.settle(epoch, Memory::AMPLE, &mut |_| ()));
+        assert_eq!(matches!(settled, Err(StoreError::Damaged(_))), kind == "versions.");
+        let read = pair.model.check(&replica.view(epoch).unwrap());
+        assert!(matches!(read, Err(ReadError::Damaged(_))));
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_kernel_says_how_much_memory_is_available() {
+    let Memory { total_bytes, available_bytes } = Memory::now();
+    assert!(0 < available_bytes && available_bytes < total_bytes);
 }
 
 #[test]
@@ -86,7 +136,8 @@ fn readers_see_exact_epochs_while_rows_are_written_and_settled() {
             while !done.load(SeqCst) {
                 let newest = replica.applied().0;
                 let floor = Epoch(newest.saturating_sub(random.below(6) as u64));
-                replica.settle(floor, &mut |_| ()).unwrap();
+                let memory = if random.below(50) == 0 { SHORT } else { Memory::AMPLE };
+                replica.settle(floor, memory, &mut |_| ()).unwrap();
                 if newest > next_fold {
                     replica.compact_fully(&mut |_| ()).unwrap();
                     next_fold += 200;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::{Command, Outcome, State};
-use shoal_graph::Epoch;
+use shoal_graph::{Epoch, Memory};
 use shoal_protocol::Error;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -76,6 +76,10 @@ impl Disk for Threads {
     async fn save(&self, _: &Path, file: Arc<File>, offset: u64, bytes: Vec<u8>) -> io::Result<()> {
         spawn_blocking(move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()))
             .await?
+    }
+
+    fn memory(&self) -> Memory {
+        Memory::now()
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_catalog::{Command, Outcome, Receipt, State};
-use shoal_graph::Epoch;
+use shoal_graph::{Epoch, Memory};
 use shoal_protocol::{Error, ServerId};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -94,6 +94,8 @@ pub trait Disk: Send + Sync {
         offset: u64,
         bytes: Vec<u8>,
     ) -> io::Result<()>;
+    /// The memory that caches the disk, and how much of it could be put to another use.
+    fn memory(&self) -> Memory;
 }
 
 impl dyn Disk {

@@ -33,15 +33,15 @@ impl Replicas {
             sleep(TICK).await;
             for slot in self.slots() {
                 let Some(replica) = slot.replica() else { continue };
-                let state = self.ports.state();
+                let (state, memory) = (self.ports.state(), self.ports.disk.memory());
                 let compacts = self.needs_compaction(&state, &slot, &replica);
-                let settles = replica.wants_settling().then(|| oldest_in_use(&state));
+                let settles = replica.wants_settling(memory).then(|| oldest_in_use(&state));
                 if !compacts && settles.is_none() {
                     continue;
                 }
                 let kept = replica.clone();
                 let job = move |pace: &mut dyn FnMut(u64)| {
-                    settles.map_or(Ok(()), |epoch| kept.settle(epoch, pace))?;
+                    settles.map_or(Ok(()), |epoch| kept.settle(epoch, memory, pace))?;
                     if compacts { kept.compact(pace) } else { Ok(()) }
                 };
                 match self.ports.disk.paced(Some(COMPACTION_BYTES_PER_S), job).await {

@@ -147,6 +147,10 @@ impl Process {
 
 #[async_trait]
 impl Disk for Process {
+    fn memory(&self) -> shoal_graph::Memory {
+        shoal_graph::Memory::AMPLE
+    }
+
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job) {
         if bytes_per_s.is_some() && self.world.machines[self.id].drive.lock().stalls_upkeep {
             std::future::pending::<()>().await;
