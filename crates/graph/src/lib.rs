@@ -31,6 +31,7 @@ mod envelope;
 mod error;
 mod ids;
 mod machine;
+mod packed;
 mod part;
 mod replica;
 mod retention;

@@ -3,16 +3,18 @@
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Envelope;
-use crate::{DecodeError, Handle};
+use crate::{DecodeError, Handle, packed};
 
-const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: 1 };
+const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: 2 };
 
 /// What one write changes in one partition. Its rows take effect before its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// `(list, neighbor)`, in the order of the write's edges. This partition owns each `list`.
+    #[serde(with = "packed::pairs")]
     pub entries: Vec<(Handle, Handle)>,
     /// The nodes that get a row. A written handle that is new here creates its node.
+    #[serde(with = "packed::handles")]
     pub nodes: Vec<Handle>,
     /// A row for each of `nodes`, end to end.
     #[serde(with = "serde_bytes")]

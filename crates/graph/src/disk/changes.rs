@@ -9,18 +9,22 @@ use serde::{Deserialize, Serialize};
 
 use super::folder::FileEntry;
 use super::manifest::{MAX_COUNT, Tally};
-use crate::{Damage, Epoch, Handle, NodeId, StoreError};
+use crate::{Damage, Epoch, Handle, NodeId, StoreError, packed};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Changes {
     pub epoch: Epoch,
     /// The nodes that take the next slots.
+    #[serde(with = "packed::numbers")]
     pub created: Vec<NodeId>,
     /// The slots that take the next versions.
+    #[serde(with = "packed::numbers")]
     pub rows: Vec<u32>,
     /// The slot of each new entry's list.
+    #[serde(with = "packed::numbers")]
     pub lists: Vec<u32>,
     /// The neighbor in each new entry.
+    #[serde(with = "packed::handles")]
     pub neighbors: Vec<Handle>,
     /// How many of the entries name their own node.
     pub self_loops: u32,

@@ -18,7 +18,7 @@ use crate::retention::{Retention, TICK_LIMIT};
 use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
 
 /// Its version stands for the format of every file that it names.
-const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 1 };
+const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 2 };
 
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";

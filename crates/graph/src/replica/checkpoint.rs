@@ -63,8 +63,8 @@ fn save_changes(
     pacer: &mut Pacer,
 ) -> Result<(), StoreError> {
     let mut file = set.create(Kind::Changes);
-    // Encoding about halves them.
-    let bytes = unsaved.iter().map(|changes| changes.bytes() / 2).sum();
+    // Encoding takes about a third off.
+    let bytes = unsaved.iter().map(|changes| changes.bytes() * 2 / 3).sum();
     for small in take_small(files, Kind::Changes, bytes) {
         small.read(&set.folder.dir, &mut |piece| file.write(piece))?;
         pacer.add(small.bytes as usize);

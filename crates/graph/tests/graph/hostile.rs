@@ -37,11 +37,27 @@ fn a_part_that_is_changed_cut_or_of_another_version_is_refused() {
         assert_eq!(Part::decode(&changed), Err(DecodeError::Malformed));
         assert_eq!(Part::decode(&bytes[..at]), Err(DecodeError::Malformed));
     }
-    let newer = forged(bytes.clone(), |bytes| bytes[4] = 2);
-    assert_eq!(Part::decode(&newer), Err(DecodeError::Version { found: 2, expected: 1 }));
+    let newer = forged(bytes.clone(), |bytes| bytes[4] = 3);
+    assert_eq!(Part::decode(&newer), Err(DecodeError::Version { found: 3, expected: 2 }));
     let claims_much =
         forged(bytes, |bytes| drop(bytes.splice(5.., [0xff, 0xff, 0xff, 0xff, 0xff, 0x7f])));
     assert_eq!(Part::decode(&claims_much), Err(DecodeError::Malformed));
+}
+
+#[test]
+fn a_part_whose_arrays_do_not_add_up_is_refused() {
+    let part = |narrow: &[u8], wide: &[u8]| {
+        let body = [&[narrow.len() as u8], narrow, &[wide.len() as u8], wide, &[0; 3]].concat();
+        Part::decode(&forged(Part::default().encode(), |bytes| drop(bytes.splice(5.., body))))
+    };
+    let entries =
+        part(&[7, 0, 0, 0, 255, 255, 255, 255], &[9, 0, 0, 0, 0, 0, 0, 128]).unwrap().entries;
+    assert_eq!(entries, [(Handle::imported(7), Handle::written(NodeId(9)))]);
+    for bad in
+        [part(&[0; 9], &[]), part(&[0; 4], &[]), part(&[255; 8], &[1; 8]), part(&[0; 8], &[1; 8])]
+    {
+        assert_eq!(bad, Err(DecodeError::Malformed));
+    }
 }
 
 #[test]
