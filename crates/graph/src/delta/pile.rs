@@ -10,7 +10,7 @@ const RUN_BYTES: usize = 1 << 20;
 #[derive(Clone, Default)]
 pub(crate) struct Pile<T> {
     /// Each run, after the count of all items pushed before it.
-    runs: Vec<(usize, Arc<[T]>)>,
+    runs: Vec<(usize, Arc<Vec<T>>)>,
     skipped: usize,
     pushed: usize,
 }
@@ -27,13 +27,13 @@ impl<T: Copy> Pile<T> {
         let (mut kept, mut length) = (self.runs.len(), items.len());
         while let Some((_, run)) = self.runs[..kept].last()
             && run.len() < 2 * length
-            && size_of_val(&**run) < RUN_BYTES
+            && size_of_val(&run[..]) < RUN_BYTES
         {
             (kept, length) = (kept - 1, length + run.len());
         }
         let pieces: Vec<&[T]> =
-            self.runs[kept..].iter().map(|(_, run)| &**run).chain([items]).collect();
-        let run = pieces.concat().into();
+            self.runs[kept..].iter().map(|(_, run)| &run[..]).chain([items]).collect();
+        let run = Arc::new(pieces.concat());
         self.pushed += items.len();
         self.runs.truncate(kept);
         self.runs.push((self.pushed - length, run));
