@@ -156,3 +156,31 @@ fn readers_see_exact_epochs_while_rows_are_written_and_settled() {
     });
     check_all(model, replica).unwrap();
 }
+
+/// Nothing holds the two back here, and all the slots share one word of marks.
+#[test]
+fn a_row_that_is_written_while_its_slot_is_settled_stays_stale() {
+    let Pair { replica, model, mut random, dir: _dir } =
+        Pair::new(schema(4, Repeats::Keep), &[0; 64], 6);
+    let (nodes, done) = (&model.handles, AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let _end = SetOnDrop(&done);
+            while !done.load(SeqCst) {
+                settle(&replica, replica.applied());
+            }
+        });
+        let _end = SetOnDrop(&done);
+        let mut rows = [[0; 8]; 64];
+        for epoch in (2..50_000).map(Epoch) {
+            let first = random.below(48);
+            let slots = if epoch.0 == 2 { 0..64 } else { first..first + 16 };
+            rows[slots.clone()].fill(epoch.0.to_le_bytes());
+            let (written, new) = (nodes[slots.clone()].to_vec(), rows[slots].concat());
+            replica.apply(epoch, [&Part { nodes: written, rows: new, entries: vec![] }]).unwrap();
+            let mut read = Vec::new();
+            replica.view(epoch).unwrap().append_rows(nodes, &mut read).unwrap();
+            assert!(read.chunks(16).map(|cell| &cell[8..]).eq(&rows), "epoch {epoch}");
+        }
+    });
+}
