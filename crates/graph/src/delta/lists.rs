@@ -26,9 +26,6 @@ const SPINE_WORDS: u64 = 28;
 const WIDE: u64 = 1 << 32;
 const TICK_SHIFT: u32 = 33;
 
-/// How many appends have their memory asked for together.
-const GROUP: usize = 16;
-
 static NO_RECORD: [AtomicU64; RECORD_WORDS] = [const { AtomicU64::new(0) }; RECORD_WORDS];
 
 #[derive(Default)]
@@ -110,33 +107,9 @@ impl Tails {
         (self.blocks.get(address) >> TICK_SHIFT) as Tick
     }
 
-    /// Appends an entry to the tail in each slot.
-    ///
-    /// Each is a chain of up to three misses: the record, the spine, the block. So a group of entries
-    /// takes each link together, and their misses in the caches and the TLB are served side by side.
-    pub fn extend(&self, used: &mut TailsUsed, slots: &[u32], tick: Tick, neighbors: &[Handle]) {
-        let group = |number: Option<usize>| slots.chunks(GROUP).nth(number?);
-        for step in 0..slots.len().div_ceil(GROUP) + 3 {
-            let behind = |by| group(step.checked_sub(by)).unwrap_or_default().iter().copied();
-            for slot in behind(0) {
-                self.records.prefetch_to_write(u64::from(slot) * RECORD_WORDS as u64);
-            }
-            behind(1).for_each(|slot| self.of(slot).prefetch_index(Tick::MAX));
-            for tail in behind(2).map(|slot| self.of(slot)) {
-                // An entry that begins a block goes where the last new block ended.
-                if block_of(tail.count).1 != 0 {
-                    self.blocks.prefetch_to_write(tail.address(tail.count));
-                }
-            }
-            for (slot, &neighbor) in behind(3).zip(&neighbors[step.saturating_sub(3) * GROUP..]) {
-                self.push(used, slot, tick, neighbor);
-            }
-        }
-    }
-
-    /// The count is stored last, so whoever sees it sees the entry and its block.
+    /// Appends an entry. The count is stored last, so whoever sees it sees the entry and its block.
     #[inline]
-    fn push(&self, used: &mut TailsUsed, slot: u32, tick: Tick, neighbor: Handle) {
+    pub fn push(&self, used: &mut TailsUsed, slot: u32, tick: Tick, neighbor: Handle) {
         let (tail, record) = (self.of(slot), u64::from(slot) * RECORD_WORDS as u64);
         let address = match block_of(tail.count) {
             (block, 0) => self.add_block(used, slot, block),
@@ -213,9 +186,9 @@ impl Tail<'_> {
         }
     }
 
-    /// Prefetches the last entry.
+    /// Prefetches the last entry, beside which the next one most likely goes.
     #[inline(always)]
-    fn prefetch_end(&self) {
+    pub fn prefetch_end(&self) {
         if let Some(last) = self.count.checked_sub(1) {
             self.tails.prefetch_entry(self.address(last));
         }

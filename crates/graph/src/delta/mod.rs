@@ -23,6 +23,9 @@ use crate::machine::Words;
 use crate::retention::Tick;
 use crate::{Damage, Handle, NodeId, Repeats};
 
+/// How many items ahead of an append its memory is asked for.
+const AHEAD: usize = 16;
+
 /// What a node costs in the hash table of created nodes, roughly.
 const CREATED_BYTES: u64 = 64;
 
@@ -121,16 +124,22 @@ impl Appender {
             tally.nodes += 1;
         }
         changes.rows.iter().for_each(|&slot| delta.rows.prefetch(slot));
-        changes
-            .rows
-            .iter()
-            .for_each(|&slot| delta.rows.prefetch_links(delta.rows.current(slot).version));
         for &slot in &changes.rows {
             tally.versions += 1;
             delta.rows.push(slot, Current { tick, version: tally.versions });
         }
-        delta.tails.extend(&mut self.used, &changes.lists, tick, &changes.neighbors);
-        tally.entries += changes.lists.len() as u64;
+        let lists = &changes.lists;
+        lists.iter().take(2 * AHEAD).for_each(|&slot| delta.tails.prefetch(slot));
+        for (at, (&slot, &neighbor)) in lists.iter().zip(&changes.neighbors).enumerate() {
+            if let Some(&later) = lists.get(at + 2 * AHEAD) {
+                delta.tails.prefetch(later);
+            }
+            if let Some(&later) = lists.get(at + AHEAD) {
+                delta.tails.of(later).prefetch_end();
+            }
+            delta.tails.push(&mut self.used, slot, tick, neighbor);
+        }
+        tally.entries += lists.len() as u64;
         tally.self_loops += u64::from(changes.self_loops);
     }
 

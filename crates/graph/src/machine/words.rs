@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicPtr, AtomicU64};
 use memmap2::{MmapMut, MmapRaw};
 use parking_lot::Mutex;
 
-use super::{prefetch, prefetch_to_write};
+use super::prefetch;
 
 /// The first mapping holds this many words: 1 MiB, which is no huge page, for small graphs.
 const FIRST_WORDS: u64 = 1 << 17;
@@ -46,13 +46,6 @@ impl Words {
     pub fn prefetch(&self, index: u64) {
         if let Some([word]) = self.group(index) {
             prefetch(word);
-        }
-    }
-
-    #[inline(always)]
-    pub fn prefetch_to_write(&self, index: u64) {
-        if let Some([word]) = self.group(index) {
-            prefetch_to_write(word);
         }
     }
 
