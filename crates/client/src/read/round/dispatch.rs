@@ -20,6 +20,8 @@ use crate::read::session::Session;
 const WINDOW_BYTES: usize = 4 << 20;
 /// A server's send buffer lets no more of one answer be on its way.
 const CALL_BYTES: usize = 512 << 10;
+/// A byte of drawn neighbors takes a server about as long as this many of rows.
+const DRAW_EFFORT: usize = 16;
 
 impl Round<'_, '_> {
     /// Sends what is lacking and that no call in good standing will bring, as far as the window allows.
@@ -55,6 +57,7 @@ impl Round<'_, '_> {
         unasked.sort_by_key(|&partition| self.left(partition).len().leading_zeros().div_ceil(2));
 
         let node_bytes = self.session.answer_bytes(self.task.work);
+        let effort = if matches!(self.task.work, Work::Draw { .. }) { DRAW_EFFORT } else { 1 };
         let remote =
             self.flights.iter().filter(|flight| !flight.overdue && !flight.link.is_local());
         let mut coming_bytes: usize =
@@ -67,11 +70,13 @@ impl Round<'_, '_> {
                 continue;
             }
             let bytes = self.left(partition).len() * node_bytes;
-            let server = plan.assign(partition, bytes, &self.candidates(partition, now, |_| true));
+            let candidates = self.candidates(partition, now, |_| true);
+            let server = plan.assign(partition, bytes * effort, &candidates);
             if server.is_some_and(|server| !is_local(&server)) {
                 coming_bytes += bytes.min(CALL_BYTES);
             }
         }
+        plan.spread();
         all
     }
 
