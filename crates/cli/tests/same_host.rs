@@ -16,6 +16,19 @@ fn large_service() -> Service {
 }
 
 #[test]
+fn a_client_uses_every_server_on_its_host_though_two_would_do() {
+    let service = large_service();
+    let ids = &service.graph.ids;
+    for _ in 0..5 {
+        // Without hedging, nothing but the choice of replica brings in the third.
+        let client = service.client_with(Options { hedging: false, ..Options::default() });
+        client.features(&ids[..1], &CALL).expect("a row");
+        let servers = || client.features(ids, &CALL).expect("rows").stats.bytes_by_server.len();
+        assert!((0..50).any(|_| servers() == 3));
+    }
+}
+
+#[test]
 fn rows_bypass_the_socket_and_a_paused_server_cannot_touch_them_later() {
     let mut service = large_service();
     let (local, seeds) = (service.client(), service.graph.ids.clone());

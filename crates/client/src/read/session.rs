@@ -97,8 +97,8 @@ impl Session<'_> {
     pub fn ended(&mut self, link: Link, sent: Instant, report: &Report) {
         self.evidence.note(sent, report);
         self.links.insert(report.server, link);
-        if let Some(door) = report.door.filter(|_| self.cluster.options.same_host) {
-            self.process.doors.learn(report.server, door, &self.cluster.dialer);
+        if self.cluster.options.same_host {
+            self.process.doors.learn(report.server, report.door, &self.cluster.dialer);
         }
     }
 

@@ -126,12 +126,16 @@ impl Round<'_, '_> {
         let (avoided, good): (Vec<_>, Vec<_>) = usable.partition(|&s| health.avoids(s, now));
         let best = if good.is_empty() { avoided } else { good };
         let free = best.into_iter().filter(|&server| self.flight(server).is_none());
+        // A replica that is never asked is never found to be on this host, so it gets the benefit of
+        // the doubt against one that has been.
+        let doors = &self.session.process.doors;
+        let any_local = self.map.replicas(partition).iter().any(|&server| doors.is_local(server));
         free.map(|server| Candidate {
             server,
             busy: health.busy(server),
             pace: health.pace(server, now),
             witness: self.is_witness(partition, server),
-            local: self.session.process.doors.is_local(server),
+            local: any_local && (doors.is_local(server) || doors.is_untried(server)),
         })
         .collect()
     }
