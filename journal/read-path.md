@@ -73,7 +73,48 @@ failed with it, in reads that waited for a paused server. It is commit `8beb4a3`
 
 **Drawing.** No size of burst or distance of prefetch, of twenty tried, moved it by more than the noise.
 
+## A second round
+
+Three versions took turns on a quiet machine, each on a fresh cluster, in windows of 7 s: `eda819c`, then the same with the changes
+to kernels and chunks below, then with the choice of replica put right too.
+
+| | before | kernels and chunks | and the choice of replica |
+| --- | --- | --- | --- |
+| same host, batches/s | 139, 145, 156 | 158, 145, 123 | 152, 141, 138 |
+| sockets, batches/s | 96, 101, 84 | 108, 94, 100 | **110, 98, 108** |
+| one batch alone, ms | 26.8, 26.3, 26.3 | 25.7, 26.5, 27.4 | **24.2, 27.0, 23.9** |
+
+So sockets gained about a tenth and a lone batch about as much, each in two rounds of three. **With same-host reads no gain shows.** The
+profiles had promised a tenth there too, which is less than these runs differ by.
+
+**Kernels.** These are from two clusters run at once on the same 16 cores of Zen 5, in ms of CPU a batch. They are hints.
+
+| | |
+| --- | --- |
+| **compiling for AVX2** | 123 to 115 |
+| **prefetching the label table 64 nodes ahead, not 32** | labelling 10 to 7.5 |
+| finding 8,192 rows at a time, through a cursor | nothing: a wrong guess |
+| **the same, prefetching the bit for "ever written"** | finding 14 to 10 |
+| **chunks of about 60 KiB, not 256,** which are still in the cache when the kernel copies them | sockets 211 to 198 |
+| chunks of 120 KiB and a send buffer of 1 MiB | 4% better than 256 |
+| chunks of 30 KiB; a send buffer of 96 KiB | 12% and 6% worse than 60 |
+
+The C program again says what is left, in ns a row on 16 threads: as now 85; sorted 91; non-temporal stores 84; checking the row where it lies
+72 to 82; no checksum 66 to 74; cells of exactly four lines 61. We keep copying before checking, since a row that is checked first could
+still be damaged before it is copied. Cells of four lines would put the id and the checksum behind a second miss.
+
+**The choice of replica.** A timeline of one batch, in ms: locating and two hops 5, the last hop's round 6, labelling it 5, dealing and sending
+3.5, waiting for rows 11.5, edges 1. One partition's rows take under 5, so we listed the calls, and found two things.
+
+- *Two of the eight servers were never asked.* A client learns from a reply that a server is on its host, and prefers those ten to one. Once it
+  knew enough to cover the graph, it never heard from the rest, nor from one that had restarted. An untried replica now counts as local when it
+  competes with one that is.
+- *Greedy choice gave some server two pieces* while another had none. Large pieces now move along to make room, among replicas that are about equally
+  good. We built this first and it gained nothing, which is how the first fault was found. Draws also count for their work and not their bytes.
+
+Calls still end between 5 and 12 ms on a busy machine, in steps of one call's time. We take that for the kernel waking two servers on one core.
+
 ## Not tried
 
-Several cores for labelling one batch. On an idle cluster about 17 ms of a batch's 31 are the client's one thread, so that is
-where the next gain for a lone batch is. It would not add to the batches/s of busy cores.
+Several cores for labelling one batch, or labelling while draws still arrive. Either would take 2 to 4 ms off a lone batch. Neither adds to the
+batches/s of busy cores, and the second would fetch the table into the cache several times.
