@@ -107,8 +107,8 @@ still be damaged before it is copied. Cells of four lines would put the id and t
 3.5, waiting for rows 11.5, edges 1. One partition's rows take under 5, so we listed the calls, and found two things.
 
 - *Two of the eight servers were never asked.* A client learns from a reply that a server is on its host, and prefers those ten to one. Once it
-  knew enough to cover the graph, it never heard from the rest, nor from one that had restarted. An untried replica now counts as local when it
-  competes with one that is.
+  knew enough to cover the graph, it never heard from the rest, nor from one that had restarted. In a request's first round, an untried replica now
+  counts as local when it competes with one that is. Doing so in every round sent rows over TCP, which a test caught.
 - *Greedy choice gave some server two pieces* while another had none. Large pieces now move along to make room, among replicas that are about equally
   good. We built this first and it gained nothing, which is how the first fault was found. Draws also count for their work and not their bytes.
 

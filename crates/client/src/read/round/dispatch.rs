@@ -126,16 +126,17 @@ impl Round<'_, '_> {
         let (avoided, good): (Vec<_>, Vec<_>) = usable.partition(|&s| health.avoids(s, now));
         let best = if good.is_empty() { avoided } else { good };
         let free = best.into_iter().filter(|&server| self.flight(server).is_none());
-        // A replica that is never asked is never found to be on this host, so it gets the benefit of
-        // the doubt against one that has been.
+        // A replica that is never asked is never found to be on this host. So while little is at stake,
+        // it gets the benefit of the doubt against one that has been.
         let doors = &self.session.process.doors;
-        let any_local = self.map.replicas(partition).iter().any(|&server| doors.is_local(server));
+        let explores = matches!(self.task.work, Work::Locate { .. })
+            && self.map.replicas(partition).iter().any(|&server| doors.is_local(server));
         free.map(|server| Candidate {
             server,
             busy: health.busy(server),
             pace: health.pace(server, now),
             witness: self.is_witness(partition, server),
-            local: any_local && (doors.is_local(server) || doors.is_untried(server)),
+            local: doors.is_local(server) || (explores && doors.is_untried(server)),
         })
         .collect()
     }
