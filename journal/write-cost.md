@@ -101,5 +101,5 @@ also waited up to 4.2 s with 24 servers, and never got going with 64. It was not
 **Connections outlived the cut before.** The audit's 2.9 s came back when we repeated its faults, in a cut that followed another. TCP doubles its pause after each loss, so
 seconds after a cut had healed, `ss` showed connections to that server that would not try again for 3 to 13 s. A write sent over one waits, though the server is well. Pings
 take six seconds to find that, and only while a call is waiting. Both ends now give up a connection whose bytes have not been taken for 2 s (`TCP_USER_TIMEOUT`), and none was then found in
-that state. With cuts of 4 s every 5.5 s, on three and five servers, the longest wait in ten cuts went from 1.8 and 2.1 s to 1.3 and 1.6. In the audit's seven it went from 2.9 to 1.4. Both changes were
+that state. With cuts of 4 s every 5.5 s, on three and five servers, the longest wait in ten cuts went from 1.8 and 2.1 s to 1.3 and 1.6. In the audit's seven it went from 2.9 to 1.4, and was 1.2 in ten more. Both changes were
 in those runs, so that this one cured the 2.9 s is an inference. The price is that a process which is frozen while much is being sent to it loses the connection. Every call is safe to repeat.
