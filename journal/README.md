@@ -23,6 +23,7 @@ in the history, at the commit that its entry names.
 | [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
 | [storage-layout](storage-layout.md) | A replica is one base and one delta, read without locks. |
 | [compaction](compaction.md) | Checkpoints are frequent and cheap, and folds are rare. |
+| [settling](settling.md) | Rewritten rows go back to their slots, in a copy in memory. |
 | [checksums](checksums.md) | Every read of a file is checked. |
 | [catch-up](catch-up.md) | A restart, an old disk, an empty disk and damage are mended in one way. |
 

@@ -46,7 +46,7 @@ That is 1.2 to 1.7 times the goal before, and 0.96 to 1.35 after: a sawtooth tha
 misses it before the next. On disk it ends at 1.8 GB. Applying took 12 s of CPU in both runs, and compaction 28 s and
 37 s, writing 5.1 GB and 6.1 GB; the second run had one more fold. For 24 replicas that is 0.65 of a core, and 80 MB/s.
 
-**The miss.** The excess is rows. This load rewrites 2.4 times all rows in ten minutes, so within minutes a replica holds
+**The miss,** since closed by [settling](settling.md). The excess is rows. This load rewrites 2.4 times all rows in ten minutes, so within minutes a replica holds
 the imported rows, most of them dead, a current copy, and the versions since the last fold. All three are mapped files
 that the kernel can take back; anonymous memory stayed between 80 and 320 MB. Closing the gap means rewriting imported
 rows in place of the dead ones, or folding twice as often, and we estimate that either doubles the disk writes. A replica that

@@ -66,6 +66,24 @@ messages than the rounds left, so they now hang up.
 cache misses, and a tenth is page faults. The allocator has 8%, syncs 6%, and the rest is spread over tokio, HTTP/2 and
 the kernel. Compaction adds about 2% of the machine. Rounds further apart would save a little more, but not within 150 ms.
 
+## A second try, which did not reach 10%
+
+With the writes on, the servers' runtimes and the writer took 1.9 of 16 cores, and 0.3 when idle. That alone explains the
+cost, so reads of a written graph are not what is slow. Each figure below is from one profile of 10 s, in thousandths of a core.
+
+| tried | before | after | |
+| --- | --- | --- | --- |
+| arrays in parts and checkpoints copied whole, not as varints (6a2c231) | about 95 | about 10 | kept. A checkpoint has 8 bytes an entry in place of 7 |
+| appending a group of entries at a time, with prefetches for writing (a4c4e99, removed by 85381be) | 157 | 133 | too little to trust, for more `unsafe` |
+| [settling](settling.md), which is for memory | 0 | 50 | kept |
+
+We guessed that appends waited for lines that readers on other cores held. But two thirds of their time was in the
+prefetches themselves, which points to misses in the TLB, and those are dear in a virtual machine.
+
+The cost was 11.3 to 12.3% afterwards, and 10.4 to 14.8% before, in [alternating runs](../benchmarks/writes): no gain that can be shown.
+About half of what is left is gRPC and Raft, with their system calls and wake-ups. Raft's messages are each a call of
+their own. Putting them on a line, as questions between replicas are, is the next thing to try.
+
 ## A leader that is stopped
 
 A rolling restart used to stall writes for an election timeout. The leader now hands over first
