@@ -90,7 +90,8 @@ impl Client {
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<R, Error> {
-        let reply = self.call(deadline, Hedging::for_bytes(0), None, request, send);
+        let hedging = Hedging(Hedging::for_bytes(0).0.min(deadline.left() / 4));
+        let reply = self.call(deadline, hedging, None, request, send);
         reply.map(|(_, reply)| reply.into_inner()).map_err(|failed| failed.error)
     }
 
@@ -120,7 +121,7 @@ impl Client {
         runtime.block_on(async {
             let mut copies = FuturesUnordered::new();
             let mut holders: Vec<ServerId> = Vec::new();
-            let mut failures = Failures::default();
+            let (mut failures, allowed) = (Failures::default(), deadline.left());
             let (mut next_copy, mut pause) = (Instant::now(), PAUSES.0);
             while !deadline.passed() {
                 deadline.check_interrupted().map_err(not_sent)?;
@@ -128,7 +129,7 @@ impl Client {
                 if route.is_left_behind() || now >= next_copy {
                     holders.iter().for_each(|&slow| lock(&process.health).strike(slow, now));
                     // A copy sent with no time to be answered could only add doubt.
-                    let useful = !failures.any() || deadline.left() > deadline.timeout / 4;
+                    let useful = !failures.any() || deadline.left() > allowed / 4;
                     if holders.len() < MAX_COPIES
                         && useful
                         && let Some(server) = route.next(&holders, now)
