@@ -174,10 +174,15 @@ impl Steps<'_> {
         let above = |Session { evidence, cluster, epoch, .. }: &Session| {
             evidence.floor_above(&cluster.map.load(), *epoch)
         };
-        if above(&self.session).is_some()
-            && let Err(Stop::Failed(Error::Interrupted)) = self.hear(true)
-        {
-            return Err(Error::Interrupted);
+        if above(&self.session).is_some() {
+            // A silent one must not take the time that beginning again needs.
+            let deadline = self.session.deadline;
+            self.session.deadline = deadline.within(PROBE_PATIENCE.min(deadline.left() / 4));
+            let heard = self.hear(true);
+            self.session.deadline = deadline;
+            if let Err(Stop::Failed(Error::Interrupted)) = heard {
+                return Err(Error::Interrupted);
+            }
         }
         Ok(above(&self.session))
     }
