@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::Envelope;
 use crate::{DecodeError, Handle, packed};
 
-const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: 2 };
+const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: Part::VERSION };
 
 /// What one write changes in one partition. Its rows take effect before its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub struct Part {
 }
 
 impl Part {
+    /// Of the encoding.
+    pub const VERSION: u8 = 2;
+
     /// Whether it changes nothing.
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.nodes.is_empty()

@@ -18,8 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::StartError;
 
-/// Changes with the layout of the folder, or the format of the catalog's entries and snapshots.
-const VERSION: u32 = 1;
+/// Changes with the layout of the folder, or the format of parts, replicas or the catalog's files.
+const VERSION: u32 = 2;
 const IDENTITY: &str = "identity";
 const ROSTER: &str = "roster";
 const DISK_RETRY: Duration = Duration::from_secs(1);
@@ -174,5 +174,19 @@ pub(crate) async fn once_disk_works<T, F: Future<Output = io::Result<T>>>(
                 return result.map_err(|cause| StartError::Folder { path: path.to_owned(), cause });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_of_an_earlier_release_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = DataFolder { path: dir.path().to_owned(), locked: File::open(&dir).unwrap() };
+        folder.write(IDENTITY, json!({ "version": 1 })).unwrap();
+        let refusal = folder.charter("graph1:7400");
+        assert!(matches!(refusal, Err(StartError::FolderVersion { found: 1, .. })));
     }
 }

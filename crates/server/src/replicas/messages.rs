@@ -7,14 +7,16 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{Digest, Receipt, WriteId};
-use shoal_graph::{Epoch, FileEntry, GraphId, Handle, NodeId, PartitionId};
+use shoal_graph::{Epoch, FileEntry, GraphId, Handle, NodeId, Part, PartitionId};
 use shoal_protocol::ServerId;
 
 use super::parts::{PartName, SealedPart};
 use super::ports::Lane;
 
 /// The first byte of every question.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+// Servers store parts unread, so one that could not apply them must refuse their sender.
+const _: () = assert!(Part::VERSION == 2, "raise this version, the catalog's and the folder's");
 
 /// A kind of question, and what answers it.
 pub(crate) trait Question: Into<Request> {
