@@ -22,9 +22,9 @@ impl Memory {
         let kibibytes = |path, key| number(Path::new(path), key).map(|number| number << 10);
         let of_machine = kibibytes("/proc/meminfo", "MemAvailable:").unwrap_or(0);
         let own = kibibytes("/proc/self/status", "RssAnon:").unwrap_or(0);
-        let of_groups = GROUP_LIMITS.iter().map(|(group, limit)| {
-            let used = |key| number(&group.join("memory.stat"), key).unwrap_or(0);
-            limit.saturating_sub(used("anon ") + used("shmem "))
+        let of_groups = GROUP_LIMITS.iter().map(|Limit { group, bytes, unpaged }| {
+            let used = unpaged.map(|key| number(&group.join("memory.stat"), key).unwrap_or(0));
+            bytes.saturating_sub(used.iter().sum())
         });
         let available_bytes = of_groups.fold(memory_bytes().saturating_sub(own), u64::min);
         Self { total_bytes: memory_bytes(), available_bytes: available_bytes.min(of_machine) }
@@ -36,7 +36,7 @@ pub(crate) fn memory_bytes() -> u64 {
     static BYTES: LazyLock<u64> = LazyLock::new(|| {
         GROUP_LIMITS
             .iter()
-            .map(|(_, limit)| *limit)
+            .map(|limit| limit.bytes)
             .fold(physical().min(resident_limit()), u64::min)
     });
     *BYTES
@@ -57,20 +57,62 @@ fn resident_limit() -> u64 {
     limit.rlim_cur
 }
 
-/// The process's control group and those above it, with each limit that they have.
-static GROUP_LIMITS: LazyLock<Vec<(PathBuf, u64)>> = LazyLock::new(|| {
-    let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let own = groups.lines().find_map(|line| line.strip_prefix("0::/"));
-    let groups = own.into_iter().flat_map(|own| Path::new(own).ancestors());
-    let limits = groups.map(|group| Path::new("/sys/fs/cgroup").join(group)).flat_map(|group| {
-        ["memory.max", "memory.high"]
-            .map(|name| Some((group.clone(), number(&group.join(name), "")?)))
-    });
-    limits.flatten().collect()
+/// One limit of a control group.
+struct Limit {
+    group: PathBuf,
+    bytes: u64,
+    /// The keys in the group's `memory.stat` of what cannot be paged out.
+    unpaged: [&'static str; 2],
+}
+
+static GROUP_LIMITS: LazyLock<Vec<Limit>> = LazyLock::new(|| {
+    limits(&read_to_string("/proc/self/cgroup").unwrap_or_default(), Path::new("/sys/fs/cgroup"))
 });
+
+/// Those of the process's `groups` and of all above them, in either version of control groups.
+fn limits(groups: &str, root: &Path) -> Vec<Limit> {
+    let mut limits = Vec::new();
+    for (controllers, own) in groups.lines().filter_map(|line| line.split_once(":/")) {
+        let (root, names, unpaged) = match controllers.split_once(':') {
+            Some((_, "")) => (root.into(), &["memory.max", "memory.high"][..], ["anon ", "shmem "]),
+            Some((_, "memory")) => {
+                let unpaged = ["total_rss ", "total_shmem "];
+                (root.join("memory"), &["memory.limit_in_bytes"][..], unpaged)
+            }
+            _ => continue,
+        };
+        for group in Path::new(own).ancestors().map(|group| root.join(group)) {
+            let bytes = names.iter().filter_map(|name| number(&group.join(name), "")).min();
+            limits.extend(bytes.map(|bytes| Limit { group, bytes, unpaged }));
+        }
+    }
+    limits
+}
 
 /// The number after `key`, on the first line of a file that starts with it.
 fn number(path: &Path, key: &str) -> Option<u64> {
     let text = read_to_string(path).ok()?;
     text.lines().find_map(|line| line.strip_prefix(key))?.split_whitespace().next()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_are_found_in_both_versions_of_control_groups() {
+        let root = tempfile::tempdir().unwrap();
+        for (path, text) in [
+            ("pods/one/memory.max", "max\n"),
+            ("pods/memory.high", "700\n"),
+            ("memory/memory.limit_in_bytes", "500\n"),
+        ] {
+            let path = root.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, text).unwrap();
+        }
+        let bytes = |groups| Vec::from_iter(limits(groups, root.path()).iter().map(|it| it.bytes));
+        assert_eq!(bytes("0::/pods/one\n"), [700]);
+        assert_eq!(bytes("5:cpu:/pods\n4:memory:/docker/one\n0::/\n"), [500]);
+    }
 }
