@@ -59,7 +59,8 @@ pub fn run(dir: &Path, random: &mut Random) {
         if replica.wants_settling(Memory::AMPLE) {
             let mut watch = |_| worst = worst.max(share_of_goal(&replica));
             let floor = Epoch(epoch.0.saturating_sub(60));
-            compacting += nanoseconds(|| replica.settle(floor, Memory::AMPLE, &mut watch).unwrap());
+            compacting +=
+                nanoseconds(|| replica.settle(floor, &|| Memory::AMPLE, &mut watch).unwrap());
         }
         if epoch == PIN {
             pinned = batch(&replica, PIN, &mut Random(0)).0;

@@ -53,7 +53,7 @@ impl RowFile {
     }
 
     /// A copy in memory of up to `count` cells, with room for more. `pace` is told each amount copied.
-    pub fn copy(&self, count: u32, room: u32, pace: impl FnMut(usize)) -> io::Result<Self> {
+    pub fn copy(&self, count: u32, room: u32, pace: impl FnMut(usize) -> bool) -> io::Result<Self> {
         let [bytes, room] = [count, room.max(1)].map(|cells| cells as usize * self.cells.bytes);
         Ok(Self { file: self.file.with(self.file.mapping.copy(bytes, room, pace)?), ..*self })
     }

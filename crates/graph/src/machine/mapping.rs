@@ -42,8 +42,13 @@ impl Mapping {
     }
 
     /// A copy of up to `bytes`, damage and all, with zeros after it up to `room`. `pace` is told each
-    /// amount copied.
-    pub fn copy(&self, bytes: usize, room: usize, mut pace: impl FnMut(usize)) -> io::Result<Self> {
+    /// amount copied, and says whether to go on.
+    pub fn copy(
+        &self,
+        bytes: usize,
+        room: usize,
+        mut pace: impl FnMut(usize) -> bool,
+    ) -> io::Result<Self> {
         let memory = MmapRaw::from(MmapOptions::new().len(room).no_reserve_swap().map_anon()?);
         #[cfg(target_os = "linux")]
         let _ = memory.advise(memmap2::Advice::HugePage);
@@ -52,7 +57,9 @@ impl Mapping {
             let length = HUGE_PAGE_BYTES.min(bytes - offset);
             // SAFETY: the stretch is inside both mappings, and nobody else has the new one.
             unsafe { self.address(offset).copy_to(memory.as_mut_ptr().add(offset), length) };
-            pace(length);
+            if !pace(length) {
+                return Err(io::ErrorKind::OutOfMemory.into());
+            }
         }
         let start = memory.as_ptr().expose_provenance();
         Ok(Self { start, bytes: room, _file: None, copy: Some(memory) })

@@ -94,6 +94,7 @@ impl Replica {
         folds: impl Fn(&State) -> bool,
     ) -> Result<(), StoreError> {
         let (mut compactor, mut pacer) = (self.compactor.lock(), Pacer::new(pace));
+        self.free_unused_memory();
         let compacted = self.save(&mut compactor, &mut pacer).and_then(|saved| {
             if folds(&saved) { self.fold(&mut compactor, &saved, &mut pacer) } else { Ok(()) }
         });
@@ -139,9 +140,13 @@ impl Replica {
         let needed: HashSet<&str> =
             manifests.flat_map(|it| &it.files).map(|file| &*file.name).collect();
         let swept = self.folder.sweep(|name| needed.contains(name));
+        self.free_unused_memory();
+        swept
+    }
+
+    fn free_unused_memory(&self) {
         let unused: Vec<_> =
             self.leftovers.lock().memory.extract_if(.., |it| Arc::strong_count(it) == 1).collect();
         drop(unused);
-        swept
     }
 }

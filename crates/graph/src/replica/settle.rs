@@ -55,7 +55,7 @@ impl Replica {
     pub fn settle(
         &self,
         epoch: Epoch,
-        memory: Memory,
+        memory: &dyn Fn() -> Memory,
         pace: &mut dyn FnMut(u64),
     ) -> Result<(), StoreError> {
         let (_no_fold, mut pacer) = (self.compactor.lock(), Pacer::new(pace));
@@ -64,7 +64,7 @@ impl Replica {
             let leases = self.leases.lock();
             (!leases.is_empty(), have_ended(&leases))
         };
-        if is_short(memory) {
+        if is_short(memory()) {
             self.give_up_copy();
         } else if !is_begun || state.settled.floor < state.base.layout.epoch {
             if let Some(rows) = self.copy_for(&state, memory, &mut pacer) {
@@ -78,15 +78,25 @@ impl Replica {
     }
 
     /// The copy to settle rows in: a new one if it is needed and can be had, or else the old one, if any.
-    fn copy_for(&self, state: &State, memory: Memory, pacer: &mut Pacer) -> Option<Arc<RowFile>> {
+    fn copy_for(
+        &self,
+        state: &State,
+        memory: &dyn Fn() -> Memory,
+        pacer: &mut Pacer,
+    ) -> Option<Arc<RowFile>> {
         let (rows, nodes) = (&state.settled.rows, state.tally.nodes);
         let old = state.settled.is_copy(&state.base).then(|| rows.clone());
-        if old.as_ref().is_some_and(|old| nodes <= old.count()) || !has_room_for_copy(state, memory)
+        if old.as_ref().is_some_and(|old| nodes <= old.count())
+            || !has_room_for_copy(state, memory())
         {
             return old;
         }
+        // Other servers on this host may have seen the same spare memory, and be copying too.
+        let pace = |bytes| {
+            pacer.add(bytes / COPY_DISCOUNT);
+            !is_short(memory())
+        };
         // Room for new nodes takes no memory until they come.
-        let pace = |bytes| pacer.add(bytes / COPY_DISCOUNT);
         let Ok(new) = rows.copy(nodes, nodes.saturating_mul(2), pace) else { return old };
         old.into_iter().for_each(|old| self.leave(old));
         Some(Arc::new(new))

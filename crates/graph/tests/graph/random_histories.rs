@@ -81,9 +81,9 @@ impl Run {
             Step::Fold => replica.compact_fully(&mut |_| ()).unwrap(),
             Step::Settle(ago) => {
                 let epoch = Epoch(applied.0.saturating_sub(ago));
-                replica.settle(epoch, Memory::AMPLE, &mut |_| ()).unwrap();
+                replica.settle(epoch, &|| Memory::AMPLE, &mut |_| ()).unwrap();
             }
-            Step::RunShortOfMemory => replica.settle(applied, SHORT, &mut |_| ()).unwrap(),
+            Step::RunShortOfMemory => replica.settle(applied, &|| SHORT, &mut |_| ()).unwrap(),
             Step::DropViews => self.held.clear(),
             Step::Expire(epochs) => self.horizon.0 = (self.horizon.0 + epochs).min(applied.0 + 2),
             Step::Pin(after) => self.pins.push(Epoch(self.horizon.0 + after)),

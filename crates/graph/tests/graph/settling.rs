@@ -13,7 +13,7 @@ pub const SHORT: Memory = Memory { total_bytes: 1 << 30, available_bytes: 200 <<
 
 /// Takes both steps.
 fn settle(replica: &Replica, epoch: Epoch) {
-    (0..2).for_each(|_| replica.settle(epoch, Memory::AMPLE, &mut |_| ()).unwrap());
+    (0..2).for_each(|_| replica.settle(epoch, &|| Memory::AMPLE, &mut |_| ()).unwrap());
 }
 
 #[test]
@@ -55,9 +55,20 @@ fn no_cell_is_overwritten_under_a_view() {
         assert!(!pair.replica.wants_settling(Memory::AMPLE));
         drop(held);
         assert!(pair.replica.wants_settling(Memory::AMPLE));
-        pair.replica.settle(Epoch(0), Memory::AMPLE, &mut |_| ()).unwrap();
+        pair.replica.settle(Epoch(0), &|| Memory::AMPLE, &mut |_| ()).unwrap();
         pair.check_all();
     }
+}
+
+#[test]
+fn a_copy_is_abandoned_if_memory_runs_short_while_it_is_made() {
+    let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 100], 4);
+    pair.write(5, 60, 10);
+    let looks = AtomicUsize::new(0);
+    let memory = || if looks.fetch_add(1, SeqCst) < 2 { Memory::AMPLE } else { SHORT };
+    pair.replica.settle(pair.replica.applied(), &memory, &mut |_| ()).unwrap();
+    assert!(!pair.replica.wants_settling(SHORT), "there is a copy to give up");
+    pair.check_all();
 }
 
 #[test]
@@ -70,7 +81,7 @@ fn a_copy_is_made_only_in_spare_memory_and_given_up_when_that_runs_short() {
     assert!(!pair.replica.wants_settling(tight) && pair.replica.wants_settling(SHORT));
 
     let held = pair.replica.view(pair.replica.applied()).unwrap();
-    pair.replica.settle(Epoch(0), SHORT, &mut |_| ()).unwrap();
+    pair.replica.settle(Epoch(0), &|| SHORT, &mut |_| ()).unwrap();
     assert!(!pair.replica.wants_settling(SHORT) && !pair.replica.wants_settling(tight));
     pair.write(5, 60, 10);
     pair.check_all();
@@ -93,7 +104,8 @@ fn damage_is_not_made_good_by_being_copied_or_settled() {
         (20..bytes).step_by(32).for_each(|at| file.write_all_at(&[0xa5; 2], at).unwrap());
 
         let (replica, epoch) = (&pair.replica, pair.replica.applied());
-        let settled = (0..2).try_for_each(|_| replica.settle(epoch, Memory::AMPLE, &mut |_| ()));
+        let settled =
+            (0..2).try_for_each(|_| replica.settle(epoch, &|| Memory::AMPLE, &mut |_| ()));
         assert_eq!(matches!(settled, Err(StoreError::Damaged(_))), kind == "versions.");
         let read = pair.model.check(&replica.view(epoch).unwrap());
         assert!(matches!(read, Err(ReadError::Damaged(_))));
@@ -137,7 +149,7 @@ fn readers_see_exact_epochs_while_rows_are_written_and_settled() {
                 let newest = replica.applied().0;
                 let floor = Epoch(newest.saturating_sub(random.below(6) as u64));
                 let memory = if random.below(50) == 0 { SHORT } else { Memory::AMPLE };
-                replica.settle(floor, memory, &mut |_| ()).unwrap();
+                replica.settle(floor, &|| memory, &mut |_| ()).unwrap();
                 if newest > next_fold {
                     replica.compact_fully(&mut |_| ()).unwrap();
                     next_fold += 200;

@@ -39,9 +39,9 @@ impl Replicas {
                 if !compacts && settles.is_none() {
                     continue;
                 }
-                let kept = replica.clone();
+                let (kept, disk) = (replica.clone(), self.ports.disk.clone());
                 let job = move |pace: &mut dyn FnMut(u64)| {
-                    settles.map_or(Ok(()), |epoch| kept.settle(epoch, memory, pace))?;
+                    settles.map_or(Ok(()), |epoch| kept.settle(epoch, &|| disk.memory(), pace))?;
                     if compacts { kept.compact(pace) } else { Ok(()) }
                 };
                 match self.ports.disk.paced(Some(COMPACTION_BYTES_PER_S), job).await {
