@@ -5,9 +5,11 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 
+from clients import YOUNG
 from model import Model, Spec
 
 GRACE = 0.5  # past a deadline, as docs/checking.md allows
+AWAKE = 1.0  # of a lag or a failed call that is put down to a freeze, at most this may be left over
 READS = ("rows", "sample")
 
 
@@ -16,7 +18,16 @@ def load(folder):
     for path in folder.glob("*.jsonl"):
         # A killed client may leave half a line at the end.
         events += [json.loads(line) for line in path.read_text().split("\n")[:-1]]
-    return json.loads((folder / "config.json").read_text()), events
+    config = json.loads((folder / "config.json").read_text())
+    ids = Spec(**config["spec"]).ids().tolist()
+    for event in events:
+        if "span" in event:
+            event["ids"] = ids[slice(*event["span"])]
+    return config, events
+
+
+def overlap(a, b):
+    return max(min(a["t1"], b["t1"]) - max(a["t0"], b["t0"]), 0)
 
 
 class Highest:
@@ -47,6 +58,8 @@ class Checker:
     def run(self):
         for step in self.writes, self.contents, self.ends, self.forward, self.errors, self.faults:
             step()
+        self.service()
+        self.new_nodes()
         for event in self.of["problem"]:
             (self.wrong if event["safety"] else self.late)[event["what"]].append(event["detail"])
         return self
@@ -58,6 +71,10 @@ class Checker:
             if fault["t0"] <= event.get("t1", 0) and event["t0"] <= fault["t1"]:
                 detail += f" [{fault['name']}, load {fault['load']:.0f}]"
         book[what].append(f"{detail} {event['op']} {brief}")
+
+    def frozen(self, call):
+        """For how much of a call the audit itself had stopped its client."""
+        return sum(overlap(call, e) for e in self.of["freeze"] if e["who"] == call["client"])
 
     def writes(self):
         """Promise 6. Leaves `self.order`, the acknowledged writes by position."""
@@ -123,6 +140,8 @@ class Checker:
             if read.get("young"):
                 self.counts["written rows from caches"] += read["stats"]["rows_from_cache"]
             self.counts["answers at old epochs"] += "at" in read
+            self.counts["answers at pins"] += "pinned" in read
+            self.counts["answers frozen for over 2 s"] += self.frozen(read) > 2
             self.counts["answers with lag over 5 s"] += read["lag"] > 5 and "at" not in read
             for name, value in read.get("stats", {}).items():
                 if name.startswith("rows") or name == "hedges":
@@ -168,9 +187,7 @@ class Checker:
             # Hand-over lies between t0 and t1, and the process may have waited for a core after it.
             if acked.before(read["t0"] - read["lag"]) > read["epoch"]:
                 self.note(self.wrong, "3 lag is false", read)
-            elif read["client"].startswith("victim"):
-                continue
-            elif acked.before(read["t1"] - read["lag"] - GRACE) > read["epoch"]:
+            elif acked.before(read["t1"] - self.frozen(read) - read["lag"] - GRACE) > read["epoch"]:
                 self.note(self.late, "lag was out of date on return", read)
 
     def errors(self):
@@ -178,7 +195,7 @@ class Checker:
         begun = Highest((e["epoch"], e["t0"]) for e in self.order)
         for call in self.calls:
             took, error = call["t1"] - call["t0"], call.get("error")
-            if took > call["timeout"] + GRACE and not call["client"].startswith("victim"):
+            if took - self.frozen(call) > call["timeout"] + GRACE:
                 self.note(self.late, "a call outlasted its deadline", call, f"{took:.2f} s")
             if error is None:
                 continue
@@ -238,19 +255,47 @@ class Checker:
             self.counts["faults"] += 1
             if not fault["single"]:
                 continue
-            for read in self.during(fault, reads):
-                if read.get("error") == "Unavailable" and not read["client"].startswith("victim"):
-                    self.note(self.late, "a read failed with one server faulty", read)
-                elif read.get("lag", 0) > 5 and "at" not in read and not read.get("ahead"):
-                    self.note(self.late, "lag over 5 s with one server faulty", read)
-            for write in self.during(fault, self.of["write"]):
-                took = write["t1"] - write["t0"]
-                if took > 3 and write["client"] != "wire":  # which stays with a silent server
-                    self.note(self.late, "a writer waited over 3 s", write, f"{took:.1f} s")
             inside = acks[bisect_left(acks, fault["t0"]) : bisect_right(acks, fault["t1"])]
             gap = max(b - a for a, b in pairwise([fault["t0"], *inside, fault["t1"]]))
             if gap > 3:
                 self.note(self.late, "no write for over 3 s", fault, f"{gap:.1f} s")
+
+    def mild(self, call):
+        """Whether at most one server was faulty throughout a call."""
+        if call.get("ahead"):  # a loader hands over later what it met earlier
+            return any(e["single"] and self.during(e, [call]) for e in self.of["fault"])
+        return not any(overlap(call, e) for e in self.of["fault"] if not e["single"])
+
+    def service(self):
+        """The limits that hold with one server faulty, or none."""
+        for read in filter(self.mild, self.of["rows"] + self.of["sample"]):
+            frozen, lag = self.frozen(read), read.get("lag", 0)
+            if read.get("error") == "Unavailable":
+                if not frozen or read["t1"] - read["t0"] - frozen > AWAKE:
+                    self.note(self.late, "a read failed with one server faulty", read)
+            elif lag > 5 and lag - frozen > AWAKE and "at" not in read and not read.get("ahead"):
+                self.note(self.late, "lag over 5 s with one server faulty", read)
+        for write in filter(self.mild, self.of["write"]):
+            took = write["t1"] - write["t0"]
+            if write["client"] == "wire":  # which stays with a silent server
+                continue
+            if took > 3:
+                self.note(self.late, "a writer waited over 3 s", write, f"{took:.1f} s")
+            elif write.get("error") == "Unavailable" and write["timeout"] > 3:
+                self.note(self.late, "a write failed with one server faulty", write)
+
+    def new_nodes(self):
+        """A read looks for half a second for a node that was acknowledged to another client."""
+        for call in self.of["rows"] + self.of["sample"] + self.of["owner"]:
+            self.counts["reads of another client's new node"] += "told" in call
+            if call.get("error") != "UnknownNode" or "at" in call or call.get("ahead"):
+                continue
+            if all(self.known.get(node, call["t0"]) >= call["t0"] for node in call["unknown"]):
+                continue
+            self.counts["acknowledged nodes called unknown"] += 1
+            looked = call["t1"] - call["t0"] > 0.4
+            if self.mild(call) and not (looked and any(overlap(call, e) for e in self.of["fault"])):
+                self.note(self.late, "an acknowledged node was unknown", call)
 
 
 def prove_fallible(config, events):
@@ -301,8 +346,18 @@ def prove_fallible(config, events):
         "6 a refused write": change(read, op="rows", refused="other"),
         "8 an answer": [*events, {"op": "trap", "t0": 0, "partition": owner, "epoch": 2**60}],
     }
+    # Limits, on a call after the last fault. Its client was frozen, but not for long enough.
+    now = last["t1"]
+    freeze = {"op": "freeze", "who": "victim", "t0": now, "t1": now + 4}
+    call = {**read, "client": "victim", "t0": now, "t1": now + 5.1}
+    cases["lag over 5 s"] = [*events, freeze, {**call, "lag": 5.1}]
+    cases["a read failed"] = [*events, freeze, {**call, "error": "Unavailable"}]
+    cases["a call outlasted"] = [*events, freeze, {**call, "t1": now + 9.6}]
+    unknown = {"error": "UnknownNode", "unknown": [YOUNG[0]], "t1": now + 0.1}
+    cases["an acknowledged node"] = [*events, {**call, **unknown}]
     found = {}
     for what, record in cases.items():
-        wrong = Checker(config, record).run().wrong
-        found[what] = any(name.startswith(what) for name in wrong)
+        checker = Checker(config, record).run()
+        late = [name for name, notes in checker.late.items() if "'victim'" in "".join(notes)]
+        found[what] = any(name.startswith(what) for name in [*checker.wrong, *late])
     return found

@@ -4,10 +4,12 @@ import itertools
 import json
 import os
 import random
+import socket
 import sys
 import threading
 import time
 import warnings
+from contextlib import suppress
 from pathlib import Path
 
 from model import Spec, digest, summary
@@ -49,6 +51,8 @@ class Client:
         return not (self.folder / "stop").exists()
 
     def log(self, **event):
+        if "span" in event:  # a slice of the imported ids, which stands for them in the record
+            del event["ids"]
         os.write(self.file, (json.dumps({"client": self.name, **event}) + "\n").encode())
 
     def call(self, op, action, describe=lambda _: {}, **sent):
@@ -101,8 +105,10 @@ class Client:
         return {**found, "got": summary(result), "stats": dict(result.stats)}
 
     def rows(self, ids, source=None, **tags):
-        source = source or self.graph
-        return self.call("rows", lambda: source.features(ids), self.describe, ids=ids, **tags)
+        def action():
+            return (source or self.graph).features(ids, timeout=tags.get("timeout", TIMEOUT))
+
+        return self.call("rows", action, self.describe, ids=ids, **tags)
 
     def sample(self, ids, fanouts, source=None, features=True, **tags):
         source, seed = source or self.graph, self.rng.getrandbits(64)
@@ -320,6 +326,103 @@ class Client:
             self.sample(ids, [10, 5], source, **tags)
 
         self.repeat(step, 0.7)
+
+    def span(self, count):
+        """A slice of the imported ids. Half begin among the hottest."""
+        step = self.rng.choice([1, 1, 2, 7])
+        start = self.rng.randrange(self.rng.choice([1000, len(self.ids)]))
+        return [start, start + count * step, step]
+
+    def churner(self):
+        """Rewrites some rows all the time, most every ten seconds, and the rest seldom or never."""
+
+        def step():
+            rng, kind, swept = self.rng, self.rng.random(), len(self.ids) * 3 // 4
+            if kind < 0.3:
+                span = [rng.randrange(1000), 1500, rng.choice([1, 2, 5])]
+            elif kind < 0.9:
+                start = int(time.monotonic() % 10 / 10 * swept)
+                span = [start, min(start + 900, swept), rng.choice([1, 1, 2])]
+            else:
+                span = self.span(5)
+            ends = [rng.choices(self.ids, k=100) for _ in range(2)]
+            self.send(self.compose(self.ids[slice(*span)], *ends, span=span))
+
+        self.repeat(step, 0.05)
+
+    def scan(self, source=None, **tags):
+        span = self.span(self.rng.choice([50, 600, 3000]))
+        ids = self.ids[slice(*span)]
+        if self.rng.random() < 0.6:
+            self.rows(ids, source, span=span, **tags)
+        else:  # only a sample says how many rows came from the cache
+            self.sample(ids, [3] * (len(ids) <= 50), source, span=span, **tags)
+
+    def scanner(self):
+        self.repeat(self.scan, 0.03)
+
+    def archivist(self):
+        """Reads rewritten rows at epochs of every age up to the retention time, and at pins."""
+        seen, pins = [], self.pins
+
+        def step():
+            rng, now = self.rng, time.monotonic()
+            if newest := self.snapshot(None):
+                seen.append((now, newest.epoch))
+            if rng.random() < 0.02:
+                self.pin(f"{self.name}-{next(self.serial)}")
+            if len(pins) > 5:
+                del pins[name := rng.choice(list(pins))]
+                self.call("unpin", lambda: self.graph.unpin(name))
+            if pins and rng.random() < 0.3:
+                which, epoch = rng.choice(list(pins.items()))
+                tags = {"at": epoch, "pinned": True}
+            elif seen:
+                then = now - 15 * rng.random() ** 2
+                which = next((epoch for when, epoch in seen[-500:] if when > then), seen[-1][1])
+                tags = {"at": which}
+            else:
+                return
+            if snapshot := self.snapshot(which, **tags):
+                self.scan(snapshot, **tags)
+
+        self.repeat(step, 0.03)
+
+    def gulper(self):
+        """Is nearly always in a long read, with a deadline that outlasts a freeze."""
+        span = [0, len(self.ids) // 2, 1]
+        self.repeat(lambda: self.rows(self.ids[slice(*span)], span=span, timeout=30.0), 0.002)
+
+    def herald(self):
+        """Creates a node, and tells other processes the moment that it is acknowledged."""
+        post = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+
+        def step():
+            node = self.rng.randrange(2**36, 2**40)
+            if "error" not in self.send(self.compose([node], [self.rng.choice(YOUNG)], [node])):
+                for path in self.folder.glob("*.socket"):
+                    with suppress(OSError):
+                        post.sendto(str(node).encode(), str(path))
+
+        self.repeat(step, 0.05)
+
+    def listener(self):
+        """Asks at once for each node that the herald names."""
+        post = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        post.bind(str(self.folder / f"{self.name}.socket"))
+        post.settimeout(0.5)
+
+        def step():
+            with suppress(TimeoutError):
+                ids, kind = [int(post.recv(64))], self.rng.random()
+                if kind < 0.45:
+                    self.sample(ids + self.pick(3), [5, 2], told=True)
+                elif kind < 0.9:
+                    self.rows(ids, told=True)
+                else:
+                    self.call("owner", lambda: self.graph.owner(ids), told=True)
+
+        self.repeat(step, 0)
 
     def newcomer(self):
         """Has seen nothing, and knows one server, so nothing shields it from a stale answer."""

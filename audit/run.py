@@ -21,7 +21,7 @@ from collections import Counter
 from pathlib import Path
 
 from checker import Checker, load, prove_fallible
-from scenarios import SCENARIOS, Scenario
+from scenarios import LATER, SCENARIOS, Scenario
 
 import shoal
 from cluster import run
@@ -77,6 +77,22 @@ def report(name, verdict):
                 print(f"    {case[:1500]}")
 
 
+def verdicts(root, options):
+    """Runs the scenarios in two shifts."""
+    for later in False, True:
+        names = [name for name in options.only.split(",") if (name in LATER) == later]
+        began, running = time.monotonic(), {name: launch(root / name, options) for name in names}
+        for name, process in running.items():
+            try:
+                process.wait(max(began + LIMIT_SECONDS - time.monotonic(), 0))
+            except subprocess.TimeoutExpired:
+                process.kill()
+            verdict = {"counts": {}, "wrong": {"the scenario did not finish": [name]}, "late": {}}
+            if (root / name / "verdict.json").exists():
+                verdict = json.loads((root / name / "verdict.json").read_text())
+            yield name, verdict
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--seed", type=int, default=1)
@@ -91,16 +107,8 @@ def main():
     if options.judge:
         return report(options.judge.name, judge(options.judge))
     began, root = time.monotonic(), options.dir.resolve() / f"seed{options.seed}"
-    running = {name: launch(root / name, options) for name in options.only.split(",")}
     wrong, late, totals = 0, 0, Counter()
-    for name, process in running.items():
-        try:
-            process.wait(max(began + LIMIT_SECONDS - time.monotonic(), 0))
-        except subprocess.TimeoutExpired:
-            process.kill()
-        verdict = {"counts": {}, "wrong": {"the scenario did not finish": [name]}, "late": {}}
-        if (root / name / "verdict.json").exists():
-            verdict = json.loads((root / name / "verdict.json").read_text())
+    for name, verdict in verdicts(root, options):
         report(name, verdict)
         totals.update(verdict["counts"])
         wrong += sum(map(len, verdict["wrong"].values()))

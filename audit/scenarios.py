@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -57,6 +58,24 @@ GLUTTONS = [
     ("shared0", "glutton", "roomy"),
     ("shared1", "glutton", "roomy"),
     ("local", "glutton", "local"),
+]
+CHURN = [
+    ("churner0", "churner", "bare"),
+    ("churner1", "churner", "local"),
+    ("scan-bare", "scanner", "bare"),
+    ("scan-local", "scanner", "local"),
+    ("scan-shared", "scanner", "roomy"),
+    ("past-bare", "archivist", "bare"),
+    ("past-local", "archivist", "local"),
+    ("past-shared", "archivist", "roomy"),
+    ("rewriter", "rewriter", "bare"),
+    ("young", "young", "tiny"),
+    ("newcomer", "newcomer", "bare"),
+]
+NEWS = [
+    ("herald", "herald", "bare"),
+    ("told-cache", "listener", "cache"),
+    ("told-local", "listener", "local"),
 ]
 HALF = {"dtype": "float16", "dim": 256}
 SCENARIOS = {
@@ -136,6 +155,42 @@ SCENARIOS = {
         "faults": "cut:both flap cut:outbound kill cut:clients two_gone:cut storm",
     },
 }
+# These run after the others, whose share of the machine they would otherwise change.
+LATER = {
+    "churn": {
+        "partitions": 3,
+        "spec": {"nodes": 40_000, "edges": 100_000},
+        "cast": CHURN + NEWS,
+        "faults": "freeze_clients fold squeeze stutter rolling wipe:leader fold restart_all "
+        "broken_copy flip:running pause:leader rollback:image freeze_clients",
+    },
+    "churn-three": {
+        "size": 3,
+        "partitions": 1,
+        "spec": {"nodes": 20_000, "edges": 50_000, "directed": True, **HALF},
+        "cast": CHURN,
+        "faults": "fold:kill freeze_clients pause squeeze broken_copy fold restart_all rolling "
+        "truncate:running stutter",
+    },
+    "churn-cuts": {
+        "size": 6,  # a dead member's seat needs a spare server
+        "partitions": 7,
+        "spec": {"nodes": 30_000, "edges": 100_000, "merge": True, "dim": 25},
+        "cluster": {"routed": True, "replace_after": 20},
+        "cast": CHURN + NEWS,
+        "faults": "cut:servers cut:both fold cut:clients cut:outbound replace:command cut:inbound "
+        "flap trap:wipe two_gone:cut storm",
+    },
+    "leaders": {
+        "partitions": 5,
+        "spec": {"directed": True},
+        "cluster": {"routed": True},
+        "cast": SWARM[:6] + NEWS,
+        "faults": "cut:both cut:servers cut:servers cut:both cut:servers cut:inbound cut:servers "
+        "cut:outbound cut:servers flap pause:leader cut:clients kill:leader flap",
+    },
+}
+SCENARIOS.update(LATER)
 
 
 class UnhealthyError(Exception):
@@ -167,7 +222,7 @@ class Scenario:
             self.me.pin(PIN)
         (folder / "pinned").write_text(str(self.me.pins[PIN]))
         self.clients = [self.spawn(*part) for part in plan.get("cast", CAST)]
-        self.serial = itertools.count()
+        self.serial, self.frozen = itertools.count(), {}
         # Damage that nobody has read yet stays on the disk, so all of it goes to one server.
         self.rotten = self.rng.choice(self.cluster.ids)
 
@@ -397,6 +452,33 @@ class Scenario:
 
     # Clients
 
+    def tell(self, victim, how):
+        """Freezes or wakes a client, and records for how long it was frozen."""
+        now, who = time.monotonic(), victim.record.stem
+        victim.send_signal(how)
+        if how == signal.SIGSTOP:
+            self.frozen.setdefault(who, now)
+        elif who in self.frozen:
+            self.me.log(op="freeze", who=who, t0=self.frozen.pop(who), t1=time.monotonic())
+
+    def freeze_clients(self):
+        """Readers stop in the middle of long reads, while those rows are rewritten and settled."""
+        kinds = ["bare", "roomy", "local"]
+        victims = [self.spawn(f"victim{next(self.serial)}", "gulper", kind) for kind in kinds]
+        self.await_start(victims)
+        for seconds in 2.5, 7:
+            time.sleep(0.5)
+            for how, pause in (signal.SIGSTOP, seconds), (signal.SIGCONT, 0.5):
+                for victim in victims:
+                    self.tell(victim, how)
+                time.sleep(pause)
+        time.sleep(0.5)
+        for victim in victims:
+            if victim.poll() is not None:
+                self.problem("a client crashed", f"{victim.args} {victim.returncode}", True)
+            victim.kill()
+            victim.wait()
+
     def harm_clients(self):
         """Freezes and kills other users of the shared cache, and same-host readers."""
         kinds = ["shared", "shared", "shared", "local"]
@@ -404,10 +486,10 @@ class Scenario:
         self.await_start(victims)
         for _ in range(25):
             victim = self.rng.choice(victims)
-            victim.send_signal(self.rng.choice([signal.SIGSTOP, signal.SIGCONT]))
+            self.tell(victim, self.rng.choice([signal.SIGSTOP, signal.SIGCONT]))
             time.sleep(0.2)
         for victim in victims:
-            victim.send_signal(signal.SIGCONT)
+            self.tell(victim, signal.SIGCONT)
             time.sleep(0.4)
             if victim.poll() is not None:
                 self.problem("a client crashed", f"{victim.args} {victim.returncode}", True)
@@ -441,6 +523,62 @@ class Scenario:
         if not folded:
             self.problem("a fault was left out", "no fold was seen")
         self.kill()
+
+    def fold(self, then=None):
+        """Writes edges until a server begins a fold, and perhaps kills that server in it."""
+
+        def folds():
+            return set(self.folder.glob("disk*/data/replicas/*/*/lists.*"))
+
+        me, rng, before = self.me, self.rng, folds()
+        for _ in range(40):
+            me.send(me.compose([], rng.choices(me.ids, k=25_000), rng.choices(me.ids, k=25_000)))
+            for _ in range(20):
+                if begun := folds() - before:
+                    if then == "kill":
+                        disk = min(begun).relative_to(self.folder).parts[0]
+                        self.bounce(int(disk.removeprefix("disk")), lambda: None)
+                    return self.look_over()
+                time.sleep(0.01)
+        return self.problem("a fault was left out", "no fold was seen")
+
+    def look_over(self):
+        """Reads every imported row, now and at the first pin."""
+        me, tags = self.me, {"at": self.me.pins[PIN], "pinned": True}
+        me.rows(me.ids, span=[0, len(me.ids), 1])
+        if pinned := me.snapshot(PIN, **tags):
+            me.rows(me.ids, pinned, span=[0, len(me.ids), 1], **tags)
+
+    def squeeze(self):
+        """Memory seems to run out and return, so settled rows are let go and copied again."""
+        real, fake = Path("/proc/meminfo"), self.folder / "meminfo"
+        fake.write_text(re.sub(r"(MemAvailable: +)\d+", r"\g<1>1000", real.read_text()))
+        for command in [("mount", "--bind", fake), ("umount", "--lazy")] * 2:
+            run(*command, real, check=True)  # in this scenario's namespace alone
+            time.sleep(3)
+            self.look_over()
+
+    # Returns
+
+    def rolling(self):
+        """Restarts each server in turn, and reads every row while it is gone and as it returns."""
+        for n in list(self.cluster.processes):
+            self.bounce(n, self.look_over, self.rng.choice([signal.SIGKILL, signal.SIGTERM]))
+            self.look_over()
+            self.heal()
+
+    def broken_copy(self):
+        """Kills an empty server again and again while it copies its replicas."""
+        self.bounce(n := self.target(), lambda: self.cluster.wipe(n))
+        for _ in range(3):
+            deadline, files = time.monotonic() + 3, "replicas/*/*/rows*"
+            before = set(self.cluster.data(n).glob(files))
+            while time.monotonic() < deadline and set(self.cluster.data(n).glob(files)) <= before:
+                time.sleep(0.005)
+            time.sleep(self.rng.random() * 0.2)
+            self.bounce(n, lambda: None)
+        self.heal()
+        self.look_over()
 
     # Several servers
 
