@@ -252,7 +252,7 @@ class Checker:
                         self.note(self.wrong, "8 an answer lacks the trapped write", read)
         acks = sorted(e["t1"] for e in self.order)
         for fault in self.of["fault"]:
-            self.counts["faults"] += 1
+            self.counts["faults"] += fault["name"] != "rest"
             if not fault["single"]:
                 continue
             inside = acks[bisect_left(acks, fault["t0"]) : bisect_right(acks, fault["t1"])]
@@ -294,7 +294,8 @@ class Checker:
                 continue
             self.counts["acknowledged nodes called unknown"] += 1
             looked = call["t1"] - call["t0"] > 0.4
-            if self.mild(call) and not (looked and any(overlap(call, e) for e in self.of["fault"])):
+            faulty = any(overlap(call, e) for e in self.of["fault"] if e["name"] != "rest")
+            if self.mild(call) and not (looked and faulty):
                 self.note(self.late, "an acknowledged node was unknown", call)
 
 

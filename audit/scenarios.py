@@ -189,6 +189,11 @@ LATER = {
         "faults": "cut:both cut:servers cut:servers cut:both cut:servers cut:inbound cut:servers "
         "cut:outbound cut:servers flap pause:leader cut:clients kill:leader flap",
     },
+    "news": {
+        "partitions": 5,
+        "cast": [*NEWS, ("herald1", "herald", "local"), ("rewriter", "rewriter", "bare")],
+        "faults": "rest absent:leader pause:leader absent pause absent pause:leader rolling",
+    },
 }
 SCENARIOS.update(LATER)
 
@@ -364,6 +369,12 @@ class Scenario:
 
     def kill(self, who=None):
         self.bounce(self.target(who), lambda: time.sleep(4))
+
+    def absent(self, who=None):
+        self.bounce(self.target(who), lambda: time.sleep(20))
+
+    def rest(self):
+        time.sleep(15)
 
     def stop(self, who=None):
         self.bounce(self.target(who), lambda: time.sleep(1), signal.SIGTERM)
