@@ -1,8 +1,8 @@
-# Two independent audits
+# Three independent audits
 
 Each was made by someone who wrote none of Shoal, from the documents and the public interface alone: the `shoal` command,
 the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [audit/](../audit).
-The second reviewed and extended them, and ran them after the last fixes.
+The second and the third each reviewed and extended them. The third ran them all after the last fixes.
 
 **No answer had a wrong byte, no acknowledged write was lost, and no `lag` was false.**
 
@@ -11,7 +11,7 @@ make build && .venv/bin/pip install pyarrow scipy grpcio-tools
 .venv/bin/python audit/run.py --seed 1      # --only traps --faults trap:wipe runs one fault
 ```
 
-That takes about five minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
+That takes about seven minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
 
 ## What was audited
 
@@ -23,9 +23,22 @@ That takes about five minutes and wants 16 free cores. It needs Linux with iprou
 | second | `142d9cf` | release | 9; and 4 and 5 on the scenarios of findings 4 and 5 | 115 | nothing wrong, no limit missed; finding 6 |
 | second | `aacd37e` | release | 10; and 11 on the probes alone | 98 | nothing wrong, no limit missed |
 | second | `8c84e91` | release | 12 and 13, each on some scenarios, with 19 traps | 76 | nothing wrong, no limit missed |
+| the second's tools | `9458c5d` | release | 21, on five scenarios | 52 | nothing wrong in 42,410 answers; one miss, [the test's fault](#a-frozen-client) |
+| third | `df245f8` | release | 31, on the second's scenarios | 98 | nothing wrong, no limit missed |
+| third | `df245f8` | release | 32, on four new scenarios | 43 | nothing wrong; finding 7, 19 times; one miss, the test's fault |
+| third | `df245f8` | release | 33 on those four, and 34 on a fifth | 55 | nothing wrong; finding 7, 2 and 17 times |
+| third | `df245f8` | release | 9, on the scenario of finding 6 | 10 | nothing wrong, no limit missed |
+| third | `df245f8` | release | 35, on everything | 153 | nothing wrong; finding 7, 13 times |
+| third | `9eafccc` | release | **36, on everything** | 153 | **nothing wrong, no limit missed** |
+| third | `9eafccc` | release | 32 to 35, each on a scenario where it showed finding 7; and 37 with folds alone | 48 | nothing wrong, no limit missed |
 
-Every run of the second audit is in this table. The audits grew between runs, and no limit was loosened. With seed 12 the
+Every run of the second and third audits is in this table. The audits grew between runs, and no limit was loosened. With seed 12 the
 audit's own corrupting of a record crashed. That was fixed, and the same record was judged again.
+
+With seed 32 a new scenario killed one of five servers for good, and waited for health. That needs a spare server for the dead one's
+seat, as the documents say. So the scenario ended early. It now has six servers, and the same limit.
+
+During the third audit the host took at most 9% of the machine's time, and 25% with seed 35.
 
 ## Findings
 
@@ -42,8 +55,30 @@ audit's own corrupting of a record crashed. That was fixed, and the same record 
    It showed in none of 9 after it, with a longest small write of 2.5 s. One of the 9 had the same seed. So few runs do not prove the fix.
 5. **A loader outlasted its deadline. Fixed by `8ec264b`.** In a trap, one `next` with a timeout of 5 s raised `Unavailable`
    after 7.3 s. It was seen once, and not after the fix. The audit has no way to cause it at will.
-6. **With the leader cut from the servers alone, writes could wait 2.9 s. [Changed since](write-cost.md#a-leader-that-is-cut-off), and not yet audited.** That is within the limit of 3 s, but
+6. **With the leader cut from the servers alone, writes could wait 2.9 s. [Fixed](write-cost.md#a-leader-that-is-cut-off).** That is within the limit of 3 s, but
    [faults.md](../docs/faults.md) said one or two. It showed in 2 such cuts of 4 after `9c67cc0`. Two cuts before it took 1.2 and 1.5 s.
+   The third audit timed 34 such cuts, one with the same seed. No write waited over 1.5 s. In 21 flappings none waited over 1.9 s.
+7. **A node just acknowledged to another client could be unknown. Fixed by `2e39556`.** [python.md](../docs/python.md) says that a read
+   looks for it for half a second. With one server dead, a read gave up after 10 ms. With one silent, it spent all of its time in vain.
+   Twice it gave up with no server faulty. This broke no promise of the contract, since the read's epoch was within its lag.
+   It showed in 90 reads of 30,824 before the fix, and in none of 26,955 after it. The table counts 51 of the 90: a read that looks
+   for its half second during a fault is no miss, nor one with several servers faulty.
+
+### A frozen client
+
+With seed 21, one read took 5.03 s and reported a `lag` of 5.14 s. That was counted as a miss. It was the test's fault.
+The audit freezes clients on purpose, and this read ended when its client was due to be woken. The answer was right, and its `lag` was true.
+In those seconds the thirteen other clients had lags of at most 0.81 s. That client's next read had one of 0.09 s.
+
+The checker did not know when a client was frozen. It excused such clients from three rules altogether, and not at all from a fourth.
+The third audit records each freeze, and replaced those four rules. A call that was not frozen is held to all four.
+
+| rule, for a call that the audit froze | before | now |
+| --- | --- | --- |
+| It ends by its deadline | not checked | checked, less the time frozen |
+| Its `lag` is still true on return | not checked | checked, less the time frozen |
+| It does not fail with one faulty server | not checked | it may fail only if the freeze took all but 1 s of it |
+| Its `lag` is at most 5 s | checked, though nothing can meet it after a freeze of 5 s | it may be more only if the freeze explains all but 1 s |
 
 ### Two stalls
 
@@ -56,7 +91,7 @@ Both count as misses. Neither gave a wrong answer.
 
 ## The method
 
-Up to eleven clusters of three to six servers run at once, each with seven to eleven client processes. Caches, same-host reads
+Sixteen clusters of three to six servers run in two shifts, each with five to fourteen client processes. Caches, same-host reads
 and hedging are on. The graphs are undirected or directed, keep or merge repeats, and have float32 or float16 rows of arbitrary bits.
 One cluster uses TLS and tokens.
 
@@ -66,17 +101,22 @@ One cluster uses TLS and tokens.
   server through gRPC. They name nodes of writes that are in flight, just acknowledged, refused or in doubt. Each write creates a node
   of its own, which shows whether it was applied. Four more clients read only written nodes through caches, while those rows are rewritten.
 - **Two large graphs,** on 16 and 32 partitions, are read in batches of 27 to 80 MB. That is many times what a client asks for at once.
+- **Three churned clusters** have thousands of rows rewritten each second: some all the time, most every ten seconds, and some never.
+  Clients read them at the newest epoch, at epochs of every age up to the retention time, and at pins.
+- **Two more** lose a server again and again, mostly the leader. There, and in two of the churned ones, a writer tells other processes of each node
+  that it creates. They ask for it about a millisecond after the acknowledgement.
 
 The faults were:
 
-- **Processes:** kill, SIGTERM, long and short pauses, the restart of all, and two replicas killed, paused or cut off.
+- **Processes:** kill, SIGTERM, long and short pauses, rolling restarts, the restart of all, and two replicas killed, paused or cut off.
 - **Disks:** wipe, rollback by a copy and in place, bit flips and truncation while stopped and while running, a full disk,
-  and every fsync failing at two replicas. Also a flood of writes until a fold.
+  and every fsync failing at two replicas. Also floods of writes until a fold, a kill in a fold, and kills while a replica is copied.
+- **Memory** that seems to run out and return, so that [settled rows](../docs/storage.md#settling) are let go and copied again.
 - **The network,** with packets dropped between namespaces: both ways, one way, from servers or clients alone, flapping,
   the leader in a minority, no catalog, and storms.
 - **Traps:** a partition's, the catalog's, and the replacement of the only two holders of a write.
 - **The roster:** replacement by timer and by command, drain, join and removal.
-- **Clients:** users of the shared cache and same-host readers, frozen and killed.
+- **Clients:** users of the shared cache and same-host readers, frozen and killed. Some are frozen for 7 s in a long read, while its rows are rewritten.
 
 Many of those that hit one server hit the catalog's leader, which is also the server that small writes prefer.
 
@@ -84,30 +124,35 @@ The checker applies the acknowledged writes to its model in the order of their p
 The second audit added four rules. An edge's ends exist at its place in the order. A write finds every node that was acknowledged
 before it began. A refused write's node does not exist at the end. With one faulty server, no single write waits over 3 s.
 
-Each full run also corrupts a true record in 16 ways, such as a wrong row, another draw, a write applied twice and a false lag.
+The third added two. A read finds a node that was acknowledged to another client. With one faulty server, no write is refused as `Unavailable`.
+It also applied the limits for one faulty server to calls between faults, and to those that outlast one. Those had not been judged.
+
+Each full run also corrupts a true record in 20 ways, such as a wrong row, another draw, a write applied twice and a false lag.
 The checker noticed all of them.
 
 ## The promises
 
 The counts are those of the first audit, and of the second at `142d9cf` and `aacd37e`. The second's other runs checked over 210,000 more
-answers and 106,000 more writes.
+answers and 106,000 more writes. Those of the third are of its last full run, at `9eafccc`. Its other runs checked over 450,000 more answers.
 
-| promise | how it was checked | first | second | verdict |
-| --- | --- | --- | --- | --- |
-| 1. Durable | The whole graph is read at the end. No write is acknowledged while two of its replicas are gone or cannot sync, or with no catalog | 26,100 writes | 76,283 writes | kept |
-| 2. One epoch | Every answer against the model. Rows that a client holds are looked at again later. No write joins an epoch that was already read | 112,732 answers; 22 million rows from caches | 169,197 answers, 1,361 over 20 MB; 54 million rows from caches, at least 14 million of written nodes; 28,544 hedges | kept |
-| 3. Forward only | Each client's epochs and acks, across threads and in loaders; `min_epoch` | all answers | all answers | kept, since finding 2 |
-| 3. Fresh | No write acknowledged longer ago than `lag` is missing; `LagWarning`, `max_lag` | 1,378 with a lag over 5 s | 936 such | kept |
-| 4. Uniform, replayable | Every batch is the documented draw. Chi-square for subsets, and for independence of nodes and of seeds, on 24,000 draws a run | 6,971 answers at old epochs | 11,634 such | kept |
-| 5. Whole or an error | With two replicas gone, no answer touches their partition, errors name it, and other calls go on. Every error is documented and true | 142 refusals, 31 other answers, 25 other writes | 203, 49 and 71 | kept, since finding 5 |
-| 6. Atomic, ordered | Positions against epochs and real time. A key has one ack, also when sent twice at once, from another client or after a restart. Refused writes never appear | 3,550 repeated acks, 1,748 writes in doubt, 1,447 refused, 1,298 altered | 5,804, 6,204, 20,298 and 3,276; 13,429 writes to nodes under 0.1 s old | kept |
-| 7. Layout never shows | One model, which knows no layout, judges every cluster and every kind of client | all answers | all answers | kept |
-| 8. No amnesia | Promises 1 to 3 after old, empty and damaged disks; the traps | 26 traps | 24 traps | kept, since finding 1 |
+| promise | how it was checked | first | second | third | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1. Durable | The whole graph is read at the end. No write is acknowledged while two of its replicas are gone or cannot sync, or with no catalog | 26,100 writes | 76,283 writes | 54,461 writes | kept |
+| 2. One epoch | Every answer against the model. Rows that a client holds are looked at again later. No write joins an epoch that was already read | 112,732 answers; 22 million rows from caches | 169,197 answers, 1,361 over 20 MB; 54 million rows from caches, at least 14 million of written nodes; 28,544 hedges | 135,577 answers, 627 over 20 MB; 30 million rows from caches; 18,569 hedges | kept |
+| 3. Forward only | Each client's epochs and acks, across threads and in loaders; `min_epoch` | all answers | all answers | all answers | kept, since finding 2 |
+| 3. Fresh | No write acknowledged longer ago than `lag` is missing; `LagWarning`, `max_lag` | 1,378 with a lag over 5 s | 936 such | 423 such | kept |
+| 4. Uniform, replayable | Every batch is the documented draw. Chi-square for subsets, and for independence of nodes and of seeds, on 24,000 draws a run | 6,971 answers at old epochs | 11,634 such | 23,064 such, 6,774 at pins | kept |
+| 5. Whole or an error | With two replicas gone, no answer touches their partition, errors name it, and other calls go on. Every error is documented and true | 142 refusals, 31 other answers, 25 other writes | 203, 49 and 71 | 110, 29 and 23 | kept, since finding 5 |
+| 6. Atomic, ordered | Positions against epochs and real time. A key has one ack, also when sent twice at once, from another client or after a restart. Refused writes never appear | 3,550 repeated acks, 1,748 writes in doubt, 1,447 refused, 1,298 altered | 5,804, 6,204, 20,298 and 3,276; 13,429 writes to nodes under 0.1 s old | 2,948, 4,219, 12,002 and 1,707 | kept |
+| 7. Layout never shows | One model, which knows no layout, judges every cluster and every kind of client | all answers | all answers | all answers | kept |
+| 8. No amnesia | Promises 1 to 3 after old, empty and damaged disks; the traps | 26 traps | 24 traps | 11 traps | kept, since finding 1 |
 
-| the documents also promise | verdict since `142d9cf` |
+| the documents also promise | verdict at `9eafccc` |
 | --- | --- |
 | With one faulty server no read fails, `lag` stays under 5 s, and no writer waits over 3 s | kept |
-| When the leader fails, writes wait one or two seconds | about 1 s when it is killed or paused, and 0.2 s after SIGTERM; but finding 6, and 2.5 s when it flaps |
+| When the leader fails, writes wait one or two seconds | kept, since finding 6: at most 1.5 s when it is killed, paused or cut off, 1.9 s when it flaps, and 0.3 s after SIGTERM |
+| A read finds a node that another client has just created | kept, since finding 7 |
+| Rewritten rows are exact at old and pinned epochs, through settling, folds, copies and restarts | kept |
 | A call ends within half a second of its deadline | kept |
 | With no catalog, reads go on | kept |
 | Service resumes when one of two replicas returns. The cluster heals within a minute, and no server exits or panics | kept |
@@ -128,7 +173,10 @@ may still be on its way. Sent again, it is refused or acknowledged.
 
 ## Not checked
 
-- Any commit after `8c84e91`. At that one, the large graphs, TLS, the flood and the probes were not run.
+- Any change to the code after `9eafccc`.
+- Memory that is really short, and the limits of control groups. The audit only shows the servers a false `/proc/meminfo`.
+- Which replica answered. Reads are spread over them, but no client can ask for each replica's copy of each row.
+- That a copy yields to reads, copies of more than tens of megabytes, and clusters of more than six servers.
 - Power loss. An acknowledgement depends on fsync's success, but not every byte was shown to be synced.
 - Clock jumps, delay and random loss of packets, and separate machines.
 - That a key lasts an hour; bounds on memory; overload; graphs beyond 80,000 nodes, or more than about 200 writes a second.
