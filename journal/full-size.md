@@ -44,7 +44,7 @@ four batches in five.
 
 For the rest, the read now asks the replicas that have not spoken, in one small round, before it gives up. The rule for handing a batch over is
 the same: a majority of every partition, without the server that returned. So this can only add witnesses. The round ends as soon as a replica that it
-needs is late, refuses, or turns out to have returned too, and then the read begins again as before. That costs one hedge's delay at the end of a real trap.
+needs is late, refuses, or turns out to have returned too, and then the read begins again as before. That costs one hedge's delay at the end of a real trap, and never over half a second.
 In `a_read_does_not_begin_again_for_a_server_that_it_can_do_without`, 8 reads of 12 began again before, and none does now. This too was not run at full size.
 
 ## Where the time goes
