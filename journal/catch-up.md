@@ -49,7 +49,7 @@ that readers kept full, and one came back empty and copied 795 MB. Four runs of 
 
 The work is the same, and only spread out. So the price is that on servers with no idle time, a partition has two replicas for up to three times as long. A lower rate
 would have cost that on idle ones too. With over 16 readers a core, readers are as nice as upkeep or nicer, so the gain will be less. That was the case on the
-separate machines, which were not run again.
+separate machines. A [second run](../benchmarks/stragglers#a-second-run-after-the-last-fixes) there lost 8.8% while rebuilding, 6.0% of it for the dead server. It was on other machines, so not all of the gain need be this.
 
 **A hazard found by reading.** To count an upload's nodes, the import opened it as a replica, and opening
 deletes what looks like an unfinished compaction. An importer run again after the commit could have done

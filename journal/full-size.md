@@ -46,6 +46,7 @@ For the rest, the read now asks the replicas that have not spoken, in one small 
 the same: a majority of every partition, without the server that returned. So this can only add witnesses. The round ends as soon as a replica that it
 needs is late, refuses, or turns out to have returned too, and then the read begins again as before. That costs one hedge's delay at the end of a real trap, and never over half a second.
 In `a_read_does_not_begin_again_for_a_server_that_it_can_do_without`, 8 reads of 12 began again before, and none does now. This too was not run at full size.
+At [half the size](../benchmarks/half-size), the two changes took the p99 during a rebuild from 2.8 s to 1.6, and the worst batch from 4.8 s to 2.3.
 
 ## Where the time goes
 

@@ -60,3 +60,12 @@ reads use, and not yet a size of machine at which they keep their speed.
 In [thirty minutes of M](../benchmarks/soak) the servers ended at 23.9 GB in place of 37.2, against a goal of 28.6. Batches a second
 [did not change measurably](../benchmarks/writes#longer-runs-before-and-after-settling): we had hoped for a gain, but the runs differ by more than any. Three servers
 under `ulimit -m` gave 305 right batches while they outgrew it, and the one that we watched made its copies and gave them up.
+
+## What a review found
+
+Someone who had not written it read this code, and found no wrong answer. They did find three ways to run out of memory, all fixed.
+Limits of version 1 control groups were not read. Servers on one host could all see the same spare memory and copy at once, so a copy now
+looks again after each 2 MiB. And a copy that was given up stayed until the end of the next fold.
+
+The same review found that the format of parts had changed with no change to the versions that servers compare. In a rolling upgrade, an old server
+would have stored and acknowledged parts that it could not apply. Those versions were raised, and the build now fails if the one moves without a look at the others.

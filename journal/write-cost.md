@@ -114,7 +114,8 @@ The longest wait of any write, in seconds, at each cut. Servers had network name
 | 48, two trainers, while the host took about half of the machine's time | the catalog never settled, even before a cut; writes waited over a minute | 3.0, 2.8, 2.8, 2.3, where 1 was usual |
 
 With 64 the leader lost its majority a second time in the worst cut, and the run made 38 batches/s against 89. On the starved machine the old client
-also waited up to 4.2 s with 24 servers, and never got going with 64. It was not run again on separate machines.
+also waited up to 4.2 s with 24 servers, and never got going with 64. On 32 and 16 separate machines at full load, the longest write through such a cut
+took 1.3 and 1.4 s. The old client took 1.6 s on the 32, so that size does not show the stall.
 
 **Connections outlived the cut before.** The audit's 2.9 s came back when we repeated its faults, in a cut that followed another. TCP doubles its pause after each loss, so
 seconds after a cut had healed, `ss` showed connections to that server that would not try again for 3 to 13 s. A write sent over one waits, though the server is well. Pings
