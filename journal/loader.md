@@ -65,3 +65,10 @@ expire after ten minutes. A "last epoch" kept in the store is wrong as soon as t
 tensor carries the epoch as an attribute, which the sampler's output restores after pickling. That leans
 on PyG passing the same tensor along; if it ever stops, the store raises an error, since it is asked
 for `epoch` too, and does not quietly read the newest rows.
+
+## A rank that aborted as it left
+
+The test of a lost majority failed once: a rank printed its error and then died of SIGABRT. It did so again in 1 run of 24. The exception still
+held the model, and the model held the process group. So `destroy_process_group` left gloo's two threads running, as `/proc` showed. Our reading is that
+one of them was still freeing the last collective's tensors, which needs Python's lock, when Python shut down. The example now lets go of the model first, and
+the threads end. Then 72 runs of 72 passed. The test is unchanged.

@@ -1,6 +1,7 @@
 """Trains GraphSAGE to find fraud rings, on the live graph. Run it under torchrun."""
 
 import argparse
+import gc
 import sys
 from pathlib import Path
 
@@ -79,13 +80,15 @@ def main():
     args = parser.parse_args()
 
     dist.init_process_group("gloo")
+    failure = None
     try:
         train(args)
     except shoal.Error as error:
-        sys.stderr.write(f"rank {dist.get_rank()}: {type(error).__name__}: {error}\n")
-        sys.exit(1)
-    finally:
-        dist.destroy_process_group()
+        failure = f"rank {dist.get_rank()}: {type(error).__name__}: {error}"
+    # The model must go first. It keeps the group's threads alive, and they can abort Python's exit.
+    gc.collect()
+    dist.destroy_process_group()
+    sys.exit(failure)
 
 
 if __name__ == "__main__":
