@@ -87,13 +87,7 @@ impl Evidence {
         partition: PartitionId,
         epoch: Epoch,
     ) -> usize {
-        if !self.partitions[partition.index()].touched {
-            return 0;
-        }
-        let replicas = map.replicas(partition);
-        let holding =
-            replicas.iter().filter(|&&server| self.held(partition, server) >= Some(epoch));
-        majority(replicas.len()).saturating_sub(holding.count())
+        self.missing_among(map, partition, epoch, |_| true)
     }
 
     /// The epoch that must be read in place of `epoch`, if a majority for that one needs a server
@@ -111,14 +105,24 @@ impl Evidence {
         partition: PartitionId,
         epoch: Epoch,
     ) -> usize {
+        self.missing_among(map, partition, epoch, |server| self.floors[&server] <= epoch)
+    }
+
+    /// What a majority lacks, if only the holders of `epoch` that `counts` accepts are witnesses.
+    fn missing_among(
+        &self,
+        map: &ClusterMap,
+        partition: PartitionId,
+        epoch: Epoch,
+        counts: impl Fn(ServerId) -> bool,
+    ) -> usize {
         if !self.partitions[partition.index()].touched {
             return 0;
         }
-        let vouches = |server: &&ServerId| {
-            self.held(partition, **server) >= Some(epoch) && self.floors[*server] <= epoch
-        };
         let replicas = map.replicas(partition);
-        majority(replicas.len()).saturating_sub(replicas.iter().filter(vouches).count())
+        let holding =
+            replicas.iter().filter(|&&server| self.held(partition, server) >= Some(epoch));
+        majority(replicas.len()).saturating_sub(holding.filter(|&&server| counts(server)).count())
     }
 
     /// Whether every server that has answered might be a straggler.

@@ -1,5 +1,7 @@
 //! The steps of a request, each a round of calls.
 
+use std::time::Duration;
+
 use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId};
 use shoal_memory::fetched_ahead;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_IDS};
@@ -149,11 +151,11 @@ impl Steps<'_> {
             (self.session.deadline, self.session.cluster.schema.partitions);
         let mut partition = PartitionId(fastrand::u32(..partitions));
         loop {
-            let pieces = &self.scratch.pieces.nodes;
-            let task = Task { probe: Some(partition), ..Task::new(work, pieces) };
-            self.session.deadline = deadline.within(PROBE_PATIENCE);
-            let outcome = self.session.round(task, &mut |_| Ok(()));
-            self.session.deadline = deadline;
+            let outcome = self.within(PROBE_PATIENCE, |steps| {
+                let pieces = &steps.scratch.pieces.nodes;
+                let task = Task { probe: Some(partition), ..Task::new(work, pieces) };
+                steps.session.round(task, &mut |_| Ok(()))
+            });
             match outcome {
                 Err(Stop::Failed(Error::Unavailable { .. })) if !deadline.passed() => {
                     partition = PartitionId((partition.0 + 1) % partitions);
@@ -176,15 +178,22 @@ impl Steps<'_> {
         };
         if above(&self.session).is_some() {
             // A silent one must not take the time that beginning again needs.
-            let deadline = self.session.deadline;
-            self.session.deadline = deadline.within(PROBE_PATIENCE.min(deadline.left() / 4));
-            let heard = self.hear(true);
-            self.session.deadline = deadline;
+            let patience = PROBE_PATIENCE.min(self.session.deadline.left() / 4);
+            let heard = self.within(patience, |steps| steps.hear(true));
             if let Err(Stop::Failed(Error::Interrupted)) = heard {
                 return Err(Error::Interrupted);
             }
         }
         Ok(above(&self.session))
+    }
+
+    /// Takes a step that may use no more than `span` of the request's time.
+    fn within<T>(&mut self, span: Duration, step: impl FnOnce(&mut Self) -> T) -> T {
+        let deadline = self.session.deadline;
+        self.session.deadline = deadline.within(span);
+        let outcome = step(self);
+        self.session.deadline = deadline;
+        outcome
     }
 
     fn hear(&mut self, steady: bool) -> Result<(), Stop> {
