@@ -13,14 +13,7 @@ const NODES: u32 = 40;
 
 /// Two partitions, so that some handles are of the other.
 pub fn schema(repeats: Repeats) -> Schema {
-    Schema {
-        graph: GraphId(0),
-        partitions: 2,
-        dim: 1,
-        dtype: Dtype::Float32,
-        directed: false,
-        repeats,
-    }
+    Schema { repeats, ..Schema::plain(GraphId(0), 2, 1, Dtype::Float32) }
 }
 
 /// The bytes, followed by their checksum.
@@ -53,8 +46,12 @@ pub fn replica(dir: &Path, schema: &Schema) -> Replica {
     let replica = Replica::open(dir).unwrap();
     let new = Handle::written((100..).map(NodeId).find(is_ours).unwrap());
     let old = Handle::imported(2);
-    let part =
-        Part { entries: vec![(new, old), (old, new)], nodes: vec![new, old], rows: vec![7; 8] };
+    let part = Part {
+        entries: vec![(new, old), (old, new)],
+        nodes: vec![new, old],
+        rows: vec![7; 8],
+        ..Part::default()
+    };
     replica.apply(Epoch(2), [&part]).unwrap();
     replica.compact(&mut |_| ()).unwrap();
     replica

@@ -13,7 +13,7 @@ const WRITTEN: u32 = 1 << 31;
 
 fn open(graph: u64, bytes: usize, shared: bool) -> Cache {
     let (graph, dtype, repeats) = (GraphId(graph), Dtype::Float32, Repeats::Keep);
-    let schema = Schema { graph, partitions: 1, dim: 16, dtype, directed: false, repeats };
+    let schema = Schema { repeats, ..Schema::plain(graph, 1, 16, dtype) };
     Cache::open(&schema, bytes, shared).expect("shared memory").expect("room for a row")
 }
 

@@ -50,6 +50,9 @@ number! {
     Handle(u64)
 }
 
+/// A time, in the user's own unit.
+pub type Time = i64;
+
 impl Epoch {
     /// The epoch in which the imported graph appears.
     pub const IMPORT: Self = Self(1);

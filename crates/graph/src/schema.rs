@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::draw::mix;
-use crate::{GraphId, Handle, NodeId, PartitionId};
+use crate::{GraphId, Handle, NodeId, PartitionId, Time};
 
 /// The type of one feature. Shoal never computes with features, so only the width matters to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,17 @@ pub enum Repeats {
     Merge,
 }
 
+/// How a graph with times treats them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timed {
+    /// If set, an epoch holds only the entries that are at most this much older than its clock.
+    pub window: Option<i64>,
+    /// A read about the past gets each row as it was at the last multiple of this.
+    pub row_step: i64,
+    /// Whether a node goes once its row and all its edges have left the window.
+    pub drop_idle: bool,
+}
+
 /// The shape of a graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
@@ -52,11 +63,47 @@ pub struct Schema {
     pub directed: bool,
     /// What becomes of repeated edges.
     pub repeats: Repeats,
+    /// Set if edges and rows have times.
+    pub timed: Option<Timed>,
+    /// How many float32 attributes each edge has.
+    pub attr_dim: u32,
+    /// Whether each edge has an id of the user's.
+    pub edge_ids: bool,
 }
 
 impl Schema {
     /// The most partitions that a graph may have.
     pub const MAX_PARTITIONS: u32 = 4096;
+
+    /// An undirected graph that keeps repeated edges, and has no times or edge data.
+    pub fn plain(graph: GraphId, partitions: u32, dim: u32, dtype: Dtype) -> Self {
+        Self {
+            graph,
+            partitions,
+            dim,
+            dtype,
+            directed: false,
+            repeats: Repeats::Keep,
+            timed: None,
+            attr_dim: 0,
+            edge_ids: false,
+        }
+    }
+
+    /// The width of one edge's attributes.
+    pub fn attr_bytes(&self) -> usize {
+        self.attr_dim as usize * size_of::<f32>()
+    }
+
+    /// Whether edges have any of times, attributes and ids.
+    pub fn has_edge_data(&self) -> bool {
+        self.timed.is_some() || self.attr_dim > 0 || self.edge_ids
+    }
+
+    /// The earliest time of an entry in an epoch with this clock. Without a window, none is earlier.
+    pub fn horizon(&self, clock: Time) -> Time {
+        self.timed.and_then(|it| it.window).map_or(Time::MIN, |window| clock.saturating_sub(window))
+    }
 
     /// The width of one row.
     pub fn row_bytes(&self) -> usize {

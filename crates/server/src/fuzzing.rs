@@ -35,7 +35,7 @@ pub fn decode(input: &[u8]) {
         }
         _ => {
             let (graph, dtype, repeats) = (GraphId(0), Dtype::Float16, Repeats::Keep);
-            let schema = Schema { graph, partitions: 2, dim: 1, dtype, directed: false, repeats };
+            let schema = Schema { repeats, ..Schema::plain(graph, 2, 1, dtype) };
             drop(
                 WriteRequest::decode(bytes)
                     .map(|write| Write::check(write, &schema).map(Write::name)),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_catalog::*;
-use shoal_graph::{Dtype, Epoch, GraphId, PartitionId, Repeats, Schema};
+use shoal_graph::{Dtype, Epoch, GraphId, PartitionId, Schema};
 use shoal_protocol::ServerId;
 
 pub const RETENTION: Duration = Duration::from_secs(600);
@@ -15,14 +15,7 @@ pub struct Rig {
 }
 
 pub fn schema(graph: u64, partitions: u32) -> Schema {
-    Schema {
-        graph: GraphId(graph),
-        partitions,
-        dim: 4,
-        dtype: Dtype::Float32,
-        directed: false,
-        repeats: Repeats::Keep,
-    }
+    Schema::plain(GraphId(graph), partitions, 4, Dtype::Float32)
 }
 
 impl Rig {

@@ -60,7 +60,12 @@ impl Random {
     fn part(&mut self, partition: u32) -> Part {
         let entries = (0..EPOCH_ENTRIES).map(|_| (self.node(partition), self.node(0))).collect();
         let nodes = (0..EPOCH_ROWS).map(|_| self.node(partition)).collect();
-        Part { entries, nodes, rows: vec![self.next() as u8; EPOCH_ROWS * ROW_BYTES] }
+        Part {
+            entries,
+            nodes,
+            rows: vec![self.next() as u8; EPOCH_ROWS * ROW_BYTES],
+            ..Part::default()
+        }
     }
 
     fn distinct(&mut self, partition: u32, count: usize) -> Vec<Handle> {
@@ -194,7 +199,7 @@ fn main() {
     let repeats =
         if std::env::args().any(|it| it == "merge") { Repeats::Merge } else { Repeats::Keep };
     let (graph, dim, dtype) = (GraphId(1), ROW_BYTES as u32 / 4, Dtype::Float32);
-    let schema = Schema { graph, partitions: PARTITIONS, dim, dtype, directed: false, repeats };
+    let schema = Schema { repeats, ..Schema::plain(graph, PARTITIONS, dim, dtype) };
     let (root, random) = (tempfile::tempdir().unwrap(), &mut Random(0));
     if std::env::args().any(|it| it == "soak") {
         import(root.path(), &schema, 0, random);

@@ -11,14 +11,7 @@ use tempfile::TempDir;
 pub const PARTITION: PartitionId = PartitionId(1);
 
 pub fn schema(dim: u32, repeats: Repeats) -> Schema {
-    Schema {
-        graph: GraphId(9),
-        partitions: 3,
-        dim,
-        dtype: Dtype::Float16,
-        directed: false,
-        repeats,
-    }
+    Schema { repeats, ..Schema::plain(GraphId(9), 3, dim, Dtype::Float16) }
 }
 
 /// Numbers from a seed.
@@ -118,7 +111,12 @@ impl Model {
             (known[random.skewed(known.len())], neighbor)
         };
         let entries = (0..entries).map(&mut entry).collect();
-        Part { entries, rows: random.bytes(nodes.len() * self.schema.row_bytes()), nodes }
+        Part {
+            entries,
+            rows: random.bytes(nodes.len() * self.schema.row_bytes()),
+            nodes,
+            ..Part::default()
+        }
     }
 
     pub fn apply(&mut self, epoch: Epoch, part: &Part) {

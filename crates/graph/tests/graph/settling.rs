@@ -189,7 +189,7 @@ fn a_row_that_is_written_while_its_slot_is_settled_stays_stale() {
             let slots = if epoch.0 == 2 { 0..64 } else { first..first + 16 };
             rows[slots.clone()].fill(epoch.0.to_le_bytes());
             let (written, new) = (nodes[slots.clone()].to_vec(), rows[slots].concat());
-            replica.apply(epoch, [&Part { nodes: written, rows: new, entries: vec![] }]).unwrap();
+            replica.apply(epoch, [&Part { nodes: written, rows: new, ..Part::default() }]).unwrap();
             let mut read = Vec::new();
             replica.view(epoch).unwrap().append_rows(nodes, &mut read).unwrap();
             assert!(read.chunks(16).map(|cell| &cell[8..]).eq(&rows), "epoch {epoch}");

@@ -126,7 +126,7 @@ fn current_rows_leave_a_file_that_is_mostly_past_and_the_rest_follow_when_it_exp
         [(0..700, 1, true), (700..800, 1, true), (800..810, 3, false)]
     {
         let rows = pair.random.bytes(rewritten.len() * 4096);
-        pair.apply(&Part { nodes: nodes[rewritten].to_vec(), rows, entries: Vec::new() });
+        pair.apply(&Part { nodes: nodes[rewritten].to_vec(), rows, ..Part::default() });
         pair.replica.retain(Epoch(horizon), &[]);
         pair.replica.compact_fully(&mut |_| ()).unwrap();
         assert_eq!(pair.replica.checkpoint().manifest().files.contains(&first), stays);

@@ -63,7 +63,7 @@ pub struct Started {
 
 pub fn schema(partitions: u32) -> Schema {
     let (dtype, repeats) = (Dtype::Float32, Repeats::Keep);
-    Schema { graph: GraphId(7), partitions, dim: 2, dtype, directed: false, repeats }
+    Schema { repeats, ..Schema::plain(GraphId(7), partitions, 2, dtype) }
 }
 
 /// Starts a cluster, runs a script on it, and returns a hash of all that happened and when.
