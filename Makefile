@@ -12,12 +12,12 @@ OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-writes model-check fuzz faults planted soak lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-writes model-check fuzz faults audit planted soak lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
 	cargo build --profile $(PROFILE)
-	install -C $(OUT)/shoal $(BIN)/shoal
+	install -C $(OUT)/shoal $(OUT)/shoal-tools $(BIN)
 	install -C $(OUT)/libshoal_python.so python/shoal/_native.abi3.so
 
 demo: build ## Start five servers, stream writes, feed Python trainers, and check every batch
@@ -56,15 +56,18 @@ simulate: ## Put the catalog's Raft group through 10,000 simulated storms, or SE
 
 # A cluster under this load wants about four cores to keep its time limits.
 JOBS ?= $(shell echo $$((($(CORES) + 3) / 4)))
-faults: ## Inflict 700 faults on 50 real clusters, JOBS at a time, and check every promise
-	cargo run --profile $(PROFILE) --package shoal-cli -- check --seeds 50 --faults 14 --servers 5,3,5,7 \
+faults: build ## Inflict 700 faults on 50 real clusters, JOBS at a time, and check every promise
+	$(BIN)/shoal check --seeds 50 --faults 14 --servers 5,3,5,7 \
 		--jobs $(JOBS) --json benchmarks/faults/one-machine.json
 
+audit: build .venv/.test ## Run the independent audit, which needs root for its network namespaces
+	$(BIN)/python tools/audit/run.py --seed 1
+
 planted: ## Plant ten bugs, one at a time, and demand that `shoal check` catches each
-	crates/check/planted/run
+	tools/check/planted/run
 
 soak: ## Write to graph M for 30 minutes. Needs 50 GB of memory and 60 GB under target/
-	cargo build --release --package shoal-cli --package shoal-check --bin shoal --example soak
+	cargo build --release --package shoal-cli --package shoal-check --bins --example soak
 	target/release/examples/soak target/release/shoal target/soak benchmarks/soak 30m
 
 model-check: ## Explore larger models of a member's return and of store-then-commit than `test` does
@@ -75,8 +78,8 @@ FUZZ_SECONDS ?= 600
 fuzz: export CARGO_PROFILE_RELEASE_OPT_LEVEL = 1
 fuzz: export CARGO_PROFILE_RELEASE_LTO = false
 fuzz: ## Fuzz each decoder for ten minutes. Needs a C++ compiler and `cargo install --locked cargo-fuzz`
-	for target in $$(cargo fuzz list); do \
-		cargo fuzz run --sanitizer none --debug-assertions --codegen-units 16 --target-dir target/fuzz $$target -- \
+	for target in $$(cargo fuzz list --fuzz-dir tools/fuzz); do \
+		cargo fuzz run --fuzz-dir tools/fuzz --sanitizer none --debug-assertions --codegen-units 16 --target-dir target/fuzz $$target -- \
 			-max_total_time=$(FUZZ_SECONDS) -max_len=2048 -malloc_limit_mb=512 || exit 1; \
 	done
 

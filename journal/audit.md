@@ -1,14 +1,14 @@
 # Three independent audits
 
 Each was made by someone who wrote none of Shoal, from the documents and the public interface alone: the `shoal` command,
-the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [audit/](../audit).
+the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [audit/](../tools/audit).
 The second and the third each reviewed and extended them. The third ran them all after the last fixes.
 
 **No answer had a wrong byte, no acknowledged write was lost, and no `lag` was false.**
 
 ```sh
 make build && .venv/bin/pip install pyarrow scipy grpcio-tools
-.venv/bin/python audit/run.py --seed 1      # --only traps --faults trap:wipe runs one fault
+.venv/bin/python tools/audit/run.py --seed 1      # --only traps --faults trap:wipe runs one fault
 ```
 
 That takes about seven minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.

@@ -70,7 +70,7 @@ Each was replaced by a rule as strict. No limit was changed.
 
 ## Planted bugs
 
-`make planted` applies each patch in `crates/check/planted` to a copy of the source. A cargo feature would not go stale as
+`make planted` applies each patch in `tools/check/planted` to a copy of the source. A cargo feature would not go stale as
 patches do, but would leave ten lies in the product's source.
 
 | bug | caught as | when |

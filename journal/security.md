@@ -68,5 +68,5 @@ What that does not show:
 - The Parquet library panics on some damaged files. The importer catches that and names the file, so the target counts only a panic that escapes.
 - TLS and HTTP/2 are left to their libraries, and to the hostile input above. Files that a client writes for itself, such as an import's scratch
   and the benchmark's logs, were not fuzzed.
-- At first nothing else built `fuzz/`, and one target had stopped compiling within an hour. `make lint` now checks that they compile, but does
+- At first nothing else built `tools/fuzz/`, and one target had stopped compiling within an hour. `make lint` now checks that they compile, but does
   not run them. Run `make fuzz` after changing a decoder.

@@ -18,18 +18,18 @@ SCRIPTS = Path("target/wheel-data/scripts")
 def with_command(build):
     def hook(*args, **kwargs):
         SCRIPTS.mkdir(parents=True, exist_ok=True)
-        shutil.copy(build_command(), SCRIPTS / "shoal")
+        for program in build_programs():
+            shutil.copy(program, SCRIPTS)
         return build(*args, **kwargs)
 
     return hook
 
 
-def build_command():
-    """Returns the program's path, wherever cargo has been told to put it."""
+def build_programs():
+    """Returns the paths of `shoal` and `shoal-tools`, wherever cargo has been told to put them."""
     cargo = ["cargo", "build", "--release", "--message-format=json-render-diagnostics"]
     lines = subprocess.run(cargo, check=True, stdout=subprocess.PIPE).stdout.splitlines()
-    programs = filter(None, (json.loads(line).get("executable") for line in lines))
-    return next(program for program in programs if Path(program).name == "shoal")
+    return filter(None, (json.loads(line).get("executable") for line in lines))
 
 
 build_wheel = with_command(maturin.build_wheel)

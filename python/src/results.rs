@@ -8,7 +8,7 @@ use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict};
 use shoal_client::{Batch, Lag, Rows, Stats};
-use shoal_oracle::Parts;
+use shoal_digest::Parts;
 
 /// Bytes that NumPy can lay an array over. The array, and any tensor over it, keeps them alive.
 #[pyclass(frozen, module = "shoal._native")]
@@ -45,7 +45,7 @@ impl Buffer {
     }
 }
 
-/// The oracle's digest of a batch as Python holds it, for `shoal bench --python`.
+/// The digest of a batch as Python holds it, for `shoal bench --python`.
 #[pyfunction]
 pub fn digest(
     n_id: &Buffer,
@@ -61,7 +61,7 @@ pub fn digest(
         num_sampled_nodes: &num_sampled_nodes,
         num_sampled_edges: &num_sampled_edges,
     };
-    Ok(shoal_oracle::digest(&parts).0)
+    Ok(shoal_digest::digest(&parts).0)
 }
 
 pub fn batch(py: Python, batch: Batch) -> PyResult<Bound<PyDict>> {

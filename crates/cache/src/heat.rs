@@ -14,7 +14,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use shoal_graph::PartitionId;
+use shoal_types::PartitionId;
 
 use crate::set::WAYS;
 

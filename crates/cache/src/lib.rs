@@ -19,9 +19,9 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use prefetch_index::prefetch_index;
-use shoal_graph::draw::mix;
-use shoal_graph::{Epoch, Handle, Owners, PartitionId, Schema};
 use shoal_memory::{HUGE_PAGE_BYTES, Matrix, Segment};
+use shoal_types::mix;
+use shoal_types::{Epoch, Handle, Owners, PartitionId, Schema};
 use strength_reduce::StrengthReducedU32;
 
 pub use self::heat::Price;

@@ -13,7 +13,7 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
-use shoal_graph::Epoch;
+use shoal_types::Epoch;
 
 use crate::heat::{Prospect, Score};
 

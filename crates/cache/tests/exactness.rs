@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use shoal_cache::{Cache, Piece, Price, Visit};
-use shoal_graph::{Dtype, Epoch, GraphId, Handle, NodeId, PartitionId, Repeats, Schema};
 use shoal_memory::Matrix;
+use shoal_types::{Dtype, Epoch, GraphId, Handle, NodeId, PartitionId, Repeats, Schema};
 
 const ONLY: PartitionId = PartitionId(0);
 const ROW_BYTES: usize = 64;

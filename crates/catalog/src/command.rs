@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::{Epoch, GraphId, PartitionId, Position, Schema};
 use shoal_protocol::ServerId;
+use shoal_types::{Epoch, GraphId, PartitionId, Position, Schema};
 
 use crate::{
     BookmarkMove, ClusterId, Digest, Graph, Incarnation, Move, PartitionSet, Standing, WriteId,

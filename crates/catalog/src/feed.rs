@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::{Epoch, PartitionId};
+use shoal_types::{Epoch, PartitionId};
 
 use crate::{EpochRecord, Layout, State, Time};
 

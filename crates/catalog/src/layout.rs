@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::{Epoch, PartitionId, Schema};
 use shoal_protocol::ServerId;
+use shoal_types::{Epoch, PartitionId, Schema};
 
 use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Standing, Time};
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::{Epoch, PartitionId, Position};
+use shoal_types::{Epoch, PartitionId, Position};
 
 use crate::{Time, WriteId};
 

@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::Epoch;
 use shoal_protocol::ServerId;
+use shoal_types::Epoch;
 
 /// How many replicas a partition has, where there are that many servers.
 pub(crate) const REPLICAS: usize = 3;

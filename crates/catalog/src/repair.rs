@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shoal_graph::{Epoch, PartitionId};
 use shoal_protocol::ServerId;
+use shoal_types::{Epoch, PartitionId};
 
 use crate::placement::{Load, REPLICAS};
 use crate::{Command, Layout, Move, Placement, Standing, State};

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::{Epoch, PartitionId};
 use shoal_protocol::ServerId;
+use shoal_types::{Epoch, PartitionId};
 
 use crate::{State, Time};
 

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use shoal_client::{At, Call, Client, Epoch, Options, PartitionId, Snapshot};
-use shoal_graph::Repeats;
+use shoal_types::Repeats;
 
 use crate::cluster::Cluster;
 use crate::tables;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use arrow_array::RecordBatch;
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
-use shoal_graph::Dtype;
+use shoal_types::Dtype;
 use shoal_workload::{Graph, Shape, Spec};
 
 use crate::tables;

@@ -3,16 +3,15 @@
 //! Each subcommand is one file, with its `Args` and a `run`. It reads arguments, calls the crate that
 //! does the work, and prints. Results go to standard output; logs and errors go to standard error.
 
-mod bench;
-mod check;
 mod cluster;
+mod companion;
 mod down;
 mod export;
 mod generate;
 mod import;
 mod ingest;
 mod keys;
-mod logging;
+pub mod logging;
 mod plan;
 mod serve;
 mod server;
@@ -31,9 +30,8 @@ use clap::{Parser, Subcommand};
 struct Cli {
     #[command(subcommand)]
     command: Command,
-    /// How to write logs. SHOAL_LOG chooses which, as in `debug` or `info,openraft=debug`.
-    #[arg(long, global = true, env = "SHOAL_LOG_FORMAT", default_value = "text")]
-    log_format: logging::Format,
+    #[command(flatten)]
+    logging: logging::Args,
 }
 
 #[derive(Subcommand)]
@@ -55,7 +53,8 @@ enum Command {
     /// Write a made-up graph as Parquet.
     Generate(generate::Args),
     /// Measure the reference workload, and check every batch.
-    Bench(Box<bench::Args>),
+    #[command(disable_help_flag = true)]
+    Bench(companion::Args),
     /// Estimate what a cluster would need and deliver.
     Plan(plan::Args),
     /// Show how a cluster is doing, and what to do about a problem.
@@ -63,7 +62,8 @@ enum Command {
     /// Add, drain, replace or remove a server.
     Server(server::Args),
     /// Inflict faults under load, and check each promise against what clients saw.
-    Check(check::Args),
+    #[command(disable_help_flag = true)]
+    Check(companion::Args),
 }
 
 impl Command {
@@ -77,11 +77,11 @@ impl Command {
             Self::Serve(args) => serve::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Generate(args) => generate::run(args),
-            Self::Bench(args) => bench::run(*args),
+            Self::Bench(args) => companion::run("bench", args),
             Self::Plan(args) => plan::run(args),
             Self::Status(args) => status::run(args),
             Self::Server(args) => server::run(args),
-            Self::Check(args) => check::run(args),
+            Self::Check(args) => companion::run("check", args),
         }
     }
 }
@@ -98,8 +98,13 @@ pub fn run(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitC
             return ExitCode::from(if usage.use_stderr() { 2 } else { 0 });
         }
     };
-    logging::start(cli.log_format);
-    match cli.command.run() {
+    cli.logging.start();
+    exit_status(cli.command.run())
+}
+
+/// Prints the error of a command that failed, and gives the command's exit status.
+pub fn exit_status(outcome: anyhow::Result<()>) -> ExitCode {
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

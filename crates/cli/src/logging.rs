@@ -9,23 +9,35 @@ const DEFAULT_FILTER: &str = "info,openraft=off";
 
 /// How a line of the log is laid out.
 #[derive(Clone, Copy, clap::ValueEnum)]
-pub enum Format {
+enum Format {
     /// For people.
     Text,
     /// One object a line.
     Json,
 }
 
-/// Starts logging, unless the process that embeds this command already has.
-pub fn start(format: Format) {
-    let filter = EnvFilter::try_from_env("SHOAL_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
-    // A full disk under the log must not stop a server.
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(stderr)
-        .log_internal_errors(false);
-    let _ = match format {
-        Format::Text => logs.with_ansi(stderr().is_terminal()).try_init(),
-        Format::Json => logs.json().try_init(),
-    };
+// The option that every command has. A doc comment here would replace the commands' own help.
+#[allow(missing_docs)]
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// How to write logs. SHOAL_LOG chooses which, as in `debug` or `info,openraft=debug`.
+    #[arg(long, global = true, env = "SHOAL_LOG_FORMAT", default_value = "text")]
+    log_format: Format,
+}
+
+impl Args {
+    /// Starts logging, unless the process that embeds this command already has.
+    pub fn start(self) {
+        let filter = EnvFilter::try_from_env("SHOAL_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
+        // A full disk under the log must not stop a server.
+        let logs = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(stderr)
+            .log_internal_errors(false);
+        let _ = match self.log_format {
+            Format::Text => logs.with_ansi(stderr().is_terminal()).try_init(),
+            Format::Json => logs.json().try_init(),
+        };
+    }
 }

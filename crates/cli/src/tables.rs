@@ -11,7 +11,7 @@ use arrow_array::{
 use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
-use shoal_graph::Dtype;
+use shoal_types::Dtype;
 
 /// Row groups are what readers share out, so each stays small.
 const GROUP_BYTES: usize = 16 << 20;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use shoal_graph::Epoch;
 use shoal_protocol::ServerId;
+use shoal_types::Epoch;
 
 use crate::Buffer;
 

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use shoal_graph::{Epoch, PartitionId, Schema};
 use shoal_protocol::{ClusterMap, Dialer, Error, ServerId};
+use shoal_types::{Epoch, PartitionId, Schema};
 
 use crate::options::Deadline;
 use crate::process::PerProcess;

@@ -9,8 +9,8 @@
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use shoal_graph::draw::mix;
 use shoal_protocol::{ClusterMap, ServerId};
+use shoal_types::mix;
 
 /// A larger write costs more in bytes than in calls, and those are better spread.
 const SMALL_BYTES: usize = 256 << 10;

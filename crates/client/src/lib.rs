@@ -47,7 +47,7 @@ pub use client::Client;
 pub use loader::{Loader, Recipe, Source};
 pub use options::{Call, Options};
 pub use scan::{EdgePage, NodePage};
-pub use shoal_graph::{Dtype, Epoch, PartitionId, Position, Schema};
 pub use shoal_protocol::{Error, ServerId};
+pub use shoal_types::{Dtype, Epoch, PartitionId, Position, Schema};
 pub use snapshot::{At, Snapshot};
 pub use write::{Ack, Bookmark, Write};

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use shoal_graph::Epoch;
 use shoal_protocol::Error;
+use shoal_types::Epoch;
 
 /// How a client behaves.
 #[derive(Clone)]

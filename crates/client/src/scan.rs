@@ -4,8 +4,8 @@
 //! nothing on a server in between. No page is large, however long a list is. A scan that may outlast
 //! the retention time needs its epoch pinned.
 
-use shoal_graph::{Handle, PartitionId};
 use shoal_protocol::Error;
+use shoal_types::{Handle, PartitionId};
 
 use crate::read::Reader;
 use crate::{Buffer, Call, Snapshot};

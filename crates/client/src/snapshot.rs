@@ -1,8 +1,8 @@
 //! Looking back: snapshots and pins.
 
-use shoal_graph::Epoch;
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::{Error, proto};
+use shoal_types::Epoch;
 
 use crate::options::Deadline;
 use crate::read::{Reader, Wanted};

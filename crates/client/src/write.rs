@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use shoal_graph::{Epoch, Position};
 use shoal_protocol::limits::{GATEWAY_HEADER, MAX_WRITE_BYTES};
 use shoal_protocol::{Error, ServerId, proto};
+use shoal_types::{Epoch, Position};
 
 use crate::control::{Failed, Hedging};
 use crate::convoy::Trip;

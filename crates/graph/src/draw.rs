@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 
 use foldhash::fast::RandomState;
 
-use crate::NodeId;
+use shoal_types::{Fanout, NodeId, mix};
 
 /// The name by which users ask for this draw.
 pub const NAME: &str = "floyd-mix-1";
@@ -17,23 +17,6 @@ const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Up to this many positions, looking through them all is quicker than keeping a set.
 const SCAN_LIMIT: usize = 64;
-
-/// How many entries of each list a hop takes, at most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Fanout(pub u32);
-
-impl Fanout {
-    /// Every entry: what users write as `-1`.
-    pub const ALL: Self = Self(u32::MAX);
-}
-
-/// SplitMix64's finaliser: a bijection in which every bit moves every other.
-#[inline]
-pub fn mix(mut x: u64) -> u64 {
-    x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    x ^ (x >> 31)
-}
 
 /// Appends the `min(fanout, degree)` distinct positions drawn from a list, in the order drawn.
 #[inline]

@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use shoal_graph::{GraphId, PartitionId};
 use shoal_partition::{Plan, Progress};
 use shoal_protocol::Channel;
 use shoal_protocol::proto::import_client::ImportClient;
 use shoal_protocol::proto::{
     BeginImportRequest, CommitImportRequest, ImportTargets, SurveyReply, SurveyRequest,
 };
+use shoal_types::{GraphId, PartitionId};
 use tokio::runtime::Runtime;
 use tonic::{Response, Status};
 

@@ -18,10 +18,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
-use shoal_graph::PartitionId;
 use shoal_partition::source::Source;
 use shoal_partition::{Plan, Progress, Report, Silent};
 use shoal_protocol::Dialer;
+use shoal_types::PartitionId;
 
 use crate::cluster::{Cluster, Placement};
 use crate::upload::Uploader;

@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use shoal_graph::PartitionId;
+use shoal_types::PartitionId;
 
 /// Every `of`-th partition, written `2/4` for the second of four shares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

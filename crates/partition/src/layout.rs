@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 
 use rayon::prelude::*;
-use shoal_graph::{Owners, PartitionId};
+use shoal_types::{Owners, PartitionId};
 
 use crate::adjacency::Adjacency;
 use crate::assign::Label;

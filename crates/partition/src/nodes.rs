@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use shoal_graph::draw::mix;
+use shoal_types::mix;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::options::Budget;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use shoal_graph::Repeats;
+use shoal_types::Repeats;
 
 use crate::source::Shape;
 use crate::{Error, Result};

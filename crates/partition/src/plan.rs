@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use shoal_graph::{GraphId, Handle, NodeId, PartitionId, Schema};
+use shoal_types::{GraphId, Handle, NodeId, PartitionId, Schema};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zerocopy::IntoBytes;
 

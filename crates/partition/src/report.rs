@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use rayon::prelude::*;
 use serde::Serialize;
-use shoal_graph::NodeId;
+use shoal_types::NodeId;
 
 use crate::Result;
 use crate::adjacency::Adjacency;

@@ -11,7 +11,8 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-use shoal_graph::{GraphId, Manifest, NodeId, Owners, PartitionId, Schema, SegmentWriter};
+use shoal_graph::{Manifest, SegmentWriter};
+use shoal_types::{GraphId, NodeId, Owners, PartitionId, Schema};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::nodes::{self, Ranks};

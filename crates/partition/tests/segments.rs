@@ -7,9 +7,10 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use common::{Steps, build, graph, manifests, skewed};
-use shoal_graph::{Epoch, GraphId, Handle, NodeId, PartitionId, Repeats, Replica, View};
+use shoal_graph::{Replica, View};
 use shoal_partition::source::Memory;
 use shoal_partition::{Error, Options, Partitioner, Plan, Silent, Step};
+use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId, Repeats};
 
 /// With so little memory that a buffer is the smallest there is.
 fn cramped(source: &Memory, options: Options) -> Options {
@@ -158,7 +159,7 @@ fn any_change_to_the_graph_changes_the_fingerprint() {
         fingerprint(|source, _| source.x[17] ^= 1),
         fingerprint(|source, _| source.ids[4] += 2),
         fingerprint(|source, _| source.dst.swap(0, 1)),
-        fingerprint(|source, _| source.dtype = shoal_graph::Dtype::Bfloat16),
+        fingerprint(|source, _| source.dtype = shoal_types::Dtype::Bfloat16),
         fingerprint(|_, options| options.directed = true),
         fingerprint(|_, options| options.repeats = Repeats::Merge),
     ];

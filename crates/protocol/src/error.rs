@@ -1,7 +1,7 @@
 //! The errors that users see. Each kind tells the caller what to do next.
 
 use prost::Message;
-use shoal_graph::PartitionId;
+use shoal_types::PartitionId;
 use tonic::{Code, Status};
 
 use crate::proto::Failure;
@@ -69,7 +69,7 @@ impl Error {
     }
 
     /// [`Error::EpochExpired`] for this epoch.
-    pub fn expired(epoch: shoal_graph::Epoch) -> Self {
+    pub fn expired(epoch: shoal_types::Epoch) -> Self {
         Self::EpochExpired(format!(
             "epoch {epoch} is past the retention time: read a newer one, and pin those you will need"
         ))

@@ -6,8 +6,8 @@
 //! written nodes follow.
 
 use bitpacking::{BitPacker, BitPacker4x};
-use shoal_graph::{Handle, NodeId, Owners, PartitionId};
 use shoal_memory::fetch_ahead;
+use shoal_types::{Handle, NodeId, Owners, PartitionId};
 
 use crate::frames::Malformed;
 use crate::limits::MAX_BATCH_EDGES;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::{PartitionId, Schema};
+use shoal_types::{PartitionId, Schema};
 
 /// A server's name in the roster.
 #[derive(

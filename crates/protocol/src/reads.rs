@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::{Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
+use shoal_types::{Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
 
 use crate::frames::Malformed;
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};

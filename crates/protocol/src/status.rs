@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::{Epoch, PartitionId, Schema};
+use shoal_types::{Epoch, PartitionId, Schema};
 
 use crate::ServerId;
 

@@ -1,4 +1,4 @@
-//! The crate's private decoders, for `fuzz/`.
+//! The crate's private decoders, for `tools/fuzz/`.
 
 use xxhash_rust::xxh3::xxh3_64;
 

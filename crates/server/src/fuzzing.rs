@@ -1,8 +1,8 @@
-//! The crate's private decoders, for `fuzz/`.
+//! The crate's private decoders, for `tools/fuzz/`.
 
 use prost::Message;
-use shoal_graph::{Dtype, GraphId, Repeats, Schema};
 use shoal_protocol::proto::*;
+use shoal_types::{Dtype, GraphId, Repeats, Schema};
 
 use crate::catalog::wire::{self, Feed, Greeting, Led, Newest};
 use crate::gateway::request::Write;

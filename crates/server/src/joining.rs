@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Command, Outcome, Receipt, Refusal, Standing};
-use shoal_graph::Epoch;
 use shoal_replication::Waiting;
+use shoal_types::Epoch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use shoal_catalog::Receipt;
-use shoal_graph::Epoch;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::import_server::ImportServer;
 use shoal_protocol::proto::replicas_server::ReplicasServer;
 use shoal_protocol::proto::{WriteReply, WriteRequest};
 use shoal_protocol::{Error, ServerId};
+use shoal_types::Epoch;
 use tokio::time::Instant;
 use tonic::service::Routes;
 

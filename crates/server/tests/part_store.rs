@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use futures::future::join_all;
 use shoal_catalog::{Time, WriteId};
-use shoal_graph::{Memory, PartitionId};
+use shoal_graph::Memory;
 use shoal_server::replicas::{Disk, Job, PartName, PartStore, SealedPart, Threads};
+use shoal_types::PartitionId;
 
 #[derive(Default)]
 struct Watched {

@@ -1,7 +1,7 @@
 //! The import, which stores first and commits afterwards just as a write does.
 
-use shoal_graph::{Epoch, GraphId, Schema};
 use shoal_protocol::ServerId;
+use shoal_types::{Epoch, GraphId, Schema};
 
 use super::{Catalog, invalid};
 use crate::placement::{REPLICAS, place};

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::{Epoch, Position};
 use shoal_protocol::ServerId;
+use shoal_types::{Epoch, Position};
 
 use crate::bookmarks::Bookmarks;
 use crate::keys::Keys;

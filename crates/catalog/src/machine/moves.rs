@@ -1,7 +1,7 @@
 //! What replicas report, and moving them. See [`Placement`] for why a move loses nothing.
 
-use shoal_graph::{Epoch, PartitionId};
 use shoal_protocol::ServerId;
+use shoal_types::{Epoch, PartitionId};
 
 use super::{Catalog, invalid};
 use crate::placement::REPLICAS;

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::Epoch;
 use shoal_protocol::limits::MAX_NAME_BYTES;
+use shoal_types::Epoch;
 
 use super::{Catalog, invalid};
 use crate::{Outcome, Refusal, Verdict};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_catalog::{Ack, Command, Commit, Digest, Outcome, Receipt, Refusal};
-use shoal_graph::{Epoch, PartitionId, Position};
+use shoal_types::{Epoch, PartitionId, Position};
 
 use crate::rig::Rig;
 

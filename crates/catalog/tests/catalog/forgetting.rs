@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_catalog::{Command, Commit, Refusal, Verdict};
-use shoal_graph::{Epoch, PartitionId};
+use shoal_types::{Epoch, PartitionId};
 
 use crate::rig::{RETENTION, Rig};
 

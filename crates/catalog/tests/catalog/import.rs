@@ -1,7 +1,7 @@
 //! The graph appears whole or not at all.
 
 use shoal_catalog::{Command, Outcome, Refusal};
-use shoal_graph::{Epoch, GraphId};
+use shoal_types::{Epoch, GraphId};
 
 use crate::rig::{Rig, schema};
 

@@ -9,8 +9,8 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use shoal_catalog::{Command, Commit, Digest, Receipt, Time, WriteId};
-use shoal_graph::{Epoch, PartitionId};
 use shoal_protocol::ServerId;
+use shoal_types::{Epoch, PartitionId};
 use stateright::{Checker, Model, Property};
 
 use crate::rig::Rig;

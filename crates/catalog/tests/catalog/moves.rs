@@ -1,7 +1,7 @@
 //! Moving a replica. Here partition 0 is on servers 0, 1 and 3, and moves from 3 to 2.
 
 use shoal_catalog::{Command, Refusal};
-use shoal_graph::{Epoch, PartitionId};
+use shoal_types::{Epoch, PartitionId};
 
 use crate::rig::Rig;
 

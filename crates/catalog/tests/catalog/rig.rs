@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use shoal_catalog::*;
-use shoal_graph::{Dtype, Epoch, GraphId, PartitionId, Schema};
 use shoal_protocol::ServerId;
+use shoal_types::{Dtype, Epoch, GraphId, PartitionId, Schema};
 
 pub const RETENTION: Duration = Duration::from_secs(600);
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use shoal_catalog::{Command, Commit, WriteId};
-use shoal_graph::PartitionId;
+use shoal_types::PartitionId;
 
 use crate::rig::Rig;
 
@@ -46,7 +46,7 @@ struct World {
 impl World {
     /// For each committed write, the replicas that have it, counting to two.
     fn copies(&self) -> BTreeMap<WriteId, usize> {
-        let records = self.rig.state().log.after(shoal_graph::Epoch::IMPORT);
+        let records = self.rig.state().log.after(shoal_types::Epoch::IMPORT);
         let copies = |write| {
             self.rig.replicas(0).iter().filter(|server| self.disks[server].contains(&write)).count()
         };

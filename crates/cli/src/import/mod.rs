@@ -9,10 +9,10 @@ use std::path::PathBuf;
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use shoal_graph::Repeats;
 use shoal_import::partition::{self, Partitioner};
 use shoal_import::source::{Generated, Parquet, Source};
 use shoal_import::{Options, Share};
+use shoal_types::Repeats;
 use shoal_workload::{Graph, Shape, Spec};
 
 use crate::cluster::Cluster;

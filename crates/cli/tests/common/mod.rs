@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use shoal_check::record::Contents;
 use shoal_check::{Machine, Network};
 use shoal_client::{Ack, Batch, Call, Client, Options, Sample};
-use shoal_graph::{Dtype, PartitionId};
 use shoal_import::source::Memory;
 use shoal_local::{Cluster, Plan};
 use shoal_oracle::{History, Oracle, Parts, Rules, digest};
 use shoal_protocol::Error;
 use shoal_protocol::status::ClusterStatus;
+use shoal_types::{Dtype, PartitionId};
 use shoal_workload::{Graph, Shape, Spec};
 use tempfile::TempDir;
 

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use shoal_check::record::Contents;
 use shoal_check::{Host, Link, Machine};
 use shoal_client::{Call, Options};
-use shoal_graph::{NodeId, PartitionId};
 use shoal_protocol::Error;
+use shoal_types::{NodeId, PartitionId};
 
 use crate::common::*;
 

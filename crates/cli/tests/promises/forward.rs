@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use shoal_client::Options;
-use shoal_graph::Epoch;
 use shoal_protocol::Error;
+use shoal_types::Epoch;
 
 use crate::common::*;
 
@@ -60,7 +60,7 @@ fn without_a_catalog_majority_reads_go_on_and_the_lag_grows() {
     let strict = service
         .client_with(Options { max_lag: Some(Duration::from_secs(1)), ..Options::default() });
     let ids = service.graph.ids.iter().zip(client.owner(&service.graph.ids, &CALL).unwrap());
-    let in_first = |id: i64, owner| owner == client.schema().shard_of(shoal_graph::NodeId(id));
+    let in_first = |id: i64, owner| owner == client.schema().shard_of(shoal_types::NodeId(id));
     let id = ids
         .into_iter()
         .find(|&(&id, owner)| owner.0 == 0 && in_first(id, owner))

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use shoal_check::record::Contents;
 use shoal_client::{Call, Options, Sample};
-use shoal_graph::{NodeId, PartitionId};
 use shoal_local::Cluster;
 use shoal_protocol::Error;
+use shoal_types::{NodeId, PartitionId};
 
 use crate::common::*;
 

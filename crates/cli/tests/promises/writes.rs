@@ -3,8 +3,8 @@
 use std::thread;
 
 use shoal_client::{At, Sample};
-use shoal_graph::Epoch;
 use shoal_protocol::Error;
+use shoal_types::Epoch;
 
 use crate::common::*;
 

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use shoal_graph::Owners;
-use shoal_graph::{Epoch, GraphId, Handle, PartitionId};
 use shoal_local::Cluster;
 use shoal_protocol::access::Right;
 use shoal_protocol::reads::{self, Request, Work};
 use shoal_protocol::{frames, handles};
+use shoal_types::Owners;
+use shoal_types::{Epoch, GraphId, Handle, PartitionId};
 
 use crate::common::*;
 use crate::locked::{Keys, Locked};

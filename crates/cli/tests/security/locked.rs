@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 
 use shoal_check::record::Contents;
 use shoal_client::{Client, Options, Sample};
-use shoal_graph::Dtype;
 use shoal_import::source::Memory;
 use shoal_local::{Cluster, Plan};
 use shoal_oracle::{History, Oracle, Rules};
 use shoal_protocol::access::Right;
 use shoal_protocol::{Dialer, Error};
+use shoal_types::Dtype;
 use tempfile::TempDir;
 
 use crate::common::*;

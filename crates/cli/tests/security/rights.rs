@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use shoal_check::record::Contents;
 use shoal_client::{Client, Options};
-use shoal_graph::{Epoch, GraphId};
 use shoal_local::http_get;
 use shoal_protocol::access::Right;
 use shoal_protocol::frames::{self, Inbox};
 use shoal_protocol::reads::{self, Reply, Request, Work};
 use shoal_protocol::{Dialer, Error};
+use shoal_types::{Epoch, GraphId};
 use tonic::codegen::{Service, http};
 use tonic::{Code, Status};
 

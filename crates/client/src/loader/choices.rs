@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use shoal_graph::Epoch;
+use shoal_types::Epoch;
 
 /// By the number of the batch, for those not yet handed over. Never descending.
 #[derive(Default)]

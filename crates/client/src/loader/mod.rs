@@ -19,8 +19,8 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use shoal_graph::Epoch;
 use shoal_protocol::Error;
+use shoal_types::Epoch;
 
 use self::choices::Choices;
 use crate::options::Deadline;

@@ -3,10 +3,10 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use shoal_graph::Schema;
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{Reply, Request};
 use shoal_protocol::{ClusterMap, Dialer, Error};
+use shoal_types::Schema;
 
 use super::link::{self, Link};
 use crate::options::Deadline;

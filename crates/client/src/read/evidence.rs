@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use shoal_graph::{Epoch, PartitionId};
 use shoal_protocol::reads::Report;
 use shoal_protocol::{ClusterMap, ServerId, majority};
+use shoal_types::{Epoch, PartitionId};
 
 use crate::Lag;
 

@@ -5,11 +5,11 @@
 
 use prefetch_index::prefetch_index;
 use shoal_cache::{Piece, Price, Visit};
-use shoal_graph::{Handle, NodeId, PartitionId};
 use shoal_memory::{Matrix, fetch_ahead, fetched_ahead};
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::reads::Work;
+use shoal_types::{Handle, NodeId, PartitionId};
 
 use super::news::News;
 use super::pieces::Pieces;

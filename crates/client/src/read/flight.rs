@@ -6,9 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-use shoal_graph::PartitionId;
 use shoal_protocol::ServerId;
 use shoal_protocol::reads::Work;
+use shoal_types::PartitionId;
 
 use super::link::Link;
 

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use prefetch_index::prefetch_index;
-use shoal_graph::Handle;
 use shoal_memory::fetch_ahead;
 use shoal_protocol::Error;
+use shoal_types::Handle;
 use wide::u32x8;
 
 use crate::Buffer;

@@ -1,7 +1,7 @@
 //! The steps of a [scan](crate::Snapshot::nodes): a partition's nodes, and their whole lists.
 
-use shoal_graph::{Fanout, Handle, PartitionId};
 use shoal_protocol::reads::{self, Work};
+use shoal_types::{Fanout, Handle, PartitionId};
 
 use super::fetch::Fetcher;
 use super::round::{Chunk, Task};

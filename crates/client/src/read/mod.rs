@@ -30,9 +30,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::fast::FixedState;
-use shoal_graph::{Epoch, Fanout, PartitionId};
 use shoal_protocol::Error;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES, MAX_HOPS};
+use shoal_types::{Epoch, Fanout, PartitionId};
 
 pub use self::discover::discover;
 pub use self::doors::Doors;

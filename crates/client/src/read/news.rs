@@ -4,9 +4,9 @@
 //! is still missing after that takes a round of its own.
 
 use shoal_cache::Cache;
-use shoal_graph::{Epoch, Handle, PartitionId};
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{self, Work};
+use shoal_types::{Epoch, Handle, PartitionId};
 
 use super::round::Task;
 use super::session::{Session, Stop};

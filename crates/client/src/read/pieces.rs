@@ -1,7 +1,7 @@
 //! Dealing nodes out to their owners, and putting the answers back in order.
 
-use shoal_graph::{Handle, Owners, PartitionId};
 use shoal_memory::{fetch_ahead, fetched_ahead};
+use shoal_types::{Handle, Owners, PartitionId};
 
 /// Some nodes, by partition, each in the order given.
 #[derive(Default)]

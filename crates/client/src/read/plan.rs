@@ -1,8 +1,8 @@
 //! Which replica is asked for what. No I/O: a [round](super::round) says what it lacks, and sends
 //! what this decides.
 
-use shoal_graph::PartitionId;
 use shoal_protocol::ServerId;
+use shoal_types::PartitionId;
 
 /// Against the cost of a call, which is one: that of this many bytes of answer.
 const BYTES_A_CALL: f32 = (256 << 10) as f32;

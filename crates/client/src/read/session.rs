@@ -4,9 +4,9 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use shoal_graph::{Epoch, Handle, NodeId, PartitionId};
 use shoal_protocol::reads::{Report, Work};
 use shoal_protocol::{ClusterMap, Error, ServerId};
+use shoal_types::{Epoch, Handle, NodeId, PartitionId};
 
 use super::evidence::Evidence;
 use super::link::{Link, Straggler};

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId};
 use shoal_memory::fetched_ahead;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_IDS};
 use shoal_protocol::reads::{self, Work};
 use shoal_protocol::{Error, handles};
+use shoal_types::{Epoch, Fanout, Handle, NodeId, PartitionId};
 
 use super::edges::Edges;
 use super::fetch::Fetcher;

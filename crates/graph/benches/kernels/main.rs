@@ -14,8 +14,8 @@ use std::collections::HashSet;
 use std::hint::black_box;
 use std::path::Path;
 
-use shoal_graph::draw::mix;
 use shoal_graph::*;
+use shoal_types::mix;
 
 use crate::plain::Plain;
 

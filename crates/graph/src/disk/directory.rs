@@ -7,7 +7,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::folder::{FileEntry, FileWriter, MappedFile};
 use super::table::{Table, TableWriter};
-use crate::draw::mix;
+use crate::mix;
 use crate::{Damage, NodeId, StoreError};
 
 const BUCKET_IDS: usize = 5;

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
-use crate::draw::mix;
 use crate::machine::{HUGE_PAGE_BYTES, Mapping};
+use crate::mix;
 use crate::{Damage, Epoch, PartitionId, Schema, StoreError};
 
 /// A durable file is flushed this often, so that no other fsync on the disk waits behind all of it.

@@ -113,7 +113,7 @@ mod tests {
     /// Files travel between machines, so the two implementations must agree.
     #[test]
     fn every_processor_computes_the_same() {
-        let words: Vec<u64> = (1..100).map(crate::draw::mix).collect();
+        let words: Vec<u64> = (1..100).map(crate::mix).collect();
         for bytes in (1..words.len()).map(|length| words[..length].as_bytes()) {
             assert_eq!(cell(77, bytes), portable_cell(77, bytes));
         }

@@ -154,7 +154,7 @@ fn splitting_an_index_is_division_for_any_number_of_partitions() {
         let (owners, top) = (Owners::new(partitions), Handle::MAX_INDEX / partitions * partitions);
         let around =
             |index: u32| index.saturating_sub(2)..=index.saturating_add(2).min(Handle::MAX_INDEX);
-        let scattered = (0..50).map(|n| draw::mix(u64::from(partitions) << 8 | n) as u32);
+        let scattered = (0..50).map(|n| shoal_graph::mix(u64::from(partitions) << 8 | n) as u32);
         for index in
             [0, partitions, top, Handle::MAX_INDEX].into_iter().chain(scattered).flat_map(around)
         {

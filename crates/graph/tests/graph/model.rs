@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 
-use shoal_graph::draw::{self, mix};
 use shoal_graph::*;
+use shoal_graph::{draw, mix};
 use tempfile::TempDir;
 
 /// The partition under test, of three.

@@ -8,7 +8,7 @@ use std::io::Write;
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use shoal_graph::Repeats;
+use shoal_types::Repeats;
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 

@@ -5,7 +5,7 @@
 //! the most popular nodes swallow the graph. No cluster may outgrow a fraction of a partition, so
 //! that whole clusters can be dealt out evenly.
 
-use shoal_graph::draw::mix;
+use shoal_types::mix;
 
 use super::sweep::{self, Labels, Mover};
 use crate::adjacency::{Adjacency, Node};

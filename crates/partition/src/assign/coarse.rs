@@ -7,7 +7,7 @@
 use metis::Idx;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use shoal_graph::draw::mix;
+use shoal_types::mix;
 
 use super::balance::{self, Load};
 use super::cluster::Clusters;

@@ -18,7 +18,7 @@ mod refine;
 mod sweep;
 
 use rayon::prelude::*;
-use shoal_graph::{NodeId, Owners};
+use shoal_types::{NodeId, Owners};
 
 use crate::adjacency::Adjacency;
 use crate::{Progress, Result, Step};

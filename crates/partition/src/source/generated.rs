@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use shoal_graph::Dtype;
+use shoal_types::Dtype;
 use shoal_workload::Graph;
 use xxhash_rust::xxh3::xxh3_64;
 

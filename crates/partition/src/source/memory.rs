@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use shoal_graph::Dtype;
+use shoal_types::Dtype;
 
 use super::{EdgeRun, NodeRun, Place, Shape, Source};
 use crate::{Error, Result};

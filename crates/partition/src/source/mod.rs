@@ -10,7 +10,7 @@ mod parquet;
 
 use std::fmt;
 
-use shoal_graph::Dtype;
+use shoal_types::Dtype;
 
 use crate::Result;
 

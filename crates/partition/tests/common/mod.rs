@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use parking_lot::Mutex;
-use shoal_graph::draw::mix;
-use shoal_graph::{Dtype, GraphId, Manifest, PartitionId};
+use shoal_graph::Manifest;
 use shoal_partition::source::{Generated, Memory};
 use shoal_partition::{Built, Error, Plan, Progress, Silent, Step};
+use shoal_types::mix;
+use shoal_types::{Dtype, GraphId, PartitionId};
 use shoal_workload::{Graph, Shape, Spec};
 
 /// Node `n` has the id `id(n)`, and a row of three float16 that tells it from any other.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_graph::{Epoch, PartitionId};
 use shoal_replication::{Standing, Waiting};
+use shoal_types::{Epoch, PartitionId};
 use tokio::time::{Instant, sleep};
 
 use crate::monitoring::Vitals;

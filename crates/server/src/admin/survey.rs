@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shoal_catalog::{Placement, Standing, State};
-use shoal_graph::{Epoch, PartitionId};
 use shoal_protocol::ServerId;
 use shoal_protocol::status::{
     CatalogStatus, ClusterStatus, PartitionStatus, ReplicaState, ReplicaStatus, ServerState,
     ServerStatus,
 };
+use shoal_types::{Epoch, PartitionId};
 use tokio::time::{Instant, timeout};
 
 use super::{ReplicaReport, Report, advice};

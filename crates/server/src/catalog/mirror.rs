@@ -9,8 +9,8 @@ use std::time::Instant;
 
 use parking_lot::RwLock;
 use shoal_catalog::State;
-use shoal_graph::Epoch;
 use shoal_protocol::ClusterMap;
+use shoal_types::Epoch;
 use tokio::sync::watch;
 
 use super::wire::Seats;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use shoal_catalog::{Command, Outcome, Refusal, State, Verdict};
-use shoal_graph::Epoch;
 use shoal_protocol::Error;
+use shoal_types::Epoch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::wire::{Led, Newest, Request, Undecided};

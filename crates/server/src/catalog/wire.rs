@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{Command, Update};
-use shoal_graph::Epoch;
+use shoal_types::Epoch;
 use tokio::time::Instant;
 
 use crate::folder::Charter;

@@ -13,8 +13,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shoal_catalog::State;
-use shoal_graph::{Epoch, Handle, NodeId, PartitionId, Schema};
 use shoal_protocol::{Error, ServerId};
+use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema};
 use tokio::time::{Instant, timeout_at};
 
 use super::no_majority;

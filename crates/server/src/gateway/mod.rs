@@ -25,10 +25,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_catalog::{Ack, Command, Commit, Outcome, Refusal, State, WriteId};
-use shoal_graph::{Epoch, GraphId, Handle, NodeId, PartitionId, Schema};
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_protocol::proto::WriteRequest;
+use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId, Schema};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 

@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use shoal_graph::NodeId;
+use shoal_types::NodeId;
 
 /// Half a minute of the reference load, where replicas may be two seconds behind.
 const GENERATION: usize = 1 << 15;

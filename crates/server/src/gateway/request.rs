@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use shoal_catalog::{BookmarkMove, Digest};
-use shoal_graph::{NodeId, Schema};
 use shoal_protocol::Error;
 use shoal_protocol::limits::{MAX_NAME_BYTES, MAX_WRITE_BYTES};
 use shoal_protocol::proto::{self, WriteRequest};
+use shoal_types::{NodeId, Schema};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 

@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use shoal_graph::GraphId;
 use shoal_protocol::ServerId;
+use shoal_types::GraphId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_graph::{Handle, Part, PartitionId, Schema};
+use shoal_graph::Part;
+use shoal_types::{Handle, PartitionId, Schema};
 
 use super::request::Write;
 use crate::replicas::SealedPart;

@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use shoal_catalog::{Receipt, State, WriteId};
-use shoal_graph::{GraphId, PartitionId};
 use shoal_protocol::{Error, ServerId, majority};
+use shoal_types::{GraphId, PartitionId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::no_majority;

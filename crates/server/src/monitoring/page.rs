@@ -7,9 +7,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use shoal_catalog::State;
-use shoal_graph::Epoch;
 use shoal_protocol::majority;
 use shoal_replication::Standing;
+use shoal_types::Epoch;
 
 use super::METERS;
 use super::vitals::{cpu_time, resident_bytes};

@@ -3,12 +3,13 @@
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use shoal_graph::{Epoch, Fanout, Handle, NodeId, PartitionId, ReadError, Rows, Schema, View};
+use shoal_graph::{ReadError, Rows, View};
 use shoal_memory::{Destination, Matrix, fetch_ahead};
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::handles;
 use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::{self, Read, Refusal, Reply, Report, Work};
+use shoal_types::{Epoch, Fanout, Handle, NodeId, PartitionId, Schema};
 
 use super::connection::KEPT_BYTES;
 use super::{At, Reads};

@@ -15,9 +15,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Instant;
 
-use shoal_graph::{Epoch, PartitionId, View};
+use shoal_graph::View;
 use shoal_protocol::reads::{Door, Refusal};
 use shoal_protocol::{ClusterMap, ServerId};
+use shoal_types::{Epoch, PartitionId};
 
 use self::connection::Stream;
 use self::door::Destinations;

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_catalog::Digest;
-use shoal_graph::{GraphId, Manifest, NodeId, PartitionId, Replica};
+use shoal_graph::{Manifest, Replica};
 use shoal_protocol::ServerId;
+use shoal_types::{GraphId, NodeId, PartitionId};
 
 use super::Replicas;
 use super::messages::{

@@ -13,8 +13,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::Digest;
-use shoal_graph::{Epoch, Manifest, Replica, StoreError};
+use shoal_graph::{Manifest, Replica, StoreError};
 use shoal_protocol::ServerId;
+use shoal_types::Epoch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::Replicas;

@@ -14,7 +14,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use shoal_graph::{GraphId, PartitionId};
+use shoal_types::{GraphId, PartitionId};
 
 /// The folder of one partition. All its methods that touch the disk block.
 #[derive(Clone, PartialEq, Eq)]

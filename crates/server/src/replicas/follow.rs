@@ -12,8 +12,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{State, WriteId};
-use shoal_graph::{Epoch, Part, Replica, StoreError};
+use shoal_graph::{Part, Replica, StoreError};
 use shoal_protocol::ServerId;
+use shoal_types::Epoch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Replicas;

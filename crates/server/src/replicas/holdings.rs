@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use shoal_graph::{Epoch, PartitionId, View, ViewError};
+use shoal_graph::{View, ViewError};
 use shoal_protocol::reads::Refusal;
 use shoal_protocol::{ClusterMap, ServerId};
+use shoal_types::{Epoch, PartitionId};
 
 use super::Replicas;
 use crate::catalog::Mirror;

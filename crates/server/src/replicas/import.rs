@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Command, Graph, ImportedPartition, Outcome, Receipt, Refusal};
-use shoal_graph::{Epoch, GraphId, Manifest, PartitionId, Schema};
+use shoal_graph::Manifest;
 use shoal_protocol::proto::import_server::Import;
 use shoal_protocol::proto::{
     AbortImportReply, AbortImportRequest, BeginImportReply, BeginImportRequest, CommitImportReply,
@@ -19,6 +19,7 @@ use shoal_protocol::proto::{
     UploadChunk, UploadReply,
 };
 use shoal_protocol::{Error, ServerId};
+use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 use tokio::time::{Instant, timeout, timeout_at};
 use tonic::{Request, Response, Status, Streaming, async_trait};
 
@@ -70,7 +71,7 @@ impl Import for Replicas {
         Ok(Response::new(SurveyReply {
             servers: state.layout.roster().count() as u32,
             fingerprint: state.layout.graph.as_ref().map(|graph| graph.fingerprint),
-            committed: newest >= shoal_graph::Epoch::IMPORT,
+            committed: newest >= shoal_types::Epoch::IMPORT,
         }))
     }
 

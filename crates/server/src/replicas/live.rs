@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::{Command, Outcome, State};
-use shoal_graph::{Epoch, Memory};
+use shoal_graph::Memory;
 use shoal_protocol::Error;
+use shoal_types::Epoch;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;

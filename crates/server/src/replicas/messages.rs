@@ -7,8 +7,9 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{Digest, Receipt, WriteId};
-use shoal_graph::{Epoch, FileEntry, GraphId, Handle, NodeId, Part, PartitionId};
+use shoal_graph::{FileEntry, Part};
 use shoal_protocol::ServerId;
+use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId};
 
 use super::parts::{PartName, SealedPart};
 use super::ports::Lane;

@@ -33,8 +33,9 @@ use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, RwLock};
 use shoal_catalog::State;
-use shoal_graph::{Epoch, GraphId, PartitionId, Replica};
+use shoal_graph::Replica;
 use shoal_protocol::ServerId;
+use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
 

@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_catalog::{Command, Outcome, Receipt, State};
-use shoal_graph::{Epoch, Memory};
+use shoal_graph::Memory;
 use shoal_protocol::{Error, ServerId};
+use shoal_types::Epoch;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tonic::async_trait;

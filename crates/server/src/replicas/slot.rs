@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use shoal_graph::{Checkpoint, Epoch, FileEntry, GraphId, PartitionId, Replica};
+use shoal_graph::{Checkpoint, FileEntry, Replica};
+use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 

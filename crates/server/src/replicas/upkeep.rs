@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::{Command, State, WriteId};
-use shoal_graph::{Epoch, Replica, StoreError};
+use shoal_graph::{Replica, StoreError};
+use shoal_types::Epoch;
 use tokio::time::{Instant, sleep};
 
 use super::Replicas;

@@ -1,7 +1,6 @@
 //! The public calls: writes, which go to the gateway, and pins and bookmarks, which go to the catalog.
 
 use shoal_catalog::{Command, Outcome, Refusal};
-use shoal_graph::Epoch;
 use shoal_protocol::limits::{GATEWAY_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
@@ -9,6 +8,7 @@ use shoal_protocol::proto::{
     UnpinReply, UnpinRequest, WriteReply, WriteRequest,
 };
 use shoal_protocol::{Error, GRAPH_HEADER};
+use shoal_types::Epoch;
 use tokio::time::Instant;
 use tonic::{Request, Response, Status};
 

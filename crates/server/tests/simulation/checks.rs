@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::{Ack, Command, Commit, Digest, Outcome, Verdict};
-use shoal_graph::{Epoch, NodeId, PartitionId, ReadError, Replica, ViewError};
+use shoal_graph::{ReadError, Replica, ViewError};
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::{Error, ServerId};
+use shoal_types::{Epoch, NodeId, PartitionId};
 use tokio::time::Instant;
 
 use crate::model::{Node, handle};

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use shoal_catalog::Command;
-use shoal_graph::{Epoch, Manifest, NodeId, PartitionId, SegmentWriter};
+use shoal_graph::{Manifest, SegmentWriter};
 use shoal_protocol::Error;
 use shoal_protocol::proto::UploadChunk;
+use shoal_types::{Epoch, NodeId, PartitionId};
 use tokio::time::{Instant, sleep};
 
 use crate::checks::TIMEOUT;

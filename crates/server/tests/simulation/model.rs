@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use shoal_catalog::{Ack, Digest};
-use shoal_graph::{Epoch, Handle, NodeId, Repeats, Schema};
 use shoal_protocol::proto::WriteRequest;
+use shoal_types::{Epoch, Handle, NodeId, Repeats, Schema};
 
 /// The import has the nodes below this, in a ring. A node's id is its index.
 pub const IMPORTED: i64 = 24;

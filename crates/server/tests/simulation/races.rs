@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::{Ack, Command, Refusal};
-use shoal_graph::{Epoch, NodeId, PartitionId};
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::{Error, ServerId};
+use shoal_types::{Epoch, NodeId, PartitionId};
 use tokio::time::{Instant, sleep};
 
 use crate::catalog::RETENTION;

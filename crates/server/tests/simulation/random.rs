@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use shoal_catalog::{Command, Digest};
-use shoal_graph::{Epoch, PartitionId, Repeats, Schema};
 use shoal_protocol::{Error, ServerId};
+use shoal_types::{Epoch, PartitionId, Repeats, Schema};
 use tokio::time::{Instant, sleep};
 
 use crate::model::IMPORTED;

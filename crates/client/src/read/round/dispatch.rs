@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use shoal_graph::PartitionId;
 use shoal_protocol::reads::{Read, Request, Work};
 use shoal_protocol::{Error, ServerId, handles};
+use shoal_types::PartitionId;
 use zerocopy::IntoBytes;
 
 use super::{MAP_CHECK_EVERY, RETRY_AFTER, Round};

@@ -13,10 +13,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use shoal_graph::{Handle, PartitionId};
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{Refusal, Reply, Report, Work};
 use shoal_protocol::{ClusterMap, Error, ServerId};
+use shoal_types::{Handle, PartitionId};
 
 use super::flight::{Ask, Flight};
 use super::link::{self, Link};

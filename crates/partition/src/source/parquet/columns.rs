@@ -9,7 +9,7 @@ use arrow_array::types::{
 use arrow_array::{Array, ArrayRef, ArrowPrimitiveType};
 use arrow_schema::DataType;
 use bytes::Bytes;
-use shoal_graph::Dtype;
+use shoal_types::Dtype;
 
 use crate::source::Place;
 use crate::{Error, Result};

@@ -7,8 +7,8 @@ mod columns;
 mod files;
 mod table;
 
-use shoal_graph::Dtype;
-use shoal_graph::draw::mix;
+use shoal_types::Dtype;
+use shoal_types::mix;
 
 use super::{EdgeRun, NodeRun, Shape, Source};
 use crate::{Error, Result};

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_catalog::{Time, WriteId};
-use shoal_graph::PartitionId;
+use shoal_types::PartitionId;
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, Unaligned};

@@ -1,0 +1,27 @@
+//! The small types that clients, servers and storage all share.
+//!
+//! This crate does no I/O and depends on no other part of Shoal. Because these types live here, the
+//! client does not have to depend on the storage engine.
+
+mod ids;
+mod schema;
+
+pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
+pub use schema::{Dtype, Owners, Repeats, Schema, Timed};
+
+/// How many entries of each list a hop takes, at most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Fanout(pub u32);
+
+impl Fanout {
+    /// Every entry: what users write as `-1`.
+    pub const ALL: Self = Self(u32::MAX);
+}
+
+/// SplitMix64's finaliser: a bijection in which every bit moves every other.
+#[inline]
+pub fn mix(mut x: u64) -> u64 {
+    x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ (x >> 31)
+}

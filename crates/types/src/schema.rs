@@ -1,0 +1,164 @@
+//! What an import fixes for the life of a graph.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GraphId, Handle, NodeId, PartitionId, Time, mix};
+
+/// The type of one feature. Shoal never computes with features, so only the width matters to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Dtype {
+    /// IEEE single precision.
+    Float32,
+    /// IEEE half precision.
+    Float16,
+    /// The upper half of a float32.
+    Bfloat16,
+}
+
+impl Dtype {
+    /// The width of one feature.
+    pub fn bytes(self) -> usize {
+        match self {
+            Self::Float32 => 4,
+            Self::Float16 | Self::Bfloat16 => 2,
+        }
+    }
+}
+
+/// What becomes of a second edge between the same two nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Repeats {
+    /// It is another entry in the list.
+    Keep,
+    /// It changes nothing.
+    Merge,
+}
+
+/// How a graph with times treats them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timed {
+    /// If set, an epoch holds only the entries that are at most this much older than its clock.
+    pub window: Option<i64>,
+    /// A read about the past gets each row as it was at the last multiple of this.
+    pub row_step: i64,
+    /// Whether a node goes once its row and all its edges have left the window.
+    pub drop_idle: bool,
+}
+
+/// The shape of a graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// Which graph this is.
+    pub graph: GraphId,
+    /// From one to [`Schema::MAX_PARTITIONS`].
+    pub partitions: u32,
+    /// Features in a row.
+    pub dim: u32,
+    /// The type of each feature.
+    pub dtype: Dtype,
+    /// Whether an edge is listed at `dst` alone, rather than at both ends.
+    pub directed: bool,
+    /// What becomes of repeated edges.
+    pub repeats: Repeats,
+    /// Set if edges and rows have times.
+    pub timed: Option<Timed>,
+    /// How many float32 attributes each edge has.
+    pub attr_dim: u32,
+    /// Whether each edge has an id of the user's.
+    pub edge_ids: bool,
+}
+
+impl Schema {
+    /// The most partitions that a graph may have.
+    pub const MAX_PARTITIONS: u32 = 4096;
+
+    /// An undirected graph that keeps repeated edges, and has no times or edge data.
+    pub fn plain(graph: GraphId, partitions: u32, dim: u32, dtype: Dtype) -> Self {
+        Self {
+            graph,
+            partitions,
+            dim,
+            dtype,
+            directed: false,
+            repeats: Repeats::Keep,
+            timed: None,
+            attr_dim: 0,
+            edge_ids: false,
+        }
+    }
+
+    /// The width of one edge's attributes.
+    pub fn attr_bytes(&self) -> usize {
+        self.attr_dim as usize * size_of::<f32>()
+    }
+
+    /// Whether edges have any of times, attributes and ids.
+    pub fn has_edge_data(&self) -> bool {
+        self.timed.is_some() || self.attr_dim > 0 || self.edge_ids
+    }
+
+    /// The earliest time of an entry in an epoch with this clock. Without a window, none is earlier.
+    pub fn horizon(&self, clock: Time) -> Time {
+        self.timed.and_then(|it| it.window).map_or(Time::MIN, |window| clock.saturating_sub(window))
+    }
+
+    /// The width of one row.
+    pub fn row_bytes(&self) -> usize {
+        self.dim as usize * self.dtype.bytes()
+    }
+
+    /// The arithmetic of handles in this graph.
+    pub fn owners(&self) -> Owners {
+        Owners::new(self.partitions)
+    }
+
+    /// See [`Owners::shard_of`].
+    pub fn shard_of(&self, id: NodeId) -> PartitionId {
+        self.owners().shard_of(id)
+    }
+}
+
+/// Turns handles into partitions and rows, and back, without dividing.
+#[derive(Clone, Copy, Debug)]
+pub struct Owners {
+    partitions: u32,
+    /// `u64::MAX / partitions`: multiplying `index + 1` by it divides any 32-bit index exactly.
+    reciprocal: u64,
+}
+
+impl Owners {
+    /// For a graph of this many partitions, at least one.
+    pub fn new(partitions: u32) -> Self {
+        Self { partitions, reciprocal: u64::MAX / u64::from(partitions) }
+    }
+
+    /// The partition that is asked where `id` lives, and that owns it if a write created it.
+    #[inline]
+    pub fn shard_of(self, id: NodeId) -> PartitionId {
+        PartitionId((((mix(id.0 as u64) >> 32) * u64::from(self.partitions)) >> 32) as u32)
+    }
+
+    /// The index of an imported node, unless the graph is too large for one.
+    #[inline]
+    pub fn index_of(self, partition: PartitionId, row: u32) -> Option<u32> {
+        Handle(u64::from(row) * u64::from(self.partitions) + u64::from(partition.0)).index()
+    }
+
+    /// The partition and row of an imported node.
+    #[inline]
+    pub fn split(self, index: u32) -> (PartitionId, u32) {
+        let row = (((u128::from(index) + 1) * u128::from(self.reciprocal)) >> 64) as u32;
+        (PartitionId(index - row * self.partitions), row)
+    }
+
+    /// The partition that owns a node.
+    #[inline]
+    pub fn of(self, node: Handle) -> PartitionId {
+        match node.written_id() {
+            Some(id) => self.shard_of(id),
+            None => self.split(node.0 as u32).0,
+        }
+    }
+}

@@ -1,0 +1,126 @@
+"""An audit of Shoal's promises, made from its documents and its public interface alone.
+
+    make build && .venv/bin/pip install pyarrow scipy grpcio-tools
+    .venv/bin/python tools/audit/run.py --seed 1
+
+It needs Linux, iproute2, util-linux and strace. Each scenario has namespaces of its own, so its
+traffic stays there and its processes end with it. The exit status is 1 if an answer was wrong or
+a scenario did not finish, and 2 if only limits on time or service were missed.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import warnings
+from collections import Counter
+from pathlib import Path
+
+from checker import Checker, load, prove_fallible
+from scenarios import LATER, SCENARIOS, Scenario
+
+import shoal
+from cluster import run
+
+FAULT_SECONDS = 220  # no fault begins later than this
+LIMIT_SECONDS = 480
+
+
+def judge(folder):
+    config, events = load(folder)
+    checker = Checker(config, events).run()
+    if folder.name == "cuts" and not checker.wrong:
+        for what, noticed in prove_fallible(config, events).items():
+            checker.counts["corrupted records noticed"] += noticed
+            if not noticed:
+                checker.wrong["the checker missed a corrupted record"].append(what)
+    return {"counts": checker.counts, "wrong": checker.wrong, "late": checker.late}
+
+
+def inside(folder, seed, faults):
+    """Runs one scenario, in its namespaces."""
+    until = time.monotonic() + FAULT_SECONDS
+    warnings.simplefilter("ignore", shoal.LagWarning)
+    run("ip", "link", "set", "lo", "up", check=True)
+    run("mount", "-t", "tmpfs", "shm", "/dev/shm", check=True)
+    if folder.name == "edges":
+        from edges import probe
+
+        verdict = probe(folder, seed)
+    else:
+        plan = SCENARIOS[folder.name]
+        Scenario(folder, seed, {**plan, "faults": faults or plan["faults"]}).play(until)
+        verdict = judge(folder)
+    (folder / "verdict.json").write_text(json.dumps(verdict))
+
+
+def launch(folder, options):
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir(parents=True)
+    command = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+    command += ["--map-root-user"] * (os.getuid() != 0)
+    command += [sys.executable, __file__, "--seed", str(options.seed), "--inside", folder]
+    environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
+    return subprocess.Popen([*command, "--faults", options.faults], env=environment)
+
+
+def report(name, verdict):
+    print(f"\n== {name}: {dict(verdict['counts'])}")
+    for label, book in ("WRONG", verdict["wrong"]), ("missed", verdict["late"]):
+        for what, cases in book.items():
+            print(f"{label}: {what}: {len(cases)}")
+            for case in cases[:2]:
+                print(f"    {case[:1500]}")
+
+
+def verdicts(root, options):
+    """Runs the scenarios in two shifts."""
+    for later in False, True:
+        names = [name for name in options.only.split(",") if (name in LATER) == later]
+        began, running = time.monotonic(), {name: launch(root / name, options) for name in names}
+        for name, process in running.items():
+            try:
+                process.wait(max(began + LIMIT_SECONDS - time.monotonic(), 0))
+            except subprocess.TimeoutExpired:
+                process.kill()
+            verdict = {"counts": {}, "wrong": {"the scenario did not finish": [name]}, "late": {}}
+            if (root / name / "verdict.json").exists():
+                verdict = json.loads((root / name / "verdict.json").read_text())
+            yield name, verdict
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--only", default=",".join([*SCENARIOS, "edges"]), help="scenarios")
+    parser.add_argument("--faults", default="", help="in place of a scenario's own")
+    parser.add_argument("--dir", type=Path, default=Path(tempfile.gettempdir()) / "audit")
+    parser.add_argument("--judge", type=Path, help="judge the record in this folder again")
+    parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.inside:
+        return inside(options.inside, options.seed, options.faults)
+    if options.judge:
+        return report(options.judge.name, judge(options.judge))
+    began, root = time.monotonic(), options.dir.resolve() / f"seed{options.seed}"
+    wrong, late, totals = 0, 0, Counter()
+    for name, verdict in verdicts(root, options):
+        report(name, verdict)
+        totals.update(verdict["counts"])
+        wrong += sum(map(len, verdict["wrong"].values()))
+        late += sum(map(len, verdict["late"].values()))
+        if not verdict["wrong"]:
+            for disk in (root / name).glob("disk*"):
+                shutil.rmtree(disk, ignore_errors=True)
+    print(f"\n== all: {dict(totals)}")
+    print(f"{wrong} wrong, {late} missed, in {time.monotonic() - began:.0f} s")
+    print(f"load {os.getloadavg()[1]:.0f} on {os.cpu_count()} cores; the records are in {root}")
+    return 1 if wrong else 2 if late else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,256 @@
+//! `shoal bench`: the reference workload, on this machine or in roles on many.
+
+mod workload;
+
+use std::fs::File;
+use std::io::BufWriter;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use workload::Workload;
+
+use crate::check::{Share, check};
+use crate::conductor::conduct;
+use crate::logs::Run;
+use crate::plan::Plan;
+use crate::report::{Report, timeline};
+use crate::stage::Stage;
+use crate::{roles, tcp};
+
+/// The exit status of a program that was interrupted, by the shell's convention.
+const INTERRUPTED: i32 = 130;
+
+/// Measure the reference workload, and check every batch.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    role: Option<Role>,
+    /// Use this cluster, which holds the graph already, instead of starting one.
+    #[arg(long, value_name = "ADDRS", requires = "logs", conflicts_with_all = ["servers", "partitioner"])]
+    cluster: Option<String>,
+    /// Keep the logs here. Every run against one cluster needs the logs of those before it.
+    #[arg(long, value_name = "DIR")]
+    logs: Option<PathBuf>,
+    /// Leave the logs for `shoal bench report`, which builds one oracle for many runs.
+    #[arg(long, requires = "logs", conflicts_with_all = ["json", "out"])]
+    check_later: bool,
+    /// Servers to start, and partitions to make [default: by --size].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
+    servers: Option<u32>,
+    /// Passed on to `shoal import`.
+    #[arg(long)]
+    partitioner: Option<String>,
+    /// Where the servers' data goes, in a folder that is removed afterwards.
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    dir: PathBuf,
+    /// Print the report as JSON, and the summary on standard error.
+    #[arg(long)]
+    json: bool,
+    /// Also write the report to this file, as JSON.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    workload: Workload,
+}
+
+#[derive(clap::Args)]
+struct Joining {
+    /// The conductor's address.
+    #[arg(long, value_name = "ADDR")]
+    join: String,
+    /// Where to leave this process's log.
+    #[arg(long, value_name = "DIR")]
+    logs: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Role {
+    /// Lead a run whose trainers, writers and watchers are started by hand, on any machines.
+    Conductor {
+        /// The address that they join.
+        #[arg(long, value_name = "ADDR")]
+        listen: String,
+        /// The cluster, which holds the graph already.
+        #[arg(long, value_name = "ADDRS")]
+        cluster: String,
+        /// Where to leave this process's log.
+        #[arg(long, value_name = "DIR")]
+        logs: PathBuf,
+        /// How many watchers will join.
+        #[arg(long, default_value_t = 0)]
+        watchers: u32,
+        #[command(flatten)]
+        workload: Box<Workload>,
+    },
+    /// Join a run, and ask for batches.
+    Trainer {
+        #[command(flatten)]
+        joining: Joining,
+        /// The partition to take home seeds from, such as one that this machine serves.
+        #[arg(long, value_name = "PARTITION")]
+        home: Option<u32>,
+    },
+    /// Join a run, and write.
+    Writer(Joining),
+    /// Join a run, and note the CPU time and memory of servers on this machine.
+    Watcher {
+        #[command(flatten)]
+        joining: Joining,
+        /// The servers' process ids.
+        #[arg(required = true)]
+        pids: Vec<u32>,
+    },
+    /// Recompute a share of the logged batches, and leave the verdict among the logs.
+    Check {
+        /// A folder with the logs of every run so far.
+        #[arg(long, value_name = "DIR")]
+        logs: PathBuf,
+        /// Which share, as in 2/8.
+        #[arg(long)]
+        share: Share,
+    },
+    /// Check what has not been checked, and report on every logged run.
+    Report {
+        /// A folder with the logs of every run so far.
+        #[arg(long, value_name = "DIR")]
+        logs: PathBuf,
+        /// Write each run's figures to DIR/LABEL.json, and each batch's times to DIR/LABEL.csv.
+        #[arg(long, value_name = "DIR")]
+        out: Option<PathBuf>,
+        /// Check nothing, for a first look. A run that has not been checked has no number.
+        #[arg(long)]
+        unchecked: bool,
+    },
+    /// Send bytes to `tcp-pull`, until stopped.
+    TcpSource {
+        /// The address to listen on.
+        #[arg(long, value_name = "ADDR")]
+        listen: String,
+    },
+    /// Measure what bare TCP brings to this machine, in requests shaped like a batch's.
+    TcpPull {
+        /// The addresses of `tcp-source`.
+        #[arg(long, value_name = "ADDRS", value_delimiter = ',', required = true)]
+        from: Vec<String>,
+        /// The size of one batch.
+        #[arg(long, default_value_t = 90_000_000)]
+        batch_bytes: u32,
+        /// How long to measure.
+        #[arg(long, default_value = "15s")]
+        duration: humantime::Duration,
+    },
+}
+
+/// Runs the command. `shoal` is the program that starts servers and imports the graph.
+pub fn run(mut args: Args, shoal: PathBuf) -> Result<()> {
+    let listen = |address: &str| {
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
+    };
+    match args.role.take() {
+        None => run_here(&args, shoal),
+        Some(Role::Conductor { listen: address, cluster, logs, watchers, workload }) => {
+            let plan = Plan { cluster, watchers, ..workload.plan()? };
+            conduct(&plan, &listen(&address)?, &logs)?;
+            println!("The run is over. Gather every role's log, and run `shoal bench report`.");
+            Ok(())
+        }
+        Some(Role::Trainer { joining, home }) => roles::train(&joining.join, home, &joining.logs),
+        Some(Role::Writer(joining)) => roles::write(&joining.join, &joining.logs),
+        Some(Role::Watcher { joining, pids }) => roles::watch(&joining.join, &pids, &joining.logs),
+        Some(Role::Check { logs, share }) => check(&mut Run::read_all(&logs)?, share, &logs),
+        Some(Role::Report { logs, out, unchecked }) => {
+            let runs = if unchecked { Run::read_all(&logs)? } else { checked(&logs)? };
+            report(&runs, out.as_deref())
+        }
+        Some(Role::TcpSource { listen: address }) => tcp::source(&listen(&address)?),
+        Some(Role::TcpPull { from, batch_bytes, duration }) => {
+            let bytes_per_s = tcp::pull(&from, batch_bytes, duration.into())?;
+            println!("{}", serde_json::json!({ "bytes_per_s": bytes_per_s }));
+            Ok(())
+        }
+    }
+}
+
+fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
+    let mut plan = args.workload.plan()?;
+    let stage = Arc::new(Stage::new(shoal, &args.dir)?);
+    let doomed = Arc::downgrade(&stage);
+    ctrlc::set_handler(move || {
+        // Held to the end, so that no thread reports what is being cleared away as a fault.
+        let _silence = std::io::stderr().lock();
+        doomed.upgrade().inspect(|stage| stage.clear());
+        std::process::exit(INTERRUPTED);
+    })?;
+
+    let servers = args.servers.unwrap_or(args.workload.size.processes().0);
+    let import: Vec<_> =
+        args.partitioner.iter().map(|name| format!("--partitioner={name}")).collect();
+    plan.cluster = match &args.cluster {
+        Some(cluster) => cluster.clone(),
+        None => stage.start_cluster(servers, &plan.spec, &import)?,
+    };
+    let logs = args.logs.clone().unwrap_or_else(|| stage.dir().join("logs"));
+    stage.perform(&plan, &logs)?;
+    stage.stop_cluster();
+    if args.check_later {
+        return Ok(());
+    }
+
+    let runs = checked(&logs)?;
+    let report = Report::new(
+        runs.iter().find(|run| run.plan().run == plan.run).context("the run left no log")?,
+    );
+    if let Some(path) = &args.out {
+        save(&report, path)?;
+    }
+    if args.json {
+        eprint!("\n{report}");
+        println!("{}", serde_json::to_string_pretty(&report)?);
+    } else {
+        print!("\n{report}");
+    }
+    ensure!(report.flaws.is_empty(), "the run has no number: {}", report.flaws.join("; "));
+    Ok(())
+}
+
+fn report(runs: &[Run], out: Option<&Path>) -> Result<()> {
+    let mut flawed = Vec::new();
+    for run in runs {
+        let (label, report) = (run.plan().label.as_str(), Report::new(run));
+        println!("\n{report}");
+        if let Some(dir) = out {
+            // A run that repeats a label must not replace the earlier one's files.
+            let repeated = runs.iter().filter(|other| other.plan().label == label).count() > 1;
+            let name = if repeated {
+                format!("{label}-{:016x}", run.plan().run)
+            } else {
+                label.to_owned()
+            };
+            save(&report, &dir.join(format!("{name}.json")))?;
+            timeline(run, BufWriter::new(File::create(dir.join(format!("{name}.csv")))?))?;
+        }
+        if !report.flaws.is_empty() {
+            flawed.push(label);
+        }
+    }
+    ensure!(flawed.is_empty(), "these runs have no number: {}", flawed.join(", "));
+    Ok(())
+}
+
+fn checked(logs: &Path) -> Result<Vec<Run>> {
+    let mut runs = Run::read_all(logs)?;
+    ensure!(!runs.is_empty(), "{} holds no log of a run", logs.display());
+    check(&mut runs, Share::ALL, logs)?;
+    Ok(runs)
+}
+
+fn save(report: &Report, path: &Path) -> Result<()> {
+    let json = serde_json::to_string_pretty(report)? + "\n";
+    let folder = path.parent().map_or(Ok(()), std::fs::create_dir_all);
+    folder
+        .and_then(|()| std::fs::write(path, json))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

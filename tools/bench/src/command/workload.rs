@@ -1,0 +1,167 @@
+//! The arguments that say what a run asks of the cluster. The defaults are the reference workload.
+
+use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use shoal_workload::{Graph, Shape, Spec, WriteMix};
+
+use crate::plan::{PhaseKind, Plan, SeedKind, Size, Writes};
+
+/// One trainer alone gives its figures soon.
+const LONE_PHASE: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Workload")]
+pub struct Workload {
+    /// Sets the graph's size, and the defaults of much else.
+    #[arg(long, default_value = "S", ignore_case = true)]
+    pub size: Size,
+    /// payments, flat, rmat, or hub (payments with a merchant ten times as busy).
+    #[arg(long, default_value = "payments")]
+    graph: Shape,
+    /// Nodes [default: by --size].
+    #[arg(long)]
+    nodes: Option<u64>,
+    /// Edges [default: by --size].
+    #[arg(long)]
+    edges: Option<u64>,
+    /// Floats in a row.
+    #[arg(long, default_value_t = 64)]
+    dim: u32,
+    /// The graph's seed. Use a new one for each comparison.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+
+    /// Trainer processes [default: 5, 16 or 200, by --size].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
+    trainers: Option<u32>,
+    /// Have each trainer take its batches from a `shoal.Loader` in this Python.
+    #[arg(long, value_name = "PATH")]
+    python: Option<PathBuf>,
+    /// Where trainers take their seeds from.
+    #[arg(long, default_value = "shuffled")]
+    seeds: SeedKind,
+    /// For `--seeds hub`: about how many edges the merchant has [default: the most].
+    #[arg(long)]
+    hub_edges: Option<u64>,
+    /// Each trainer's cache, in percent of all feature bytes.
+    #[arg(long, default_value_t = 2.0)]
+    cache_percent: f64,
+    /// Have each host's trainers pool their caches, and say how many a host has.
+    #[arg(long, value_name = "TRAINERS", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    cache_pool: u32,
+    /// Use sockets even to a server on the same host.
+    #[arg(long)]
+    sockets_only: bool,
+    /// Never send a slow call to a second replica.
+    #[arg(long)]
+    no_hedging: bool,
+    /// The deadline of each call.
+    #[arg(long, default_value = "5s")]
+    timeout: humantime::Duration,
+
+    /// New edges a second, with rows and nodes in proportion; 0 for no writes [default: by --size].
+    #[arg(long)]
+    edges_per_second: Option<u32>,
+    /// Send half of the new edges to one node.
+    #[arg(long)]
+    half_to_hub: bool,
+    /// Writer processes.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
+    writers: u32,
+
+    /// What trainers do, in order.
+    #[arg(long, value_delimiter = ',', default_value = "throughput,barrier,waits")]
+    phases: Vec<PhaseKind>,
+    /// How long the first phase runs before it is measured [default: 20s; 2s on S].
+    #[arg(long)]
+    warm_up: Option<humantime::Duration>,
+    /// How long each phase is measured, or at most 5s for one trainer alone [default: 60s; 5s on S].
+    #[arg(long)]
+    duration: Option<humantime::Duration>,
+    /// The batches/s that `waits` halves and `overload` doubles, where no `throughput` phase comes first.
+    #[arg(long)]
+    throughput: Option<f64>,
+
+    /// A name for the run.
+    #[arg(long, default_value = "bench")]
+    label: String,
+    /// The commit under test, for the report [default: that of the current folder].
+    #[arg(long)]
+    commit: Option<String>,
+}
+
+impl Workload {
+    /// The plan, but for its cluster and its watchers.
+    pub fn plan(&self) -> Result<Plan> {
+        let (nodes, edges) = self.size.graph();
+        let (nodes, edges) = (self.nodes.unwrap_or(nodes), self.edges.unwrap_or(edges));
+        let spec = Spec { shape: self.graph, nodes, edges, dim: self.dim, seed: self.seed };
+        Graph::new(spec)?;
+        ensure!(
+            (0.0..=100.0).contains(&self.cache_percent),
+            "--cache-percent must be from 0 to 100"
+        );
+
+        let lone_or_many = [PhaseKind::OneBatch, PhaseKind::OneSeed, PhaseKind::Overload];
+        ensure!(
+            self.python.is_none() || !self.phases.iter().any(|kind| lone_or_many.contains(kind)),
+            "a loader always has two full batches in flight: leave out --python, or those phases"
+        );
+
+        let (edges_per_second, per_second) = self.size.write_rates();
+        let edges_a_write = self.edges_per_second.unwrap_or(edges_per_second).div_ceil(per_second);
+        let mix = WriteMix { half_to_hub: self.half_to_hub, ..WriteMix::with_edges(edges_a_write) };
+
+        let (warm_up, duration) = self.size.durations();
+        let duration = self.duration.map_or(duration, Into::into);
+        ensure!(!duration.is_zero(), "--duration must be more than zero");
+        let timed = |&kind: &PhaseKind| match kind {
+            PhaseKind::OneBatch | PhaseKind::OneSeed => (kind, duration.min(LONE_PHASE)),
+            _ => (kind, duration),
+        };
+        let plan = Plan {
+            run: RandomState::new().hash_one(()),
+            label: self.label.clone(),
+            commit: self
+                .commit
+                .clone()
+                .or_else(current_commit)
+                .unwrap_or_else(|| "unknown".to_owned()),
+            cluster: String::new(),
+            spec,
+            trainers: self.trainers.unwrap_or(self.size.processes().1),
+            python: self.python.clone(),
+            watchers: 0,
+            writes: (edges_a_write > 0).then_some(Writes {
+                writers: self.writers,
+                per_second,
+                mix,
+            }),
+            seeds: self.seeds,
+            hub_edges: self.hub_edges.unwrap_or(u64::MAX),
+            cache_share: self.cache_percent / 100.0,
+            cache_pool: self.cache_pool,
+            hedging: !self.no_hedging,
+            same_host: !self.sockets_only,
+            timeout: self.timeout.into(),
+            warm_up: self.warm_up.map_or(warm_up, Into::into),
+            phases: self.phases.iter().map(timed).collect(),
+            throughput: self.throughput,
+        };
+        ensure!(
+            plan.has_rates(),
+            "due times follow from the throughput: put that phase first, or give --throughput"
+        );
+        Ok(plan)
+    }
+}
+
+fn current_commit() -> Option<String> {
+    let described = Command::new("git").args(["describe", "--always", "--dirty"]).output().ok()?;
+    described.status.success().then(|| String::from_utf8_lossy(&described.stdout).trim().to_owned())
+}

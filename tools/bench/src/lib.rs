@@ -1,0 +1,29 @@
+//! The reference workload, measured and checked.
+//!
+//! A run has one [conductor](conduct) and any number of [`roles`], each a process of its own on any
+//! machine: trainers ask for batches, writers stream writes, watchers note what servers use. The
+//! conductor gives them the [`Plan`], a common clock and the start of each phase. Each leaves a small
+//! [log](logs), since seeds and writes can be made again from their numbers. Afterwards the oracle
+//! recomputes every batch ([`check`]) and the logs become a [`Report`]. A run with a wrong batch, or
+//! with writes that fell behind, has no number.
+//!
+//! [`Stage`] does all that on one machine. `docs/bench.md` defines the workload and every figure.
+
+mod check;
+pub mod command;
+mod conductor;
+mod link;
+pub mod logs;
+mod plan;
+mod report;
+pub mod roles;
+mod stage;
+pub mod tcp;
+mod time;
+
+pub use check::{Share, check};
+pub use conductor::conduct;
+pub use plan::{PhaseKind, Plan, SeedKind, Size, Writes};
+pub use report::{Report, timeline};
+pub use stage::Stage;
+pub use time::Moment;

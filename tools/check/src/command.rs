@@ -1,0 +1,120 @@
+//! `shoal check`: load, faults, and the promises checked.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+
+use crate::{Campaign, Fault, Record, Report, Run};
+
+/// Inflict faults under load, and check each promise against what clients saw.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Chooses the graph, the load and the faults.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Added to every limit on time, for a machine too small or too busy to keep them.
+    #[arg(long, default_value = "0s")]
+    slack: humantime::Duration,
+    /// Also write the report to this file, as JSON.
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    #[command(flatten)]
+    local: Local,
+    #[command(flatten)]
+    running: Running,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "On clusters that it starts here")]
+#[group(conflicts_with = "Running")]
+struct Local {
+    /// How many seeds to try, from --seed up, each on a cluster of its own.
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+    /// How many of those clusters run at once.
+    #[arg(long, default_value = "1")]
+    jobs: std::num::NonZeroUsize,
+    /// How many faults each cluster suffers.
+    #[arg(long, default_value_t = 10)]
+    faults: usize,
+    /// The kinds of fault to choose from [default: all].
+    #[arg(long, value_delimiter = ',', value_parser = fault_names())]
+    only: Vec<Fault>,
+    /// How many servers. Given several numbers, seeds take them in turn.
+    #[arg(long, value_delimiter = ',', default_value = "5", value_parser = clap::value_parser!(u8).range(3..))]
+    servers: Vec<u8>,
+    /// Where the clusters live, and those that break a promise stay [default: a temporary folder].
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "On a running cluster, whose faults come from outside")]
+struct Running {
+    /// Its servers. It must hold no graph: a small one is imported.
+    #[arg(long, value_name = "ADDRS")]
+    cluster: Option<String>,
+    /// How long the load runs. The faults must be over by then.
+    #[arg(long, default_value = "1m", requires = "cluster")]
+    duration: humantime::Duration,
+    /// Only one server is faulty at a time, so no read may fail and no write may stall.
+    #[arg(long, requires = "cluster")]
+    single_faults: bool,
+    /// With --cluster, where to keep the record. Without, a record to check.
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
+}
+
+fn fault_names() -> impl TypedValueParser<Value = Fault> {
+    PossibleValuesParser::new(Fault::ALL.iter().map(<&str>::from))
+        .try_map(|name| name.parse::<Fault>())
+}
+
+/// Runs the command. `shoal` is the program whose servers are tested.
+pub fn run(args: Args, shoal: PathBuf) -> anyhow::Result<()> {
+    let slack = args.slack.into();
+    let runs = match (&args.running.cluster, &args.running.record) {
+        (Some(address), keep) => vec![observe(address, keep.as_deref(), &args, slack)?],
+        (None, Some(path)) => vec![Run::of(&Record::load(path)?, slack)?],
+        (None, None) => campaign(&args, shoal, slack)?,
+    };
+    let report = Report::new(runs, slack);
+    println!("{report}");
+    if let Some(path) = &args.json {
+        let json = serde_json::to_string_pretty(&report)? + "\n";
+        fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    ensure!(report.is_clean(), "not every promise was kept");
+    Ok(())
+}
+
+fn observe(
+    address: &str,
+    keep: Option<&Path>,
+    args: &Args,
+    slack: Duration,
+) -> anyhow::Result<Run> {
+    let Running { duration, single_faults, .. } = args.running;
+    let record = crate::observe(address, args.seed, duration.into(), single_faults)?;
+    keep.map(|path| record.save(path)).transpose()?;
+    Run::of(&record, slack)
+}
+
+fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Vec<Run>> {
+    let local = &args.local;
+    let temporary = || std::env::temp_dir().join(format!("shoal-check-{}", std::process::id()));
+    let campaign = Campaign {
+        program,
+        dir: local.dir.clone().unwrap_or_else(temporary),
+        seeds: args.seed..args.seed.saturating_add(local.seeds),
+        jobs: local.jobs.get(),
+        servers: local.servers.iter().copied().map(usize::from).collect(),
+        kinds: if local.only.is_empty() { Fault::ALL.to_vec() } else { local.only.clone() },
+        faults: local.faults,
+        slack,
+    };
+    campaign.run(|run| eprintln!("{}", run.headline()))
+}

@@ -1,0 +1,50 @@
+//! The cluster as `shoal status` shows it to any operator.
+
+use shoal_client::admin::{Admin, ClusterStatus};
+use shoal_types::PartitionId;
+
+/// What faults need to know of a healthy cluster, with servers named by id.
+#[derive(Debug, Default)]
+pub struct Status {
+    pub leader: Option<usize>,
+    pub members: Vec<usize>,
+    /// The servers of each partition.
+    pub placement: Vec<Vec<usize>>,
+}
+
+impl Status {
+    /// The status if the cluster is healthy and no replica is about to move, or else what is amiss.
+    pub fn if_settled(admin: &Admin) -> Result<Self, String> {
+        let ClusterStatus { healthy, problems, catalog, servers, partitions, .. } =
+            admin.status().map_err(|error| error.to_string())?;
+        let held = || servers.iter().map(|server| server.replicas);
+        if !healthy || !problems.is_empty() {
+            return Err(problems.join("; "));
+        }
+        if held().max() > held().min().map(|least| least + 1) {
+            return Err(format!("servers hold {:?} replicas", held().collect::<Vec<_>>()));
+        }
+        let placement = partitions.iter().map(|partition| {
+            partition.replicas.iter().map(|replica| replica.server.0 as usize).collect()
+        });
+        Ok(Self {
+            leader: catalog.leader.map(|server| server.0 as usize),
+            members: catalog.members.iter().map(|server| server.0 as usize).collect(),
+            placement: placement.collect(),
+        })
+    }
+
+    /// The partitions that have no majority without these servers.
+    pub fn lost_without(&self, away: &[usize]) -> Vec<PartitionId> {
+        let partitions = (0..).map(PartitionId).zip(&self.placement);
+        partitions.filter(|(_, held)| !is_majority_left(held, away)).map(|(id, _)| id).collect()
+    }
+
+    pub fn has_catalog_without(&self, away: &[usize]) -> bool {
+        is_majority_left(&self.members, away)
+    }
+}
+
+fn is_majority_left(servers: &[usize], away: &[usize]) -> bool {
+    2 * servers.iter().filter(|server| !away.contains(server)).count() > servers.len()
+}

@@ -1,0 +1,129 @@
+//! Readers and writers on real clients, each call of which is recorded.
+//!
+//! The load is small and awkward rather than heavy. Clients differ in their caches; most are shared
+//! by readers and a writer, as promise 3 allows; some are new every few calls, and so have no floor to
+//! protect them from a replica that has forgotten. A few hot rows are read and rewritten all the time.
+
+mod nodes;
+mod prober;
+mod reader;
+mod recorder;
+mod scribbler;
+mod writer;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Context;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use shoal_client::{Call, Client, Options};
+use shoal_protocol::Error;
+use shoal_types::Epoch;
+use shoal_workload::random::derive;
+
+use crate::record::Import;
+use nodes::Nodes;
+use reader::Reader;
+pub use recorder::Recorder;
+use writer::Writer;
+
+pub const READ_TIMEOUT: Duration = Duration::from_secs(3);
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The name under which an early epoch is pinned.
+const PIN: &str = "check";
+
+/// Caches that hold every row, a few rows, and none. Clients that ask for the same size share one.
+const LARGE_CACHE: usize = 16 << 20;
+const SMALL_CACHE: usize = 16 << 10;
+const NO_CACHE: usize = 0;
+
+/// A client, and its number in the record.
+#[derive(Clone)]
+struct Numbered {
+    number: usize,
+    client: Client,
+}
+
+/// What all readers and writers share.
+struct Load<'a> {
+    address: &'a str,
+    recorder: &'a Recorder,
+    nodes: Nodes<'a>,
+    seed: u64,
+    stopping: AtomicBool,
+}
+
+impl Load<'_> {
+    fn connect(&self, cache_bytes: usize, same_host: bool) -> Result<Numbered, Error> {
+        let cache_bytes = Some(cache_bytes);
+        let options =
+            Options { timeout: READ_TIMEOUT, cache_bytes, same_host, ..Options::default() };
+        let client = Client::connect(self.address, options)?;
+        Ok(Numbered { number: self.recorder.next_client(), client })
+    }
+
+    fn random(&self, thread: usize) -> StdRng {
+        StdRng::seed_from_u64(derive(self.seed, thread as u64))
+    }
+
+    fn is_running(&self) -> bool {
+        !self.stopping.load(Ordering::Relaxed)
+    }
+}
+
+/// Runs the load for as long as `meanwhile` does. Then settles every write that is in doubt, and reads
+/// the whole graph.
+pub fn run(
+    address: &str,
+    import: &Import,
+    recorder: &Recorder,
+    meanwhile: impl FnOnce(),
+) -> anyhow::Result<()> {
+    let (nodes, seed) = (Nodes::new(import)?, import.graph.seed);
+    let load = &Load { address, recorder, nodes, seed, stopping: AtomicBool::new(false) };
+    let shared = &[
+        load.connect(LARGE_CACHE, false)?,
+        load.connect(SMALL_CACHE, false)?,
+        load.connect(LARGE_CACHE, true)?,
+    ];
+    let read_only = [load.connect(LARGE_CACHE, false)?, load.connect(NO_CACHE, false)?];
+    let mut writers: Vec<_> =
+        (0..=shared.len()).map(|number| Writer::new(load, number, shared)).collect();
+    writers.iter_mut().for_each(Writer::step);
+    let pinned = pin(&shared[0].client).context("cannot pin an epoch")?;
+
+    let lasting = shared.iter().chain(shared).chain(&read_only).cloned().map(Some);
+    let clients = lasting.chain([None, None]).zip(writers.len()..);
+    let readers: Vec<_> = clients.map(|(client, n)| Reader::new(load, n, client, pinned)).collect();
+    let last = writers.len() + readers.len();
+    thread::scope(|threads| {
+        for writer in writers {
+            threads.spawn(move || writer.run());
+        }
+        for reader in readers {
+            threads.spawn(move || reader.run());
+        }
+        threads.spawn(|| prober::run(load));
+        threads.spawn(move || scribbler::run(load, last, &shared[2]));
+        meanwhile();
+        load.stopping.store(true, Ordering::Relaxed);
+    });
+    // Between them, these clients have been told of every write.
+    shared.iter().for_each(|client| Reader::new(load, 0, Some(client.clone()), pinned).sweep());
+    Ok(())
+}
+
+fn pin(client: &Client) -> Result<Epoch, Error> {
+    let snapshot = client.snapshot(shoal_client::At::Newest, &Call::default())?;
+    snapshot.pin(PIN, &Call::default())?;
+    Ok(snapshot.epoch())
+}
+
+/// Whether a thread keeps to the partitions that have a majority, while some have none. Otherwise all
+/// would soon be waiting out their deadlines, and nothing would show that the rest goes on.
+fn is_careful(thread: usize) -> bool {
+    thread.is_multiple_of(4)
+}

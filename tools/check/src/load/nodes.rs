@@ -1,0 +1,73 @@
+//! Which nodes the load reads and writes.
+
+use parking_lot::RwLock;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use shoal_types::PartitionId;
+
+use crate::record::Import;
+
+/// So many nodes get half of all attention, so that caches hold them while they are rewritten.
+const HOT: usize = 64;
+/// So many of the nodes that writes made are new enough for some replica not to know them yet.
+const RECENT: usize = 16;
+
+pub struct Nodes<'a> {
+    pub import: &'a Import,
+    imported: Vec<i64>,
+    /// Made by acknowledged writes, oldest first.
+    written: RwLock<Vec<i64>>,
+}
+
+impl<'a> Nodes<'a> {
+    pub fn new(import: &'a Import) -> anyhow::Result<Self> {
+        Ok(Self { import, imported: import.contents()?.ids, written: RwLock::default() })
+    }
+
+    /// Learns of the node, if any, that an acknowledged write of these rows made. It comes last.
+    pub fn add(&self, ids: &[i64]) {
+        let mut written = self.written.write();
+        let is_new = |id: &&i64| !self.import.owners.contains_key(id) && !written.contains(id);
+        let new = ids.last().filter(is_new);
+        written.extend(new);
+    }
+
+    pub fn all(&self) -> Vec<i64> {
+        [self.imported.as_slice(), &self.written.read()].concat()
+    }
+
+    /// The imported nodes that are not hot.
+    pub fn cold(&self) -> &[i64] {
+        &self.imported[HOT..]
+    }
+
+    /// A node that exists.
+    pub fn any(&self, random: &mut impl Rng) -> i64 {
+        let written = self.written.read();
+        let among = match random.random_range(0..20) {
+            0..10 => &self.imported[..HOT],
+            10 => &written[written.len().saturating_sub(RECENT)..],
+            11 => &written[..],
+            _ => &self.imported[..],
+        };
+        among.choose(random).copied().unwrap_or(self.imported[0])
+    }
+
+    /// Up to `count` distinct nodes, and at least one.
+    pub fn several(&self, count: usize, random: &mut impl Rng) -> Vec<i64> {
+        let mut ids = Vec::new();
+        for _ in 0..random.random_range(1..=count) {
+            let id = self.any(random);
+            if !ids.contains(&id) {
+                ids.push(id);
+            }
+        }
+        ids
+    }
+
+    /// A hot node that touches none of `lost`, if there are any to avoid and there is such a node.
+    pub fn spared(&self, lost: &[PartitionId], random: &mut impl Rng) -> Option<i64> {
+        let spared = |id: &i64| !lost.is_empty() && self.import.spares(*id, lost);
+        self.imported[..HOT].iter().copied().filter(spared).choose(random)
+    }
+}

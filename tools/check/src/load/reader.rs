@@ -1,0 +1,163 @@
+//! One thread's reads: rows, whole lists, batches, and the same again at an earlier epoch.
+
+use std::collections::VecDeque;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+use shoal_client::{Batch, Call, Client, Rows, Sample, Snapshot, Stats};
+use shoal_oracle::{Parts, digest};
+use shoal_protocol::Error;
+use shoal_types::Epoch;
+
+use super::{Load, Numbered, PIN, READ_TIMEOUT, SMALL_CACHE, is_careful};
+use crate::record::{Answer, At, Question, Read};
+
+const MAX_PAUSE: Duration = Duration::from_millis(30);
+/// So many answers are remembered, to be asked for again. The oldest have expired by then.
+const REMEMBERED: usize = 400;
+/// A reader with no client of its own makes a new one after about so many reads.
+const NEWCOMER_READS: u32 = 20;
+/// The whole graph is read so many nodes at a time.
+const SWEEP_NODES: usize = 512;
+
+pub struct Reader<'a> {
+    load: &'a Load<'a>,
+    random: StdRng,
+    careful: bool,
+    newcomer: bool,
+    client: Option<Numbered>,
+    pinned: Epoch,
+    remembered: VecDeque<(Question, Epoch)>,
+}
+
+/// What `sample` or `features` returned.
+enum Reply {
+    Batch(Batch),
+    Rows(Rows),
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(load: &'a Load, thread: usize, client: Option<Numbered>, pinned: Epoch) -> Self {
+        let (random, careful, newcomer) =
+            (load.random(thread), is_careful(thread), client.is_none());
+        Self { load, random, careful, newcomer, client, pinned, remembered: VecDeque::new() }
+    }
+
+    pub fn run(mut self) {
+        while self.load.is_running() {
+            let (at, question) = self.next();
+            if self.newcomer && self.random.random_ratio(1, NEWCOMER_READS) {
+                self.client = None;
+            }
+            if let (At::Newest, Some(epoch)) = (at, self.read(at, &question)) {
+                self.remembered.truncate(REMEMBERED - 1);
+                self.remembered.push_front((question, epoch));
+            }
+            sleep(MAX_PAUSE.mul_f64(self.random.random()));
+        }
+    }
+
+    /// Reads every list and every row, or up to the first failure.
+    pub fn sweep(mut self) {
+        for seeds in self.load.nodes.all().chunks(SWEEP_NODES) {
+            let question =
+                Question { seeds: seeds.into(), fanouts: vec![-1], seed: 0, features: true };
+            if self.read(At::End, &question).is_none() {
+                return;
+            }
+        }
+    }
+
+    fn next(&mut self) -> (At, Question) {
+        let (nodes, random) = (&self.load.nodes, &mut self.random);
+        let seed = random.random();
+        let ask = |seeds, fanouts: &[i32], features| Question {
+            seeds,
+            fanouts: fanouts.into(),
+            seed,
+            features,
+        };
+        if self.careful
+            && let Some(id) = nodes.spared(&self.load.recorder.avoided(), random)
+        {
+            return (At::Newest, ask(vec![id], &[], true));
+        }
+        let earlier = self.remembered.get(random.random_range(0..self.remembered.len().max(1)));
+        match (random.random_range(0..20), earlier) {
+            (0..2, Some((question, epoch))) => (At::Epoch(*epoch), question.clone()),
+            (2, _) => (At::Pin(self.pinned), ask(nodes.several(4, random), &[-1], true)),
+            (3..8, _) => (At::Newest, ask(nodes.several(2, random), &[], true)),
+            (8..10, _) => (At::Newest, ask(nodes.several(32, random), &[], true)),
+            (10..13, _) => (At::Newest, ask(nodes.several(4, random), &[-1], random.random())),
+            _ => (At::Newest, ask(nodes.several(16, random), &[5, 3, 2], true)),
+        }
+    }
+
+    /// Makes one read and records it. Connecting, and taking a snapshot, have a timeout each.
+    fn read(&mut self, at: At, question: &Question) -> Option<Epoch> {
+        let (load, looks_back) = (self.load, matches!(at, At::Epoch(_) | At::Pin(_)));
+        let timeout = READ_TIMEOUT * (1 + u32::from(looks_back) + u32::from(self.client.is_none()));
+        let (mut call, reply) = load.recorder.time(usize::MAX, timeout, || {
+            let client = match self.client.take() {
+                Some(client) => client,
+                None => load.connect(SMALL_CACHE, false)?,
+            };
+            ask(&self.client.insert(client).client, at, question)
+        });
+        call.client = self.client.as_ref().map_or(call.client, |client| client.number);
+        let outcome = reply.map(|reply| reply.summary(question)).map_err(Into::into);
+        let epoch = outcome.as_ref().ok().map(|answer| answer.epoch);
+        let same_host = self.client.as_ref().is_some_and(|own| own.client.options().same_host);
+        load.recorder.read(Read { call, same_host, at, question: question.clone(), outcome });
+        epoch
+    }
+}
+
+fn ask(client: &Client, at: At, question: &Question) -> Result<Reply, Error> {
+    let call = &Call::default();
+    let snapshot: Option<Snapshot> = match at {
+        At::Newest | At::End => None,
+        At::Epoch(epoch) => Some(client.snapshot(shoal_client::At::Epoch(epoch), call)?),
+        At::Pin(_) => Some(client.snapshot(shoal_client::At::Pin(PIN), call)?),
+    };
+    let Question { seeds, fanouts, seed, features } = question;
+    let sample = &Sample { seeds, fanouts, seed: *seed, features: *features };
+    match (snapshot, fanouts.is_empty()) {
+        (None, true) => client.features(seeds, call).map(Reply::Rows),
+        (None, false) => client.sample(sample, call).map(Reply::Batch),
+        (Some(snapshot), true) => snapshot.features(seeds, call).map(Reply::Rows),
+        (Some(snapshot), false) => snapshot.sample(sample, call).map(Reply::Batch),
+    }
+}
+
+impl Reply {
+    fn summary(&self, question: &Question) -> Answer {
+        match self {
+            Self::Rows(rows) => summary_of_rows(question, rows, &rows.x),
+            Self::Batch(batch) => {
+                let parts = Parts {
+                    n_id: &batch.n_id,
+                    edge_index: &batch.edge_index,
+                    x: batch.x.as_deref().unwrap_or_default(),
+                    num_sampled_nodes: &batch.num_sampled_nodes,
+                    num_sampled_edges: &batch.num_sampled_edges,
+                };
+                summary(batch.epoch, batch.lag(), &batch.stats, parts)
+            }
+        }
+    }
+}
+
+/// Rows are digested as a batch of no hops. `x` is theirs, or the part of it that answers `question`.
+pub fn summary_of_rows(question: &Question, rows: &Rows, x: &[u8]) -> Answer {
+    let (n_id, num_sampled_nodes) = (&question.seeds, &[question.seeds.len()]);
+    let parts = Parts { n_id, edge_index: &[], x, num_sampled_nodes, num_sampled_edges: &[] };
+    summary(rows.epoch, rows.lag(), &rows.stats, parts)
+}
+
+fn summary(epoch: Epoch, lag: Duration, stats: &Stats, parts: Parts) -> Answer {
+    let (structure, whole) = (digest(&Parts { x: &[], ..parts }).0, digest(&parts).0);
+    Answer { epoch, lag, structure, whole, rows_from_cache: stats.rows_from_cache }
+}

@@ -1,0 +1,144 @@
+//! Where the load and the faults note what happens, and what little they tell each other.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use shoal_types::PartitionId;
+
+use crate::record::{self, Call, Import, Incident, Phase, Read, Record, Service, Write};
+
+pub struct Recorder {
+    began: Instant,
+    faults: Mutex<Vec<String>>,
+    phases: Mutex<Vec<Phase>>,
+    incidents: Mutex<Vec<Incident>>,
+    reads: Mutex<Vec<Read>>,
+    writes: Mutex<Vec<Write>>,
+    own_delay: Mutex<Duration>,
+    overwritten: Mutex<Vec<Call>>,
+    clients: AtomicUsize,
+    acknowledged: AtomicUsize,
+    avoided: Mutex<Vec<PartitionId>>,
+    /// Shared by writers while they write.
+    writing: RwLock<()>,
+}
+
+impl Recorder {
+    pub fn new() -> Self {
+        Self {
+            began: Instant::now(),
+            faults: Mutex::default(),
+            phases: Mutex::default(),
+            incidents: Mutex::default(),
+            reads: Mutex::default(),
+            writes: Mutex::default(),
+            own_delay: Mutex::default(),
+            overwritten: Mutex::default(),
+            clients: AtomicUsize::default(),
+            acknowledged: AtomicUsize::default(),
+            avoided: Mutex::default(),
+            writing: RwLock::default(),
+        }
+    }
+
+    pub fn finish(self, import: Import, retention: Duration) -> Record {
+        Record {
+            version: record::VERSION,
+            import,
+            retention,
+            faults: self.faults.into_inner(),
+            phases: self.phases.into_inner(),
+            incidents: self.incidents.into_inner(),
+            own_delay: self.own_delay.into_inner(),
+            reads: self.reads.into_inner(),
+            overwritten: self.overwritten.into_inner(),
+            writes: self.writes.into_inner(),
+        }
+    }
+
+    pub fn next_fault(&self, kind: String) {
+        self.faults.lock().push(kind);
+    }
+
+    /// From now on, `service` is owed.
+    pub fn phase(&self, detail: &str, service: Service) {
+        let faults = self.faults.lock();
+        let name = match faults.last() {
+            Some(kind) => format!("fault {}, {kind}: {detail}", faults.len()),
+            None => detail.into(),
+        };
+        self.phases.lock().push(Phase { began: self.began.elapsed(), name, service });
+    }
+
+    pub fn incident(&self, what: String) {
+        self.incidents.lock().push(Incident { at: self.began.elapsed(), what });
+    }
+
+    /// Asks careful threads to keep off these partitions.
+    pub fn avoid(&self, partitions: Vec<PartitionId>) {
+        *self.avoided.lock() = partitions;
+    }
+
+    /// Waits for the writes under way, and lets none begin until the guard is dropped.
+    pub fn hold_writes(&self) -> RwLockWriteGuard<'_, ()> {
+        self.writing.write()
+    }
+
+    /// How many writes have been acknowledged so far.
+    pub fn acknowledged(&self) -> usize {
+        self.acknowledged.load(Relaxed)
+    }
+
+    pub(super) fn service(&self) -> Option<Service> {
+        self.phases.lock().last().map(|phase| phase.service.clone())
+    }
+
+    pub(super) fn avoided(&self) -> Vec<PartitionId> {
+        self.avoided.lock().clone()
+    }
+
+    pub(super) fn leave_to_write(&self) -> RwLockReadGuard<'_, ()> {
+        self.writing.read()
+    }
+
+    pub(super) fn next_client(&self) -> usize {
+        self.clients.fetch_add(1, Relaxed)
+    }
+
+    /// Makes a call, and times it.
+    pub(super) fn time<T>(
+        &self,
+        client: usize,
+        timeout: Duration,
+        call: impl FnOnce() -> T,
+    ) -> (Call, T) {
+        let began = self.began.elapsed();
+        let result = call();
+        (Call { client, began, ended: self.began.elapsed(), timeout }, result)
+    }
+
+    /// Sleeps, and notes by how much it overslept.
+    pub(super) fn sleep(&self, pause: Duration) {
+        let due = Instant::now() + pause;
+        std::thread::sleep(pause);
+        let (late, mut worst) = (due.elapsed(), self.own_delay.lock());
+        *worst = late.max(*worst);
+    }
+
+    pub(super) fn read(&self, read: Read) {
+        self.reads.lock().push(read);
+    }
+
+    pub(super) fn overwritten(&self, call: Call) {
+        self.overwritten.lock().push(call);
+    }
+
+    pub(super) fn count_acknowledgement(&self) {
+        self.acknowledged.fetch_add(1, Relaxed);
+    }
+
+    pub(super) fn writes(&self, writes: Vec<Write>) {
+        self.writes.lock().extend(writes);
+    }
+}

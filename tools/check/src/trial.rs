@@ -1,0 +1,120 @@
+//! The two ways to make a record: on a local cluster with faults from a seed, or by watching one that
+//! is already running, to which anything may be done meanwhile.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Context;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use shoal_client::{Call, Client, Options};
+use shoal_import::source::Memory;
+use shoal_local::Plan;
+use shoal_types::{Dtype, Repeats};
+use shoal_workload::{Shape, Spec};
+
+use crate::faults::{self, Rig};
+use crate::load::{self, Recorder};
+use crate::record::{Contents, Import, Service};
+use crate::{Fault, Record};
+
+/// Short, so that epochs expire and logs are cut many times in a run.
+const RETENTION: Duration = Duration::from_secs(5);
+/// One seed in ten has rows this wide. Its answers come in many chunks, and its writes amount to
+/// enough for segments to be folded, at the price of some gigabytes of disk.
+const WIDE_DIM: u32 = 256;
+/// The load runs undisturbed for so long before the first fault, and after each.
+const CALM: Duration = Duration::from_millis(500);
+
+/// One run on a local cluster.
+pub struct Trial<'a> {
+    /// The `shoal` binary whose servers are tried.
+    pub program: &'a Path,
+    /// A new folder for their data and logs.
+    pub dir: &'a Path,
+    /// Chooses the graph, the load and the faults.
+    pub seed: u64,
+    /// How many servers, at least three.
+    pub servers: usize,
+    /// The kinds of fault to choose from.
+    pub kinds: &'a [Fault],
+    /// How many faults, one after another.
+    pub faults: usize,
+}
+
+impl Trial<'_> {
+    /// Starts a cluster, loads it, harms it, and stops it.
+    pub fn run(&self) -> anyhow::Result<Record> {
+        let mut random = StdRng::seed_from_u64(self.seed);
+        let blows = faults::deal(self.kinds, self.faults, &mut random);
+        let mut plan = Plan::new(self.program, self.dir, self.servers);
+        plan.settings = vec!["--retention".into(), format!("{}s", RETENTION.as_secs())];
+
+        let recorder = Recorder::new();
+        let mut rig = Rig::start(plan, &recorder, random)?;
+        let address = rig.address().to_owned();
+        let import = import(&address, self.seed, self.servers)?;
+        rig.prepare()?;
+        load::run(&address, &import, &recorder, || {
+            let harmed = blows.into_iter().try_for_each(|blow| {
+                std::thread::sleep(CALM);
+                rig.inflict(blow)
+            });
+            if let Err(error) = harmed {
+                recorder.incident(format!("{error:#}"));
+                recorder.phase("given up", Service::Unknown);
+            }
+            std::thread::sleep(CALM);
+        })?;
+        rig.look_for_panics();
+        drop(rig);
+        Ok(recorder.finish(import, RETENTION))
+    }
+}
+
+/// Imports a small graph into the empty cluster at `address`, and records the load for `duration`,
+/// by the end of which any faults must be over.
+///
+/// Wrong answers and late errors always count. Calls that fail on time count only if
+/// `single_faults` says that no more than one server is ever faulty.
+pub fn observe(
+    address: &str,
+    seed: u64,
+    duration: Duration,
+    single_faults: bool,
+) -> anyhow::Result<Record> {
+    let import = import(address, seed, address.split(',').count())?;
+    let recorder = Recorder::new();
+    recorder
+        .phase("faults from outside", if single_faults { Service::Full } else { Service::Unknown });
+    load::run(address, &import, &recorder, || std::thread::sleep(duration))?;
+    Ok(recorder.finish(import, Duration::ZERO))
+}
+
+/// The seed also chooses the rules, and how evenly partitions fall on servers.
+fn import(address: &str, seed: u64, servers: usize) -> anyhow::Result<Import> {
+    let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
+    let mut import = Import {
+        graph: Spec { shape: Shape::Payments, nodes: 3000, edges: 20_000, dim, seed },
+        directed: seed % 4 == 3,
+        merge: seed % 7 >= 5,
+        partitions: servers as u32 + (seed % 3) as u32,
+        owners: Default::default(),
+    };
+    let contents = import.contents()?;
+    let x = contents.rows(import.graph.row_bytes());
+    let Contents { src, dst, ids, .. } = contents;
+    let source = Memory { ids, x, dim, dtype: Dtype::Float32, src, dst };
+    let mut options = shoal_import::Options {
+        partitions: Some(import.partitions),
+        dialer: shoal_protocol::Dialer::from_environment()?,
+        ..Default::default()
+    };
+    options.build.directed = import.directed;
+    options.build.repeats = if import.merge { Repeats::Merge } else { Repeats::Keep };
+    shoal_import::import(address, &source, &options).context("cannot import the graph")?;
+    let ids = source.ids;
+    let owners = Client::connect(address, Options::default())?.owner(&ids, &Call::default())?;
+    import.owners = ids.into_iter().zip(owners).collect();
+    Ok(import)
+}

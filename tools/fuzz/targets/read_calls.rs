@@ -1,0 +1,98 @@
+//! A reader's frames, sent to the real server code over a real replica.
+#![no_main]
+
+use std::io::{self, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use shoal_fuzz::{PARTITION, replica, schema};
+use shoal_graph::{Replica, View};
+use shoal_protocol::frames::{self, Inbox};
+use shoal_protocol::reads::{Read, Refusal, Reply, Request, Work};
+use shoal_protocol::{ClusterMap, ServerId};
+use shoal_server::reads::{At, Holdings, Reads};
+use shoal_types::{Epoch, GraphId, PartitionId, Repeats};
+
+struct OneReplica(Replica);
+
+impl Holdings for OneReplica {
+    fn server(&self) -> ServerId {
+        ServerId(0)
+    }
+
+    fn map(&self) -> Arc<ClusterMap> {
+        Arc::new(ClusterMap { version: 1, schema: Some(*self.0.schema()), ..Default::default() })
+    }
+
+    fn held(&self) -> Vec<(PartitionId, Epoch)> {
+        vec![(PARTITION, self.0.applied())]
+    }
+
+    fn floor(&self) -> Epoch {
+        Epoch::IMPORT
+    }
+
+    fn view(&self, _: PartitionId, at: At, _: Instant) -> Result<View, Refusal> {
+        let (At::Exactly(epoch) | At::AtLeast(epoch)) = at;
+        self.0.view(epoch).map_err(|_| Refusal::Behind)
+    }
+
+    fn confirmed(&self, _: Epoch) -> Option<Instant> {
+        None
+    }
+
+    fn damaged(&self, _: PartitionId, damage: &str) {
+        panic!("a request made a sound replica look damaged: {damage}");
+    }
+
+    fn writes(&self) -> u32 {
+        0
+    }
+}
+
+/// Millions of TCP connections would use up the machine's ports, so one asks for the door.
+static DOOR: LazyLock<SocketAddr> = LazyLock::new(|| {
+    let dir = tempfile::TempDir::new().unwrap().keep();
+    let reads =
+        Reads::new(Arc::new(OneReplica(replica(&dir, &schema(Repeats::Keep)))), Default::default());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    reads.serve(listener.accept().unwrap().0);
+    let (graph, epoch, patience) = (GraphId(0), Epoch(1), Duration::ZERO);
+    let read = Read {
+        graph,
+        map_version: 1,
+        epoch,
+        patience,
+        work: Work::Ids,
+        pieces: vec![],
+        changes_since: vec![],
+    };
+    let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));
+    frames::put(&mut bytes, &Request::Read(read), |_| ());
+    stream.write_all(&bytes).unwrap();
+    loop {
+        inbox.fill(&mut stream).unwrap();
+        if let Some((Reply::Done(report), _)) = inbox.take().unwrap() {
+            return SocketAddr::from_abstract_name(report.door.unwrap().name()).unwrap();
+        }
+    }
+});
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let greeting = frames::greeting(None);
+    let bytes = match postcard::take_from_bytes::<Request>(input) {
+        Ok((request, body)) => {
+            let mut bytes = greeting;
+            frames::put(&mut bytes, &request, |out| out.extend(body));
+            bytes
+        }
+        Err(_) => [&greeting[..frames::MAGIC.len()], input].concat(),
+    };
+    let mut stream = UnixStream::connect_addr(&DOOR).unwrap();
+    stream.write_all(&bytes).and_then(|()| stream.shutdown(Shutdown::Write)).ok();
+    io::copy(&mut stream, &mut io::sink()).ok();
+});

@@ -1,0 +1,22 @@
+//! A server's frames, as a client takes them apart.
+#![no_main]
+
+use shoal_protocol::frames::Inbox;
+use shoal_protocol::reads::{self, MAX_REPLY_BYTES, Reply};
+use shoal_types::Fanout;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let Some((&[step, count], bytes)) = input.split_first_chunk() else { return };
+    let mut inbox = Inbox::new(MAX_REPLY_BYTES);
+    for mut arrived in bytes.chunks(usize::from(step) + 1) {
+        while inbox.fill(&mut arrived).is_ok() {}
+        while let Ok(Some((_, mut body))) = inbox.take::<Reply>() {
+            let (mut counts, mut handles) = (Vec::new(), Vec::new());
+            for fanout in [Fanout(5), Fanout(u32::MAX)] {
+                reads::take_drawn(body, fanout, count.into(), &mut counts, &mut handles).ok();
+            }
+            reads::take_changes(body).ok();
+            shoal_protocol::handles::take(&mut body, count.into(), &mut handles).ok();
+        }
+    }
+});

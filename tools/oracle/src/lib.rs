@@ -1,0 +1,20 @@
+//! What every batch should have been.
+//!
+//! The oracle holds the whole graph in one process, with no partitions, handles, segments or caches,
+//! and it is written from `docs/draw.md` and `docs/promises.md` alone. It shares no storage or
+//! sampling code with the service, so that a mistake there cannot be repeated here by sharing it.
+//!
+//! Give a [`History`] the import and then each acknowledged write, in the order of their positions.
+//! The [`Oracle`] made from it answers at any epoch, from any number of threads. It remembers a hash
+//! of each row rather than its bytes, which is all that a [`digest`] needs.
+
+mod draw;
+mod history;
+mod labels;
+mod lists;
+mod sample;
+
+pub use draw::positions;
+pub use history::{History, Rules, UnknownNode, Write};
+pub use sample::{Batch, Oracle};
+pub use shoal_digest::{Digest, Parts, RowHash, digest, row_hashes};
