@@ -1,7 +1,6 @@
 """An audit of Shoal's promises, made from its documents and its public interface alone.
 
-    make build && .venv/bin/pip install pyarrow scipy grpcio-tools
-    .venv/bin/python tools/audit/run.py --seed 1
+    make audit
 
 It needs Linux, iproute2, util-linux and strace. Each scenario has namespaces of its own, so its
 traffic stays there and its processes end with it. The exit status is 1 if an answer was wrong or
@@ -21,7 +20,8 @@ from collections import Counter
 from pathlib import Path
 
 from checker import Checker, load, prove_fallible
-from scenarios import LATER, SCENARIOS, Scenario
+from multiple_faults import Scenario
+from plans import LATER, SCENARIOS
 
 import shoal
 from cluster import run

@@ -1,0 +1,153 @@
+"""Faults that strike several servers at once, and can take away a majority."""
+
+import os
+import subprocess
+import threading
+import time
+from contextlib import contextmanager, suppress
+
+from clients import Client
+from single_faults import SingleFaults
+
+
+class Scenario(SingleFaults):
+    """A scenario that can play every kind of fault."""
+
+    def restart_all(self):
+        self.single, servers = False, list(self.cluster.processes)
+        self.cluster.kill(*servers)
+        for n in self.rng.sample(servers, len(servers)):
+            time.sleep(self.rng.random())
+            self.cluster.start(n)
+
+    def two_gone(self, how):
+        cluster, (partition, (a, b, _)) = self.cluster, self.trio()
+        harm, undo = {
+            "kill": (cluster.kill, cluster.start),
+            "pause": (cluster.pause, cluster.resume),
+            "cut": (cluster.isolate, lambda _: cluster.network.heal()),
+        }[how]
+        harm(a, b)
+        with self.window("outage", lost := self.lost([a, b])):
+            self.write_to(set(self.replicas()) - set(lost))
+            time.sleep(11)
+        undo(a)
+        if how == "cut":
+            cluster.isolate(b)
+        self.write_to([partition])
+        undo(b)
+
+    def no_sync(self):
+        """Every fsync fails at two replicas, so no write to their partition may be acknowledged."""
+        servers, calls = self.trio()[1][:2], "fsync,fdatasync,syncfs,msync"
+        command = ["strace", "-f", "-o", os.devnull, f"-etrace={calls}"]
+        command += [f"-einject={calls}:error=EIO", "-p"]
+        tracers = [
+            subprocess.Popen([*command, str(self.cluster.processes[n].pid)], stderr=subprocess.PIPE)
+            for n in servers
+        ]
+        self.single = False
+        if all(b"attached" in tracer.stderr.readline() for tracer in tracers):
+            time.sleep(1)
+            with self.window("unwritable", self.lost(servers)):
+                time.sleep(7)
+        else:
+            self.problem("a fault was left out", "strace could not attach")
+        for tracer in tracers:
+            tracer.terminate()
+            tracer.communicate()
+
+    def no_catalog(self):
+        self.cluster.network.cut(self.cluster.ids, self.cluster.ids)
+        with self.window("unwritable", list(self.replicas())):
+            time.sleep(9)
+            if "error" in (event := self.me.rows(self.me.ids)[1]):
+                self.problem("a read failed with no catalog", event["message"])
+        self.cluster.network.heal()
+
+    def split(self):
+        """The leader is left in a minority, and clients reach both sides."""
+        self.single, leader = False, self.target("leader")
+        others = self.rng.sample([n for n in self.cluster.ids if n != leader], 4)
+        self.cluster.network.cut([leader, others[0]], others[1:])
+        time.sleep(10)
+        self.cluster.network.heal()
+
+    @contextmanager
+    def crowd(self, write):
+        """Clients that have seen nothing keep asking for the trapped write's partition."""
+        if write is None:
+            yield
+            return
+        self.me.log(op="trap", t0=time.monotonic(), **write)
+        nodes = [node for node, owner in self.owner.items() if owner == write["partition"]]
+        over = threading.Event()
+
+        def ask():
+            while not over.wait(0.1):
+                client = Client(self.folder, f"crowd{next(self.serial)}")
+                client.rows([client.rng.choice(nodes)])
+                os.close(client.file)
+
+        threads = [threading.Thread(target=ask, daemon=True) for _ in range(12)]
+        for thread in threads:
+            thread.start()
+        yield
+        self.heal()
+        over.set()
+        for thread in threads:
+            thread.join()
+
+    def spring(self, cut, dead, b, how, partitions):
+        self.single, cluster = False, self.cluster
+        if how != "wipe":
+            cluster.copy(b)
+        cluster.isolate(*cut)
+        time.sleep(1)
+        write = self.write_to(partitions)
+        cluster.kill(*dead, b)
+        self.forget(b, how)
+        cluster.start(b)
+        with self.crowd(write):
+            time.sleep(1)
+            cluster.network.heal()
+            time.sleep(10)
+            cluster.start(*dead)
+
+    def replace_both(self):
+        """An operator replaces the only two holders of a write. The partition must wait."""
+        self.single, cluster, (partition, (a, b, c)) = False, self.cluster, self.trio()
+        cluster.isolate(c)
+        write = self.write_to([partition])
+        cluster.kill(a, b)
+        with self.crowd(write):
+            cluster.network.heal()
+            time.sleep(4)
+            for n in a, b:
+                with suppress(subprocess.TimeoutExpired):
+                    cluster.command("server", "replace", n, timeout=5)
+            cluster.start(a, b)
+
+    def trap(self, how):
+        partition, (a, b, c) = self.trio()
+        self.spring([c], [a], b, how, [partition])
+
+    def catalog_trap(self, how):
+        *cut, a, e, b = self.rng.sample(self.cluster.ids, 5)
+        self.spring(cut, [a, e], b, how, set(self.replicas()) - set(self.lost(cut)))
+
+    def storm(self):
+        self.single, cluster, rng = False, self.cluster, self.rng
+        for _ in range(14):
+            n, blow = self.target(), rng.random()
+            if blow < 0.4:
+                self.bounce(n, lambda: time.sleep(rng.random()))
+            elif blow < 0.8:
+                cluster.network.heal()
+                cluster.network.cut([n], rng.sample(cluster.ids, 2), both=rng.random() < 0.5)
+            else:
+                cluster.pause(n)
+                time.sleep(1.5)
+                cluster.resume(n)
+            time.sleep(rng.random())
+        cluster.network.heal()

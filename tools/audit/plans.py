@@ -1,0 +1,177 @@
+"""What each scenario consists of: its cluster, its clients and its faults."""
+
+RETENTION = 15
+CAST = [
+    ("writer0", "writer", "shared"),
+    ("writer1", "writer", "local"),
+    ("writer2", "writer", "cache"),
+    ("cache", "reader", "cache"),
+    ("tiny", "reader", "tiny"),
+    ("shared", "reader", "shared"),
+    ("local", "reader", "local"),
+    ("newcomer", "newcomer", "bare"),
+    ("historian", "historian", "shared"),
+    ("loader", "loader", "cache"),
+]
+YOUTH = [
+    ("rewriter", "rewriter", "bare"),
+    ("young-private", "young", "cache"),
+    ("young-tiny", "young", "tiny"),
+    ("young-shared0", "young", "roomy"),
+    ("young-shared1", "young", "roomy"),
+]
+SWARM = [
+    ("swarm0", "swarm", "roomy"),
+    ("swarm1", "swarm", "local"),
+    ("wire", "wire", "bare"),
+    ("cache", "reader", "cache"),
+    ("local", "reader", "local"),
+    ("newcomer", "newcomer", "bare"),
+    *YOUTH,
+]
+GLUTTONS = [
+    ("writer0", "writer", "roomy"),
+    ("rewriter", "rewriter", "bare"),
+    ("private", "glutton", "cache"),
+    ("bare", "glutton", "bare"),
+    ("shared0", "glutton", "roomy"),
+    ("shared1", "glutton", "roomy"),
+    ("local", "glutton", "local"),
+]
+CHURN = [
+    ("churner0", "churner", "bare"),
+    ("churner1", "churner", "local"),
+    ("scan-bare", "scanner", "bare"),
+    ("scan-local", "scanner", "local"),
+    ("scan-shared", "scanner", "roomy"),
+    ("past-bare", "archivist", "bare"),
+    ("past-local", "archivist", "local"),
+    ("past-shared", "archivist", "roomy"),
+    ("rewriter", "rewriter", "bare"),
+    ("young", "young", "tiny"),
+    ("newcomer", "newcomer", "bare"),
+]
+NEWS = [
+    ("herald", "herald", "bare"),
+    ("told-cache", "listener", "cache"),
+    ("told-local", "listener", "local"),
+]
+HALF = {"dtype": "float16", "dim": 256}
+SCENARIOS = {
+    "processes": {
+        "partitions": 5,
+        "faults": "kill:leader pause:leader harm_clients stop restart_all two_gone:kill "
+        "pause two_gone:pause wipe:leader harm_clients restart_all kill no_sync stutter",
+    },
+    "disks": {
+        "partitions": 7,
+        "spec": {"directed": True, **HALF},
+        "heavy": True,
+        "faults": "rollback:copy wipe rollback:image restart_all flip:running flip:stopped "
+        "truncate:running truncate:stopped flip:running kill:leader",
+    },
+    "cuts": {
+        "partitions": 5,
+        "spec": {"merge": True},
+        "cluster": {"routed": True},
+        "faults": "cut:both cut:inbound no_catalog cut:outbound split cut:servers two_gone:cut "
+        "flap cut:clients storm",
+    },
+    "traps": {
+        "partitions": 4,
+        "cluster": {"routed": True},
+        "faults": "trap:wipe trap:image catalog_trap:wipe trap:copy catalog_trap:image "
+        "replace_both",
+    },
+    "three": {
+        "size": 3,
+        "partitions": 2,
+        "spec": {"directed": True, "merge": True},
+        "cluster": {"routed": True},
+        "faults": "trap:wipe cut:servers trap:image wipe:leader restart_all trap:copy storm",
+    },
+    "compaction": {
+        "size": 4,
+        "keys": True,
+        "partitions": 2,
+        "heavy": True,
+        "faults": "flood wipe:leader rollback:image restart_all flip:running pause",
+    },
+    "replacement": {
+        "size": 6,
+        "partitions": 8,
+        "spec": {"merge": True, **HALF},
+        "heavy": True,
+        "cluster": {"replace_after": 12, "tmpfs": True},
+        "faults": "full_disk replace:timer replace:command drain join_and_remove restart_all",
+    },
+    "swarm": {
+        "partitions": 6,
+        "cast": SWARM,
+        "faults": "kill:leader stop:leader pause:leader stutter:leader stop:leader kill "
+        "wipe:leader pause rollback:image stop two_gone:pause restart_all pause:leader",
+    },
+    "swarm-cuts": {
+        "partitions": 5,
+        "spec": {"directed": True},
+        "cluster": {"routed": True},
+        "cast": SWARM,
+        "faults": "cut:both cut:servers stop:leader cut:clients cut:outbound cut:inbound flap "
+        "split trap:wipe storm",
+    },
+    "waves": {
+        "partitions": 16,
+        "spec": {"nodes": 80_000, "edges": 500_000, "dim": 256},
+        "cast": GLUTTONS,
+        "faults": "kill:leader stutter pause stop:leader flip:running two_gone:kill wipe "
+        "harm_clients stutter",
+    },
+    "waves-cuts": {
+        "partitions": 32,
+        "spec": {"nodes": 25_000, "edges": 200_000, "dim": 2048, "dtype": "float16"},
+        "cluster": {"routed": True},
+        "cast": GLUTTONS,
+        "faults": "cut:both flap cut:outbound kill cut:clients two_gone:cut storm",
+    },
+}
+# These run after the others, whose share of the machine they would otherwise change.
+LATER = {
+    "churn": {
+        "partitions": 3,
+        "spec": {"nodes": 40_000, "edges": 100_000},
+        "cast": CHURN + NEWS,
+        "faults": "freeze_clients fold squeeze stutter rolling wipe:leader fold restart_all "
+        "broken_copy flip:running pause:leader rollback:image freeze_clients",
+    },
+    "churn-three": {
+        "size": 3,
+        "partitions": 1,
+        "spec": {"nodes": 20_000, "edges": 50_000, "directed": True, **HALF},
+        "cast": CHURN,
+        "faults": "fold:kill freeze_clients pause squeeze broken_copy fold restart_all rolling "
+        "truncate:running stutter",
+    },
+    "churn-cuts": {
+        "size": 6,  # a dead member's seat needs a spare server
+        "partitions": 7,
+        "spec": {"nodes": 30_000, "edges": 100_000, "merge": True, "dim": 25},
+        "cluster": {"routed": True, "replace_after": 20},
+        "cast": CHURN + NEWS,
+        "faults": "cut:servers cut:both fold cut:clients cut:outbound replace:command cut:inbound "
+        "flap trap:wipe two_gone:cut storm",
+    },
+    "leaders": {
+        "partitions": 5,
+        "spec": {"directed": True},
+        "cluster": {"routed": True},
+        "cast": SWARM[:6] + NEWS,
+        "faults": "cut:both cut:servers cut:servers cut:both cut:servers cut:inbound cut:servers "
+        "cut:outbound cut:servers flap pause:leader cut:clients kill:leader flap",
+    },
+    "news": {
+        "partitions": 5,
+        "cast": [*NEWS, ("herald1", "herald", "local"), ("rewriter", "rewriter", "bare")],
+        "faults": "rest absent:leader pause:leader absent pause absent pause:leader rolling",
+    },
+}
+SCENARIOS.update(LATER)

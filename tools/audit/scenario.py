@@ -1,0 +1,189 @@
+"""One run of a plan: starting the cluster and the clients, playing the faults, and finishing."""
+
+import itertools
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import asdict
+from pathlib import Path
+
+from checker import load
+from clients import PIN, YOUNG, Client
+from model import Spec
+from plans import CAST, RETENTION
+
+from cluster import Cluster, use_keys
+
+
+class UnhealthyError(Exception):
+    pass
+
+
+class BaseScenario:
+    def __init__(self, folder, seed, plan):
+        self.folder, self.plan, self.rng = folder, plan, random.Random(f"{seed} {folder.name}")
+        self.spec = Spec(seed, **plan.get("spec", {}))
+        options = plan.get("cluster", {})
+        if plan.get("keys"):
+            use_keys(folder / "keys")
+        self.cluster = Cluster(folder, plan.get("size", 5), retention=RETENTION, **options)
+        config = {"address": self.cluster.address, "spec": asdict(self.spec)}
+        config.update(retention=RETENTION, heavy=plan.get("heavy", False))
+        (folder / "config.json").write_text(json.dumps(config))
+        self.cluster.load(self.spec, plan["partitions"])
+        self.me = Client(folder, "auditor")
+        self.heal()
+        self.owner = dict(zip(self.me.ids, self.me.graph.owner(self.me.ids).tolist(), strict=True))
+        self.me.log(op="owners", owners=self.owner)
+        for _ in range(5):
+            self.me.write()
+        young = self.me.compose(YOUNG, YOUNG * 8, self.rng.choices(self.me.ids, k=8 * len(YOUNG)))
+        while "error" in self.me.send(young):
+            pass
+        while PIN not in self.me.pins:
+            self.me.pin(PIN)
+        (folder / "pinned").write_text(str(self.me.pins[PIN]))
+        self.clients = [self.spawn(*part) for part in plan.get("cast", CAST)]
+        self.serial, self.frozen = itertools.count(), {}
+        # Damage that nobody has read yet stays on the disk, so all of it goes to one server.
+        self.rotten = self.rng.choice(self.cluster.ids)
+
+    def spawn(self, name, role, settings):
+        script = Path(__file__).with_name("clients.py")
+        process = subprocess.Popen([sys.executable, script, self.folder, name, role, settings])
+        process.record = self.folder / f"{name}.jsonl"
+        return process
+
+    def await_start(self, clients):
+        for client in clients:
+            while client.poll() is None and not (
+                client.record.exists() and client.record.stat().st_size
+            ):
+                time.sleep(0.05)
+
+    def problem(self, what, detail, safety=False):
+        detail = f"[load {os.getloadavg()[0]:.0f}] {detail}"
+        self.me.log(op="problem", what=what, detail=detail, safety=safety)
+
+    def heal(self, also=lambda _: True):
+        self.status = self.cluster.await_health(also=also)
+        if not self.status:
+            raise UnhealthyError(self.cluster.command("status").stdout)
+
+    def play(self, until):
+        self.await_start(self.clients)
+        for name in self.plan["faults"].split():
+            if time.monotonic() > until:
+                self.problem("a fault was left out for lack of time", name)
+                continue
+            method, *arguments = name.split(":")
+            self.single, began = True, time.monotonic()
+            try:
+                getattr(self, method)(*arguments)
+                self.heal()
+            except UnhealthyError as error:
+                self.problem("not healthy a minute after a fault", f"{name}\n{error}")
+                break
+            finally:
+                fault = {"name": name, "single": self.single, "load": os.getloadavg()[0]}
+                self.me.log(op="fault", t0=began, t1=time.monotonic(), **fault)
+            time.sleep(1)
+        self.finish()
+
+    def finish(self):
+        """Settles what is in doubt, sends old writes again, and reads the whole graph."""
+        (self.folder / "stop").touch()
+        for client in self.clients:
+            try:
+                if client.wait(30):
+                    self.problem("a client crashed", f"{client.args} {client.returncode}", True)
+            except subprocess.TimeoutExpired:
+                self.problem("a client hung", str(client.args), True)
+                client.kill()
+        events, me = load(self.folder)[1], self.me
+        intents = {e["key"]: e for e in events if e["op"] == "intent" and not e.get("doomed")}
+        tries = [e for e in events if e["op"] == "write" and e["key"] in intents]
+        acked = {e["key"] for e in tries if "error" not in e}
+        doubted = {e["key"] for e in tries if e.get("error") == "WriteInDoubt"} - acked
+        deadline, made = time.monotonic() + 60, set()
+
+        def settle(write):
+            while time.monotonic() < deadline and "error" in (event := me.send(write)):
+                if event["error"] == "UnknownNode":
+                    made.update(event["unknown"])
+                    settle(me.compose(event["unknown"]))
+
+        again = [*doubted, *self.rng.sample(sorted(acked), min(len(acked), 30))]
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(settle, [intents[key] for key in again]))
+        settle(me.compose(me.ids[:1]))
+        written = made | {node for key in acked | doubted for node in intents[key]["ids"]}
+        for write in (e for e in events if "witness" in e and e["witness"] not in written):
+            me.rows([write["witness"]], refused=write["key"])
+        ids = sorted(written | set(me.ids))
+        batch, event = me.sample(ids, [-1], final=True)
+        if batch is None:
+            self.problem("1 the final graph is unreadable", event["message"], True)
+        else:
+            me.log(op="owners", owners=dict(zip(ids, me.graph.owner(ids).tolist(), strict=True)))
+            if (nodes := self.cluster.status().get("nodes")) != len(ids):
+                self.problem("status counts other nodes", f"{nodes}, not {len(ids)}")
+        tags = {"at": me.pins[PIN], "pinned": True}
+        if pinned := me.snapshot(PIN, **tags):
+            me.sample(me.ids, [-1], pinned, **tags)
+        self.cluster.kill(*self.cluster.processes)
+        for detail in self.cluster.exits:
+            self.problem("a server exited", detail, True)
+        for log in self.folder.glob("server*.log"):
+            for line in log.read_text(errors="replace").splitlines():
+                if "panicked" in line:
+                    self.problem("a server panicked", line, True)
+
+    # Helpers
+
+    def target(self, who=None):
+        leader = self.status["catalog"]["leader"]
+        return leader if who == "leader" else self.rng.choice(self.cluster.ids)
+
+    def replicas(self):
+        return {p["id"]: [r["server"] for r in p["replicas"]] for p in self.status["partitions"]}
+
+    def lost(self, servers):
+        return [p for p, at in self.replicas().items() if len(set(at) & set(servers)) >= 2]
+
+    def trio(self):
+        partition, servers = self.rng.choice(sorted(self.replicas().items()))
+        return partition, self.rng.sample(servers, 3)
+
+    @contextmanager
+    def window(self, op, partitions):
+        self.single, began = False, time.monotonic()
+        yield
+        self.me.log(op=op, t0=began, t1=time.monotonic(), partitions=partitions)
+
+    def write_to(self, partitions):
+        """Has a row of one of these partitions acknowledged."""
+        nodes = [node for node, owner in self.owner.items() if owner in partitions]
+        for _ in range(15):
+            node = self.rng.choice(nodes)
+            if "error" not in (event := self.me.send(self.me.compose([node]), 2.0)):
+                return {"epoch": event["epoch"], "partition": self.owner[node]}
+        self.problem("no write to a partition with its majority", str(event))
+        return None
+
+    def forget(self, n, how):
+        if how == "wipe":
+            self.cluster.wipe(n)
+        else:
+            self.cluster.roll_back(n, in_place=how == "image")
+
+    def bounce(self, n, meanwhile, how=signal.SIGKILL):
+        self.cluster.kill(n, how=how)
+        meanwhile()
+        self.cluster.start(n)

@@ -1,0 +1,241 @@
+"""Faults that strike one server, or the clients, while service is still owed."""
+
+import os
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from clients import PIN
+from scenario import BaseScenario
+
+from cluster import CLIENTS, run
+
+
+class SingleFaults(BaseScenario):
+    # One server
+
+    def kill(self, who=None):
+        self.bounce(self.target(who), lambda: time.sleep(4))
+
+    def absent(self, who=None):
+        self.bounce(self.target(who), lambda: time.sleep(20))
+
+    def rest(self):
+        time.sleep(15)
+
+    def stop(self, who=None):
+        self.bounce(self.target(who), lambda: time.sleep(1), signal.SIGTERM)
+
+    def pause(self, who=None):
+        self.cluster.pause(n := self.target(who))
+        time.sleep(6)
+        self.cluster.resume(n)
+
+    def wipe(self, who=None):
+        self.bounce(n := self.target(who), lambda: self.cluster.wipe(n))
+
+    def rollback(self, how):
+        self.cluster.copy(n := self.target("leader"))
+        time.sleep(8)
+        self.bounce(n, lambda: self.forget(n, how))
+
+    def flip(self, when, truncate=False):
+        def damage():
+            self.cluster.damage(self.rotten, self.rng, self.rng.choice([0.3, 1]), truncate)
+
+        if when == "running":
+            damage()
+        else:
+            self.bounce(self.rotten, damage)
+        time.sleep(6)
+
+    def truncate(self, when):
+        self.flip(when, truncate=True)
+
+    def full_disk(self):
+        disk = self.cluster.data(self.target("leader")).parent
+        used = os.statvfs(disk)
+        size = (used.f_blocks - used.f_bfree) * used.f_frsize + (4 << 20)
+        run("mount", "-o", f"remount,size={size}", disk, check=True)
+        for _ in range(16):
+            run("dd", "if=/dev/zero", f"of={disk}/fill", "bs=64k", "oflag=append", "conv=notrunc")
+            time.sleep(0.5)
+        run("mount", "-o", "remount,size=1g", disk, check=True)
+
+    def cut(self, how):
+        network, n, servers = self.cluster.network, [self.target("leader")], self.cluster.ids
+        everyone = [*servers, CLIENTS]
+        sides = {"inbound": (everyone, n, False), "outbound": (n, everyone, False)}
+        sides.update(both=(n, everyone), servers=(n, servers), clients=(n, [CLIENTS]))
+        network.cut(*sides[how])
+        time.sleep(7)
+        network.heal()
+
+    def flap(self):
+        n = self.target("leader")
+        for _ in range(8):
+            self.cluster.isolate(n)
+            time.sleep(self.rng.random())
+            self.cluster.network.heal()
+            time.sleep(self.rng.random() / 2)
+
+    def replace(self, how):
+        self.cluster.kill(n := self.target("leader"))
+        if how == "command":
+            self.operate("replace", n)
+        self.heal(lambda status: not self.holds(status, n))
+        self.cluster.start(n)
+        self.heal(lambda status: self.holds(status, n))
+
+    @staticmethod
+    def holds(status, n):
+        return any(r["server"] == n for p in status["partitions"] for r in p["replicas"])
+
+    def operate(self, verb, which):
+        try:
+            if (result := self.cluster.command("server", verb, which, timeout=60)).returncode:
+                self.problem("an operator's command failed", f"{verb}: {result.stderr}")
+        except subprocess.TimeoutExpired:
+            self.problem("an operator's command took over a minute", verb)
+
+    def drain(self):
+        self.operate("drain", n := self.target("leader"))
+        self.operate("add", self.cluster.addresses[n])
+
+    def join_and_remove(self):
+        self.cluster.start(new := len(self.cluster.ids))
+        self.heal(lambda status: self.holds(status, new))
+        self.cluster.kill(n := self.target())
+        self.operate("remove", n)
+
+    # Clients
+
+    def tell(self, victim, how):
+        """Freezes or wakes a client, and records for how long it was frozen."""
+        now, who = time.monotonic(), victim.record.stem
+        victim.send_signal(how)
+        if how == signal.SIGSTOP:
+            self.frozen.setdefault(who, now)
+        elif who in self.frozen:
+            self.me.log(op="freeze", who=who, t0=self.frozen.pop(who), t1=time.monotonic())
+
+    def freeze_clients(self):
+        """Readers stop in the middle of long reads, while those rows are rewritten and settled."""
+        kinds = ["bare", "roomy", "local"]
+        victims = [self.spawn(f"victim{next(self.serial)}", "gulper", kind) for kind in kinds]
+        self.await_start(victims)
+        for seconds in 2.5, 7:
+            time.sleep(0.5)
+            for how, pause in (signal.SIGSTOP, seconds), (signal.SIGCONT, 0.5):
+                for victim in victims:
+                    self.tell(victim, how)
+                time.sleep(pause)
+        time.sleep(0.5)
+        for victim in victims:
+            if victim.poll() is not None:
+                self.problem("a client crashed", f"{victim.args} {victim.returncode}", True)
+            victim.kill()
+            victim.wait()
+
+    def harm_clients(self):
+        """Freezes and kills other users of the shared cache, and same-host readers."""
+        kinds = ["shared", "shared", "shared", "local"]
+        victims = [self.spawn(f"victim{next(self.serial)}", "victim", kind) for kind in kinds]
+        self.await_start(victims)
+        for _ in range(25):
+            victim = self.rng.choice(victims)
+            self.tell(victim, self.rng.choice([signal.SIGSTOP, signal.SIGCONT]))
+            time.sleep(0.2)
+        for victim in victims:
+            self.tell(victim, signal.SIGCONT)
+            time.sleep(0.4)
+            if victim.poll() is not None:
+                self.problem("a client crashed", f"{victim.args} {victim.returncode}", True)
+            victim.kill()
+            victim.wait()
+
+    def stutter(self, who=None):
+        """Freezes servers for moments, while they write into busy same-host readers' memory."""
+        victims = [self.spawn(f"victim{next(self.serial)}", "victim", "local") for _ in range(2)]
+        self.await_start(victims)
+        for _ in range(30):
+            self.cluster.pause(n := self.target(who))
+            time.sleep(self.rng.random() * 0.4)
+            self.cluster.resume(n)
+            time.sleep(0.1)
+        for victim in victims:
+            victim.kill()
+            victim.wait()
+
+    # Compaction
+
+    def flood(self):
+        """Writes until a fold has left its files, and then restarts a server."""
+        me, rng = self.me, self.rng
+        for _ in range(40):
+            src, dst = rng.choices(me.ids, k=50_000), rng.choices(me.ids, k=50_000)
+            me.send(me.compose([rng.randrange(1, 2**32)], src, dst))
+            if folded := any(self.folder.glob("disk*/data/replicas/*/*/written.*")):
+                break
+            time.sleep(0.3)
+        if not folded:
+            self.problem("a fault was left out", "no fold was seen")
+        self.kill()
+
+    def fold(self, then=None):
+        """Writes edges until a server begins a fold, and perhaps kills that server in it."""
+
+        def folds():
+            return set(self.folder.glob("disk*/data/replicas/*/*/lists.*"))
+
+        me, rng, before = self.me, self.rng, folds()
+        for _ in range(40):
+            me.send(me.compose([], rng.choices(me.ids, k=25_000), rng.choices(me.ids, k=25_000)))
+            for _ in range(20):
+                if begun := folds() - before:
+                    if then == "kill":
+                        disk = min(begun).relative_to(self.folder).parts[0]
+                        self.bounce(int(disk.removeprefix("disk")), lambda: None)
+                    return self.look_over()
+                time.sleep(0.01)
+        return self.problem("a fault was left out", "no fold was seen")
+
+    def look_over(self):
+        """Reads every imported row, now and at the first pin."""
+        me, tags = self.me, {"at": self.me.pins[PIN], "pinned": True}
+        me.rows(me.ids, span=[0, len(me.ids), 1])
+        if pinned := me.snapshot(PIN, **tags):
+            me.rows(me.ids, pinned, span=[0, len(me.ids), 1], **tags)
+
+    def squeeze(self):
+        """Memory seems to run out and return, so settled rows are let go and copied again."""
+        real, fake = Path("/proc/meminfo"), self.folder / "meminfo"
+        fake.write_text(re.sub(r"(MemAvailable: +)\d+", r"\g<1>1000", real.read_text()))
+        for command in [("mount", "--bind", fake), ("umount", "--lazy")] * 2:
+            run(*command, real, check=True)  # in this scenario's namespace alone
+            time.sleep(3)
+            self.look_over()
+
+    # Returns
+
+    def rolling(self):
+        """Restarts each server in turn, and reads every row while it is gone and as it returns."""
+        for n in list(self.cluster.processes):
+            self.bounce(n, self.look_over, self.rng.choice([signal.SIGKILL, signal.SIGTERM]))
+            self.look_over()
+            self.heal()
+
+    def broken_copy(self):
+        """Kills an empty server again and again while it copies its replicas."""
+        self.bounce(n := self.target(), lambda: self.cluster.wipe(n))
+        for _ in range(3):
+            deadline, files = time.monotonic() + 3, "replicas/*/*/rows*"
+            before = set(self.cluster.data(n).glob(files))
+            while time.monotonic() < deadline and set(self.cluster.data(n).glob(files)) <= before:
+                time.sleep(0.005)
+            time.sleep(self.rng.random() * 0.2)
+            self.bounce(n, lambda: None)
+        self.heal()
+        self.look_over()
