@@ -14,7 +14,7 @@ in the history, at the commit that its entry names.
 | [ids](ids.md) | Lists hold four-byte handles, and users see only their own ids. |
 | [draw](draw.md) | Neighbors are drawn by Floyd's algorithm, from the seed and the node's id. |
 | [lag](lag.md) | Staleness and expiry are measured without synchronized clocks. |
-| [placement](placement.md) | Where replicas go, and how one moves while writes go on. |
+| [placement](placement.md) | Replicas go in random copysets across zones, and move while writes go on. |
 
 | writes and storage | decided |
 | --- | --- |

@@ -1,25 +1,57 @@
 # Placement, and moving replicas
 
-**The problem.** Every batch touches every partition, so the busiest server sets the pace. When a server dies, its reads
-fall on those that share its partitions, and so does the copying that replaces it.
+**The problem.** Every batch touches every partition, so the busiest server sets the pace. Replicas must be spread so that load can
+go wherever there is room, and so that a rack can fail. But each pair of servers that share a partition is a pair whose joint loss stops every batch.
+
+**The decision.** There are as many *copysets* (sets of three servers) as servers, chosen at random across zones. The default stays at one
+partition for each server.
+
+**The result.** Load spreads as evenly as with 1,024 scattered partitions, at an eighth of their fatal pairs.
 
 ## Where replicas go
 
-With 64 partitions on 64 servers, each with three replicas. The figures are arithmetic, not measurements:
+We expected to need several partitions for each server. So we first computed, for 64 servers, the busiest server's load over the mean when
+readers choose replicas well (`cargo run -p shoal-catalog --example placement`; raw figures in [benchmarks/placement](../benchmarks/placement)).
+This is arithmetic about what a placement allows, and not a measurement of what clients achieve.
 
-| option | a dead server's load falls on | the worst of them then does | pairs of deaths that stop a partition, of 2,016 |
+| placement | fatal pairs, of 2,016 | peers of a server | one server dead | four neighbors at a quarter of the speed | speeds from 1 to 2, worst of 200 |
+| --- | --- | --- | --- | --- | --- |
+| ring of `p`, `p+1`, `p+2` | 128 | 4 | 1.00 | 1.91 | 1.05 |
+| ring of `p`, `p+1`, `p+3`, as before | 192 | 6 | 1.00 | 1.27 | 1.02 |
+| **64 random copysets, with or without four zones** | 192 | 6 | 1.00 | 1.00 | 1.00 |
+| 256 partitions in those copysets | 192 | 6 | 1.00 | 1.00 | 1.00 |
+| 256 partitions, scattered | 646 | 20 | 1.00 | 1.00 | 1.00 |
+| 1,024 partitions, scattered | 1,618 | 51 | 1.00 | 1.00 | 1.00 |
+
+Our guess was wrong twice. More partitions buy no balance: six peers are enough if the peers' peers are different servers, because load is
+passed on. And the ring was not what made the busiest server send 1.5 times the mean, since it allows 1.02 on unequal machines. Its only real
+weakness is neighbors that are slow together, which is what a rack is. The rest was the client's choice of replica.
+
+Given two deaths at once, reads stop one time in ten with 192 fatal pairs, and eight times in ten with 1,618. With zones, both deaths must also be in
+different zones. A rebuild gains less from scattering than it seems to. A server that comes back empty is limited by its own link and disk, and
+already reads from six peers. Only a server that is given up is rebuilt faster, on twelve servers in place of three.
+
+`first_placement.rs` starts from the ring, which is exactly even, and swaps servers between copysets, which keeps it even. A swap stays unless it puts
+two servers of one zone together, or makes two servers meet twice. Server `p` keeps partition `p`, so a trainer beside it knows its home. With
+more partitions than servers, consecutive ones share a copyset, so a host still holds three contiguous parts of the graph.
+
+## How many partitions
+
+Growing from 64 servers in four zones, with every planned move carried out:
+
+| servers | busiest and fullest over the mean, 64 partitions | with 256 | fatal pairs, 64 and 256 partitions |
 | --- | --- | --- | --- |
-| Groups of three that share all (reasoned about) | 2 | 1.5 times its share | about 64 |
-| `p`, `p+1`, `p+2` around a ring (reasoned about) | 4 | 1.33 | 128 |
-| **`p`, `p+1`, `p+3`** | 6 | 1.17 | 192 |
-| By hashing (reasoned about) | about 6 | uneven from the start: some servers get none, some seven | about 185 |
+| 72 | 1.00, 1.12 | 1.00, 1.03 | 192, 350 |
+| 96 | 1.00, 1.50 | 1.00, 1.00 | 192, 625 |
+| 128 | 1.00, 1.33 | 1.00, 1.00 | 192, 721 |
+| 192 | 1.20, 2.00 | 1.00, 1.00 | 192, 765 |
+| 256 | 1.34, 1.33 | 1.00, 1.00 | 192, 768 |
 
-No two pairs of `0, 1, 3` are the same distance apart, so no two servers share two partitions. The last column is the price:
-given two deaths at once, a partition stops one time in ten and not one in thirty. We took that because one slow or dead server
-is the daily case, and two are a pause in service rather than a loss.
+One partition for each server already lets reads double. More partitions give finer steps of memory and further growth. They cost a part for each
+partition in every write, a piece for each in every call, and more fatal pairs once replicas have moved. So they are for users who ask.
+The planner moves a replica only to a server with two fewer, and never into a zone that has the partition, so it can stop short: at 192 servers a few stay empty.
 
-Partitions left over from whole rounds, and all later moves, go to the least loaded server that shares least with the other
-replicas. Load is counted in replicas: the partitioner has made those alike. Racks are not known, and are the first thing to add.
+Zones are kept apart until that would give a server twice the mean. Without that limit, one server in a third zone would be handed the whole graph.
 
 ## Moving one
 

@@ -46,6 +46,8 @@ pub enum Command {
         server: ServerId,
         /// The incarnation that it replaces, so that a dead process's late request changes nothing.
         after: Incarnation,
+        /// The zone that the process was started in.
+        zone: Option<String>,
     },
     /// The leader has stopped hearing from a server, or hears from it again.
     SetSilent {

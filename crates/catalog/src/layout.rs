@@ -28,6 +28,8 @@ pub struct Layout {
 pub struct Server {
     /// Where it is reached.
     pub address: String,
+    /// The rack or other group of machines that may fail together. A server without one fails alone.
+    pub zone: Option<String>,
     /// Its latest start, or zero before the first.
     pub incarnation: Incarnation,
     /// Whether it should hold anything.
@@ -65,6 +67,21 @@ impl Layout {
     /// The server at an address.
     pub fn server_at(&self, address: &str) -> Option<ServerId> {
         self.servers.iter().find(|(_, server)| server.address == address).map(|(&id, _)| id)
+    }
+
+    /// Whether a server can be given a replica or a seat.
+    pub fn is_available(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(Server::is_available)
+    }
+
+    /// The zone that a server was last started in, if it was given one.
+    pub fn zone(&self, server: ServerId) -> Option<&str> {
+        self.servers.get(&server)?.zone.as_deref()
+    }
+
+    /// Whether two servers may fail together.
+    pub fn share_a_zone(&self, one: ServerId, other: ServerId) -> bool {
+        self.zone(one).is_some_and(|zone| self.zone(other) == Some(zone))
     }
 
     /// The servers that have not been removed.

@@ -11,6 +11,7 @@
 mod bookmarks;
 mod command;
 mod feed;
+mod first_placement;
 mod ids;
 mod keys;
 mod layout;
@@ -19,6 +20,7 @@ mod machine;
 mod placement;
 pub mod repair;
 mod retention;
+mod spread;
 mod state;
 
 pub use bookmarks::BookmarkMove;

@@ -5,8 +5,6 @@
 //! replicas as they will be. The second step waits until the new replica has on its disk every write
 //! from before the first. So a move can be finished or cancelled at any moment.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
@@ -61,78 +59,4 @@ impl Placement {
 
 fn is_majority(servers: impl Iterator<Item = ServerId>, stored: impl Fn(ServerId) -> bool) -> bool {
     servers.map(|server| if stored(server) { 1 } else { -1 }).sum::<i32>() > 0
-}
-
-/// Places a new graph: evenly, and so that each server shares its partitions with six others.
-///
-/// While every server can have as many, partition `p` goes to the servers `p`, `p + 1` and `p + 3`
-/// around a ring, since no two pairs of those are the same distance apart. The rest go one replica at
-/// a time to whichever server suits best.
-pub(crate) fn place(partitions: u32, servers: &[ServerId], version: u64) -> Vec<Placement> {
-    let (partitions, count) = (partitions as usize, servers.len());
-    let steps = if count > REPLICAS { &[0, 1, 3] } else { &[0, 1, 2][..count] };
-    let mut load = Load::default();
-    let place_one = |partition: usize| {
-        let mut replicas = Vec::new();
-        for step in steps {
-            let server = if partition < partitions - partitions % count {
-                Some(servers[(partition + step) % count])
-            } else {
-                load.best(servers.iter().copied(), &replicas)
-            };
-            if let Some(server) = server {
-                load.add(server, &replicas);
-                replicas.push(server);
-            }
-        }
-        Placement { replicas, moving: None, placed: version }
-    };
-    (0..partitions).map(place_one).collect()
-}
-
-/// How many replicas each server has, and how many partitions each two servers share.
-#[derive(Default)]
-pub(crate) struct Load {
-    replicas: BTreeMap<ServerId, usize>,
-    shared: BTreeMap<(ServerId, ServerId), usize>,
-}
-
-impl Load {
-    /// The load once every move is finished.
-    pub(crate) fn after(placements: &[Placement]) -> Self {
-        let mut load = Self::default();
-        for placement in placements {
-            let replicas: Vec<ServerId> = placement.future().collect();
-            (0..replicas.len()).for_each(|index| load.add(replicas[index], &replicas[..index]));
-        }
-        load
-    }
-
-    fn add(&mut self, server: ServerId, beside: &[ServerId]) {
-        *self.replicas.entry(server).or_default() += 1;
-        for &peer in beside {
-            *self.shared.entry((server.min(peer), server.max(peer))).or_default() += 1;
-        }
-    }
-
-    pub(crate) fn of(&self, server: ServerId) -> usize {
-        self.replicas.get(&server).copied().unwrap_or(0)
-    }
-
-    pub(crate) fn shared(&self, server: ServerId, peers: &[ServerId]) -> usize {
-        peers
-            .iter()
-            .filter_map(|&peer| self.shared.get(&(server.min(peer), server.max(peer))))
-            .sum()
-    }
-
-    /// The least loaded candidate for a replica beside these, and of those the one that shares least.
-    pub(crate) fn best(
-        &self,
-        candidates: impl Iterator<Item = ServerId>,
-        beside: &[ServerId],
-    ) -> Option<ServerId> {
-        let candidates = candidates.filter(|server| !beside.contains(server));
-        candidates.min_by_key(|&server| (self.of(server), self.shared(server, beside)))
-    }
 }

@@ -18,6 +18,10 @@ pub struct Args {
     /// The folder for all of this server's state. It is created if need be.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// This machine's rack or availability zone. The replicas of a partition, and the catalog's
+    /// members, are kept in different zones.
+    #[arg(long, value_name = "NAME", env = "SHOAL_ZONE")]
+    zone: Option<String>,
     /// The founding servers, separated by commas: the same list on every machine. A server that is
     /// not among them joins them.
     #[arg(long, value_name = "ADDRS", required_unless_present = "cluster_file")]
@@ -44,6 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         listen,
         advertise,
         data,
+        zone,
         cluster,
         cluster_file,
         retention,
@@ -60,6 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         listen,
         advertise,
         data,
+        zone,
         cluster: addresses(&list),
         retention,
         replace_after,

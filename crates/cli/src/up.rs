@@ -16,6 +16,9 @@ pub struct Args {
     /// How many servers to run [default: 5].
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_SERVERS))]
     servers: Option<u16>,
+    /// Deal the servers into this many zones, to try out the loss of a rack.
+    #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_SERVERS))]
+    zones: Option<u16>,
     /// The first server's port; the others take those after it [default: 7400].
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     port: Option<u16>,
@@ -30,6 +33,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let asked = Up {
         servers: args.servers.map(usize::from),
+        zones: args.zones.map(usize::from),
         port: args.port,
         retention: args.retention.map(|time| time.to_string()),
         keys: args.keys.map(std::path::absolute).transpose()?.map(|dir| dir.display().to_string()),

@@ -220,3 +220,32 @@ fn two_dead_replicas_are_rebuilt_from_the_third() {
     write(&service, &client);
     service.assert_nothing_is_lost(&client);
 }
+
+#[test]
+fn a_zone_can_be_lost_before_and_after_the_servers_are_doubled() {
+    let mut service = Service::in_zones(4, 4);
+    for (servers, zone) in [(4, 0), (8, 1)] {
+        while service.cluster.servers().len() < servers {
+            service.cluster.add().unwrap();
+        }
+        under_load(&service, || {
+            settle(&service, "every server has its share", |status| {
+                let is_even = loads(status)
+                    .iter()
+                    .all(|load| (1..=12_usize.div_ceil(servers)).contains(load));
+                is_even && status.servers.len() == servers && status.problems.is_empty()
+            });
+        });
+        let lost = Vec::from_iter((zone..servers).step_by(4));
+        lost.iter().for_each(|&server| service.cluster.kill(server));
+        under_load(&service, || {});
+        service.assert_nothing_is_lost(&service.client());
+        lost.iter().for_each(|&server| service.cluster.restart(server).unwrap());
+    }
+}
+
+#[test]
+fn the_status_names_a_zone_that_the_cluster_cannot_do_without() {
+    let problems = Service::in_zones(3, 2).status().unwrap().problems;
+    assert!(problems[0].contains("one of these zones failed: 0."), "{problems:?}");
+}

@@ -38,6 +38,12 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
+    /// Whether some partition has other servers than it had.
+    pub fn has_moved_since(&self, before: &Self) -> bool {
+        let mut pairs = self.partitions.iter().zip(&before.partitions);
+        pairs.any(|(now, before)| now.addresses != before.addresses)
+    }
+
     /// The partitions that fewer replicas have than `enough` makes of their number.
     pub fn lacking(&self, enough: impl Fn(usize) -> usize) -> Vec<PartitionId> {
         let lacks = |targets: &ImportTargets| {

@@ -122,6 +122,11 @@ fn load(
             match plan.build(placement.graph, &wanted, progress, |built| uploader.send(built)) {
                 // Perhaps another share has committed, or a replica has moved: ask again.
                 Err(error @ Error::Refused(_)) => refusal = Some(error),
+                // The catalog gives other servers to a partition whose own have gone down.
+                Err(error @ Error::Unavailable(_)) => match cluster.look_again(plan) {
+                    Ok(now) if now.has_moved_since(&placement) => refusal = Some(error),
+                    _ => return Err(error),
+                },
                 sent => sent?,
             }
             built += wanted.len();

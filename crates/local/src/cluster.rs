@@ -19,6 +19,8 @@ pub struct Plan {
     pub dir: PathBuf,
     /// How many servers.
     pub servers: usize,
+    /// Server `i` is in zone `i % zones`. With zero, the servers have no zones.
+    pub zones: usize,
     /// More arguments for `shoal serve`, such as `--retention 2s`.
     pub settings: Vec<String>,
     /// An address for each server, if something stands in front of them; otherwise empty.
@@ -29,7 +31,7 @@ impl Plan {
     /// Plain servers on free ports.
     pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>, servers: usize) -> Self {
         let (settings, advertise) = Default::default();
-        Self { program: program.into(), dir: dir.into(), servers, settings, advertise }
+        Self { program: program.into(), dir: dir.into(), servers, zones: 0, settings, advertise }
     }
 }
 
@@ -60,7 +62,8 @@ impl Cluster {
         let ports = Port::reserve(plan.servers)?;
         let listen: Vec<_> = ports.iter().map(Port::address).collect();
         let advertise = if plan.advertise.is_empty() { &listen } else { &plan.advertise };
-        let layout = Layout::new(&plan.program, &plan.dir, &listen, advertise, &plan.settings);
+        let mut layout = Layout::new(&plan.program, &plan.dir, &listen, advertise, &plan.settings);
+        layout.deal_into_zones(plan.zones);
         let children = layout.servers.iter().map(|_| None).collect();
         Ok(Self { plan, layout, children, environments: Vec::new(), ports })
     }
@@ -153,6 +156,7 @@ impl Cluster {
         let (id, port) = (self.children.len(), Port::reserve(1)?.remove(0));
         let (Plan { program, dir, settings, .. }, address) = (&self.plan, port.address());
         self.layout.add(program, dir, &address, &address, settings);
+        self.layout.deal_into_zones(self.plan.zones);
         self.children.push(None);
         self.ports.push(port);
         self.restart(id).map(|()| id)

@@ -21,6 +21,8 @@ const POLL: Duration = Duration::from_millis(10);
 pub struct Up {
     /// How many servers.
     pub servers: Option<usize>,
+    /// How many zones the servers are dealt into.
+    pub zones: Option<usize>,
     /// The first server's port; the others follow it.
     pub port: Option<u16>,
     /// How long a replaced epoch stays readable, as `shoal serve` takes it.
@@ -90,6 +92,8 @@ fn lay_out(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
     };
     let held_servers = held.as_ref().map(|held| held.servers.len());
     let servers = settle("--servers", held_servers, asked.servers, DEFAULT_SERVERS)?;
+    let zones = asked.zones.map(|zones| zones.min(servers));
+    let zones = settle("--zones", held.as_ref().map(Layout::zones), zones, 0)?;
     let held_port = first.and_then(|server| server.address.rsplit(':').next()?.parse().ok());
     let port =
         settle("--port", held_port, asked.port.map(usize::from), DEFAULT_PORT.into())? as u16;
@@ -107,7 +111,9 @@ fn lay_out(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
         }
         settings.extend(value.into_iter().flat_map(|value| [flag, value]).map(String::from));
     }
-    Ok(Layout::new(program, dir, &addresses, &addresses, &settings))
+    let mut layout = Layout::new(program, dir, &addresses, &addresses, &settings);
+    layout.deal_into_zones(zones);
+    Ok(layout)
 }
 
 /// Stops the servers of the cluster in `dir`, and returns how many were running. Their data stays.

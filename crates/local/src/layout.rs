@@ -1,5 +1,6 @@
 //! What a cluster's folder holds: `cluster.json`, and a data folder and a log for each server.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
@@ -56,6 +57,19 @@ impl Layout {
             layout.add(program, dir, listen, advertise, settings);
         }
         layout
+    }
+
+    /// Deals the servers that have no zone yet into so many zones, named by their numbers.
+    pub(crate) fn deal_into_zones(&mut self, zones: usize) {
+        for server in self.servers.iter_mut().filter(|server| server.setting("--zone").is_none()) {
+            let zone = server.id.checked_rem(zones);
+            server.command.extend(zone.into_iter().flat_map(|z| ["--zone".into(), z.to_string()]));
+        }
+    }
+
+    /// How many zones the servers are in. Zero if they have none.
+    pub(crate) fn zones(&self) -> usize {
+        BTreeSet::from_iter(self.servers.iter().filter_map(|server| server.setting("--zone"))).len()
     }
 
     /// Lays out the next server.

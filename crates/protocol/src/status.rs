@@ -54,6 +54,8 @@ pub struct ServerStatus {
     pub id: ServerId,
     /// Where it is reached.
     pub address: String,
+    /// Its rack or availability zone, if it was given one.
+    pub zone: Option<String>,
     /// Whether it answers.
     pub state: ServerState,
     /// Whether it should hold replicas and a seat.

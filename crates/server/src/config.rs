@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::StartError;
 use crate::keys::Keys;
 
-/// One server's settings. All but the first three are the same on every machine.
+/// One server's settings. All but the first four are the same on every machine.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The `host:port` to listen on.
@@ -16,6 +16,8 @@ pub struct Config {
     pub advertise: Option<String>,
     /// The folder that holds all its state.
     pub data: PathBuf,
+    /// The rack or other group of machines that may fail together with this one.
+    pub zone: Option<String>,
     /// The founding list. A server that is not in it joins the cluster of those that are.
     pub cluster: Vec<String>,
     /// How long an epoch stays readable after a newer one replaced it.

@@ -102,7 +102,8 @@ impl Server {
         let server = state.layout.server_at(&self.address);
         let command = match server {
             Some(server) => {
-                Command::Start { server, after: state.layout.servers[&server].incarnation }
+                let after = state.layout.servers[&server].incarnation;
+                Command::Start { server, after, zone: self.zone.clone() }
             }
             None => Command::Add { address: self.address.clone() },
         };

@@ -22,6 +22,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct Server {
     /// Its name on the roster.
     pub address: String,
+    pub zone: Option<String>,
     pub folder: DataFolder,
     pub peers: Peers,
     pub member: Member,
@@ -117,8 +118,17 @@ impl Server {
 
         let proposer = Proposer::new(mirror.clone(), peers.clone());
         let (vitals, serving) = Default::default();
-        let server =
-            Arc::new(Self { address, folder, peers, member, mirror, proposer, vitals, serving });
+        let server = Arc::new(Self {
+            address,
+            zone: config.zone.clone(),
+            folder,
+            peers,
+            member,
+            mirror,
+            proposer,
+            vitals,
+            serving,
+        });
         tasks.spawn(server.clone().remember_roster());
         tasks.spawn(server.clone().take_vitals());
         server

@@ -56,17 +56,24 @@ impl Stage {
     }
 
     /// Starts servers, imports the graph with these further arguments, and gives the servers' addresses.
-    pub fn start_cluster(&self, servers: u32, spec: &Spec, import: &[String]) -> Result<String> {
+    pub fn start_cluster(
+        &self,
+        servers: u32,
+        zones: u32,
+        spec: &Spec,
+        import: &[String],
+    ) -> Result<String> {
         eprintln!("starting {servers} servers");
-        let plan =
+        let mut plan =
             shoal_local::Plan::new(&self.program, self.dir.join("cluster"), servers as usize);
+        plan.zones = zones as usize;
         let address = self.owned.lock().1.insert(Cluster::start(plan)?).address().to_owned();
 
         let Spec { shape, nodes, edges, dim, seed } = spec;
         eprintln!("importing {nodes} nodes and {edges} edges");
         let graph =
             format!("--generate {shape} --nodes {nodes} --edges {edges} --dim {dim} --seed {seed}");
-        let arguments = format!("import --cluster {address} --partitions {servers} {graph}");
+        let arguments = format!("import --cluster {address} {graph}");
         self.spawn(arguments.split(' ').chain(import.iter().map(String::as_str)))?;
         self.wait().context("the import failed")?;
         Ok(address)

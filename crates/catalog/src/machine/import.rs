@@ -1,11 +1,9 @@
 //! The import, which stores first and commits afterwards just as a write does.
 
-use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, Schema};
 
 use super::{Catalog, invalid};
-use crate::placement::{REPLICAS, place};
-use crate::{Graph, ImportedPartition, Outcome, Refusal, Standing, Verdict};
+use crate::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
 
 impl Catalog {
     pub(super) fn begin_import(&mut self, schema: Schema, fingerprint: u64) -> Verdict {
@@ -14,34 +12,32 @@ impl Catalog {
                 && Schema { graph: schema.graph, ..graph.schema } == schema
         };
         match &self.state.layout.graph {
-            Some(graph) if resumes(graph) => return Ok(Outcome::Placed(graph.clone())),
+            Some(graph) if resumes(graph) => return Ok(self.resume_import(graph.clone())),
             Some(graph) if graph.manifests.is_some() => return Err(Refusal::AlreadyImported),
             _ => {}
         }
         if !(1..=Schema::MAX_PARTITIONS).contains(&schema.partitions) {
             return invalid(format!("a graph has from 1 to {} partitions", Schema::MAX_PARTITIONS));
         }
-        // Lost servers are left out only if that costs no replica, so a graph never begins with fewer
-        // than the cluster could give it.
-        let standing_in = |standings: &[Standing]| -> Vec<ServerId> {
-            let roster = self.state.layout.roster();
-            roster
-                .filter(|(_, server)| standings.contains(&server.standing))
-                .map(|(id, _)| id)
-                .collect()
-        };
-        let mut servers = standing_in(&[Standing::Serving]);
-        if servers.len() < REPLICAS {
-            servers = standing_in(&[Standing::Serving, Standing::Lost]);
-        }
+        let servers = first_placement::servers(&self.state.layout);
         if servers.is_empty() {
             return invalid("no server is serving; start or add one first");
         }
         let layout = self.edit();
-        let placements = place(schema.partitions, &servers, layout.version);
+        let placements = first_placement::place(layout, schema.partitions, &servers);
         let graph = Graph { schema, fingerprint, placements, manifests: None };
         layout.graph = Some(graph.clone());
         Ok(Outcome::Placed(graph))
+    }
+
+    /// Gives an unfinished import other servers for the partitions that could not be committed.
+    fn resume_import(&mut self, mut graph: Graph) -> Outcome {
+        if graph.manifests.is_none()
+            && first_placement::replace_stranded(&self.state.layout, &mut graph.placements)
+        {
+            self.edit().graph = Some(graph.clone());
+        }
+        Outcome::Placed(graph)
     }
 
     pub(super) fn commit_import(

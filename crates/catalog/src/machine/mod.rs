@@ -82,7 +82,7 @@ impl Catalog {
         match command {
             Command::Found { cluster, addresses } => self.found(*cluster, addresses),
             Command::Add { address } => self.add(address),
-            Command::Start { server, after } => self.start(*server, *after),
+            Command::Start { server, after, zone } => self.start(*server, *after, zone.as_deref()),
             Command::SetSilent { server, silent } => self.set_silent(*server, *silent),
             Command::SetStanding { server, standing } => self.set_standing(*server, *standing),
             Command::BeginImport { schema, fingerprint } => {

@@ -43,7 +43,15 @@ impl Catalog {
         Ok(Outcome::Added(server))
     }
 
-    pub(super) fn start(&mut self, id: ServerId, after: Incarnation) -> Verdict {
+    pub(super) fn start(
+        &mut self,
+        id: ServerId,
+        after: Incarnation,
+        zone: Option<&str>,
+    ) -> Verdict {
+        if zone.is_some_and(|zone| zone.is_empty() || zone.len() > MAX_NAME_BYTES) {
+            return invalid(format!("a zone's name must have from 1 to {MAX_NAME_BYTES} bytes"));
+        }
         let server = self.server(id)?;
         if server.standing == Standing::Removed {
             let address = &server.address;
@@ -55,6 +63,7 @@ impl Catalog {
         let incarnation = Incarnation(after.0 + 1);
         self.edit_server(id, |server| {
             server.incarnation = incarnation;
+            server.zone = zone.map(str::to_owned);
             hear(server);
         });
         // Its disk may be an old one, or empty.
@@ -134,6 +143,7 @@ impl Catalog {
 fn newcomer(address: &str) -> Server {
     Server {
         address: address.to_owned(),
+        zone: None,
         incarnation: Incarnation(0),
         standing: Standing::Serving,
         silent_since: None,

@@ -12,3 +12,4 @@ mod placement;
 mod repair;
 mod rig;
 mod safety;
+mod zones;

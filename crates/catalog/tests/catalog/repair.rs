@@ -11,12 +11,12 @@ use crate::rig::Rig;
 const REPLACE_AFTER: Duration = Duration::from_secs(300);
 
 /// One round of the leader's. Gives how many commands it took.
-fn plan(rig: &mut Rig) -> usize {
+pub fn plan(rig: &mut Rig) -> usize {
     repair::plan(rig.state(), REPLACE_AFTER).into_iter().map(|command| rig.must(command)).count()
 }
 
 /// Plans and moves until nothing is left to do, and gives the number of moves.
-fn settle(rig: &mut Rig) -> usize {
+pub fn settle(rig: &mut Rig) -> usize {
     let mut moves = 0;
     for _ in 0..100 {
         let planned = plan(rig);
@@ -42,7 +42,7 @@ fn join(rig: &mut Rig) {
     rig.restart(id);
 }
 
-fn seats(rig: &Rig, members: &[u32]) -> Vec<u32> {
+pub fn seats(rig: &Rig, members: &[u32]) -> Vec<u32> {
     let members = BTreeSet::from_iter(members.iter().copied().map(ServerId));
     repair::seats(&rig.state().layout, &members).into_iter().map(|server| server.0).collect()
 }
@@ -134,7 +134,7 @@ fn a_server_is_removed_only_when_empty_and_stays_out_until_added() {
     rig.set_standing(3, Standing::Removed).unwrap();
 
     let Receipt { server, incarnation: after } = rig.receipt(3);
-    assert!(rig.send(Command::Start { server, after }).is_err());
+    assert!(rig.send(Command::Start { server, after, zone: None }).is_err());
     rig.must(Command::Add { address: "graph3:7400".into() });
     rig.restart(3);
     settle(&mut rig);

@@ -28,12 +28,17 @@ impl Rig {
         rig
     }
 
-    /// Partition `p` is on servers `p`, `p + 1` and `p + 3`, if there are as many partitions as servers.
+    /// With as many partitions as servers, and eight at most, partition `p` is on servers `p`, `p + 1`
+    /// and `p + 3`.
     pub fn imported(servers: u32, partitions: u32) -> Self {
-        let mut rig = Self::founded(servers);
-        rig.must(Command::BeginImport { schema: schema(1, partitions), fingerprint: 1 });
-        rig.must(rig.import(1, &Vec::from_iter(0..servers)));
-        rig
+        Self::founded(servers).with_graph(partitions)
+    }
+
+    pub fn with_graph(mut self, partitions: u32) -> Self {
+        self.must(Command::BeginImport { schema: schema(1, partitions), fingerprint: 1 });
+        let servers = self.state().layout.servers.len() as u32;
+        self.must(self.import(1, &Vec::from_iter(0..servers)));
+        self
     }
 
     /// The commit of the import that was begun, which these servers have installed.
@@ -78,8 +83,13 @@ impl Rig {
     }
 
     pub fn restart(&mut self, server: u32) {
+        let zone = self.state().layout.zone(ServerId(server)).map(str::to_owned);
+        self.start_in(server, zone);
+    }
+
+    pub fn start_in(&mut self, server: u32, zone: Option<String>) {
         let Receipt { server, incarnation } = self.receipt(server);
-        self.must(Command::Start { server, after: incarnation });
+        self.must(Command::Start { server, after: incarnation, zone });
     }
 
     /// A new write to these partitions, which these servers have just stored.

@@ -58,6 +58,13 @@ impl Service {
         Self::running(Cluster::stopped(plan).unwrap(), dir, graph, partitions)
     }
 
+    /// As [`Service::start`], with server `i` in zone `i % zones`.
+    pub fn in_zones(servers: usize, zones: usize) -> Self {
+        let dir = TempDir::new().unwrap();
+        let plan = Plan { zones, ..Plan::new(SHOAL, dir.path(), servers) };
+        Self::running(Cluster::stopped(plan).unwrap(), dir, payments(), servers as u32)
+    }
+
     /// As [`Service::start`], on links that can be cut.
     pub fn on_a_network(servers: usize) -> (Self, Network) {
         let dir = TempDir::new().unwrap();

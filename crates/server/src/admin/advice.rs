@@ -1,5 +1,7 @@
 //! What is wrong with a cluster, worst first, and what its operator should do.
 
+use std::collections::BTreeSet;
+
 use shoal_catalog::Standing;
 use shoal_protocol::majority;
 use shoal_protocol::status::{
@@ -31,6 +33,8 @@ pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
         ));
     }
     problems.extend(status.servers.iter().filter_map(|server| of_server(server, status)));
+
+    problems.extend(of_zones(status, survey));
 
     let seats = survey.seats();
     for (id, report) in &survey.reports {
@@ -65,6 +69,26 @@ pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
         problems.extend((count > 0).then(|| format!("{count} of the replicas are {doing}")));
     }
     problems
+}
+
+/// Names the zones whose loss would stop a partition or the catalog.
+fn of_zones(status: &ClusterStatus, survey: &Survey) -> Option<String> {
+    let layout = &survey.state.layout;
+    let groups = layout.placements().iter().map(|placement| &placement.replicas);
+    let mut vital = BTreeSet::new();
+    for servers in groups.chain([&status.catalog.members]) {
+        let left_without =
+            |zone: &&str| servers.iter().filter(|&&id| layout.zone(id) != Some(*zone)).count();
+        let zones = servers.iter().filter_map(|&id| layout.zone(id));
+        vital.extend(zones.filter(|zone| left_without(zone) < majority(servers.len())));
+    }
+    (!vital.is_empty()).then(|| {
+        format!(
+            "the cluster would stop if one of these zones failed: {}. Unless replicas are moving \
+             now, it needs three or more zones of similar size",
+            listed(&Vec::from_iter(vital))
+        )
+    })
 }
 
 fn of_server(server: &ServerStatus, status: &ClusterStatus) -> Option<String> {

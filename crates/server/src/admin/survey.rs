@@ -127,6 +127,7 @@ impl Survey {
         ServerStatus {
             id,
             address: address.to_owned(),
+            zone: self.state.layout.zone(id).map(str::to_owned),
             state: match report {
                 Some(report) if report.started => ServerState::Up,
                 Some(_) => ServerState::Starting,

@@ -167,7 +167,10 @@ impl Replicas {
         }
         stale.retain(|home| !homes.values().any(|held| held == home));
 
-        self.slots.write().retain(|partition, _| homes.contains_key(partition));
+        for slot in self.slots().iter().filter(|slot| !homes.contains_key(&slot.partition)) {
+            self.slots.write().remove(&slot.partition);
+            slot.close();
+        }
         keepers.retain(|partition, keeper| {
             if !homes.contains_key(partition) {
                 tracing::info!(%partition, "dropping a replica that has moved away");

@@ -116,6 +116,14 @@ impl Slot {
         self.advanced.notify_all();
     }
 
+    /// Lets go of a replica that has moved away. Its files are about to be deleted, and a compaction
+    /// or scrub that then misses them must not report damage.
+    pub fn close(&self) {
+        let former = self.tenant.lock().take();
+        self.wake_readers();
+        drop(former);
+    }
+
     /// Stops using a replica at once, unless it has been replaced already.
     pub fn condemn(&self, replica: &Arc<Replica>, problem: &dyn std::fmt::Display) {
         if self.tenant.lock().take_if(|tenant| Arc::ptr_eq(&tenant.replica, replica)).is_some() {

@@ -29,7 +29,7 @@ pub struct Args {
     #[command(subcommand)]
     role: Option<Role>,
     /// Use this cluster, which holds the graph already, instead of starting one.
-    #[arg(long, value_name = "ADDRS", requires = "logs", conflicts_with_all = ["servers", "partitioner"])]
+    #[arg(long, value_name = "ADDRS", requires = "logs", conflicts_with_all = ["servers", "zones", "partitions", "partitioner"])]
     cluster: Option<String>,
     /// Keep the logs here. Every run against one cluster needs the logs of those before it.
     #[arg(long, value_name = "DIR")]
@@ -37,9 +37,15 @@ pub struct Args {
     /// Leave the logs for `shoal bench report`, which builds one oracle for many runs.
     #[arg(long, requires = "logs", conflicts_with_all = ["json", "out"])]
     check_later: bool,
-    /// Servers to start, and partitions to make [default: by --size].
+    /// Servers to start [default: by --size].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     servers: Option<u32>,
+    /// Deal the servers into this many zones.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
+    zones: Option<u32>,
+    /// Partitions to make [default: one for each server].
+    #[arg(long)]
+    partitions: Option<u32>,
     /// Passed on to `shoal import`.
     #[arg(long)]
     partitioner: Option<String>,
@@ -186,11 +192,12 @@ fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
     })?;
 
     let servers = args.servers.unwrap_or(args.workload.size.processes().0);
-    let import: Vec<_> =
+    let mut import: Vec<_> =
         args.partitioner.iter().map(|name| format!("--partitioner={name}")).collect();
+    import.push(format!("--partitions={}", args.partitions.unwrap_or(servers)));
     plan.cluster = match &args.cluster {
         Some(cluster) => cluster.clone(),
-        None => stage.start_cluster(servers, &plan.spec, &import)?,
+        None => stage.start_cluster(servers, args.zones.unwrap_or(0), &plan.spec, &import)?,
     };
     let logs = args.logs.clone().unwrap_or_else(|| stage.dir().join("logs"));
     stage.perform(&plan, &logs)?;
