@@ -59,11 +59,23 @@ fn combine(parts: &Parts, rows: Sum) -> Digest {
         parts.num_sampled_nodes.as_bytes(),
         parts.num_sampled_edges.as_bytes(),
     ];
-    Digest(arrays.into_iter().fold(derive(rows.total, rows.count), |digest, array| {
-        let mut blocks = Sum::default();
-        hash_rows(array, BLOCK_BYTES, |hash| blocks.add(hash));
-        derive(digest, blocks.total)
-    }))
+    Digest(derive(rows.total, rows.count)).with(arrays)
+}
+
+impl Digest {
+    /// The digest of the same batch with times and edge data. Each array is empty if it has none.
+    #[must_use]
+    pub fn with_edge_data(self, batch: &[i64], time: &[i64], attr: &[u8], e_id: &[i64]) -> Self {
+        self.with([batch.as_bytes(), time.as_bytes(), attr, e_id.as_bytes()])
+    }
+
+    fn with(self, arrays: [&[u8]; 4]) -> Self {
+        Self(arrays.into_iter().fold(self.0, |digest, array| {
+            let mut blocks = Sum::default();
+            hash_rows(array, BLOCK_BYTES, |hash| blocks.add(hash));
+            derive(digest, blocks.total)
+        }))
+    }
 }
 
 /// Hashes two numbers into one, which depends on their order.

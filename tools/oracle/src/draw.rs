@@ -23,3 +23,9 @@ pub fn positions(seed: u64, node: i64, degree: u64, fanout: i32, drawn: &mut Vec
         drawn.push(if drawn.contains(&pick) { last } else { pick });
     }
 }
+
+/// The seed of the draws in one seed node's own subgraph, as of `time` if there is one.
+pub fn subgraph_seed(seed: u64, node: i64, time: Option<i64>) -> u64 {
+    let of_node = mix(mix(Wrapping(seed) + GOLDEN) ^ Wrapping(node as u64));
+    mix((of_node + GOLDEN) ^ Wrapping(time.unwrap_or(i64::MAX) as u64)).0
+}

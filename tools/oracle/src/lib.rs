@@ -6,15 +6,17 @@
 //!
 //! Give a [`History`] the import and then each acknowledged write, in the order of their positions.
 //! The [`Oracle`] made from it answers at any epoch, from any number of threads. It remembers a hash
-//! of each row rather than its bytes, which is all that a [`digest`] needs.
+//! of each row rather than its bytes, which is all that a [`digest`] needs. [`timed`] does the same for
+//! graphs with times or edge data.
 
 mod draw;
 mod history;
 mod labels;
 mod lists;
 mod sample;
+pub mod timed;
 
-pub use draw::positions;
+pub use draw::{positions, subgraph_seed};
 pub use history::{History, Rules, UnknownNode, Write};
 pub use sample::{Batch, Oracle};
 pub use shoal_digest::{Digest, Parts, RowHash, digest, row_hashes};

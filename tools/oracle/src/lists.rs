@@ -29,11 +29,11 @@ pub(crate) struct Lists {
 impl Lists {
     /// The lists of the entries that `items` give, each ascending by `key`. Every item is asked twice,
     /// so that the entries are never held in any other form.
-    pub(crate) fn new(
+    pub(crate) fn new<K: Ord + Copy>(
         nodes: usize,
         items: u64,
         entries_of: impl Fn(u64, &mut Vec<Entry>) + Sync,
-        key: impl Fn(u32) -> i64 + Sync,
+        key: impl Fn(u32) -> K + Sync,
     ) -> Self {
         let each_chunk = |visit: &(dyn Fn(&[Entry]) + Sync)| {
             (0..items.div_ceil(CHUNK)).into_par_iter().for_each_init(Vec::new, |entries, chunk| {
@@ -93,6 +93,12 @@ impl Lists {
         spans
     }
 
+    /// One node's list.
+    #[inline]
+    pub(crate) fn of(&self, node: u32) -> &[u32] {
+        &self.values[self.bounds[node as usize]..self.bounds[node as usize + 1]]
+    }
+
     #[inline]
     pub(crate) fn values(&self) -> &[u32] {
         &self.values
@@ -113,7 +119,11 @@ pub(crate) fn prefetched<'a, K, T>(
     })
 }
 
-fn sort_each(bounds: &[usize], values: &mut [u32], key: &(impl Fn(u32) -> i64 + Sync)) {
+fn sort_each<K: Ord + Copy>(
+    bounds: &[usize],
+    values: &mut [u32],
+    key: &(impl Fn(u32) -> K + Sync),
+) {
     let first = bounds[0];
     if values.len() > SORT_ALONE && bounds.len() > 2 {
         let middle = bounds.len() / 2;
@@ -124,7 +134,7 @@ fn sort_each(bounds: &[usize], values: &mut [u32], key: &(impl Fn(u32) -> i64 + 
         );
         return;
     }
-    let mut keyed: Vec<(i64, u32)> = values.iter().map(|&value| (key(value), value)).collect();
+    let mut keyed: Vec<(K, u32)> = values.iter().map(|&value| (key(value), value)).collect();
     for ends in bounds.windows(2) {
         keyed[ends[0] - first..ends[1] - first].sort_unstable_by_key(|&(key, _)| key);
     }

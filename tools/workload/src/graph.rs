@@ -101,6 +101,7 @@ pub(crate) enum Key {
     Edges,
     Payments,
     Writes,
+    Timeline,
 }
 
 impl Key {

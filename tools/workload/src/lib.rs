@@ -13,9 +13,11 @@ pub mod random;
 mod rmat;
 mod rows;
 mod seeds;
+mod timeline;
 mod writes;
 
 pub use graph::{Graph, Node, Shape, Spec, SpecError};
 pub use rows::{Version, fill_row};
 pub use seeds::{Pool, Seeds};
+pub use timeline::{EdgeData, RowVersions, Timeline};
 pub use writes::{Stream, Write, WriteMix};

@@ -1,0 +1,208 @@
+//! The import and the writes since, as tables of edges and of row versions that only grow.
+
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use shoal_workload::{Graph, Node, Timeline};
+
+use crate::{RowHash, row_hashes};
+
+/// Generated edges or rows that one thread makes at a time.
+const CHUNK: usize = 4096;
+
+/// What the import fixed for the life of the graph.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rules {
+    /// An edge is listed at `dst` alone.
+    pub directed: bool,
+    /// An epoch holds only the edges that are at most this much older than its clock.
+    pub window: Option<i64>,
+    /// Rows are read as of the last multiple of this.
+    pub row_step: i64,
+}
+
+/// What one write, or an import, holds. A column that the graph does not have is empty.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Write<'a> {
+    /// One end of each edge.
+    pub src: &'a [i64],
+    /// The other end.
+    pub dst: &'a [i64],
+    /// When each edge happened.
+    pub time: &'a [i64],
+    /// Each edge's attributes.
+    pub attr: &'a [u8],
+    /// Each edge's id.
+    pub e_id: &'a [i64],
+    /// The nodes that get a row. An import lists a node once for each version, in order of time.
+    pub ids: &'a [i64],
+    /// Their rows, one after another.
+    pub x: &'a [u8],
+    /// From when each row holds. Imported rows without one are older than everything.
+    pub row_time: &'a [i64],
+}
+
+/// Why the service must have refused a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refused {
+    /// The node did not exist in that epoch, or at that time.
+    #[error("node {0} did not exist then")]
+    UnknownNode(i64),
+    /// The request needs edges or rows that have left the window.
+    #[error("the request reaches below the horizon")]
+    TimeExpired,
+}
+
+/// How much of each thing there was at an epoch.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Extent {
+    pub epoch: u64,
+    pub edges: u32,
+    pub versions: u32,
+    pub clock: i64,
+}
+
+/// One row of a node, and from when it holds.
+#[derive(Clone, Copy)]
+pub(super) struct Version {
+    pub node: u32,
+    pub time: i64,
+    pub row: RowHash,
+}
+
+/// Everything that has happened to a graph with times or edge data.
+pub struct History {
+    pub(super) rules: Rules,
+    /// If there is one, it has the first nodes, which are then not in `numbers`.
+    generator: Option<Graph>,
+    numbers: FxHashMap<i64, u32>,
+    /// By node.
+    pub(super) ids: Vec<i64>,
+    /// By edge: the imported ones, then the written ones in the order in which lists hold them.
+    pub(super) ends: Vec<[u32; 2]>,
+    pub(super) time: Vec<i64>,
+    pub(super) attr: Vec<u8>,
+    pub(super) e_id: Vec<i64>,
+    /// Each node's versions are in order of time here.
+    pub(super) versions: Vec<Version>,
+    /// Ascending. The first is the import's.
+    pub(super) extents: Vec<Extent>,
+}
+
+impl History {
+    /// The epoch in which an import appears.
+    const IMPORT: u64 = 1;
+
+    fn empty(rules: Rules) -> Self {
+        let (numbers, ids, ends, time, attr, e_id, versions, extents) = Default::default();
+        Self { rules, generator: None, numbers, ids, ends, time, attr, e_id, versions, extents }
+    }
+
+    /// The timed variant of a generated graph, imported undirected with a row step of one day.
+    pub fn generated(graph: &Graph, timeline: Timeline, window: Option<i64>) -> Self {
+        let spec = graph.spec();
+        let mut history = Self::empty(Rules { directed: false, window, row_step: timeline.day });
+        history.generator = Some(graph.clone());
+        history.ids = (0..spec.nodes).into_par_iter().map(|node| graph.id(Node(node))).collect();
+        let ends = |edge| <[Node; 2]>::from(graph.edge(edge as u64)).map(|end| end.0 as u32);
+        history.ends = (0..spec.edges as usize).into_par_iter().map(ends).collect();
+        for first in (0..spec.edges).step_by(CHUNK) {
+            let data = timeline.edge_data(graph, first..spec.edges.min(first + CHUNK as u64));
+            history.time.extend(data.time);
+            history.attr.extend(data.attr);
+            history.e_id.extend(data.e_id);
+        }
+
+        let hash = |ids| row_hashes(&graph.rows(ids), spec.row_bytes());
+        let first_rows: Vec<RowHash> = history.ids.par_chunks(CHUNK).flat_map_iter(hash).collect();
+        history.versions.extend((0..).zip(first_rows).map(|(node, row)| Version {
+            node,
+            time: 0,
+            row,
+        }));
+        history.versions.par_extend((0..Timeline::DAYS).into_par_iter().flat_map_iter(|day| {
+            let mut versions = Vec::new();
+            for nodes in timeline.rewritten_on(graph, day).chunks(CHUNK) {
+                let rows = timeline.new_rows(graph, day, nodes);
+                let hashes = row_hashes(&rows.x, spec.row_bytes());
+                for ((node, time), row) in nodes.iter().zip(rows.time).zip(hashes) {
+                    versions.push(Version { node: node.0 as u32, time, row });
+                }
+            }
+            versions
+        }));
+        let times = history.time.iter().chain(history.versions.iter().map(|it| &it.time));
+        history.close(Self::IMPORT, times.copied().max().unwrap_or(i64::MIN));
+        history
+    }
+
+    /// Any graph, given whole.
+    pub fn imported(graph: &Write, rules: Rules) -> Result<Self, Refused> {
+        let mut history = Self::empty(rules);
+        history.apply(Self::IMPORT, graph)?;
+        Ok(history)
+    }
+
+    /// The latest time committed so far: what the next write's acknowledgement must report.
+    pub fn clock(&self) -> i64 {
+        self.at(u64::MAX).clock
+    }
+
+    /// Adds the write with the next position. One that has an edge to nowhere changes nothing.
+    pub fn apply(&mut self, epoch: u64, write: &Write) -> Result<(), Refused> {
+        let unknown = |id: &&i64| self.number(**id).is_none() && !write.ids.contains(id);
+        if let Some(&id) = write.src.iter().chain(write.dst).find(unknown) {
+            return Err(Refused::UnknownNode(id));
+        }
+        let arrival = self.clock();
+        let time_at = |times: &[i64], at: usize| times.get(at).map_or(arrival, |&t| t.max(arrival));
+
+        let row_bytes = write.x.len().checked_div(write.ids.len()).unwrap_or(1);
+        for (at, (&id, row)) in write.ids.iter().zip(row_hashes(write.x, row_bytes)).enumerate() {
+            let node = self.number(id).unwrap_or_else(|| {
+                self.numbers.insert(id, self.ids.len() as u32);
+                self.ids.push(id);
+                self.ids.len() as u32 - 1
+            });
+            self.versions.push(Version { node, time: time_at(write.row_time, at), row });
+        }
+
+        let attr_bytes = write.attr.len().checked_div(write.src.len()).unwrap_or(0);
+        let mut order: Vec<usize> = (0..write.src.len()).collect();
+        order.sort_by_key(|&at| time_at(write.time, at));
+        for at in order {
+            let number = |id| self.number(id).expect("every end was found above");
+            let ends = [write.src[at], write.dst[at]].map(number);
+            self.ends.push(ends);
+            self.time.extend(write.time.get(at).map(|&time| time.max(arrival)));
+            self.attr.extend(&write.attr[at * attr_bytes..][..attr_bytes]);
+            self.e_id.extend(write.e_id.get(at));
+        }
+        self.close(epoch, write.time.iter().chain(write.row_time).copied().fold(arrival, i64::max));
+        Ok(())
+    }
+
+    fn close(&mut self, epoch: u64, clock: i64) {
+        assert!(epoch >= self.extents.last().map_or(0, |last| last.epoch), "writes come in order");
+        assert!(self.ends.len().max(self.versions.len()) < 1 << 31, "the oracle is full");
+        let (edges, versions) = (self.ends.len() as u32, self.versions.len() as u32);
+        self.extents.push(Extent { epoch, edges, versions, clock });
+    }
+
+    pub(super) fn number(&self, id: i64) -> Option<u32> {
+        let generated = self.generator.as_ref().and_then(|graph| graph.node(id));
+        generated.map(|node| node.0 as u32).or_else(|| self.numbers.get(&id).copied())
+    }
+
+    pub(super) fn attr_of(&self, edge: usize) -> &[u8] {
+        let bytes = self.attr.len() / self.ends.len();
+        &self.attr[edge * bytes..][..bytes]
+    }
+
+    /// What there was once every write up to `epoch` had been applied.
+    pub(super) fn at(&self, epoch: u64) -> Extent {
+        match self.extents.partition_point(|extent| extent.epoch <= epoch) {
+            0 => Extent { epoch, edges: 0, versions: 0, clock: i64::MIN },
+            after => self.extents[after - 1],
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Batches and rows at any epoch, as of any time.
+
+use rustc_hash::FxHashMap;
+
+use super::history::{Extent, History, Refused};
+use crate::lists::{Entry, Lists};
+use crate::{Digest, RowHash, positions, subgraph_seed};
+
+/// A batch that was asked for.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Request<'a> {
+    /// The nodes to start from.
+    pub seeds: &'a [i64],
+    /// How many entries to draw at each hop; -1 for all.
+    pub fanouts: &'a [i32],
+    /// Fixes the draws.
+    pub seed: u64,
+    /// Each seed's time, or nothing.
+    pub input_time: &'a [i64],
+    /// Reads as of just before each time, as for a labelled edge.
+    pub just_before: bool,
+    /// How far before its seed's time an edge may be.
+    pub time_window: Option<i64>,
+    /// Takes the latest entries in place of a uniform draw.
+    pub last: bool,
+    /// Gives each seed a subgraph of its own even without times.
+    pub disjoint: bool,
+}
+
+/// A batch with its times and edge data. A column that it does not have is empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Batch {
+    /// The fields that every batch has.
+    pub plain: crate::Batch,
+    /// Each node's seed.
+    pub batch: Vec<i64>,
+    /// Each edge's time.
+    pub time: Vec<i64>,
+    /// Each edge's attributes.
+    pub attr: Vec<u8>,
+    /// Each edge's id.
+    pub e_id: Vec<i64>,
+}
+
+impl Batch {
+    /// What [`Digest::with_edge_data`] gives for this batch.
+    pub fn digest(&self) -> Digest {
+        self.plain.digest().with_edge_data(&self.batch, &self.time, &self.attr, &self.e_id)
+    }
+}
+
+/// A [`History`] arranged by node.
+pub struct Oracle {
+    history: History,
+    /// Each node's list. An entry is twice its edge's number, plus one if the neighbor is `dst`.
+    entries: Lists,
+    /// The numbers of each node's row versions, ascending.
+    versions: Lists,
+}
+
+impl Oracle {
+    /// Sorts every list, on all cores.
+    pub fn new(history: History) -> Self {
+        let imported = history.extents[0].edges as usize;
+        let entries = Lists::new(
+            history.ids.len(),
+            history.ends.len() as u64,
+            |edge, entries| {
+                let [src, dst] = history.ends[edge as usize];
+                entries.push(Entry { node: dst, value: 2 * edge as u32 });
+                if !history.rules.directed && src != dst {
+                    entries.push(Entry { node: src, value: 2 * edge as u32 + 1 });
+                }
+            },
+            |entry| match (entry / 2) as usize {
+                edge if edge < imported => Ok((
+                    history.time.get(edge).copied(),
+                    history.ids[history.ends[edge][entry as usize % 2] as usize],
+                    history.e_id.get(edge),
+                    history.attr_of(edge),
+                )),
+                written => Err(written),
+            },
+        );
+        let versions = Lists::new(
+            history.ids.len(),
+            history.versions.len() as u64,
+            |version, entries| {
+                let node = history.versions[version as usize].node;
+                entries.push(Entry { node, value: version as u32 });
+            },
+            |version| version,
+        );
+        Self { history, entries, versions }
+    }
+
+    /// The latest time that `epoch` holds.
+    pub fn clock(&self, epoch: u64) -> i64 {
+        self.history.at(epoch).clock
+    }
+
+    /// The hashes of these nodes' rows at `epoch`, each as of its time if there are times.
+    pub fn rows(
+        &self,
+        epoch: u64,
+        ids: &[i64],
+        input_time: &[i64],
+    ) -> Result<Vec<RowHash>, Refused> {
+        let request =
+            Request { seeds: ids, input_time, time_window: Some(0), ..Request::default() };
+        Ok(self.sample(epoch, &request)?.plain.rows)
+    }
+
+    /// The batch that a request gives at `epoch`.
+    pub fn sample(&self, epoch: u64, request: &Request) -> Result<Batch, Refused> {
+        let (history, extent) = (&self.history, self.history.at(epoch));
+        let is_disjoint = request.disjoint || !request.input_time.is_empty();
+        let horizon = history.rules.window.map_or(i64::MIN, |n| extent.clock.saturating_sub(n));
+        let time_of = |subgraph: usize| {
+            request.input_time.get(subgraph).map(|time| time - i64::from(request.just_before))
+        };
+        let earliest = |time: i64| request.time_window.map_or(i64::MIN, |n| time.saturating_sub(n));
+        if (0..request.seeds.len()).filter_map(time_of).any(|time| earliest(time) < horizon) {
+            return Err(Refused::TimeExpired);
+        }
+
+        // A node of the batch is a subgraph and a node of the graph.
+        let mut nodes = Vec::new();
+        for (at, &id) in request.seeds.iter().enumerate() {
+            let node = self.find(extent, id, request.input_time.get(at).copied())?;
+            nodes.push((if is_disjoint { at } else { 0 }, node));
+        }
+        let mut places: FxHashMap<(usize, u32), i64> = nodes.iter().copied().zip(0..).collect();
+        let (mut neighbors, mut drawers, mut edges) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![nodes.len()], Vec::new());
+        let (mut frontier, mut drawn) = (0..nodes.len(), Vec::new());
+        for &fanout in request.fanouts {
+            let edges_before = edges.len();
+            for drawer in frontier.clone() {
+                let (subgraph, node) = nodes[drawer];
+                let time = time_of(subgraph);
+                let list = self.list(
+                    extent,
+                    node,
+                    time.map_or(horizon, earliest),
+                    time.unwrap_or(i64::MAX),
+                );
+                let seed = match is_disjoint {
+                    true => subgraph_seed(request.seed, request.seeds[subgraph], time),
+                    false => request.seed,
+                };
+                let degree = list.len() as u64;
+                positions(seed, history.ids[node as usize], degree, fanout, &mut drawn);
+                if request.last {
+                    drawn = (degree - drawn.len() as u64..degree).collect();
+                }
+                for entry in drawn.iter().map(|&position| list[position as usize] as usize) {
+                    let neighbor = (subgraph, history.ends[entry / 2][entry % 2]);
+                    neighbors.push(*places.entry(neighbor).or_insert_with(|| {
+                        nodes.push(neighbor);
+                        nodes.len() as i64 - 1
+                    }));
+                    drawers.push(drawer as i64);
+                    edges.push(entry / 2);
+                }
+            }
+            frontier = frontier.end..nodes.len();
+            num_sampled_nodes.push(frontier.len());
+            num_sampled_edges.push(edges.len() - edges_before);
+        }
+
+        let row = |&(subgraph, node): &(usize, u32)| self.row(extent, node, time_of(subgraph));
+        let column = |of: &[i64]| edges.iter().filter_map(|&edge| of.get(edge).copied()).collect();
+        Ok(Batch {
+            plain: crate::Batch {
+                n_id: nodes.iter().map(|&(_, node)| history.ids[node as usize]).collect(),
+                edge_index: [neighbors, drawers].concat(),
+                rows: nodes.iter().map(row).collect(),
+                num_sampled_nodes,
+                num_sampled_edges,
+            },
+            batch: nodes.iter().filter(|_| is_disjoint).map(|node| node.0 as i64).collect(),
+            time: column(&history.time),
+            attr: edges.iter().flat_map(|&edge| history.attr_of(edge)).copied().collect(),
+            e_id: column(&history.e_id),
+        })
+    }
+
+    /// A node's entries at an epoch whose times are from `earliest` to `latest`.
+    fn list(&self, extent: Extent, node: u32, earliest: i64, latest: i64) -> &[u32] {
+        let list = self.entries.of(node);
+        let list = &list[..list.partition_point(|entry| entry / 2 < extent.edges)];
+        if self.history.time.is_empty() {
+            return list;
+        }
+        let time = |entry: &u32| self.history.time[*entry as usize / 2];
+        let list = &list[..list.partition_point(|entry| time(entry) <= latest)];
+        &list[list.partition_point(|entry| time(entry) < earliest)..]
+    }
+
+    fn versions_of(&self, extent: Extent, node: u32) -> &[u32] {
+        let versions = self.versions.of(node);
+        &versions[..versions.partition_point(|&version| version < extent.versions)]
+    }
+
+    /// A node's last row at or before the start of the step that holds `time`, or else its first.
+    fn row(&self, extent: Extent, node: u32, time: Option<i64>) -> RowHash {
+        let step = self.history.rules.row_step;
+        let start = time.map_or(i64::MAX, |time| time.saturating_sub(time.rem_euclid(step)));
+        let (versions, all) = (self.versions_of(extent, node), &self.history.versions);
+        let known = versions.partition_point(|&version| all[version as usize].time <= start);
+        all[versions[known.saturating_sub(1)] as usize].row
+    }
+
+    /// The node with this id, if it had been created by that epoch and that time.
+    fn find(&self, extent: Extent, id: i64, time: Option<i64>) -> Result<u32, Refused> {
+        let exists = |&node: &u32| {
+            self.versions_of(extent, node).first().is_some_and(|&first| {
+                time.is_none_or(|time| self.history.versions[first as usize].time <= time)
+            })
+        };
+        self.history.number(id).filter(exists).ok_or(Refused::UnknownNode(id))
+    }
+}
