@@ -54,6 +54,10 @@ class EpochExpired(Error):
     """The epoch is past the retention time, and no pin holds it."""
 
 
+class TimeExpired(Error):
+    """The request needs edges or rows that have left the graph's window. See `graph.horizon`."""
+
+
 class InvalidArgument(Error, ValueError):
     """A wrong shape or type, a repeated id, an unsupported option, or a request over a limit."""
 

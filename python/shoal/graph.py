@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _checks, _native
+from . import _checks, _native, _times
 from .errors import InvalidArgument, LagWarning
 from .results import Ack, Batch, Rows
 
@@ -73,6 +73,10 @@ class Reader:
     """The number of features in a row."""
     dtype: str
     """`"float32"`, `"float16"` or `"bfloat16"`. NumPy gets bfloat16 as its bits, in uint16."""
+    edge_dim: int
+    """The number of float32 attributes on each edge, which is 0 if there are none."""
+    time_unit: str | None
+    """`"ms"`, `"us"` or `"ns"` if the graph's times are timestamps. Results hold such counts."""
 
     _source: _native.Source
 
@@ -143,6 +147,7 @@ class Graph(Reader):
         schema = self._client.schema()
         self._id: int = schema["graph"]
         self.dim, self.dtype = schema["dim"], schema["dtype"]
+        self.edge_dim, self.time_unit = schema["edge_dim"], schema["time_unit"]
         self.num_partitions, self.directed = schema["partitions"], schema["directed"]
 
     def write(
@@ -152,6 +157,10 @@ class Graph(Reader):
         dst: ArrayLike | None = None,
         ids: ArrayLike | None = None,
         x: ArrayLike | None = None,
+        time: Any = None,
+        edge_attr: ArrayLike | None = None,
+        e_id: ArrayLike | None = None,
+        row_time: Any = None,
         key: str | None = None,
         timeout: float | None = None,
     ) -> Ack:
@@ -160,6 +169,10 @@ class Graph(Reader):
         Args:
             src, dst: The ends of the new edges. They must exist, or be among `ids`.
             ids, x: Nodes and their new rows, of the graph's `dtype`. A new id makes a node.
+            time, edge_attr, e_id: One for each edge, if the graph was imported with them. An edge
+                that is earlier than the graph's clock gets the clock as its time: see `Ack.clock`.
+            row_time: From when each row holds. By default a row is as late as the write's last
+                edge, except that a new node's first row is as early as that node's first edge.
             key: Names the write, so that sending it again applies it once. After Ctrl-C the
                 outcome is not known, and only a write that was given a key can be sent again.
             timeout: Seconds, in place of the connection's.
@@ -174,13 +187,24 @@ class Graph(Reader):
         )
         if len(src) != len(dst):
             raise InvalidArgument(f"src has {len(src)} ids and dst {len(dst)}: they must pair up")
-        epoch, position = self._client.write(
+
+        def times(name: str, value: Any, count: int) -> bytes:
+            return _times.times(name, value, count, self.time_unit, round_up=True).tobytes()
+
+        columns = (
+            b"" if time is None else times("time", time, len(src)),
+            b"" if edge_attr is None else _times.edge_attr(edge_attr, len(src), self.edge_dim),
+            b"" if e_id is None else _times.int64s("e_id", e_id, len(src)).tobytes(),
+            b"" if row_time is None else times("row_time", row_time, len(ids)),
+        )
+        ack = self._client.write(
             (src.tobytes(), dst.tobytes()),
             (ids.tobytes(), b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype)),
+            columns,
             None if key is None else _checks.text("key", key),
             _checks.seconds("timeout", timeout),
         )
-        return Ack(epoch, position)
+        return Ack(*ack)
 
     def owner(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The partition of each id."""
@@ -232,6 +256,7 @@ class Snapshot(Reader):
         self._source = snapshot.source()
         self.epoch, self.graph = snapshot.epoch(), graph
         self.dim, self.dtype = graph.dim, graph.dtype
+        self.edge_dim, self.time_unit = graph.edge_dim, graph.time_unit
 
     def pin(self, name: str, *, timeout: float | None = None) -> "Snapshot":
         """Keeps this epoch readable, as `graph.snapshot(name)`, until `graph.unpin(name)`."""

@@ -61,3 +61,5 @@ class Ack:
     """The first epoch that holds it."""
     position: int
     """Its place in the order of all writes."""
+    clock: int | None = None
+    """The graph's clock just before this write, if it has one. Anything earlier got this time."""

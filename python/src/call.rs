@@ -10,6 +10,7 @@ use shoal_client::{Call, Error};
 
 import_exception!(shoal.errors, EpochExpired);
 import_exception!(shoal.errors, InvalidArgument);
+import_exception!(shoal.errors, TimeExpired);
 import_exception!(shoal.errors, Unauthorized);
 import_exception!(shoal.errors, Unavailable);
 import_exception!(shoal.errors, UnknownNode);
@@ -60,6 +61,7 @@ pub fn exception(error: Error) -> PyErr {
         Error::WriteInDoubt { key, .. } => WriteInDoubt::new_err((message, key)),
         Error::UnknownNode { ids } => UnknownNode::new_err((message, ids)),
         Error::EpochExpired(_) => EpochExpired::new_err(message),
+        Error::TimeExpired(_) => TimeExpired::new_err(message),
         Error::InvalidArgument(_) => InvalidArgument::new_err(message),
         Error::Unauthorized(_) => Unauthorized::new_err(message),
         Error::Interrupted => PyKeyboardInterrupt::new_err(message),

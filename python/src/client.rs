@@ -68,6 +68,11 @@ impl Client {
         fields.set_item("dim", schema.dim)?;
         fields.set_item("dtype", dtype)?;
         fields.set_item("directed", schema.directed)?;
+        fields.set_item("edge_dim", schema.attr_dim)?;
+        fields.set_item("has_time", schema.timed.is_some())?;
+        fields
+            .set_item("time_unit", schema.timed.and_then(|timed| Some(timed.unit?.to_string())))?;
+        fields.set_item("window", schema.timed.and_then(|timed| timed.window))?;
         Ok(fields)
     }
 
@@ -80,14 +85,20 @@ impl Client {
         py: Python,
         edges: (&[u8], &[u8]),
         rows: (&[u8], &[u8]),
+        columns: (&[u8], &[u8], &[u8], &[u8]),
         key: Option<&str>,
         timeout: Option<f64>,
-    ) -> PyResult<(u64, u64)> {
+    ) -> PyResult<(u64, u64, Option<i64>)> {
         let ack = call(py, timeout, |call| {
             let [src, dst, ids] = &[edges.0, edges.1, rows.0].map(call::ids);
-            self.0.write(&Write { src, dst, ids, x: rows.1, key }, call)
+            let (time, edge_attr, e_id, row_time) = columns;
+            let [time, e_id, row_time] = &[time, e_id, row_time].map(call::ids);
+            self.0.write(
+                &Write { src, dst, ids, x: rows.1, time, edge_attr, e_id, row_time, key },
+                call,
+            )
         })?;
-        Ok((ack.epoch.0, ack.position.0))
+        Ok((ack.epoch.0, ack.position.0, ack.clock))
     }
 
     fn owner(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {

@@ -11,6 +11,7 @@ use shoal_types::{Epoch, GraphId, PartitionId, Position, Schema};
 
 use crate::{
     BookmarkMove, ClusterId, Digest, Graph, Incarnation, Move, PartitionSet, Standing, WriteId,
+    WriteTimes,
 };
 
 /// One entry of the Raft log. All the writes that it commits make one epoch.
@@ -93,6 +94,9 @@ pub enum Command {
         /// As in [`Commit`].
         contents: Digest,
     },
+    /// Moves the graph's clock forward to this time, unless it is there already, in an epoch of its
+    /// own if the entry has no writes. Gives [`Outcome::Clock`].
+    MoveClock(shoal_types::Time),
     /// Changes nothing. Gives [`Outcome::Bookmark`].
     ReadBookmark(String),
     /// Keeps an epoch readable under a name.
@@ -177,6 +181,8 @@ pub struct Commit {
     pub edges: u64,
     /// The bookmark that it moves, if any.
     pub bookmark: Option<BookmarkMove>,
+    /// Its times, if the writer gave any.
+    pub times: Option<WriteTimes>,
 }
 
 /// One uploaded partition.
@@ -197,6 +203,8 @@ pub struct Ack {
     pub epoch: Epoch,
     /// Its place in the order of all writes.
     pub position: Position,
+    /// The graph's clock just before that, if it has one. Whatever was earlier got this time.
+    pub clock: Option<shoal_types::Time>,
 }
 
 /// The catalog's answer to one command.
@@ -220,6 +228,8 @@ pub enum Outcome {
     Placed(Graph),
     /// The write is committed, by this command or by an earlier one with the same key.
     Committed(Ack),
+    /// The graph's clock is now at this time.
+    Clock(shoal_types::Time),
     /// What the bookmark holds, which is nothing if it does not exist.
     Bookmark(Vec<u8>),
 }
@@ -239,6 +249,9 @@ pub enum Refusal {
     /// The write's bookmark cannot be moved as it asks.
     #[error("{0}")]
     Bookmark(String),
+    /// The write's times do not fit the graph's clock.
+    #[error("{0}")]
+    Time(String),
     /// The table of keys is at its limit.
     #[error("too many writes in the last hour to remember their keys; send fewer, larger writes")]
     TooManyKeys,

@@ -9,6 +9,7 @@
 //! next; it only suggests commands, and the state machine checks them like any other.
 
 mod bookmarks;
+mod clock;
 mod command;
 mod feed;
 mod first_placement;
@@ -24,6 +25,7 @@ mod spread;
 mod state;
 
 pub use bookmarks::BookmarkMove;
+pub use clock::WriteTimes;
 pub use command::{
     Ack, Command, Commit, Entry, ImportedPartition, Outcome, Receipt, Refusal, Verdict,
 };

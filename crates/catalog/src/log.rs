@@ -48,6 +48,8 @@ pub struct WriteRecord {
     pub position: Position,
     /// The partitions that have a part.
     pub partitions: PartitionSet,
+    /// As [`Ack::clock`](crate::Ack::clock).
+    pub clock: Option<shoal_types::Time>,
 }
 
 /// One epoch after the import.
@@ -57,8 +59,10 @@ pub struct EpochRecord {
     pub epoch: Epoch,
     /// When it was committed.
     pub at: Time,
-    /// At least one, in commit order.
+    /// In commit order. There is at least one, unless an operator moved the clock.
     pub writes: Vec<WriteRecord>,
+    /// The graph's clock at the end of this epoch, if the epoch moved it.
+    pub new_clock: Option<shoal_types::Time>,
 }
 
 impl EpochRecord {
@@ -70,8 +74,15 @@ impl EpochRecord {
             .map(|write| write.write)
     }
 
-    pub(crate) fn partitions(&self) -> impl Iterator<Item = PartitionId> + '_ {
-        self.writes.iter().flat_map(|write| write.partitions.iter())
+    /// Whether a replica of this partition must apply the epoch. Every replica keeps the clock.
+    pub fn changes(&self, partition: PartitionId) -> bool {
+        self.new_clock.is_some() || self.writes_to(partition).next().is_some()
+    }
+
+    /// The partitions that it changes, among so many. Some may be given more than once.
+    pub(crate) fn partitions(&self, of: u32) -> impl Iterator<Item = PartitionId> + '_ {
+        let all = (0..if self.new_clock.is_some() { of } else { 0 }).map(PartitionId);
+        all.chain(self.writes.iter().flat_map(|write| write.partitions.iter()))
     }
 }
 
@@ -108,11 +119,16 @@ impl Log {
         (skipped as usize..self.records.len()).map(|index| &self.records[index])
     }
 
-    /// Drops the oldest record.
-    pub(crate) fn cut(&mut self) {
+    /// The record of one epoch, if the log holds it.
+    pub fn record(&self, epoch: Epoch) -> Option<&EpochRecord> {
+        self.records.get(epoch.0.checked_sub(self.base.0 + 1)? as usize).map(Arc::as_ref)
+    }
+
+    /// Drops the oldest record of a graph with so many partitions.
+    pub(crate) fn cut(&mut self, partitions: u32) {
         let Some(record) = self.records.pop_front() else { return };
         self.base = record.epoch;
         Arc::make_mut(&mut self.last_cut)
-            .extend(record.partitions().map(|partition| (partition, record.epoch)));
+            .extend(record.partitions(partitions).map(|partition| (partition, record.epoch)));
     }
 }

@@ -63,10 +63,11 @@ impl Checkpoints {
 
     /// Cuts the epochs that no replica needs, or that only a long-lagging minority does.
     pub(crate) fn cut(&self, state: &mut State) {
+        let partitions = state.layout.placements().len() as u32;
         for _ in 0..MAX_CUT {
             let Some(record) = state.log.records.front() else { return };
             let overdue = state.now.since(record.at) > PATIENCE;
-            let needless = record.partitions().all(|partition| {
+            let needless = record.partitions(partitions).all(|partition| {
                 let holds = |server| {
                     self.0.get(&(partition, server)).is_some_and(|&epoch| epoch >= record.epoch)
                 };
@@ -76,7 +77,7 @@ impl Checkpoints {
             if !needless {
                 return;
             }
-            state.log.cut();
+            state.log.cut(partitions);
         }
     }
 }

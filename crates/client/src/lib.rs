@@ -48,6 +48,6 @@ pub use loader::{Loader, Recipe, Source};
 pub use options::{Call, Options};
 pub use scan::{EdgePage, NodePage};
 pub use shoal_protocol::{Error, ServerId};
-pub use shoal_types::{Dtype, Epoch, PartitionId, Position, Schema};
+pub use shoal_types::{Dtype, Epoch, PartitionId, Position, Schema, Time, TimeUnit, Timed};
 pub use snapshot::{At, Snapshot};
 pub use write::{Ack, Bookmark, Write};

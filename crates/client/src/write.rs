@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use shoal_protocol::limits::{GATEWAY_HEADER, MAX_WRITE_BYTES};
+use shoal_protocol::limits::GATEWAY_HEADER;
 use shoal_protocol::{Error, ServerId, proto};
-use shoal_types::{Epoch, Position};
+use shoal_types::{Epoch, Position, Time};
 
 use crate::control::{Failed, Hedging};
 use crate::convoy::Trip;
@@ -24,6 +24,14 @@ pub struct Write<'a> {
     pub ids: &'a [i64],
     /// One row for each of `ids`, end to end.
     pub x: &'a [u8],
+    /// When each edge happened, if the graph has times.
+    pub time: &'a [Time],
+    /// Each edge's attributes as little-endian float32, end to end, if the graph has them.
+    pub edge_attr: &'a [u8],
+    /// Each edge's id, if the graph has them.
+    pub e_id: &'a [i64],
+    /// From when each row holds. It may be left out even if the graph has times.
+    pub row_time: &'a [Time],
     /// Makes it safe to send again. One is made up if none is given.
     pub key: Option<&'a str>,
 }
@@ -46,6 +54,8 @@ pub struct Ack {
     pub epoch: Epoch,
     /// Its place in the order of all writes.
     pub position: Position,
+    /// The graph's clock just before that, if it has one. Whatever was earlier got this time.
+    pub clock: Option<Time>,
 }
 
 impl Client {
@@ -75,19 +85,21 @@ impl Client {
         .map(|reply| reply.value.into())
     }
 
+    /// Moves the graph's clock forward to `to`, and says where it is. It needs an operator's rights.
+    pub fn move_clock(&self, to: Time, call: &Call) -> Result<Time, Error> {
+        let request = proto::MoveClockRequest { to };
+        let reply = self.ask(self.deadline(call), request, async |mut graph, request| {
+            graph.move_clock(request).await
+        })?;
+        self.catch_up(call).map(|()| reply.clock)
+    }
+
     fn send(
         &self,
         write: &Write,
         bookmark: Option<proto::BookmarkMove>,
         call: &Call,
     ) -> Result<Ack, Error> {
-        let bytes = size_of_val(write.src) + size_of_val(write.dst) + size_of_val(write.ids);
-        let bytes = bytes + write.x.len();
-        if bytes > MAX_WRITE_BYTES {
-            return Err(Error::InvalidArgument(format!(
-                "a write of {bytes} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
-            )));
-        }
         let key = write.key.map_or_else(made_up_key, |key| checked_name("a key", key))?;
         let request = proto::WriteRequest {
             key: key.clone(),
@@ -95,8 +107,15 @@ impl Client {
             dst: write.dst.to_vec(),
             ids: write.ids.to_vec(),
             x: Bytes::copy_from_slice(write.x),
+            time: write.time.to_vec(),
+            edge_attr: Bytes::copy_from_slice(write.edge_attr),
+            e_id: write.e_id.to_vec(),
+            row_time: write.row_time.to_vec(),
             bookmark,
         };
+        let bytes = request.checked_size()?;
+        // A write that is too far ahead of the clock now may not be a moment later.
+        let has_times = !(write.time.is_empty() && write.row_time.is_empty());
         // The key makes it safe to send the write through a second server while the first has it.
         let (process, deadline, sent) =
             (self.cluster.process.get(), self.deadline(call), Instant::now());
@@ -113,7 +132,12 @@ impl Client {
             .map_err(|Failed { error, in_doubt }| match error {
                 Error::WriteInDoubt { .. } | Error::Interrupted => error,
                 // This copy changed nothing, but another may yet be committed.
-                Error::Unavailable { .. } | Error::UnknownNode { .. } if in_doubt => {
+                Error::InvalidArgument(_) if !has_times => error,
+                Error::Unavailable { .. }
+                | Error::UnknownNode { .. }
+                | Error::InvalidArgument(_)
+                    if in_doubt =>
+                {
                     let cause = format!("one try is unanswered; of another, {error}");
                     Error::WriteInDoubt { key, cause }
                 }
@@ -126,7 +150,11 @@ impl Client {
         lock(&process.convoy).note(trip, Instant::now());
         let reply = reply.into_inner();
         self.advance_to(Epoch(reply.epoch));
-        Ok(Ack { epoch: Epoch(reply.epoch), position: Position(reply.position) })
+        Ok(Ack {
+            epoch: Epoch(reply.epoch),
+            position: Position(reply.position),
+            clock: reply.clock,
+        })
     }
 }
 

@@ -43,6 +43,9 @@ pub enum Error {
     /// The epoch is past retention and not pinned.
     #[error("{0}")]
     EpochExpired(String),
+    /// The request needs edges or rows that have left the graph's window.
+    #[error("{0}")]
+    TimeExpired(String),
     /// The request is wrong in itself, and will be wrong again.
     #[error("{0}")]
     InvalidArgument(String),
@@ -89,6 +92,7 @@ impl Error {
             Kind::WriteInDoubt => Self::WriteInDoubt { key, cause: message },
             Kind::UnknownNode => Self::UnknownNode { ids },
             Kind::EpochExpired => Self::EpochExpired(message),
+            Kind::TimeExpired => Self::TimeExpired(message),
             Kind::InvalidArgument => Self::InvalidArgument(message),
             Kind::Unauthorized => Self::Unauthorized(message),
         })
@@ -112,6 +116,7 @@ impl From<Error> for Status {
                 (Code::NotFound, Kind::UnknownNode)
             }
             Error::EpochExpired(_) => (Code::OutOfRange, Kind::EpochExpired),
+            Error::TimeExpired(_) => (Code::OutOfRange, Kind::TimeExpired),
             Error::InvalidArgument(_) => (Code::InvalidArgument, Kind::InvalidArgument),
             Error::Unauthorized(_) => (Code::Unauthenticated, Kind::Unauthorized),
             Error::Interrupted => (Code::Cancelled, Kind::Unspecified),

@@ -10,7 +10,7 @@ pub const MAX_BATCH_NODES: usize = 1 << 24;
 pub const MAX_BATCH_EDGES: usize = 1 << 25;
 /// Bytes of rows in a batch.
 pub const MAX_BATCH_ROW_BYTES: usize = 8 << 30;
-/// Bytes of edges, ids and rows in one write.
+/// Bytes of ids, rows, times and edge data in one write.
 pub const MAX_WRITE_BYTES: usize = 64 << 20;
 /// Bytes in a write's key or a pin's name.
 pub const MAX_NAME_BYTES: usize = 256;
@@ -20,3 +20,19 @@ pub const MAX_MESSAGE_BYTES: usize = 4 * MAX_WRITE_BYTES;
 /// An acknowledgement names in this header the server that small writes had best go through. It is
 /// left out by a server that has more writes than one should take.
 pub const GATEWAY_HEADER: &str = "shoal-gateway";
+
+impl crate::proto::WriteRequest {
+    /// The size of a write, or the error if that is over [`MAX_WRITE_BYTES`].
+    pub fn checked_size(&self) -> Result<usize, crate::Error> {
+        let numbers = [&self.src, &self.dst, &self.ids, &self.time, &self.e_id, &self.row_time];
+        let bytes = numbers.iter().map(|column| size_of_val(&column[..])).sum::<usize>()
+            + self.x.len()
+            + self.edge_attr.len();
+        if bytes > MAX_WRITE_BYTES {
+            return Err(crate::Error::InvalidArgument(format!(
+                "a write of {bytes} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
+            )));
+        }
+        Ok(bytes)
+    }
+}

@@ -5,9 +5,11 @@
 
 mod ids;
 mod schema;
+mod time;
 
 pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
-pub use schema::{Dtype, Owners, Repeats, Schema, Timed};
+pub use schema::{Dtype, Owners, Repeats, Schema};
+pub use time::{TimeUnit, Timed};
 
 /// How many entries of each list a hop takes, at most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GraphId, Handle, NodeId, PartitionId, Time, mix};
+use crate::{GraphId, Handle, NodeId, PartitionId, Time, Timed, mix};
 
 /// The type of one feature. Shoal never computes with features, so only the width matters to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,17 +34,6 @@ pub enum Repeats {
     Keep,
     /// It changes nothing.
     Merge,
-}
-
-/// How a graph with times treats them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Timed {
-    /// If set, an epoch holds only the entries that are at most this much older than its clock.
-    pub window: Option<i64>,
-    /// A read about the past gets each row as it was at the last multiple of this.
-    pub row_step: i64,
-    /// Whether a node goes once its row and all its edges have left the window.
-    pub drop_idle: bool,
 }
 
 /// The shape of a graph.

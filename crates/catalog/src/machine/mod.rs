@@ -37,6 +37,8 @@ pub struct Catalog {
     state: State,
     /// That of the last write committed.
     position: Position,
+    /// The graph's clock, once a graph with times has been imported.
+    clock: Option<shoal_types::Time>,
     keys: Keys,
     bookmarks: Bookmarks,
     ages: Ages,
@@ -64,20 +66,25 @@ impl Catalog {
             epoch: self.state.newest().next(),
             at: self.state.now,
             writes: Vec::new(),
+            new_clock: None,
         };
         for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
-            if let Command::Commit(commit) = command {
-                *verdict = self.commit(commit, &mut record).map(Outcome::Committed);
+            match command {
+                Command::Commit(commit) => {
+                    *verdict = self.commit(commit, &mut record).map(Outcome::Committed);
+                }
+                Command::MoveClock(to) => *verdict = self.move_clock(*to, &mut record),
+                _ => {}
             }
         }
-        if !record.writes.is_empty() {
+        if !record.writes.is_empty() || record.new_clock.is_some() {
             self.state.log.records.push_back(Arc::new(record));
         }
         self.checkpoints.cut(&mut self.state);
         verdicts
     }
 
-    /// Carries out any command but a commit.
+    /// Carries out any command that is not part of an epoch.
     fn execute(&mut self, command: &Command) -> Verdict {
         match command {
             Command::Found { cluster, addresses } => self.found(*cluster, addresses),
@@ -104,7 +111,7 @@ impl Catalog {
                 Ok(self.keys.recall(*key, *contents)?.map_or(Outcome::Done, Outcome::Committed))
             }
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
-            Command::Commit(_) => Ok(Outcome::Done),
+            Command::Commit(_) | Command::MoveClock(_) => Ok(Outcome::Done),
         }
     }
 
@@ -115,6 +122,10 @@ impl Catalog {
         }
         if commit.write.begun < self.state.fence {
             return Err(Refusal::Fenced);
+        }
+        let rules = self.state.schema().and_then(|schema| schema.timed);
+        if let (Some(times), Some(clock), Some(rules)) = (commit.times, self.clock, rules) {
+            times.check(clock, &rules)?;
         }
         let stored = self.current(&commit.receipts);
         let weak = commit.partitions.iter().filter(|&partition| {
@@ -131,13 +142,36 @@ impl Catalog {
         }
 
         self.position.0 += 1;
-        let ack = Ack { epoch: record.epoch, position: self.position };
+        let ack = Ack { epoch: record.epoch, position: self.position, clock: self.clock };
         self.keys.remember(commit.key, commit.contents, ack, self.state.now);
         self.state.nodes = self.state.nodes.saturating_add(commit.nodes);
         self.state.edges = self.state.edges.saturating_add(commit.edges);
         let partitions = commit.partitions.clone();
-        record.writes.push(WriteRecord { write: commit.write, position: ack.position, partitions });
+        record.writes.push(WriteRecord {
+            write: commit.write,
+            position: ack.position,
+            partitions,
+            clock: ack.clock,
+        });
+        if let Some(times) = commit.times {
+            self.advance_clock(times.latest, record);
+        }
         Ok(ack)
+    }
+
+    fn move_clock(&mut self, to: shoal_types::Time, record: &mut EpochRecord) -> Verdict {
+        self.require_graph()?;
+        self.advance_clock(to, record);
+        self.clock.map_or_else(
+            || invalid("this graph has no clock, since it was imported without --time"),
+            |clock| Ok(Outcome::Clock(clock)),
+        )
+    }
+
+    fn advance_clock(&mut self, to: shoal_types::Time, record: &mut EpochRecord) {
+        if self.clock.is_some_and(|clock| clock < to) {
+            (self.clock, record.new_clock) = (Some(to), Some(to));
+        }
     }
 
     /// The layout, to be changed. Call it only once the command is known to be accepted.

@@ -8,7 +8,7 @@ use shoal_types::{Epoch, PartitionId, Position};
 use crate::rig::Rig;
 
 fn ack(epoch: u64, position: u64) -> Ack {
-    Ack { epoch: Epoch(epoch), position: Position(position) }
+    Ack { epoch: Epoch(epoch), position: Position(position), clock: None }
 }
 
 #[test]

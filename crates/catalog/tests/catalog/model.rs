@@ -179,6 +179,7 @@ impl StoreThenCommit {
             nodes: 0,
             edges: 1,
             bookmark: None,
+            times: None,
         };
         let refused = state.rig().commit(&commit).is_err();
         state.world.attempts[number].was_refused |= refused;

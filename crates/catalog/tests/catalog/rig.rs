@@ -105,6 +105,7 @@ impl Rig {
             nodes: 1,
             edges: 2,
             bookmark: None,
+            times: None,
         }
     }
 

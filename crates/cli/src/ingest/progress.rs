@@ -62,7 +62,7 @@ pub struct Batch {
 
 impl Batch {
     pub fn write(&self) -> Write<'_> {
-        Write { src: &self.src, dst: &self.dst, ids: &self.ids, x: &self.x, key: None }
+        Write { src: &self.src, dst: &self.dst, ids: &self.ids, x: &self.x, ..Write::default() }
     }
 }
 

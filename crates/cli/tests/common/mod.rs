@@ -175,7 +175,10 @@ impl Service {
 
 pub fn send(client: &Client, contents: &Contents, key: &str, call: &Call) -> Result<Ack, Error> {
     let (Contents { src, dst, ids, .. }, x) = (contents, &contents.rows(ROW_BYTES));
-    client.write(&shoal_client::Write { src, dst, ids, x, key: Some(key) }, call)
+    client.write(
+        &shoal_client::Write { src, dst, ids, x, key: Some(key), ..Default::default() },
+        call,
+    )
 }
 
 /// Stands for every byte of a batch.

@@ -73,7 +73,10 @@ impl Proposer {
         deadline: Instant,
     ) -> Result<Outcome, ProposeError> {
         let mut doubt = false;
-        match self.ask_leader::<Verdict>(&Request::Propose(command), deadline, &mut doubt).await {
+        match self
+            .ask_leader::<Verdict>(&Request::Propose(Box::new(command)), deadline, &mut doubt)
+            .await
+        {
             // The only refusals of a commit that an earlier copy, still on its way, might escape.
             Ok(Err(refusal @ (Refusal::TooManyKeys | Refusal::Bookmark(_)))) if doubt => {
                 Err(ProposeError::InDoubt(refusal.to_string()))

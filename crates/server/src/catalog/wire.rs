@@ -25,7 +25,7 @@ pub(crate) enum Request {
     /// Any server answers with a [`Greeting`], also one of another cluster.
     Hello,
     /// The leader answers with `Led<Verdict>`.
-    Propose(Command),
+    Propose(Box<Command>),
     /// The leader answers with `Led<Newest>`.
     Confirm,
     /// The leader answers with `Option<Confirmed>`, after its next regular round.

@@ -18,6 +18,7 @@ pub(crate) mod request;
 mod rounds;
 mod split;
 mod store;
+mod times;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -93,7 +94,7 @@ impl Gateway {
     /// Makes a write durable and part of an epoch, or says by the deadline why not.
     pub async fn write(&self, request: WriteRequest, deadline: Instant) -> Result<Ack, Error> {
         let deadline = deadline.min(Instant::now() + MAX_PATIENCE);
-        let bytes = request::check_size(&request)?;
+        let bytes = request.checked_size()?;
         let charge = self.room.acquire_many(bytes.max(SMALLEST_BYTES) as u32);
         let Ok(_room) = timeout_at(deadline.min(Instant::now() + ADMISSION), charge).await else {
             return Err(Error::unavailable(
@@ -102,7 +103,7 @@ impl Gateway {
         };
         let _among = self.company.clone();
         let schema = self.schema(deadline).await?;
-        let write = self.compute(bytes, move || Write::check(request, &schema)).await?;
+        let mut write = self.compute(bytes, move || Write::check(request, &schema)).await?;
         let (handles, created) = match self.resolve(&schema, &write, deadline).await {
             Err(unknown @ Error::UnknownNode { .. }) => {
                 let name = self.compute(bytes, || write.name()).await;
@@ -110,6 +111,7 @@ impl Gateway {
             }
             resolved => resolved?,
         };
+        self.check_first_rows(&schema, &mut write, &created, deadline).await?;
         let work = move || (Split::new(&schema, &write, &handles), write.name());
         let (split, name) = self.compute(bytes, work).await;
         let ack = self.commit(schema.graph, &split, name, created.len() as u64, deadline).await?;
@@ -194,6 +196,28 @@ impl Gateway {
         Err(Error::UnknownNode { ids: unknown.into_iter().map(|id| id.0).collect() })
     }
 
+    /// Sees to it that no edge is earlier than the first row of a node that the write creates.
+    async fn check_first_rows(
+        &self,
+        schema: &Schema,
+        write: &mut Write,
+        maybe_new: &[NodeId],
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let late_rows = write.times.late_rows(write.ids(), maybe_new);
+        if late_rows.is_empty() {
+            return Ok(());
+        }
+        // The replica that did not know these nodes may have been behind an acknowledged write.
+        let ids: Vec<NodeId> = late_rows.iter().map(|late| late.id).collect();
+        let newest = self.ports().catalog.newest_epoch(deadline).await?;
+        let found = self.directory.locate(schema, &ids, newest, deadline).await?;
+        for (late, _) in late_rows.into_iter().zip(found).filter(|(_, handle)| handle.is_none()) {
+            write.times.creates_node(late);
+        }
+        Ok(())
+    }
+
     /// What became of an earlier write with this key, which counts for more than this one's faults.
     async fn recall(&self, name: request::Name, deadline: Instant) -> Result<Option<Ack>, Error> {
         let recall = Command::Recall { key: name.key_digest(), contents: name.contents };
@@ -227,6 +251,7 @@ impl Gateway {
                 nodes,
                 edges: split.edges,
                 bookmark: name.bookmark.clone(),
+                times: name.times,
             };
             let refusal =
                 match self.ports().catalog.propose(Command::Commit(commit), deadline).await {
@@ -241,7 +266,7 @@ impl Gateway {
                     }
                 };
             let partitions = match &refusal {
-                Refusal::KeyReused | Refusal::Bookmark(_) => {
+                Refusal::KeyReused | Refusal::Bookmark(_) | Refusal::Time(_) => {
                     return Err(Error::InvalidArgument(refusal.to_string()));
                 }
                 Refusal::Fenced => Vec::new(),

@@ -3,13 +3,15 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use shoal_catalog::{BookmarkMove, Digest};
+use shoal_catalog::{BookmarkMove, Digest, WriteTimes};
 use shoal_protocol::Error;
-use shoal_protocol::limits::{MAX_NAME_BYTES, MAX_WRITE_BYTES};
+use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::proto::{self, WriteRequest};
 use shoal_types::{NodeId, Schema};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
+
+use super::times::Times;
 
 /// A write that is well formed.
 pub(crate) struct Write {
@@ -20,6 +22,7 @@ pub(crate) struct Write {
     edges: usize,
     sorted_rows: Vec<NodeId>,
     pub x: Bytes,
+    pub times: Times,
 }
 
 /// What the catalog knows a write by.
@@ -27,6 +30,7 @@ pub(crate) struct Name {
     pub key: String,
     pub contents: Digest,
     pub bookmark: Option<BookmarkMove>,
+    pub times: Option<WriteTimes>,
 }
 
 impl Name {
@@ -35,21 +39,10 @@ impl Name {
     }
 }
 
-/// The size of a write that is within the limit.
-pub(super) fn check_size(request: &WriteRequest) -> Result<usize, Error> {
-    let ids = request.src.len() + request.dst.len() + request.ids.len();
-    let bytes = ids * size_of::<NodeId>() + request.x.len();
-    if bytes > MAX_WRITE_BYTES {
-        return invalid(format!(
-            "a write of {bytes} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
-        ));
-    }
-    Ok(bytes)
-}
-
 impl Write {
-    pub fn check(request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
-        let WriteRequest { key, src, dst, ids: rows, x, bookmark } = request;
+    pub fn check(mut request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
+        let times = Times::take(&mut request, schema)?;
+        let WriteRequest { key, src, dst, ids: rows, x, bookmark, .. } = request;
         let bookmark = bookmark.map(check_bookmark).transpose()?;
         if key.is_empty() || key.len() > MAX_NAME_BYTES {
             return invalid(format!("a write's key must have from 1 to {MAX_NAME_BYTES} bytes"));
@@ -79,7 +72,7 @@ impl Write {
         if let Some(pair) = sorted_rows.windows(2).find(|pair| pair[0] == pair[1]) {
             return invalid(format!("node {} has two rows in one write: keep the later", pair[0]));
         }
-        Ok(Self { key, bookmark, ids, edges: src.len(), sorted_rows, x })
+        Ok(Self { key, bookmark, ids, edges: src.len(), sorted_rows, x, times })
     }
 
     pub fn ids(&self) -> &[NodeId] {
@@ -108,11 +101,17 @@ impl Write {
         hasher.update([self.edges as u64, self.ids.len() as u64].as_bytes());
         hasher.update(self.ids.as_bytes());
         hasher.update(&self.x);
+        self.times.hash(&mut hasher);
         for field in self.bookmark.iter().flat_map(|it| [it.name.as_bytes(), &it.from, &it.to]) {
             hasher.update(field);
             hasher.update(&(field.len() as u64).to_le_bytes());
         }
-        Name { key: self.key, contents: hasher.digest128().into(), bookmark: self.bookmark }
+        Name {
+            key: self.key,
+            contents: hasher.digest128().into(),
+            bookmark: self.bookmark,
+            times: self.times.summary(),
+        }
     }
 }
 

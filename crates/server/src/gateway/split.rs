@@ -21,16 +21,26 @@ impl Split {
     pub fn new(schema: &Schema, write: &Write, handles: &[Handle]) -> Self {
         let owners = schema.owners();
         let mut parts = vec![Part::default(); schema.partitions as usize];
-        for (&src, &dst) in handles[write.src()].iter().zip(&handles[write.dst()]) {
-            parts[owners.of(dst).index()].entries.push((dst, src));
+        for (edge, (&src, &dst)) in
+            handles[write.src()].iter().zip(&handles[write.dst()]).enumerate()
+        {
+            let mut list = |node: Handle, neighbor: Handle| {
+                let part = &mut parts[owners.of(node).index()];
+                part.entries.push((node, neighbor));
+                if schema.has_edge_data() {
+                    part.edges.push_from(&write.times.edges, edge, schema);
+                }
+            };
+            list(dst, src);
             if !schema.directed && src != dst {
-                parts[owners.of(src).index()].entries.push((src, dst));
+                list(src, dst);
             }
         }
         let width = schema.row_bytes();
         for (place, &node) in handles[write.rows()].iter().enumerate() {
             let part = &mut parts[owners.of(node).index()];
             part.nodes.push(node);
+            part.row_times.extend(write.times.rows.get(place));
             part.rows.extend_from_slice(&write.x[place * width..][..width]);
         }
 

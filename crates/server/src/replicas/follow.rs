@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shoal_catalog::{State, WriteId};
+use shoal_catalog::{Log, State, WriteId, WriteRecord};
 use shoal_graph::{Part, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
@@ -31,7 +31,7 @@ const FETCH_HEDGE: Duration = Duration::from_millis(100);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(100);
 
-/// The next epochs that have parts for a partition, and then the epoch to stop at.
+/// The next epochs that change a partition, and then the epoch to stop at.
 type Step = Vec<(Epoch, Vec<WriteId>)>;
 
 pub(super) struct Follower<'a> {
@@ -85,7 +85,8 @@ impl<'a> Follower<'a> {
         }
         let (slot, replica) = (self.slot.clone(), self.replica.clone());
         let (store, mut unsaved) = (self.replicas.parts.clone(), std::mem::take(&mut self.unsaved));
-        let job = move || (apply(&slot, &replica, &store, &mut unsaved, &step), unsaved);
+        let log = state.log.clone();
+        let job = move || (apply(&slot, &replica, &store, &mut unsaved, &log, &step), unsaved);
         let result;
         (result, self.unsaved) = self.replicas.ports.disk.run(job).await;
         match result {
@@ -107,7 +108,7 @@ impl<'a> Follower<'a> {
         for record in state.log.after(self.replica.applied()) {
             let writes: Vec<WriteId> = record.writes_to(self.slot.partition).collect();
             parts += writes.len();
-            if !writes.is_empty() {
+            if record.changes(self.slot.partition) {
                 step.push((record.epoch, writes));
             }
             if parts >= STEP_PARTS {
@@ -192,18 +193,25 @@ fn apply(
     replica: &Replica,
     store: &PartStore,
     unsaved: &mut BTreeMap<WriteId, SealedPart>,
+    log: &Log,
     step: &Step,
 ) -> Result<(), StoreError> {
     for (epoch, writes) in step {
         let mut parts = Vec::with_capacity(writes.len());
-        for &write in writes {
+        let records = log.record(*epoch).into_iter().flat_map(|record| &record.writes);
+        let records = records.filter(|record| record.partitions.contains(slot.partition));
+        for &WriteRecord { write, clock, .. } in records {
             let stored = || store.get(PartName { write, partition: slot.partition });
             let Some(part) = unsaved.get(&write).cloned().or_else(stored) else { return Ok(()) };
             let refuse = |error: shoal_graph::DecodeError| StoreError::Refused {
                 epoch: *epoch,
                 problem: error.to_string(),
             };
-            parts.push(Part::decode(part.bytes()).map_err(refuse)?);
+            let mut part = Part::decode(part.bytes()).map_err(refuse)?;
+            if let Some(clock) = clock {
+                part.stamp(clock, replica.schema());
+            }
+            parts.push(part);
         }
         replica.apply(*epoch, &parts)?;
         slot.wake_readers();

@@ -68,7 +68,7 @@ impl Replicas {
         // The catalog knows the imported manifest by its digest, so that one is never rewritten.
         applied > Epoch::IMPORT
             && (replica.wants_compaction()
-                || old.any(|record| record.writes_to(slot.partition).next().is_some())
+                || old.any(|record| record.changes(slot.partition))
                 || (applied > checkpointed && !state.log.covers(slot.partition, checkpointed))
                 || self.moving_since(state, slot).is_some_and(|e| checkpointed < e && e <= applied))
     }

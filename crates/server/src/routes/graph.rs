@@ -4,8 +4,8 @@ use shoal_catalog::{Command, Outcome, Refusal};
 use shoal_protocol::limits::{GATEWAY_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
-    PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest,
-    UnpinReply, UnpinRequest, WriteReply, WriteRequest,
+    MoveClockReply, MoveClockRequest, PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest,
+    ResolveReply, ResolveRequest, UnpinReply, UnpinRequest, WriteReply, WriteRequest,
 };
 use shoal_protocol::{Error, GRAPH_HEADER};
 use shoal_types::Epoch;
@@ -44,6 +44,21 @@ impl Graph for Server {
                 Ok(Response::new(ReadBookmarkReply { value: value.into() }))
             }
             other => unreachable!("a bookmark was answered with {other:?}"),
+        }
+    }
+
+    async fn move_clock(
+        &self,
+        request: Request<MoveClockRequest>,
+    ) -> Result<Response<MoveClockReply>, Status> {
+        self.check_graph(&request)?;
+        let (deadline, MoveClockRequest { to }) = (deadline(&request), request.into_inner());
+        if !shoal_types::Timed::is_valid(to) {
+            return Err(Error::InvalidArgument(format!("{to} is not a time")).into());
+        }
+        match self.proposer.propose(Command::MoveClock(to), deadline).await.map_err(Error::from)? {
+            Outcome::Clock(clock) => Ok(Response::new(MoveClockReply { clock })),
+            other => unreachable!("a move of the clock was answered with {other:?}"),
         }
     }
 

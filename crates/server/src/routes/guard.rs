@@ -18,7 +18,7 @@ fn needed(path: &str) -> Option<Right> {
         "/metrics" | "/shoal.v1.Graph/Resolve" | "/shoal.v1.Admin/Status" => Right::Read,
         "/shoal.v1.Graph/Write" | "/shoal.v1.Graph/Pin" | "/shoal.v1.Graph/Unpin" => Right::Write,
         "/shoal.v1.Graph/ReadBookmark" => Right::Write,
-        "/shoal.v1.Admin/Change" => Right::Admin,
+        "/shoal.v1.Admin/Change" | "/shoal.v1.Graph/MoveClock" => Right::Admin,
         _ if path.starts_with("/shoal.v1.Import/") => Right::Admin,
         _ => Right::Server,
     })

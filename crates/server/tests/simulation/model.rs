@@ -42,7 +42,14 @@ impl Model {
         let (src, dst) = edges.iter().copied().unzip();
         let x: Vec<u8> = ids.iter().flat_map(|id| (number << 32 | id).to_le_bytes()).collect();
         let key = format!("write {number}");
-        let write = WriteRequest { key, src, dst, ids: ids.to_vec(), x: x.into(), bookmark: None };
+        let write = WriteRequest {
+            key,
+            src,
+            dst,
+            ids: ids.to_vec(),
+            x: x.into(),
+            ..WriteRequest::default()
+        };
         self.sent.insert(Digest::of(write.key.as_bytes()), write.clone());
         write
     }

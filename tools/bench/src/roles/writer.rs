@@ -68,6 +68,7 @@ impl Writer<'_> {
                 ids: &made.ids,
                 x: &x,
                 key: Some(&made.key),
+                ..Write::default()
             };
             let place = number * self.streams.len() as u64 + log.stream as u64;
             let due = first.begins + Duration::from_secs(place) / writes.per_second;

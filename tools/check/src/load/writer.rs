@@ -128,7 +128,17 @@ impl<'a> Writer<'a> {
         let Contents { src, dst, ids, .. } = &contents;
         let (call, outcome) = load.recorder.time(*number, WRITE_TIMEOUT, || {
             let call = Call { timeout: Some(WRITE_TIMEOUT), ..Call::default() };
-            client.write(&shoal_client::Write { src, dst, ids, x, key: Some(&write.key) }, &call)
+            client.write(
+                &shoal_client::Write {
+                    src,
+                    dst,
+                    ids,
+                    x,
+                    key: Some(&write.key),
+                    ..Default::default()
+                },
+                &call,
+            )
         });
         if outcome.is_ok() && write.ack().is_none() {
             load.recorder.count_acknowledgement();

@@ -1,0 +1,51 @@
+//! A graph's clock: the latest time that any committed edge or row has.
+//!
+//! Whatever a write holds that is earlier than the clock is given the clock as its time. So commit
+//! order is time order, and nothing before the clock ever changes. These times are the user's own, and
+//! have nothing to do with [catalog time](crate::Time).
+
+use serde::{Deserialize, Serialize};
+use shoal_types::{Time, Timed};
+
+use crate::Refusal;
+
+/// What the catalog needs to know of a write's times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteTimes {
+    /// The earliest time that the writer gave.
+    pub earliest: Time,
+    /// The latest time that the writer gave.
+    pub latest: Time,
+    /// The latest first row of a new node that has an earlier edge in this write. The write stands
+    /// only if the clock has passed it, since both are then late and get the same time.
+    pub first_row_after_edge: Option<Time>,
+}
+
+impl WriteTimes {
+    /// Refuses a write that cannot be committed while the clock is at `clock`.
+    pub(crate) fn check(&self, clock: Time, rules: &Timed) -> Result<(), Refusal> {
+        let Self { earliest, latest, first_row_after_edge } = *self;
+        let exceeds = |from: Time, to: Time, limit: i64| to.saturating_sub(from) > limit;
+        let problem = if let Some(row) = first_row_after_edge.filter(|&row| row > clock) {
+            format!(
+                "a new node's first row has the time {row}, which is later than one of its edges: \
+                 give the row the time of the node's first edge, or an earlier one"
+            )
+        } else if let Some(limit) = rules.max_late.filter(|&it| exceeds(earliest, clock, it)) {
+            format!(
+                "the time {earliest} is more than --max-late ({limit}) before the graph's clock \
+                 ({clock}): check its unit, or give it the time at which it became known"
+            )
+        } else if let Some(limit) =
+            rules.max_jump.filter(|&it| clock > Time::MIN && exceeds(clock, latest, it))
+        {
+            format!(
+                "the time {latest} is more than --max-jump ({limit}) after the graph's clock \
+                 ({clock}): check its unit, or after a real gap run `shoal clock --move-to`"
+            )
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::Time(format!("nothing was written: {problem}")))
+    }
+}

@@ -1,0 +1,76 @@
+//! The graph's clock.
+
+use std::time::Duration;
+
+use shoal_catalog::*;
+use shoal_types::{Epoch, PartitionId, Schema, Timed};
+
+use crate::rig::{Rig, schema};
+
+/// Two partitions, with the clock at 100.
+fn timed(max_late: Option<i64>, max_jump: Option<i64>) -> Rig {
+    let mut rig = Rig::founded(3);
+    let timed = Some(Timed { first_clock: 100, max_late, max_jump, ..Timed::default() });
+    rig.must(Command::BeginImport { schema: Schema { timed, ..schema(1, 2) }, fingerprint: 1 });
+    rig.must(rig.import(1, &[0, 1, 2]));
+    rig
+}
+
+fn write(rig: &mut Rig, earliest: i64, latest: i64) -> Commit {
+    let times = Some(WriteTimes { earliest, latest, first_row_after_edge: None });
+    Commit { times, ..rig.stored(&[0], &[0, 1, 2]) }
+}
+
+#[test]
+fn each_write_of_an_epoch_sees_the_clock_that_the_one_before_left() {
+    let mut rig = timed(None, None);
+    let writes = [(90, 120), (50, 60), (130, 130)].map(|(from, to)| write(&mut rig, from, to));
+    rig.entry(Duration::ZERO, writes.map(Command::Commit).into());
+    let record = rig.state().log.record(Epoch(2)).unwrap();
+    let clocks = Vec::from_iter(record.writes.iter().map(|write| write.clock));
+    assert_eq!((clocks, record.new_clock), (vec![Some(100), Some(120), Some(120)], Some(130)));
+    assert!(record.changes(PartitionId(1)), "a partition without a part still keeps the clock");
+}
+
+#[test]
+fn a_write_that_is_too_late_or_too_far_ahead_changes_nothing() {
+    let mut rig = timed(Some(10), Some(20));
+    for (earliest, latest) in [(89, 100), (100, 121), (i64::MIN + 1, i64::MAX - 1)] {
+        let write = write(&mut rig, earliest, latest);
+        assert!(matches!(rig.commit(&write), Err(Refusal::Time(_))));
+        assert_eq!(rig.state().newest(), Epoch::IMPORT);
+    }
+    let at_the_limits = write(&mut rig, 90, 120);
+    assert_eq!(rig.commit(&at_the_limits).unwrap().clock, Some(100));
+}
+
+#[test]
+fn a_key_that_is_sent_again_gets_its_first_acknowledgement_whatever_the_clock() {
+    let mut rig = timed(Some(10), Some(20));
+    let write = write(&mut rig, 100, 100);
+    let first = rig.commit(&write).unwrap();
+    assert_eq!(rig.must(Command::MoveClock(5_000)), Outcome::Clock(5_000));
+    assert_eq!(rig.commit(&write), Ok(first));
+}
+
+#[test]
+fn an_operator_moves_the_clock_only_forward() {
+    let mut rig = timed(None, Some(20));
+    assert_eq!(rig.must(Command::MoveClock(50)), Outcome::Clock(100));
+    assert_eq!(rig.state().newest(), Epoch::IMPORT);
+    rig.must(Command::MoveClock(500));
+    assert_eq!(rig.state().log.record(Epoch(2)).unwrap().new_clock, Some(500));
+    let after_the_gap = write(&mut rig, 510, 510);
+    assert_eq!(rig.commit(&after_the_gap).unwrap().clock, Some(500));
+    assert!(Rig::imported(3, 2).send(Command::MoveClock(1)).is_err());
+}
+
+#[test]
+fn an_edge_before_its_nodes_first_row_stands_only_if_both_are_late() {
+    let mut rig = timed(None, None);
+    for (first_row, is_accepted) in [(101, false), (100, true)] {
+        let mut write = write(&mut rig, 90, first_row);
+        write.times.as_mut().unwrap().first_row_after_edge = Some(first_row);
+        assert_eq!(rig.commit(&write).is_ok(), is_accepted);
+    }
+}

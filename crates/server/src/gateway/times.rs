@@ -1,0 +1,130 @@
+//! A write's times and edge data: that they fit the graph, and which time a row gets if it has none.
+
+use std::collections::HashMap;
+
+use shoal_catalog::WriteTimes;
+use shoal_graph::EdgeData;
+use shoal_protocol::Error;
+use shoal_protocol::proto::WriteRequest;
+use shoal_types::{NodeId, Schema, Time, Timed};
+use xxhash_rust::xxh3::Xxh3;
+use zerocopy::IntoBytes;
+
+/// The columns of a write that only some graphs have.
+pub(crate) struct Times {
+    pub edges: EdgeData,
+    /// One for each row if the graph has times. [`Time::MIN`] stands for the clock.
+    pub rows: Vec<Time>,
+    /// Whether the writer chose `rows`.
+    rows_are_given: bool,
+    first_row_after_edge: Option<Time>,
+}
+
+/// A row that may create its node, and that is later than one of the node's edges.
+#[derive(Clone, Copy)]
+pub(super) struct LateRow {
+    pub id: NodeId,
+    row: usize,
+    first_edge: Time,
+}
+
+impl Times {
+    /// Takes the columns out of a request, unless they are not just those that the graph has.
+    pub fn take(request: &mut WriteRequest, schema: &Schema) -> Result<Self, Error> {
+        let (edges, rows, is_timed) =
+            (request.src.len(), request.ids.len(), schema.timed.is_some());
+        let edge_count = |has_column: bool| has_column.then_some(edges);
+        check_column("time", "--time", request.time.len(), edge_count(is_timed))?;
+        check_column("e_id", "--edge-id", request.e_id.len(), edge_count(schema.edge_ids))?;
+        let floats = (schema.attr_dim > 0).then(|| edges.saturating_mul(schema.attr_dim as usize));
+        if !request.edge_attr.len().is_multiple_of(size_of::<f32>()) {
+            return Err(Error::InvalidArgument("edge_attr must hold whole float32 values".into()));
+        }
+        check_column(
+            "edge_attr",
+            "--edge-attr",
+            request.edge_attr.len() / size_of::<f32>(),
+            floats,
+        )?;
+        let rows_are_given = !request.row_time.is_empty();
+        if rows_are_given {
+            check_column("row_time", "--time", request.row_time.len(), is_timed.then_some(rows))?;
+        }
+        if let Some(time) =
+            request.time.iter().chain(&request.row_time).find(|&&t| !Timed::is_valid(t))
+        {
+            return Err(Error::InvalidArgument(format!(
+                "{time} is not a time, but what a missing one often turns into: give a real one"
+            )));
+        }
+
+        let times = std::mem::take(&mut request.time);
+        let mut row_times = std::mem::take(&mut request.row_time);
+        if is_timed && !rows_are_given {
+            // The row may reflect any edge of its write, so it must not be seen before the last.
+            row_times = vec![times.iter().copied().max().unwrap_or(Time::MIN); rows];
+        }
+        let attrs = std::mem::take(&mut request.edge_attr).into();
+        let edges = EdgeData { times, attrs, ids: std::mem::take(&mut request.e_id) };
+        Ok(Self { edges, rows: row_times, rows_are_given, first_row_after_edge: None })
+    }
+
+    /// The rows of `maybe_new` nodes that are later than one of their edges. `ids` holds the edges'
+    /// `src`, then their `dst`, then the ids of the rows.
+    pub(super) fn late_rows(&self, ids: &[NodeId], maybe_new: &[NodeId]) -> Vec<LateRow> {
+        if self.edges.times.is_empty() || maybe_new.is_empty() {
+            return Vec::new();
+        }
+        let (ends, rows) = ids.split_at(2 * self.edges.times.len());
+        let mut first_edges: HashMap<_, _> = maybe_new.iter().map(|id| (id, Time::MAX)).collect();
+        for (id, &time) in ends.iter().zip(self.edges.times.iter().cycle()) {
+            first_edges.entry(id).and_modify(|first| *first = time.min(*first));
+        }
+        let late = |(row, id): (usize, &NodeId)| {
+            let first_edge = *first_edges.get(id).filter(|&&first| first < self.rows[row])?;
+            Some(LateRow { id: *id, row, first_edge })
+        };
+        rows.iter().enumerate().filter_map(late).collect()
+    }
+
+    /// Takes note that a late row does create its node. A time that the writer chose is left for the
+    /// catalog to judge by the clock. Any other is moved back to the node's first edge.
+    pub(super) fn creates_node(&mut self, late: LateRow) {
+        if self.rows_are_given {
+            self.first_row_after_edge = self.first_row_after_edge.max(Some(self.rows[late.row]));
+        } else {
+            self.rows[late.row] = late.first_edge;
+        }
+    }
+
+    /// What the catalog needs to know, if the writer gave any time.
+    pub fn summary(&self) -> Option<WriteTimes> {
+        let given = || self.edges.times.iter().chain(self.given_rows()).copied();
+        let (earliest, latest) = given().min().zip(given().max())?;
+        Some(WriteTimes { earliest, latest, first_row_after_edge: self.first_row_after_edge })
+    }
+
+    /// Adds what the writer sent to the digest of a write's contents.
+    pub fn hash(&self, hasher: &mut Xxh3) {
+        let EdgeData { times, attrs, ids } = &self.edges;
+        for column in [times.as_bytes(), attrs, ids.as_bytes(), self.given_rows().as_bytes()] {
+            hasher.update(column);
+        }
+    }
+
+    fn given_rows(&self) -> &[Time] {
+        if self.rows_are_given { &self.rows } else { &[] }
+    }
+}
+
+/// `wanted` is `None` if the graph was imported without the column.
+fn check_column(name: &str, flag: &str, given: usize, wanted: Option<usize>) -> Result<(), Error> {
+    Err(Error::InvalidArgument(match wanted {
+        _ if given == wanted.unwrap_or(0) => return Ok(()),
+        None => format!("this graph was imported without {flag}, so a write cannot have {name}"),
+        Some(_) if given == 0 => {
+            format!("this graph was imported with {flag}: give each edge its {name}")
+        }
+        Some(wanted) => format!("{name} has {given} values, and this write needs {wanted}"),
+    }))
+}

@@ -1,0 +1,101 @@
+//! How a graph with times treats them.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+/// What an import fixes about a graph's times. Every length of time is in the graph's own unit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timed {
+    /// If set, an epoch holds only the entries that are at most this much older than its clock.
+    pub window: Option<i64>,
+    /// A read about the past gets each row as it was at the last multiple of this.
+    pub row_step: i64,
+    /// Whether a node goes once its row and all its edges have left the window.
+    pub drop_idle: bool,
+    /// Set if the times are timestamps, counted from the start of 1970 in UTC.
+    pub unit: Option<TimeUnit>,
+    /// A write with a time more than this far before the clock is refused.
+    pub max_late: Option<i64>,
+    /// A write with a time more than this far after the clock is refused.
+    pub max_jump: Option<i64>,
+    /// The latest time in the import, where the clock starts. [`Time::MIN`] if it had none.
+    pub first_clock: Time,
+}
+
+impl Default for Timed {
+    fn default() -> Self {
+        Self {
+            window: None,
+            row_step: 1,
+            drop_idle: false,
+            unit: None,
+            max_late: None,
+            max_jump: None,
+            first_clock: Time::MIN,
+        }
+    }
+}
+
+impl Timed {
+    /// Whether an edge or a row may have this time. The two extremes mean "no time" and "no bound".
+    pub fn is_valid(time: Time) -> bool {
+        time != Time::MIN && time != Time::MAX
+    }
+
+    /// The start of the row step that holds `time`.
+    #[inline]
+    pub fn step_start(&self, time: Time) -> Time {
+        time.saturating_sub(time.rem_euclid(self.row_step))
+    }
+}
+
+/// What a timestamp counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimeUnit {
+    /// Milliseconds.
+    #[serde(rename = "ms")]
+    Millis,
+    /// Microseconds.
+    #[serde(rename = "us")]
+    Micros,
+    /// Nanoseconds.
+    #[serde(rename = "ns")]
+    Nanos,
+}
+
+impl TimeUnit {
+    /// The length of one unit.
+    pub fn nanos(self) -> i64 {
+        match self {
+            Self::Millis => 1_000_000,
+            Self::Micros => 1_000,
+            Self::Nanos => 1,
+        }
+    }
+
+    /// How many whole units a duration has, if that fits.
+    pub fn count(self, duration: Duration) -> Option<i64> {
+        (duration.as_nanos() / self.nanos() as u128).try_into().ok()
+    }
+
+    /// The timestamp of a moment, if it fits. It is rounded up, so that nothing is known too early.
+    pub fn at(self, nanos_since_1970: i128) -> Option<Time> {
+        let unit = i128::from(self.nanos());
+        (nanos_since_1970 + unit - 1).div_euclid(unit).try_into().ok()
+    }
+}
+
+impl fmt::Display for TimeUnit {
+    /// As NumPy names it.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Millis => "ms",
+            Self::Micros => "us",
+            Self::Nanos => "ns",
+        })
+    }
+}
