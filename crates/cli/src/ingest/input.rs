@@ -36,7 +36,7 @@ pub fn read_parquet(
     schema: &Schema,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
-    let source = Parquet::open_any(nodes, edges)?;
+    let source = Parquet::open_any(nodes, edges, Default::default())?;
     let shape = source.shape();
     ensure!(
         shape.nodes == 0 || (shape.dim, shape.dtype) == (schema.dim, schema.dtype),

@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 
+use rayon::prelude::*;
+use shoal_graph::EdgeData;
 use shoal_types::Dtype;
-use shoal_workload::Graph;
+use shoal_workload::{Graph, Node, Timeline};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{EdgeRun, NodeRun, Place, Shape, Source};
+use super::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
 use crate::Result;
 
 const CHUNK_EDGES: u64 = 1 << 14;
@@ -36,6 +38,7 @@ impl Source for Generated {
             edge_chunks: spec.edges.div_ceil(CHUNK_EDGES) as usize,
             dim: spec.dim,
             dtype: Dtype::Float32,
+            edge_data: EdgeColumns::default(),
         }
     }
 
@@ -51,7 +54,7 @@ impl Source for Generated {
         let rows = range(chunk, self.chunk_nodes(), self.0.spec().nodes);
         let place = Place { file: "generated nodes", row: rows.start };
         let ids: Vec<i64> = self.0.node_ids(rows).collect();
-        each(NodeRun { place, ids: &ids, x: &self.0.rows(&ids) })
+        each(NodeRun { place, ids: &ids, x: &self.0.rows(&ids), time: &[] })
     }
 
     fn read_edges(
@@ -62,6 +65,76 @@ impl Source for Generated {
         let rows = range(chunk, CHUNK_EDGES, self.0.spec().edges);
         let place = Place { file: "generated edges", row: rows.start };
         let (src, dst): (Vec<i64>, Vec<i64>) = self.0.edge_ids(rows).unzip();
-        each(EdgeRun { place, src: &src, dst: &dst })
+        each(EdgeRun { place, src: &src, dst: &dst, data: &EdgeData::default() })
+    }
+}
+
+/// The timed variant of a generated graph.
+#[derive(Clone, Debug)]
+pub struct GeneratedWithTimes {
+    plain: Generated,
+    timeline: Timeline,
+    /// The chunks that follow the first rows: a day, and some of the nodes that get a new row on it.
+    rewritten: Vec<(u64, Vec<Node>)>,
+}
+
+impl GeneratedWithTimes {
+    /// It holds the nodes that are rewritten on each day, which is 24 bytes for each node of the graph.
+    pub fn new(graph: Graph, timeline: Timeline) -> Self {
+        let plain = Generated(graph);
+        let chunks = |day| {
+            let nodes = timeline.rewritten_on(&plain.0, day);
+            Vec::from_iter(nodes.chunks(plain.chunk_nodes() as usize).map(|it| (day, it.to_vec())))
+        };
+        let rewritten = (0..Timeline::DAYS).into_par_iter().flat_map_iter(chunks).collect();
+        Self { plain, timeline, rewritten }
+    }
+}
+
+impl Source for GeneratedWithTimes {
+    fn shape(&self) -> Shape {
+        let plain = self.plain.shape();
+        Shape {
+            nodes: plain.nodes + self.rewritten.iter().map(|it| it.1.len() as u64).sum::<u64>(),
+            node_chunks: plain.node_chunks + self.rewritten.len(),
+            edge_data: EdgeColumns {
+                time: true,
+                time_unit: None,
+                attr_dim: Timeline::ATTR_DIM,
+                ids: self.timeline.edge_ids,
+            },
+            ..plain
+        }
+    }
+
+    fn identity(&self) -> Option<u64> {
+        Some(self.plain.identity()? ^ xxh3_64(format!("{:?}", self.timeline).as_bytes()))
+    }
+
+    fn read_nodes(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let Some(later) = chunk.checked_sub(self.plain.shape().node_chunks) else {
+            let mut first =
+                |run: NodeRun<'_>| each(NodeRun { time: &vec![0; run.ids.len()], ..run });
+            return self.plain.read_nodes(chunk, &mut first);
+        };
+        let (day, nodes) = &self.rewritten[later];
+        let rows = self.timeline.new_rows(&self.plain.0, *day, nodes);
+        let place = Place { file: "generated rows", row: 0 };
+        each(NodeRun { place, ids: &rows.ids, x: &rows.x, time: &rows.time })
+    }
+
+    fn read_edges(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let graph = &self.plain.0;
+        let made = self.timeline.edge_data(graph, range(chunk, CHUNK_EDGES, graph.spec().edges));
+        let data = EdgeData { times: made.time, attrs: made.attr, ids: made.e_id };
+        self.plain.read_edges(chunk, &mut |run| each(EdgeRun { data: &data, ..run }))
     }
 }

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use shoal_types::Dtype;
+use shoal_graph::EdgeData;
+use shoal_types::{Dtype, Time};
 
-use super::{EdgeRun, NodeRun, Place, Shape, Source};
+use super::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
 use crate::{Error, Result};
 
 const CHUNK: usize = 1 << 14;
@@ -39,6 +40,7 @@ impl Source for Memory {
             edge_chunks: self.src.len().max(self.dst.len()).div_ceil(CHUNK),
             dim: self.dim,
             dtype: self.dtype,
+            edge_data: EdgeColumns::default(),
         }
     }
 
@@ -60,6 +62,7 @@ impl Source for Memory {
             place: Place { file: "nodes", row: rows.start as u64 },
             x: &self.x[rows.start * row_bytes..rows.end * row_bytes],
             ids: &self.ids[rows],
+            time: &[],
         })
     }
 
@@ -74,6 +77,63 @@ impl Source for Memory {
         }
         let rows = range(chunk, self.src.len());
         let place = Place { file: "edges", row: rows.start as u64 };
-        each(EdgeRun { place, src: &self.src[rows.clone()], dst: &self.dst[rows] })
+        each(EdgeRun {
+            place,
+            src: &self.src[rows.clone()],
+            dst: &self.dst[rows],
+            data: &EdgeData::default(),
+        })
     }
+}
+
+/// Nodes and edges in memory, with times or edge data.
+#[derive(Clone, Debug)]
+pub struct MemoryWithData {
+    /// The rows and the edges' ends.
+    pub graph: Memory,
+    /// Which columns `edges` has.
+    pub columns: EdgeColumns,
+    /// One value in each of those columns for each edge.
+    pub edges: EdgeData,
+    /// From when each row holds, or nothing.
+    pub row_times: Vec<Time>,
+}
+
+impl Source for MemoryWithData {
+    fn shape(&self) -> Shape {
+        Shape { edge_data: self.columns, ..self.graph.shape() }
+    }
+
+    fn identity(&self) -> Option<u64> {
+        None
+    }
+
+    fn read_nodes(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let time = stretch(&self.row_times, range(chunk, self.graph.ids.len()), 1);
+        self.graph.read_nodes(chunk, &mut |run| each(NodeRun { time, ..run }))
+    }
+
+    fn read_edges(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let rows = || range(chunk, self.graph.src.len());
+        let attr_bytes = self.columns.attr_dim as usize * size_of::<f32>();
+        let data = EdgeData {
+            times: stretch(&self.edges.times, rows(), 1).to_vec(),
+            attrs: stretch(&self.edges.attrs, rows(), attr_bytes).to_vec(),
+            ids: stretch(&self.edges.ids, rows(), 1).to_vec(),
+        };
+        self.graph.read_edges(chunk, &mut |run| each(EdgeRun { data: &data, ..run }))
+    }
+}
+
+/// The values of some rows of a column, or nothing if the column does not reach that far.
+fn stretch<T>(column: &[T], rows: Range<usize>, width: usize) -> &[T] {
+    column.get(rows.start * width..rows.end * width).unwrap_or_default()
 }

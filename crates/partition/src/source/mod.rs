@@ -10,14 +10,15 @@ mod parquet;
 
 use std::fmt;
 
-use shoal_types::Dtype;
+use shoal_graph::EdgeData;
+use shoal_types::{Dtype, Time, TimeUnit};
 
 use crate::Result;
 
-pub use self::parquet::Parquet;
 pub(crate) use self::parquet::Table;
-pub use generated::Generated;
-pub use memory::Memory;
+pub use self::parquet::{Columns, Parquet};
+pub use generated::{Generated, GeneratedWithTimes};
+pub use memory::{Memory, MemoryWithData};
 
 /// Nodes and edges to import.
 pub trait Source: Sync {
@@ -43,7 +44,7 @@ pub trait Source: Sync {
 /// The size of a source.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
-    /// How many nodes there are.
+    /// How many rows the nodes have: one each, unless rows have times.
     pub nodes: u64,
     /// How many edges there are, with repeats.
     pub edges: u64,
@@ -55,6 +56,21 @@ pub struct Shape {
     pub dim: u32,
     /// The type of each feature.
     pub dtype: Dtype,
+    /// What edges have besides their ends.
+    pub edge_data: EdgeColumns,
+}
+
+/// Which columns of [`EdgeData`] a source fills.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EdgeColumns {
+    /// Whether edges have times. Only then may rows have them too.
+    pub time: bool,
+    /// Set if the times are timestamps.
+    pub time_unit: Option<TimeUnit>,
+    /// How many float32 attributes each edge has.
+    pub attr_dim: u32,
+    /// Whether each edge has an id.
+    pub ids: bool,
 }
 
 impl Shape {
@@ -73,6 +89,15 @@ pub struct NodeRun<'a> {
     pub ids: &'a [i64],
     /// Their rows, one after another.
     pub x: &'a [u8],
+    /// From when each row holds, or nothing if rows have no times.
+    pub time: &'a [Time],
+}
+
+impl NodeRun<'_> {
+    /// From when a row holds. One without a time is older than every edge.
+    pub fn time_of(&self, at: usize) -> Time {
+        self.time.get(at).copied().unwrap_or(Time::MIN)
+    }
 }
 
 /// Some edges, few enough to hold in memory.
@@ -84,6 +109,8 @@ pub struct EdgeRun<'a> {
     pub src: &'a [i64],
     /// The other end of each.
     pub dst: &'a [i64],
+    /// Their times, attributes and ids.
+    pub data: &'a EdgeData,
 }
 
 /// A row of the input, as an error names it.

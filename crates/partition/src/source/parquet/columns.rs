@@ -52,7 +52,7 @@ where
     values.map(|(at, &value)| value.try_into().map_err(|_| at)).collect()
 }
 
-fn first_null(column: &dyn Array) -> Option<usize> {
+pub(super) fn first_null(column: &dyn Array) -> Option<usize> {
     column.nulls().filter(|nulls| nulls.null_count() > 0)?.iter().position(|valid| !valid)
 }
 

@@ -23,7 +23,7 @@ use url::Url;
 use crate::{Error, Result};
 
 /// One for each column that is being read, and one to spare.
-const WINDOWS: usize = 3;
+const WINDOWS: usize = 8;
 const LOCAL_WINDOW_BYTES: u64 = 16 << 10;
 const REMOTE_WINDOW_BYTES: u64 = 4 << 20;
 /// Bounds a walk through folders that link to themselves.

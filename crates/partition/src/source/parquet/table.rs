@@ -1,9 +1,10 @@
-//! Two columns of a set of Parquet files, read as one table.
+//! Some columns of a set of Parquet files, read as one table.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow_array::ArrayRef;
+use arrow_schema::DataType;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
@@ -19,7 +20,7 @@ use crate::{Error, Result};
 
 /// A table whose chunks are its files' row groups, but for the empty ones.
 pub(crate) struct Table {
-    names: [&'static str; 2],
+    names: Vec<String>,
     files: Vec<TableFile>,
     chunks: Vec<Chunk>,
 }
@@ -27,7 +28,8 @@ pub(crate) struct Table {
 struct TableFile {
     file: Arc<InputFile>,
     footer: ArrowReaderMetadata,
-    wanted: ProjectionMask,
+    /// The places of the columns that are read.
+    wanted: Vec<usize>,
 }
 
 struct Chunk {
@@ -39,9 +41,9 @@ struct Chunk {
 
 impl Table {
     /// Reads the footers of the files at `location`, which must all have the named columns.
-    pub fn open(location: &str, names: [&'static str; 2]) -> Result<Self> {
+    pub fn open(location: &str, names: [&str; 2]) -> Result<Self> {
         let files = files::find(location)?.into_par_iter();
-        let files: Vec<_> = files.map(|file| TableFile::open(file, names)).collect();
+        let files: Vec<_> = files.map(TableFile::open).collect();
         let files = files.into_iter().collect::<Result<Vec<_>>>()?;
         let mut chunks = Vec::new();
         for (file, TableFile { footer, .. }) in files.iter().enumerate() {
@@ -52,11 +54,36 @@ impl Table {
                 first_row = first_row.saturating_add(rows);
             }
         }
-        Ok(Self { names, files, chunks })
+        let mut table = Self { names: Vec::new(), files, chunks };
+        names.into_iter().try_for_each(|name| table.require(name))?;
+        Ok(table)
     }
 
-    pub fn empty(names: [&'static str; 2]) -> Self {
-        Self { names, files: Vec::new(), chunks: Vec::new() }
+    /// Reads one more column from now on, which every file must have.
+    pub fn require(&mut self, name: &str) -> Result<()> {
+        self.files.iter_mut().try_for_each(|file| file.require(name))?;
+        self.names.push(name.to_owned());
+        Ok(())
+    }
+
+    /// The type of a column in the first file that has it.
+    pub fn type_of(&self, name: &str) -> Option<&DataType> {
+        let field =
+            self.files.iter().find_map(|file| file.footer.schema().field_with_name(name).ok());
+        field.map(|field| field.data_type())
+    }
+
+    /// The first file's columns that are not being read.
+    pub fn unread(&self) -> impl Iterator<Item = &str> {
+        let fields = self.files.first().into_iter().flat_map(|file| file.footer.schema().fields());
+        fields
+            .map(|field| field.name())
+            .filter(|name| !self.names.contains(name))
+            .map(String::as_str)
+    }
+
+    pub fn empty() -> Self {
+        Self { names: Vec::new(), files: Vec::new(), chunks: Vec::new() }
     }
 
     pub fn chunks(&self) -> usize {
@@ -71,10 +98,11 @@ impl Table {
     pub fn identity(&self) -> u64 {
         let mut digest = Xxh3::new();
         self.files.iter().for_each(|file| digest.update(file.file.version.as_bytes()));
+        digest.update(self.names.join(",").as_bytes());
         digest.digest()
     }
 
-    pub fn first_row(&self) -> Result<Option<(Place<'_>, [ArrayRef; 2])>> {
+    pub fn first_row(&self) -> Result<Option<(Place<'_>, Vec<ArrayRef>)>> {
         let Some(chunk) = self.chunks.first() else { return Ok(None) };
         let mut runs = self.runs(chunk, 1)?;
         let place = runs.place;
@@ -86,7 +114,7 @@ impl Table {
         &self,
         chunk: usize,
         run_rows: usize,
-        mut each: impl FnMut(Place<'_>, [ArrayRef; 2]) -> Result<()>,
+        mut each: impl FnMut(Place<'_>, Vec<ArrayRef>) -> Result<()>,
     ) -> Result<()> {
         let chunk = &self.chunks[chunk];
         let mut runs = self.runs(chunk, run_rows)?;
@@ -101,15 +129,15 @@ impl Table {
         Ok(())
     }
 
-    /// As [`Table::read`], where both columns are integers.
+    /// As [`Table::read`], for a table of two columns of integers.
     pub fn read_integers(
         &self,
         chunk: usize,
         mut each: impl FnMut(Place<'_>, &[i64], &[i64]) -> Result<()>,
     ) -> Result<()> {
-        self.read(chunk, RUN_BYTES / 64, |place, [left, right]| {
-            let left = columns::integers(&left, self.names[0], place)?;
-            each(place, &left, &columns::integers(&right, self.names[1], place)?)
+        self.read(chunk, RUN_BYTES / 64, |place, both| {
+            let left = columns::integers(&both[0], &self.names[0], place)?;
+            each(place, &left, &columns::integers(&both[1], &self.names[1], place)?)
         })
     }
 
@@ -118,42 +146,41 @@ impl Table {
         let (reader, place) = (file.open(), Place { file: &file.name, row: chunk.first_row });
         let batches = decode(&reader, place, || {
             ParquetRecordBatchReaderBuilder::new_with_metadata(reader.clone(), footer.clone())
-                .with_projection(wanted.clone())
+                .with_projection(ProjectionMask::roots(footer.parquet_schema(), wanted.clone()))
                 .with_row_groups(vec![chunk.row_group])
                 .with_batch_size(run_rows)
                 .build()
         })?;
-        Ok(Runs { names: self.names, reader, batches, place })
+        Ok(Runs { names: &self.names, reader, batches, place })
     }
 }
 
 impl TableFile {
-    fn open(file: InputFile, names: [&str; 2]) -> Result<Self> {
+    fn open(file: InputFile) -> Result<Self> {
         let file = Arc::new(file);
         let reader = file.open();
         // Parquet's own types are few; the Arrow schema that a writer may add makes many of each.
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
         let footer = decode(&reader, &file.name, || ArrowReaderMetadata::load(&reader, options))?;
-        let schema = footer.schema();
-        let find = |name| {
-            schema.index_of(name).map_err(|_| {
-                let has: Vec<_> =
-                    schema.fields().iter().map(|field| field.name().as_str()).collect();
-                let problem = format!("there is no column {name}, only {}", has.join(", "));
-                let remedy =
-                    "Nodes need id and x, edges src and dst, an assignment id and partition";
-                Error::input(&file.name, problem, remedy)
-            })
-        };
-        let wanted = [find(names[0])?, find(names[1])?];
-        let wanted = ProjectionMask::roots(footer.parquet_schema(), wanted);
-        Ok(Self { file, footer, wanted })
+        Ok(Self { file, footer, wanted: Vec::new() })
+    }
+
+    fn require(&mut self, name: &str) -> Result<()> {
+        let schema = self.footer.schema();
+        let place = schema.index_of(name).map_err(|_| {
+            let has: Vec<_> = schema.fields().iter().map(|field| field.name().as_str()).collect();
+            let problem = format!("there is no column {name}, only {}", has.join(", "));
+            let remedy = "Nodes need id and x, edges src and dst, an assignment id and partition";
+            Error::input(&self.file.name, problem, remedy)
+        })?;
+        self.wanted.push(place);
+        Ok(())
     }
 }
 
 /// The rest of a chunk.
 struct Runs<'a> {
-    names: [&'static str; 2],
+    names: &'a [String],
     reader: Reader,
     batches: ParquetRecordBatchReader,
     /// Of the next row.
@@ -161,11 +188,11 @@ struct Runs<'a> {
 }
 
 impl Runs<'_> {
-    fn next(&mut self) -> Result<Option<[ArrayRef; 2]>> {
+    fn next(&mut self) -> Result<Option<Vec<ArrayRef>>> {
         let batch = decode(&self.reader, self.place, || self.batches.next().transpose())?;
         let Some(batch) = batch else { return Ok(None) };
         self.place = self.place.after(batch.num_rows());
-        Ok(Some(self.names.map(|name| Arc::clone(&batch[name]))))
+        Ok(Some(self.names.iter().map(|name| Arc::clone(&batch[name])).collect()))
     }
 }
 
