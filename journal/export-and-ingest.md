@@ -40,3 +40,10 @@ which is known before asking, and so halves those look-ups.
 
 The export pins its epoch, since a large one outlasts retention. A pin has no lease, so `kill -9` leaks
 it. Its name is made from the folder, so that the retry takes it over.
+
+## A folder that gains files
+
+Progress is a count of records and their digest, so a new file that sorted before an old one made the ingest refuse. Its advice, a new name,
+wrote every edge twice. Comparing numbers in names as numbers cures `month=10`, but not Spark's random file names, a late file for an old month,
+or a nodes' folder that grows after edges were read. A bookmark for each file would cure those, but would silently write a renamed file again.
+So the digest stays the only judge, and each run also saves the order of its files, at four bytes a file, as a hint for the next.

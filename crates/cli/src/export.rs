@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
-use shoal_client::{At, Call, Client, Epoch, Options, PartitionId, Snapshot};
+use shoal_client::{At, Call, Client, Epoch, Error, Options, PartitionId, Snapshot};
 use shoal_types::Repeats;
 
 use crate::cluster::Cluster;
@@ -54,16 +54,16 @@ pub fn run(args: Args) -> Result<()> {
     fs::create_dir_all(&args.out).with_context(|| format!("cannot make {}", args.out.display()))?;
     let out = fs::canonicalize(&args.out)?;
 
-    let release = pin(&snapshot, &out);
-    let on_signal = release.clone();
+    let pin = Pin::take(&snapshot, &out);
+    let on_signal = pin.clone();
     ctrlc::set_handler(move || {
-        on_signal();
+        on_signal.release_if_new();
         std::process::exit(INTERRUPTED);
     })?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.get()).build()?;
     let written = pool.install(|| write(&snapshot, &out));
-    release();
-    let [nodes, edges] = written?;
+    let [nodes, edges] = written.inspect_err(|_| pin.release_if_new())?;
+    pin.release();
 
     let (schema, [nodes_at, edges_at]) = (client.schema(), TABLES.map(|it| args.out.join(it)));
     println!(
@@ -85,23 +85,49 @@ fn briefly() -> Call<'static> {
     Call { timeout: Some(Duration::from_secs(10)), ..Call::default() }
 }
 
-/// Keeps the epoch from expiring, and returns what lets go of it. The pin is named for the folder, so
-/// the next export there takes over the pin of one that was killed.
-fn pin(snapshot: &Snapshot, out: &Path) -> impl Fn() + Clone + Send + use<> {
-    let path = out.to_string_lossy();
-    let tail = path.char_indices().map(|(at, _)| &path[at..]).find(|tail| tail.len() <= 200);
-    let (name, client) =
-        (format!("export to {}", tail.unwrap_or_default()), snapshot.client().clone());
-    let pinned = client.unpin(&name, &briefly()).and_then(|()| snapshot.pin(&name, &briefly()));
-    // A backup is most wanted when the cluster is unwell, and needs only the right to read.
-    if let Err(error) = &pinned {
-        eprintln!(
-            "warning: the export must end within the retention time, as it has no pin: {error}"
-        );
+/// Keeps the epoch from expiring. It is named after the folder, so the next export to that folder
+/// takes over the pin of one that was killed.
+#[derive(Clone)]
+struct Pin {
+    client: Client,
+    name: String,
+    is_held: bool,
+    /// False if an earlier export may have pinned the same epoch. That pin may be all that keeps
+    /// the epoch, so it stays until an export succeeds.
+    is_new: bool,
+}
+
+impl Pin {
+    fn take(snapshot: &Snapshot, out: &Path) -> Self {
+        let path = out.to_string_lossy();
+        let tail = path.char_indices().map(|(at, _)| &path[at..]).find(|tail| tail.len() <= 200);
+        let name = format!("export to {}", tail.unwrap_or_default());
+        let client = snapshot.client().clone();
+        let pin = || snapshot.pin(&name, &briefly());
+        let (is_new, pinned) = match client.snapshot(At::Pin(&name), &briefly()) {
+            Ok(earlier) if earlier.epoch() == snapshot.epoch() => (false, Ok(())),
+            Ok(_) => (true, client.unpin(&name, &briefly()).and_then(|()| pin())),
+            Err(Error::InvalidArgument(_)) => (true, pin()),
+            Err(_) => (false, pin()),
+        };
+        // A backup is most wanted when the cluster is unwell, and needs only the right to read.
+        if let Err(error) = &pinned {
+            eprintln!(
+                "warning: the export must end within the retention time, as it has no pin: {error}"
+            );
+        }
+        Self { client, name, is_held: pinned.is_ok(), is_new }
     }
-    move || {
-        if let (Err(error), Ok(())) = (client.unpin(&name, &briefly()), &pinned) {
-            eprintln!("warning: the pin {name:?} remains, and should be removed: {error}");
+
+    fn release_if_new(&self) {
+        if self.is_new {
+            self.release();
+        }
+    }
+
+    fn release(&self) {
+        if let (Err(error), true) = (self.client.unpin(&self.name, &briefly()), self.is_held) {
+            eprintln!("warning: the pin {:?} remains, and should be removed: {error}", self.name);
         }
     }
 }

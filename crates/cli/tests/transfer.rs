@@ -269,3 +269,38 @@ fn an_export_can_be_ingested_into_a_live_graph() {
     text(export(address, &second, &[]));
     assert!(files(&second, false) == expected(&[&seed, &payments()]));
 }
+
+#[test]
+fn running_a_killed_export_again_keeps_its_epoch_until_it_succeeds() {
+    let (service, dir) =
+        (Service::holding(payments(), 1, 2, &["--retention", "1s"]), TempDir::new().unwrap());
+    let (client, address) = (service.client(), service.cluster.address());
+    let written = service.nth_write(0);
+    let epoch = service.write(&client, written.clone()).epoch;
+    // This is the pin that a killed export leaves. Soon it is all that keeps the epoch.
+    let pin = format!("export to {}", dir.path().canonicalize().unwrap().display());
+    client.snapshot(At::Epoch(epoch), &CALL).unwrap().pin(&pin, &CALL).unwrap();
+    let next = service.write(&client, service.nth_write(1)).epoch;
+    service.write(&client, service.nth_write(2));
+    eventually("the next epoch has expired", || client.snapshot(At::Epoch(next), &CALL).is_err());
+
+    let (again, obstacle) = (["--epoch", &epoch.to_string()], dir.path().join("unfinished"));
+    std::fs::write(&obstacle, "").unwrap();
+    complaint(export(address, dir.path(), &again));
+    assert_eq!(client.snapshot(At::Pin(&pin), &CALL).unwrap().epoch(), epoch);
+
+    std::fs::remove_file(obstacle).unwrap();
+    text(export(address, dir.path(), &again));
+    assert!(files(dir.path(), false) == expected(&[&service.graph, &written]));
+    assert!(service.status().unwrap().pins.is_empty());
+}
+
+#[test]
+fn an_ingest_refuses_features_that_would_become_infinite_and_ignores_an_edges_id() {
+    let service = Service::start(1);
+    let (address, node) = (service.cluster.address(), service.graph.ids[0]);
+    let said = complaint(ingest(address, &[], r#"{"id": 5, "x": [0, 1e60, 0, 0]}"#));
+    assert!(said.contains("line 1") && said.contains("1e60"), "{said}");
+    text(ingest(address, &[], &format!(r#"{{"id": "tx-1", "src": {node}, "dst": {node}}}"#)));
+    assert_eq!(count(address), 1);
+}

@@ -3,10 +3,13 @@
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, bail, ensure};
+use half::{bf16, f16};
 use serde::Deserialize;
 use shoal_client::{Dtype, Schema};
 use shoal_import::source::{Parquet, Source};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::order::{File, Table};
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
 
@@ -29,14 +32,13 @@ impl Record {
     }
 }
 
-/// The nodes, and then the edges, each in the order of their files' names.
+/// The records of `files`, in that order.
 pub fn read_parquet(
-    nodes: Option<&str>,
-    edges: Option<&str>,
+    source: &Parquet,
+    files: &[File],
     schema: &Schema,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
-    let source = Parquet::open_any(nodes, edges, Default::default())?;
     let shape = source.shape();
     ensure!(
         shape.nodes == 0 || (shape.dim, shape.dtype) == (schema.dim, schema.dtype),
@@ -46,18 +48,21 @@ pub fn read_parquet(
         schema.dim,
         schema.dtype
     );
-    for chunk in 0..shape.node_chunks {
-        source.read_nodes(chunk, &mut |run| {
-            let rows = run.ids.iter().zip(run.x.chunks(schema.row_bytes()));
-            rows.for_each(|(&id, x)| each(Record::Row { id, x: x.into() }));
-            Ok(())
-        })?;
-    }
-    for chunk in 0..shape.edge_chunks {
-        source.read_edges(chunk, &mut |run| {
-            run.src.iter().zip(run.dst).for_each(|(&src, &dst)| each(Record::Edge { src, dst }));
-            Ok(())
-        })?;
+    for file in files {
+        for chunk in file.chunks.clone() {
+            match file.table {
+                Table::Nodes => source.read_nodes(chunk, &mut |run| {
+                    let rows = run.ids.iter().zip(run.x.chunks(schema.row_bytes()));
+                    rows.for_each(|(&id, x)| each(Record::Row { id, x: x.into() }));
+                    Ok(())
+                }),
+                Table::Edges => source.read_edges(chunk, &mut |run| {
+                    let edges = run.src.iter().zip(run.dst);
+                    edges.for_each(|(&src, &dst)| each(Record::Edge { src, dst }));
+                    Ok(())
+                }),
+            }?;
+        }
     }
     Ok(())
 }
@@ -66,8 +71,9 @@ pub fn read_parquet(
 struct Line {
     src: Option<i64>,
     dst: Option<i64>,
-    id: Option<i64>,
-    x: Option<Vec<f32>>,
+    /// An edge may carry an id of any type, which is ignored.
+    id: Option<serde_json::Value>,
+    x: Option<Vec<f64>>,
 }
 
 /// One JSON object a line. Other fields, and blank lines, are passed over.
@@ -97,16 +103,35 @@ fn parse(line: &str, schema: &Schema) -> Result<Record> {
         Line { id: Some(id), x: Some(values), src: None, dst: None } => {
             let (given, dim) = (values.len(), schema.dim as usize);
             ensure!(given == dim, "x has {given} features, and the graph's rows {dim}");
+            let id = id.as_i64().with_context(|| format!("the id {id} is not an integer"))?;
             let mut x = Vec::with_capacity(schema.row_bytes());
             for value in values {
-                match schema.dtype {
-                    Dtype::Float32 => x.extend(value.to_le_bytes()),
-                    Dtype::Float16 => x.extend(half::f16::from_f32(value).to_le_bytes()),
-                    Dtype::Bfloat16 => x.extend(half::bf16::from_f32(value).to_le_bytes()),
-                }
+                let dtype = schema.dtype;
+                ensure!(
+                    push_rounded(value, dtype, &mut x),
+                    "{value:e} is too large for the graph's {dtype:?} features: scale or clip it"
+                );
             }
             Ok(Record::Row { id, x: x.into() })
         }
         _ => bail!("it is neither an edge nor a row: {FORMS}"),
+    }
+}
+
+/// Appends the nearest value of `dtype`, and returns whether that is finite.
+fn push_rounded(value: f64, dtype: Dtype, x: &mut Vec<u8>) -> bool {
+    match dtype {
+        Dtype::Float32 => {
+            x.extend((value as f32).to_le_bytes());
+            (value as f32).is_finite()
+        }
+        Dtype::Float16 => {
+            x.extend(f16::from_f64(value).to_le_bytes());
+            f16::from_f64(value).is_finite()
+        }
+        Dtype::Bfloat16 => {
+            x.extend(bf16::from_f64(value).to_le_bytes());
+            bf16::from_f64(value).is_finite()
+        }
     }
 }

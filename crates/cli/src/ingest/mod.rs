@@ -6,6 +6,7 @@
 //! one from another copy of this command, can commit only if the bookmark has not moved.
 
 mod input;
+mod order;
 mod progress;
 
 use std::sync::mpsc::sync_channel;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::{Bookmark, Call, Client, Error, Options, Write};
+use shoal_import::source::Parquet;
 
 use self::progress::{Backlog, Progress};
 use crate::cluster::Cluster;
@@ -64,20 +66,27 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     if forget {
-        return Ok(ingest.send(&Write::default(), before, Progress::default())?);
+        ingest.send(&Write::default(), before, Progress::default())?;
+        return ingest.save_order(&[]);
     }
+    let files = match (nodes.as_deref(), edges.as_deref()) {
+        (None, None) => None,
+        (nodes, edges) => Some(ingest.open(nodes, edges, before)?),
+    };
+
+    let order = files.as_ref().map(|(_, files)| order::encode(files));
 
     let schema = ingest.client.schema();
     let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(schema.row_bytes() + 64));
     let reader = std::thread::spawn(move || {
         // Nobody is listening only once the command has failed, and is about to end.
         let each = |record| drop(records.send(record));
-        match (nodes.as_deref(), edges.as_deref()) {
-            (None, None) => input::read_lines(std::io::stdin().lock(), &schema, each),
-            (nodes, edges) => input::read_parquet(nodes, edges, &schema, each),
+        match files {
+            None => input::read_lines(std::io::stdin().lock(), &schema, each),
+            Some((source, files)) => input::read_parquet(&source, &files, &schema, each),
         }
     });
-    let written = ingest.write_all(Backlog::new(arrivals, after), before);
+    let written = ingest.write_all(Backlog::new(arrivals, after), before, order);
     // An input that broke off explains more than what came of that.
     if written.is_ok() || reader.is_finished() {
         reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
@@ -99,7 +108,12 @@ struct Ingest {
 
 impl Ingest {
     /// One write is in flight at a time, and takes all that arrived during the last.
-    fn write_all(&self, mut backlog: Backlog, mut progress: Progress) -> Result<Progress> {
+    fn write_all(
+        &self,
+        mut backlog: Backlog,
+        mut progress: Progress,
+        mut order: Option<Vec<u8>>,
+    ) -> Result<Progress> {
         let style = ProgressStyle::with_template("{human_pos} records")?;
         let (bar, mut failing_since) = (ProgressBar::no_length().with_style(style), None);
         loop {
@@ -111,6 +125,10 @@ impl Ingest {
                 bar.finish_and_clear();
                 return Ok(progress);
             };
+            // The input has been checked by now, so a run with the wrong files cannot spoil the order.
+            if let Some(order) = order.take() {
+                self.save_order(&order)?;
+            }
             let Err(error) = self.send(&batch.write(), progress, batch.progress) else {
                 (progress, failing_since) = (batch.progress, None);
                 continue;
@@ -131,16 +149,64 @@ impl Ingest {
     }
 
     fn progress(&self) -> Result<Progress> {
+        let foreign = || format!("another program uses the name {:?}", self.name);
+        Progress::decode(&self.bookmark(&self.name)?).with_context(foreign)
+    }
+
+    fn bookmark(&self, name: &str) -> Result<Vec<u8>, Error> {
         let began = Instant::now();
         loop {
-            match self.client.bookmark(&self.name, &Call::default()) {
+            match self.client.bookmark(name, &Call::default()) {
                 Err(error) if self.is_passing(&error, began) => {}
-                bookmark => {
-                    let foreign = || format!("another program uses the name {:?}", self.name);
-                    return Progress::decode(&bookmark?).with_context(foreign);
-                }
+                bookmark => return bookmark,
             }
         }
+    }
+
+    /// Opens the tables, and puts the files that earlier runs have read before the new ones.
+    fn open(
+        &self,
+        nodes: Option<&str>,
+        edges: Option<&str>,
+        written: Progress,
+    ) -> Result<(Parquet, Vec<order::File>)> {
+        let source = Parquet::open_any(nodes, edges, Default::default())?;
+        let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
+        Ok((source, order::arrange(files, &self.saved_order()?, written.records)))
+    }
+
+    fn saved_order(&self) -> Result<Vec<u8>> {
+        let mut saved = Vec::new();
+        for page in 0.. {
+            saved.extend(self.bookmark(&order::page_name(&self.name, page))?);
+            if saved.len() != (page + 1) * order::PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(saved)
+    }
+
+    fn save_order(&self, order: &[u8]) -> Result<()> {
+        let mut pages = order.chunks(order::PAGE_BYTES);
+        for page in 0.. {
+            let (name, to) = (order::page_name(&self.name, page), pages.next().unwrap_or_default());
+            let (mut from, began) = (self.bookmark(&name)?, Instant::now());
+            if from.is_empty() && to.is_empty() {
+                break;
+            }
+            while from != to {
+                let bookmark = Bookmark { name: &name, from: &from, to };
+                let sent =
+                    self.client.write_and_move(&Write::default(), &bookmark, &Call::default());
+                let Err(error) = sent else { break };
+                let found = self.bookmark(&name)?;
+                if found == from && !self.is_passing(&error, began) {
+                    return Err(error).context("cannot save the order of the files");
+                }
+                from = found;
+            }
+        }
+        Ok(())
     }
 
     /// Whether to try again. If so, it has said why and paused.

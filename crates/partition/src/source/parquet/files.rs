@@ -49,7 +49,8 @@ struct Store {
     runtime: Runtime,
 }
 
-/// The file at `location`, or those below it, in the order of their names.
+/// The file at `location`, or those below it, in the order of their names. Numbers in the names are
+/// compared as numbers, so `month=9` comes before `month=10`.
 pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
     let mut files = Vec::new();
     if location.contains("://") {
@@ -61,7 +62,7 @@ pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
         let remedy = "Name a Parquet file, or a folder of them";
         return Err(Error::input(location, "there are no files here", remedy));
     }
-    files.sort_by(|a, b| a.name.cmp(&b.name));
+    files.sort_by(|a, b| natord::compare(&a.name, &b.name).then_with(|| a.name.cmp(&b.name)));
     Ok(files)
 }
 

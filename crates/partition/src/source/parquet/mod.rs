@@ -102,6 +102,16 @@ impl Parquet {
     pub fn unread_edge_columns(&self) -> Vec<&str> {
         self.edges.unread().collect()
     }
+
+    /// For each chunk of nodes, the name of its file and the number of rows in the chunk.
+    pub fn node_chunks(&self) -> impl Iterator<Item = (&str, u64)> {
+        (0..self.nodes.chunks()).map(|chunk| self.nodes.describe(chunk))
+    }
+
+    /// For each chunk of edges, the name of its file and the number of rows in the chunk.
+    pub fn edge_chunks(&self) -> impl Iterator<Item = (&str, u64)> {
+        (0..self.edges.chunks()).map(|chunk| self.edges.describe(chunk))
+    }
 }
 
 impl Source for Parquet {

@@ -90,6 +90,12 @@ impl Table {
         self.chunks.len()
     }
 
+    /// The name of the file that holds a chunk, and the number of rows in the chunk.
+    pub fn describe(&self, chunk: usize) -> (&str, u64) {
+        let Chunk { file, rows, .. } = self.chunks[chunk];
+        (&self.files[file].file.name, rows)
+    }
+
     pub fn rows(&self) -> u64 {
         self.chunks.iter().fold(0, |sum, chunk| sum.saturating_add(chunk.rows))
     }

@@ -1,0 +1,89 @@
+//! The order in which an ingest reads its files.
+//!
+//! Progress is a count of records, so every run must begin with the files that earlier runs read,
+//! in the same order. The names alone cannot give that order, because a new file may sort before an
+//! old one. So each run saves its order in bookmarks, and the next run puts new files last.
+//!
+//! The saved order is only a hint. If it is wrong, the digest of the records does not match and the
+//! ingest stops. That is why short hashes are enough, and why the pages need not change together.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use shoal_import::source::Parquet;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The size of a bookmark, which holds one page of the saved order.
+pub const PAGE_BYTES: usize = 256;
+
+/// A hash of a file's table and of its path within that table's folder.
+type Tag = [u8; 4];
+
+#[derive(Clone, Copy)]
+pub enum Table {
+    Nodes,
+    Edges,
+}
+
+/// One file of the input.
+pub struct File {
+    pub table: Table,
+    pub chunks: Range<usize>,
+    records: u64,
+    tag: Tag,
+}
+
+/// The files of nodes and then the files of edges, each in the order of their names.
+pub fn list(source: &Parquet, nodes_at: &str, edges_at: &str) -> Vec<File> {
+    let mut files = Vec::new();
+    let tables: [(_, _, Vec<_>); 2] = [
+        (Table::Nodes, nodes_at, source.node_chunks().collect()),
+        (Table::Edges, edges_at, source.edge_chunks().collect()),
+    ];
+    for (table, folder, chunks) in tables {
+        let mut start = 0;
+        for group in chunks.chunk_by(|a, b| a.0 == b.0) {
+            let path = group[0].0.strip_prefix(folder).unwrap_or(group[0].0);
+            let hash = xxh3_64_with_seed(path.trim_start_matches('/').as_bytes(), table as u64);
+            files.push(File {
+                table,
+                chunks: start..start + group.len(),
+                records: group.iter().map(|&(_, rows)| rows).sum(),
+                tag: (hash as u32).to_le_bytes(),
+            });
+            start += group.len();
+        }
+    }
+    files
+}
+
+/// Moves the files that hold the first `written` records to the front, in the `saved` order.
+pub fn arrange(files: Vec<File>, saved: &[u8], written: u64) -> Vec<File> {
+    let mut places: HashMap<Tag, Vec<usize>> = HashMap::new();
+    for (place, file) in files.iter().enumerate().rev() {
+        places.entry(file.tag).or_default().push(place);
+    }
+    let mut rest: Vec<_> = files.into_iter().map(Some).collect();
+    let (mut arranged, mut records) = (Vec::new(), 0);
+    for tag in saved.as_chunks().0 {
+        if records >= written {
+            break;
+        }
+        if let Some(file) = places.get_mut(tag).and_then(|places| rest[places.pop()?].take()) {
+            records += file.records;
+            arranged.push(file);
+        }
+    }
+    arranged.extend(rest.into_iter().flatten());
+    arranged
+}
+
+/// The order of `files`, as it is saved.
+pub fn encode(files: &[File]) -> Vec<u8> {
+    files.iter().flat_map(|file| file.tag).collect()
+}
+
+/// The name of the bookmark that holds one page of the order of the ingest called `name`.
+pub fn page_name(name: &str, page: usize) -> String {
+    format!("files of ingest {:016x}, page {page}", xxh3_64(name.as_bytes()))
+}
