@@ -72,3 +72,21 @@ The test of a lost majority failed once: a rank printed its error and then died 
 held the model, and the model held the process group. So `destroy_process_group` left gloo's two threads running, as `/proc` showed. Our reading is that
 one of them was still freeing the last collective's tensors, which needs Python's lock, when Python shut down. The example now lets go of the model first, and
 the threads end. Then 72 runs of 72 passed. The test is unchanged.
+
+## Who splits the seeds
+
+The loader used to read its rank when it was made, and always split its seeds. That was silently wrong twice. Under Lightning the process group
+does not exist yet, so every rank got every seed. And PyG's examples split the seeds themselves, so with two ranks half were never seen.
+
+- *Never split, as PyG does.* Then a script that relies on the loader repeats every seed, and `locality=True` has nothing to deal.
+- *Compare the seeds with a collective.* A loader that one rank makes alone would hang, or worse, pair up with another rank's gradients.
+- *Compare them through the process group's store.* This is what we do. Each rank publishes a digest and its 32 smallest hashes, without waiting,
+  and reads the others' at first use. Equal seeds are split, disjoint ones are kept, and an overlap is an error. A sampler is judged by its first
+  pass, so `DistributedSampler` needs no special case.
+
+A loader that all ranks make but only rank 0 loops over would still see a share. So the end of a pass checks that the others have begun theirs.
+
+## Repeated seeds
+
+The servers see each seed once. Python then copies the repeated seeds and their first-hop edges, which costs a copy of `x` in those batches only.
+Drawing each copy anew would need another draw function, and the contract fixes the one that we have.

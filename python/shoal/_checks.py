@@ -63,7 +63,7 @@ def rows(value: Any, count: int, dim: int, dtype: str) -> bytes:
         plain = isinstance(value, list | tuple) and not any(hasattr(row, "dtype") for row in value)
         if plain and x.dtype.kind in "if":
             # Python's numbers have no width of their own.
-            x = x.astype(np.float32 if dtype == "bfloat16" else NUMPY_DTYPES[dtype])
+            x = _rounded(x, np.float32 if dtype == "bfloat16" else NUMPY_DTYPES[dtype])
         given = "bfloat16" if x.dtype == np.uint16 and dtype == "bfloat16" else str(x.dtype)
     if count == 0 and x.size == 0:
         return b""
@@ -135,6 +135,16 @@ def flag(name: str, value: Any) -> bool:
     if not isinstance(value, bool | np.bool_):
         raise InvalidArgument(f"{name} must be True or False, not {value!r}")
     return bool(value)
+
+
+def _rounded(x: NDArray[Any], dtype: Any) -> NDArray[Any]:
+    with np.errstate(over="ignore"):
+        rounded: NDArray[Any] = x.astype(dtype)
+    if len(overflowed := x[np.isinf(rounded) & np.isfinite(x)]):
+        raise InvalidArgument(
+            f"x holds {overflowed[0]:g}, which is too large for {rounded.dtype}: scale or clip it"
+        )
+    return rounded
 
 
 def _is_tensor(value: Any) -> bool:

@@ -66,5 +66,9 @@ class Unauthorized(Error):
     """A missing or wrong token, or one without the right to do this."""
 
 
+class RetryWarning(UserWarning):
+    """A loader with `retry_for=` could not fetch a batch, and is trying again."""
+
+
 class LagWarning(UserWarning):
     """A result may lack writes that were acknowledged more than five seconds ago."""

@@ -7,7 +7,7 @@ is the Rust client's, which runs on the calling thread with the GIL released.
 import os
 import sys
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -213,6 +213,10 @@ class Graph(Reader):
         )
         return _view(owners, np.int64)
 
+    def ids(self, *, timeout: float | None = None) -> Iterator[NDArray[np.int64]]:
+        """Yields the ids of all nodes at the newest epoch, in arrays, in no particular order."""
+        return self.snapshot(timeout=timeout).ids(timeout=timeout)
+
     def snapshot(self, at: int | str | None = None, *, timeout: float | None = None) -> "Snapshot":
         """The graph as it was at an epoch, or at a pin's epoch, or by default at the newest."""
         if at is not None:
@@ -225,7 +229,7 @@ class Graph(Reader):
 
     def _hand_over(self, fields: dict[str, Any]) -> dict[str, Any]:
         if fields["lag"] > LAG_WARNING_SECONDS:
-            _warn(
+            warn(
                 LagWarning(
                     f"this result may lack writes of the last {fields['lag']:.0f} s: it waited that"
                     " long in a loader, or the cluster is behind (see `shoal status`)"
@@ -258,6 +262,15 @@ class Snapshot(Reader):
         self.dim, self.dtype = graph.dim, graph.dtype
         self.edge_dim, self.time_unit = graph.edge_dim, graph.time_unit
 
+    def ids(self, *, timeout: float | None = None) -> Iterator[NDArray[np.int64]]:
+        """Yields the ids of all nodes, in arrays, in no particular order."""
+        timeout = _checks.seconds("timeout", timeout)
+        for partition in range(self.graph.num_partitions):
+            start = 0
+            while len(page := _view(self._snapshot.ids(partition, start, timeout), np.int64)):
+                start += len(page)
+                yield page
+
     def pin(self, name: str, *, timeout: float | None = None) -> "Snapshot":
         """Keeps this epoch readable, as `graph.snapshot(name)`, until `graph.unpin(name)`."""
         self._snapshot.pin(_checks.text("name", name), _checks.seconds("timeout", timeout))
@@ -286,7 +299,7 @@ def _view(buffer: _native.Buffer, dtype: Any) -> NDArray[Any]:
     return view
 
 
-def _warn(warning: Warning) -> None:
+def warn(warning: Warning) -> None:
     """Warns at the caller's line, however deep in this package the call has gone."""
     package = str(Path(__file__).parent) + os.sep
     frame: FrameType | None = sys._getframe()

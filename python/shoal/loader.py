@@ -2,29 +2,30 @@
 
 This module decides what to ask for: `_dealing` gives a rank its seeds, and each batch's random seed
 is derived from its place in the run. The Rust loader does the fetching, on threads of its own. So
-all of a loader's state is a place in the run, and whatever stops a pass (an error, Ctrl-C, `fork`,
-a restart) is mended the same way: by fetching again from that place.
+all of a loader's state is a place in the run. Whatever stops a pass (an error, Ctrl-C, `fork`, a
+restart), the loader recovers by fetching again from that place.
 """
 
 import hashlib
-import logging
 import os
-from collections.abc import Iterator, Mapping, Sequence
+import time
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _checks, _dealing, _native
-from .errors import InvalidArgument
-from .graph import Graph, Snapshot, live_graph
+from . import _checks, _dealing, _native, _seeds
+from ._checks import Ids
+from .errors import InvalidArgument, RetryWarning, Unavailable
+from .graph import Graph, Snapshot, live_graph, warn
 from .results import Batch
 
 STATE_VERSION = 1
 IDS_PER_OWNER_CALL = 2**18
-
-log = logging.getLogger("shoal")
+RETRY_PAUSE_SECONDS = 0.5
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -41,6 +42,19 @@ class LoaderBatch(Batch):
     """1 if the last seed is also another rank's in this pass, and should not be scored twice."""
 
 
+@dataclass(frozen=True)
+class Request:
+    """What one batch asks of the cluster."""
+
+    positions: Ids
+    """The inputs that the batch is about."""
+    seeds: Ids
+    """The nodes to sample from, each once."""
+    places: Ids
+    """For each seed that the inputs called for, its place in `seeds`."""
+    seed: int
+
+
 class Loader:
     """Batches over `input_nodes`, in NumPy arrays. Each `for` loop is one pass.
 
@@ -50,10 +64,13 @@ class Loader:
     Args:
         graph: A graph, or a snapshot of one.
         fanouts: How many neighbors each node draws at each hop; -1 for all.
-        input_nodes: The seeds, each once: ids, or a boolean mask over the ids from 0.
+        input_nodes: The seeds: ids, which may repeat, or a boolean mask over the ids from 0. By
+            default, every node that the graph has when the loader is made.
         labels: One label for each entry of `input_nodes`.
         batch_size: Seeds in a batch.
         shuffle: Whether each pass takes the seeds in a new order.
+        sampler: In place of `shuffle`, yields the positions in `input_nodes` that make a pass, as
+            PyTorch's `WeightedRandomSampler` does.
         drop_last: Whether to leave out a last batch that is not full.
         seed: Fixes the order and the draws of every pass. All ranks must pass the same.
         rank, world_size: This trainer's place among those that share the seeds. Each gets the
@@ -62,17 +79,20 @@ class Loader:
         prefetch: How many batches to fetch ahead, each on a thread. No more are ever held.
         features: False leaves `x` out.
         timeout: Seconds that fetching a batch may take, in place of the connection's.
+        retry_for: Seconds for which a batch that fails with `Unavailable` is tried again, with a
+            `RetryWarning`, before the error is raised.
     """
 
     def __init__(
         self,
         graph: Graph | Snapshot,
         fanouts: Sequence[int],
-        input_nodes: ArrayLike,
+        input_nodes: ArrayLike | None = None,
         *,
         labels: ArrayLike | None = None,
         batch_size: int = 1,
         shuffle: bool = False,
+        sampler: Iterable[int] | None = None,
         drop_last: bool = False,
         seed: int = 0,
         rank: int = 0,
@@ -81,12 +101,18 @@ class Loader:
         prefetch: int = 2,
         features: bool = True,
         timeout: float | None = None,
+        retry_for: float | None = None,
     ) -> None:
         self._live = live_graph(graph)
         self.graph = graph
         self.fanouts = _checks.fanouts(fanouts)
         self.batch_size = _checks.integer("batch_size", batch_size, 1)
         self.shuffle = _checks.flag("shuffle", shuffle)
+        self.sampler: Any = sampler
+        if sampler is not None:
+            _seeds.check_sampler(sampler)
+            if shuffle:
+                raise InvalidArgument("sampler decides the order: leave shuffle out")
         self.drop_last = _checks.flag("drop_last", drop_last)
         self.seed = _checks.integer("seed", seed)
         self.world_size = _checks.integer("world_size", world_size, 1, _checks.MAX_INT32)
@@ -95,26 +121,35 @@ class Loader:
         self.prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
         self._features = _checks.flag("features", features)
         self._timeout = _checks.seconds("timeout", timeout)
+        self._retry_for = _checks.seconds("retry_for", retry_for, zero=True) or 0.0
 
-        self._seeds, self._mask_length = _read_input_nodes(input_nodes)
+        self._seeds, self._mask_length = _seeds.read_input_nodes(graph, input_nodes)
         self._labels = None if labels is None else _checks.array("labels", labels)
         if self._labels is not None:
             self._check_labels(self._labels.shape)
         self._owners = self._find_owners() if self.locality else None
 
+        self._shares_seeds = True  # False if the other ranks have seeds of their own.
         self._floor = 0  # The newest epoch handed over.
         self._next = (0, 0)  # The pass, and the batch in it, at which the next loop starts.
         self._place = self._next  # The first batch that the latest loop has not handed over.
-        if short := -len(self._seeds) % self.world_size:
-            log.info("%d ranks repeat one seed in each pass, so that all get as many", short)
 
     def __len__(self) -> int:
-        """Batches in a pass: the same on every rank."""
-        seeds = -(-len(self._seeds) // self.world_size)
+        """Batches in a pass: the same on all ranks that share the seeds."""
+        seeds = len(self._seeds if self.sampler is None else self.sampler)
+        if self._shares_seeds:
+            seeds = -(-seeds // self.world_size)
         return seeds // self.batch_size if self.drop_last else -(-seeds // self.batch_size)
 
     def __iter__(self) -> Iterator[LoaderBatch]:
         return self._begin_pass()
+
+    def __call__(self, index: ArrayLike) -> LoaderBatch:
+        """Draws one batch, outside any pass, for these positions in `input_nodes`."""
+        positions = _seeds.positions("index", index, len(self._seeds))
+        request, fetcher = self._request(positions, _checks.seed(None)), self._new_fetcher()
+        self._ask(fetcher, request)
+        return self._assemble(self._take(fetcher), request, padding=0)
 
     def set_epoch(self, number: int) -> None:
         """Makes the next loop pass `number`, counted from 0, as `DistributedSampler`'s does.
@@ -156,12 +191,59 @@ class Loader:
         self._next = (number + 1, 0)
         return _Pass(self, number, first)
 
+    def _order(self, number: int) -> Ids:
+        """The positions of the inputs of all ranks in one pass."""
+        count, seed = len(self._seeds), _dealing.derive(self.seed, number)
+        if self.sampler is not None:
+            return _seeds.run_sampler(self.sampler, count, seed)
+        return _dealing.shuffled(count, seed) if self.shuffle else np.arange(count)
+
+    def _share(self, number: int) -> _dealing.Share:
+        """This rank's inputs in one pass."""
+        if not self._shares_seeds:
+            return _dealing.Share(self._order(number), 0)
+        return _dealing.deal(self._order(number), self._owners, self.rank, self.world_size)
+
+    def _request(self, positions: Ids, seed: int) -> Request:
+        return Request(positions, *_seeds.distinct(self._seeds[positions]), seed)
+
+    def _new_fetcher(self) -> _native.Loader:
+        fetcher = _native.Loader(self.graph._source, self.fanouts, self._features, self._timeout)
+        fetcher.advance_to(self._floor)
+        return fetcher
+
+    def _ask(self, fetcher: _native.Loader, request: Request) -> None:
+        fetcher.ask(request.seeds.tobytes(), request.seed)
+
+    def _take(self, fetcher: _native.Loader) -> dict[str, Any]:
+        fetcher.advance_to(self._floor)  # Another loop over this loader may have raised it.
+        fields = self.graph._hand_over(fetcher.take())
+        self._floor = max(self._floor, fields["epoch"])
+        return fields
+
+    def _assemble(self, fields: dict[str, Any], request: Request, padding: int) -> LoaderBatch:
+        positions = request.positions
+        input_id = positions.copy() if self._mask_length is None else self._seeds[positions]
+        return LoaderBatch(
+            **_seeds.repeat_seeds(fields, request.places),
+            batch_size=len(positions),
+            input_id=input_id,
+            y=None if self._labels is None else self._labels[input_id],
+            padding=padding,
+        )
+
     def _check_labels(self, shape: Sequence[int]) -> None:
-        entries = len(self._seeds) if self._mask_length is None else self._mask_length
+        if self._mask_length is None:
+            entries, advice = (
+                len(self._seeds),
+                "from labels for all nodes, pass labels[input_nodes]",
+            )
+        else:
+            entries, advice = self._mask_length, "with a mask, pass the labels of all nodes"
         if tuple(shape[:1]) != (entries,):
             raise InvalidArgument(
                 f"labels must have one entry for each of the {entries} in input_nodes, but has"
-                f" shape {tuple(shape)}: from labels for all nodes, pass labels[input_nodes]"
+                f" shape {tuple(shape)}: {advice}"
             )
 
     def _find_owners(self) -> NDArray[np.uint16]:
@@ -173,13 +255,14 @@ class Loader:
 
     def _describe_deal(self) -> dict[str, Any]:
         """All but the seed that decides which seeds a batch holds."""
+        owners = self._owners
         return {
-            "input_nodes": _digest(self._seeds),
+            "input_nodes": digest(self._seeds) if self._shares_seeds else "each rank's own",
             "batch_size": self.batch_size,
-            "shuffle": self.shuffle,
+            "shuffle": self.shuffle if self.sampler is None else "sampler",
             "drop_last": self.drop_last,
             "world_size": self.world_size,
-            "locality": None if self._owners is None else _digest(self._owners),
+            "locality": digest(owners) if owners is not None and self._shares_seeds else None,
         }
 
 
@@ -190,90 +273,76 @@ class _Pass(Iterator[LoaderBatch]):
 
     def __init__(self, loader: Loader, number: int, first: int) -> None:
         self._loader, self._number, self._seed = loader, number, loader.seed
-        count = len(loader._seeds)
-        if loader.shuffle:
-            order = _dealing.shuffled(count, _dealing.derive(self._seed, number))
-        else:
-            order = np.arange(count)
-        self._share = _dealing.deal(order, loader._owners, loader.rank, loader.world_size)
+        self._share = loader._share(number)
+        seeds, size = len(self._share.positions), loader.batch_size
+        self._length = seeds // size if loader.drop_last else -(-seeds // size)
         self._handed = first
         self._start()
 
     def __len__(self) -> int:
-        return len(self._loader)
+        return self._length
 
     def __next__(self) -> LoaderBatch:
-        loader = self._loader
-        if self._handed >= len(loader):
+        if self._handed >= self._length:
             self._fetcher = None
             self._record((self._number + 1, 0))
             raise StopIteration
-        fetcher = self._fetcher if self._fetcher and self._pid == os.getpid() else self._start()
         try:
-            fetcher.advance_to(loader._floor)  # Another loop over this loader may have raised it.
-            batch = self._label(loader.graph._hand_over(fetcher.take()))
-            self._ask(fetcher)
-        except BaseException:
-            self._fetcher = None
-            raise
+            batch = self._fetch()
+        except Unavailable as error:
+            if not self._loader._retry_for:
+                raise
+            batch = self._retry(error)
         self._handed += 1
-        loader._floor = max(loader._floor, batch.epoch)
         self._record((self._number, self._handed))
         return batch
 
-    def _start(self) -> _native.Loader:
+    def _fetch(self) -> LoaderBatch:
         loader = self._loader
-        fetcher = _native.Loader(
-            loader.graph._source, loader.fanouts, loader._features, loader._timeout
-        )
-        fetcher.advance_to(loader._floor)
+        fetcher = self._fetcher if self._fetcher and self._pid == os.getpid() else self._start()
+        is_last = (self._handed + 1) * loader.batch_size >= len(self._share.positions)
+        try:
+            fields, request = loader._take(fetcher), self._requests.popleft()
+            self._ask(fetcher)
+            return loader._assemble(fields, request, self._share.padding if is_last else 0)
+        except BaseException:
+            self._fetcher = None
+            raise
+
+    def _retry(self, error: Unavailable) -> LoaderBatch:
+        seconds = self._loader._retry_for
+        warn(RetryWarning(f"a batch failed, and is tried again for up to {seconds:g} s: {error}"))
+        give_up = time.monotonic() + seconds
+        while True:
+            time.sleep(min(RETRY_PAUSE_SECONDS, seconds))
+            try:
+                return self._fetch()
+            except Unavailable:
+                if time.monotonic() >= give_up:
+                    raise
+
+    def _start(self) -> _native.Loader:
+        fetcher = self._loader._new_fetcher()
+        self._requests: deque[Request] = deque()
         self._asked, self._pid = self._handed, os.getpid()
-        for _ in range(loader.prefetch):
+        for _ in range(self._loader.prefetch):
             self._ask(fetcher)
         self._fetcher = fetcher
         return fetcher
 
     def _ask(self, fetcher: _native.Loader) -> None:
-        loader = self._loader
-        if self._asked < len(loader):
+        loader, size = self._loader, self._loader.batch_size
+        if self._asked < self._length:
             seed = _dealing.derive(self._seed, self._number, loader.rank, self._asked)
-            fetcher.ask(loader._seeds[self._positions(self._asked)].tobytes(), seed)
+            positions = self._share.positions[self._asked * size : (self._asked + 1) * size]
+            self._requests.append(loader._request(positions, seed))
+            loader._ask(fetcher, self._requests[-1])
             self._asked += 1
-
-    def _positions(self, batch: int) -> NDArray[np.int64]:
-        size = self._loader.batch_size
-        return self._share.positions[batch * size : (batch + 1) * size]
-
-    def _label(self, fields: dict[str, Any]) -> LoaderBatch:
-        loader, positions = self._loader, self._positions(self._handed)
-        input_id = positions.copy() if loader._mask_length is None else loader._seeds[positions]
-        ends_share = (self._handed + 1) * loader.batch_size >= len(self._share.positions)
-        return LoaderBatch(
-            **fields,
-            batch_size=len(positions),
-            input_id=input_id,
-            y=None if loader._labels is None else loader._labels[input_id],
-            padding=self._share.padding if ends_share else 0,
-        )
 
     def _record(self, place: tuple[int, int]) -> None:
         if self._loader._next == (self._number + 1, 0):  # No later loop has begun.
             self._loader._place = place
 
 
-def _read_input_nodes(input_nodes: Any) -> tuple[NDArray[np.int64], int | None]:
-    """The seeds, and the length of the mask if they were given as one."""
-    if input_nodes is None:
-        raise InvalidArgument("input_nodes is required: no client holds a list of all nodes")
-    given = _checks.array("input_nodes", input_nodes)
-    if given.dtype == np.bool_ and given.ndim == 1:
-        return np.flatnonzero(given), len(given)
-    seeds = _checks.ids("input_nodes", given).copy()
-    ordered = np.sort(seeds)
-    if len(repeated := ordered[1:][ordered[1:] == ordered[:-1]]):
-        raise InvalidArgument(f"input_nodes holds {repeated[0]} more than once: pass each id once")
-    return seeds, None
-
-
-def _digest(array: NDArray[Any]) -> str:
-    return hashlib.blake2b(array.data, digest_size=8).hexdigest()
+def digest(array: NDArray[Any]) -> str:
+    return hashlib.blake2b(np.ascontiguousarray(array).data, digest_size=8).hexdigest()

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::{At, Dtype, Epoch, Options, Sample, Write};
+use shoal_client::{At, Dtype, Epoch, Options, PartitionId, Sample, Write};
 
 use crate::call::{self, call, duration};
 use crate::results::{self, Buffer};
@@ -136,6 +136,10 @@ impl Snapshot {
 
     fn epoch(&self) -> u64 {
         self.0.epoch().0
+    }
+
+    fn ids(&self, py: Python, partition: u32, from: u64, timeout: Option<f64>) -> PyResult<Buffer> {
+        call(py, timeout, |call| self.0.ids(PartitionId(partition), from, call)).map(Buffer::new)
     }
 
     fn pin(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<()> {

@@ -99,3 +99,8 @@ def test_rows_come_in_any_layout(graph, new_ids):
 def test_an_error_keeps_its_details_in_another_process(error):
     copy = pickle.loads(pickle.dumps(error))
     assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
+
+
+def test_a_number_that_would_become_infinite_is_refused(graph, new_ids):
+    with pytest.raises(shoal.InvalidArgument, match=r"1e\+60"):
+        graph.write(ids=new_ids(1), x=[[0, 1e60, 0, 0, 0, float("inf")]])

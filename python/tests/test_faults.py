@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import shoal
-from cluster import eventually, free_ports
+from cluster import PATIENCE, eventually, free_ports
 
 
 def test_no_server_is_unavailable():
@@ -75,3 +75,20 @@ def test_without_the_catalog_lag_grows_and_is_reported(start_cluster, files, ref
     with warnings.catch_warnings():
         warnings.simplefilter("error")
         assert np.array_equal(snapshot.features([0]).x, reference.x[:1])
+
+
+def test_a_loader_with_retry_for_rides_out_an_outage(own_cluster, reference):
+    graph = own_cluster.connect()
+    own_cluster.kill(0, 1)
+    with pytest.warns(shoal.RetryWarning), pytest.raises(shoal.Unavailable):
+        list(shoal.Loader(graph, [3], range(5), timeout=0.2, retry_for=0.5))
+
+    with warnings.catch_warnings():
+        # The servers come back only once a batch has failed.
+        warnings.simplefilter("ignore")
+        warnings.simplefilter("default", shoal.RetryWarning)
+        warnings.showwarning = lambda *_: own_cluster.restart_the_dead()
+        batches = list(shoal.Loader(graph, [3], range(5), timeout=1, retry_for=PATIENCE))
+    assert len(batches) == 5
+    for node, batch in enumerate(batches):
+        reference.check(batch, [node], [3])

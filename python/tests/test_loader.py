@@ -193,8 +193,8 @@ def test_an_abandoned_pass_leaves_no_threads(graph):
 @pytest.mark.parametrize(
     ("message", "options"),
     [
-        ("more than once", {"input_nodes": [1, 2, 1]}),
-        ("is required", {"input_nodes": None}),
+        ("the labels of all nodes", {"input_nodes": [True, False], "labels": [1]}),
+        ("leave shuffle out", {"sampler": [0], "shuffle": True}),
         (r"labels\[input_nodes\]", {"labels": [0, 1, 0]}),
         ("batch_size", {"batch_size": 0}),
         ("rank", {"rank": 2, "world_size": 2}),
@@ -205,3 +205,15 @@ def test_an_abandoned_pass_leaves_no_threads(graph):
 def test_a_wrong_argument_is_refused_by_name(graph, message, options):
     with pytest.raises(shoal.InvalidArgument, match=message):
         shoal.Loader(**{"graph": graph, "fanouts": [1], "input_nodes": [1, 2], **options})
+
+
+def test_a_batch_that_is_handed_over_counts_as_seen_by_the_graph(cluster, graph, new_ids):
+    ack = cluster.connect().write(ids=new_ids(1), x=np.zeros((1, 6), np.float32))
+    loader = shoal.Loader(graph, [], [0])
+    eventually(lambda: next(iter(loader)).epoch >= ack.epoch)
+    assert graph._client.seen() >= ack.epoch
+
+
+def test_without_input_nodes_every_node_is_a_seed(own_cluster, reference):
+    loader = shoal.Loader(own_cluster.connect(), [], batch_size=300)
+    assert seeds_of(loader) == sorted(reference.ids)

@@ -1,15 +1,18 @@
 """`shoal.torch.NeighborLoader` in the place of PyG's."""
 
 import gc
+import inspect
 
 import pytest
 import torch
-from torch.utils.data import DistributedSampler
+import torch_geometric.loader
+from torch.utils.data import DistributedSampler, WeightedRandomSampler
 from torch_geometric.data import Data
 from torch_geometric.nn import GraphSAGE
+from torch_geometric.sampler.base import SubgraphType
 
 import shoal
-from shoal.torch import NeighborLoader
+from shoal.torch import LinkNeighborLoader, NeighborLoader, in_step
 
 
 def test_data_has_the_fields_that_pyg_gives(graph, reference):
@@ -68,7 +71,7 @@ def test_state_transform_and_harmless_arguments(graph):
         {"input_time": torch.zeros(2)},
         {"weight_attr": "amount"},
         {"subgraph_type": "induced"},
-        {"num_workers": 4},
+        {"batch_sampler": [[0]]},
         {"bath_size": 2},
         {"rank": 1},
         {"labels": torch.zeros(3)},
@@ -85,3 +88,80 @@ def test_bfloat16_is_a_real_type_here(bfloat16_graph):
     bfloat16_graph.write(ids=data.n_id, x=-data.x)
     (data,) = NeighborLoader(bfloat16_graph, [], [1])
     assert data.x.tolist() == [[-4, -5, -6]]
+
+
+def test_every_default_of_pygs_and_pytorchs_is_accepted(graph):
+    for ours, inputs in [(NeighborLoader, [1, 2]), (LinkNeighborLoader, [[1, 2], [3, 4]])]:
+        theirs = [getattr(torch_geometric.loader, ours.__name__), torch.utils.data.DataLoader]
+        parameters = [p for kind in theirs for p in inspect.signature(kind).parameters.values()]
+        options = {p.name: p.default for p in parameters[3:] if p.default is not p.empty}
+        options |= {"subgraph_type": SubgraphType.directional, "num_workers": 4}
+        loader = ours(graph, [2], inputs, **options)
+        assert len(loader) == len(in_step(loader)) == len(loader.dataset) == 2
+        assert loader([1]).input_id.tolist() == [1]
+
+
+@pytest.mark.parametrize("fanouts", [[], [3], [4, 3]])
+def test_each_copy_of_a_repeated_seed_gets_the_seeds_output(graph, fanouts):
+    seeds, model = [7, 3, 7, 9, 3, 7, 0], GraphSAGE(graph.dim, 8, max(len(fanouts), 1))
+    (data,) = NeighborLoader(graph, fanouts, seeds, labels=range(7), batch_size=7)
+    assert (data.n_id[:7].tolist(), data.y.tolist()) == (seeds, list(range(7)))
+    assert sum(data.num_sampled_nodes) == data.num_nodes
+    assert sum(data.num_sampled_edges) == data.num_edges
+    plain = graph.sample([7, 3, 9, 0], fanouts, data.seed)
+    expected = model(torch.from_numpy(plain.x), torch.from_numpy(plain.edge_index))
+    torch.testing.assert_close(model(data.x, data.edge_index)[:7], expected[[0, 1, 0, 2, 1, 0, 3]])
+
+
+def test_a_sampler_oversamples_and_a_pass_of_it_resumes(graph):
+    def make():
+        sampler = WeightedRandomSampler([99] + [1] * 99, 400)
+        return NeighborLoader(graph, [], range(100), sampler=sampler, batch_size=100)
+
+    loader, resumed = make(), make()
+    batches = iter(loader)
+    first = next(batches)
+    resumed.load_state_dict(loader.state_dict())
+    assert (len(loader), 30 < (first.n_id == 0).sum() < 70) == (4, True)
+    assert [data.n_id.tolist() for data in resumed] == [data.n_id.tolist() for data in batches]
+    assert next(iter(loader)).n_id.tolist() != first.n_id.tolist()
+
+
+def test_a_bidirectional_subgraph_has_each_drawn_edge_once_each_way(graph):
+    (one,), (both,) = (
+        NeighborLoader(graph, [3, 3], range(9), batch_size=9, subgraph_type=kind)
+        for kind in ("directional", "bidirectional")
+    )
+    drawn = {tuple(edge) for edge in one.edge_index.T.tolist()}
+    assert sorted(map(tuple, both.edge_index.T.tolist())) == sorted(
+        drawn | {e[::-1] for e in drawn}
+    )
+
+
+@pytest.mark.parametrize("mode", [None, "binary", "triplet"])
+def test_a_link_loader_samples_around_pairs_and_their_negatives(graph, reference, mode):
+    pairs, labels = torch.arange(40).view(2, 20) % 13, torch.arange(20)
+    weights = torch.tensor([1.0, 0.0, 1.0])
+    loader = LinkNeighborLoader(
+        graph,
+        [3, 2],
+        pairs,
+        None if mode == "triplet" else labels,
+        neg_sampling=mode and {"mode": mode, "amount": 2, "dst_weight": weights},
+        negatives=[100, 101, 102],
+        batch_size=10,
+        shuffle=True,
+    )
+    for data in loader:
+        reference.check(data, data.n_id[: data.num_sampled_nodes[0]], [3, 2])
+        if mode == "triplet":
+            found = data.n_id[torch.stack([data.src_index, data.dst_pos_index])]
+            assert data.dst_neg_index.shape == (10, 2)
+            false = data.n_id[data.dst_neg_index].flatten()
+        else:
+            ends = data.n_id[data.edge_label_index]
+            found, false = ends[:, :10], ends[1, 10:]
+            expected = (data.input_id + 1).tolist() + [0] * 20 if mode else data.input_id.tolist()
+            assert data.edge_label.tolist() == expected
+        assert torch.equal(found, pairs[:, data.input_id])
+        assert set(false.tolist()) == ({100, 102} if mode else set())

@@ -43,12 +43,27 @@ impl Snapshot {
         })
     }
 
+    /// One page of a partition's ids, beginning with its `from`th node. It is empty past the end.
+    pub fn ids(&self, partition: PartitionId, from: u64, call: &Call) -> Result<Vec<i64>, Error> {
+        check_partition(self, partition)?;
+        let reader = || self.client().reader(call);
+        let nodes = reader().scan(self.epoch(), partition, from, PAGE_NODES as u32)?;
+        Ok(reader().describe(self.epoch(), &nodes, false)?.0.to_vec())
+    }
+
     /// A partition's share of the edges, in at least one page. Every edge is in one partition's share.
     /// An undirected edge comes with its ends in either order. The first error is the last item.
     pub fn edges(&self, partition: PartitionId) -> impl Iterator<Item = Result<EdgePage, Error>> {
         let mut scan = Scan::new(self, partition, PAGE_NODES);
         until_error(move || scan.next_edges())
     }
+}
+
+fn check_partition(snapshot: &Snapshot, partition: PartitionId) -> Result<(), Error> {
+    if partition.0 >= snapshot.client().schema().partitions {
+        return Err(Error::InvalidArgument(format!("there is no partition {partition}")));
+    }
+    Ok(())
 }
 
 fn until_error<T>(
@@ -82,12 +97,7 @@ impl<'a> Scan<'a> {
 
     fn next_nodes(&mut self) -> Result<Option<Vec<Handle>>, Error> {
         let Some(from) = self.scanned else { return Ok(None) };
-        if self.partition.0 >= self.snapshot.client().schema().partitions {
-            return Err(Error::InvalidArgument(format!(
-                "there is no partition {}",
-                self.partition
-            )));
-        }
+        check_partition(self.snapshot, self.partition)?;
         let limit = self.page_nodes as u32;
         let nodes = self.reader().scan(self.snapshot.epoch(), self.partition, from, limit)?;
         self.scanned = (nodes.len() == self.page_nodes).then_some(from + u64::from(limit));

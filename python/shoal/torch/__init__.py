@@ -1,7 +1,8 @@
 """Shoal for PyTorch Geometric. Needs the `torch` extra.
 
-`NeighborLoader` stands in for PyG's, and is the fast way to train. `FeatureStore`, `GraphStore`
-and `NeighborSampler` are a remote backend for PyG's own `NodeLoader` and `LinkLoader`.
+`NeighborLoader` and `LinkNeighborLoader` stand in for PyG's, and are the fast way to train.
+`FeatureStore`, `GraphStore` and `NeighborSampler` are a remote backend for PyG's own `NodeLoader`
+and `LinkLoader`.
 """
 
 from importlib.util import find_spec
@@ -11,6 +12,14 @@ if not (find_spec("torch") and find_spec("torch_geometric")):
 
 from .backend import FeatureStore, GraphStore, NeighborSampler
 from .distributed import in_step
+from .link_loader import LinkNeighborLoader
 from .loader import NeighborLoader
 
-__all__ = ["FeatureStore", "GraphStore", "NeighborLoader", "NeighborSampler", "in_step"]
+__all__ = [
+    "FeatureStore",
+    "GraphStore",
+    "LinkNeighborLoader",
+    "NeighborLoader",
+    "NeighborSampler",
+    "in_step",
+]

@@ -6,9 +6,19 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from ..errors import InvalidArgument
+
 
 def rows_tensor(x: NDArray[Any]) -> torch.Tensor:
     """Rows in their true type, sharing `x`'s memory."""
     if x.dtype == np.uint16:
         return torch.from_numpy(x.view(np.int16)).view(torch.bfloat16)
     return torch.from_numpy(x)
+
+
+def labels_tensor(name: str, labels: Any) -> torch.Tensor:
+    """The labels that a caller passed, as a tensor."""
+    try:
+        return labels if isinstance(labels, torch.Tensor) else torch.from_numpy(np.array(labels))
+    except (TypeError, ValueError, RuntimeError) as error:
+        raise InvalidArgument(f"{name} must be a tensor or an array of numbers: {error}") from None

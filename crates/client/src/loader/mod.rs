@@ -68,9 +68,11 @@ pub struct Recipe {
 
 /// Fetches the batches that it is asked for, all at once. Dropping it stops them.
 ///
-/// It is a client of its own, which starts from what its source has seen. After a `fork`, the child
-/// may only drop it.
+/// It is a client of its own, which starts from what its source has seen. Each batch that it hands
+/// over counts as seen by that source. After a `fork`, the child may only drop it.
 pub struct Loader {
+    /// The client that the loader was made from.
+    origin: Client,
     shared: Arc<Shared>,
     /// In the order of asking.
     busy: VecDeque<Worker>,
@@ -109,12 +111,13 @@ impl Loader {
 
     /// A loader that has been asked for nothing yet.
     pub fn new(source: &Source, recipe: Recipe) -> Self {
-        let (source, floor) = match source {
-            Source::Live(client) => (Source::Live(client.detached()), client.seen()),
-            Source::Snapshot(snapshot) => (source.clone(), snapshot.epoch()),
+        let (origin, source, floor) = match source {
+            Source::Live(client) => (client, Source::Live(client.detached()), client.seen()),
+            Source::Snapshot(snapshot) => (snapshot.client(), source.clone(), snapshot.epoch()),
         };
         let (choices, stopped) = Default::default();
         Self {
+            origin: origin.clone(),
             shared: Arc::new(Shared { source, recipe, choices, stopped }),
             busy: VecDeque::new(),
             idle: Vec::new(),
@@ -185,6 +188,7 @@ impl Loader {
             }
         }
         self.advance_to(batch.epoch);
+        self.origin.advance_to(batch.epoch);
         Ok(batch)
     }
 }

@@ -1,0 +1,107 @@
+"""Where a loader's seeds come from, and what is done when a batch holds one of them twice."""
+
+import sys
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _checks
+from ._checks import Ids
+from .errors import InvalidArgument
+from .graph import Graph, Snapshot
+
+# The fields of a batch that have one entry for each node, and for each edge.
+NODE_FIELDS = ("n_id", "x")
+EDGE_FIELDS = ("time", "edge_attr", "e_id")
+
+
+def read_input_nodes(graph: Graph | Snapshot, input_nodes: Any) -> tuple[Ids, int | None]:
+    """The seeds, and the length of the mask if they were given as one."""
+    if input_nodes is None:
+        return all_ids(graph), None
+    given = _checks.array("input_nodes", input_nodes)
+    if given.dtype == np.bool_ and given.ndim == 1:
+        return np.flatnonzero(given), len(given)
+    return _checks.ids("input_nodes", given).copy(), None
+
+
+def all_ids(graph: Graph | Snapshot) -> Ids:
+    """The id of every node, in ascending order, so that the partitioning does not show."""
+    return np.sort(np.concatenate([np.empty(0, np.int64), *graph.ids()]))
+
+
+def check_sampler(sampler: Any) -> None:
+    if isinstance(sampler, str) or not all(hasattr(sampler, n) for n in ("__iter__", "__len__")):
+        raise InvalidArgument(
+            "sampler must have a length and yield positions in input_nodes, as PyTorch's do"
+        )
+
+
+def run_sampler(sampler: Iterable[int], count: int, seed: int) -> Ids:
+    """One pass of a sampler over `count` inputs.
+
+    PyTorch's generator is seeded meanwhile, and restored afterwards. So every rank draws the same
+    order, and a pass that is resumed goes on in the order that it began in.
+    """
+    if torch := sys.modules.get("torch"):
+        with torch.random.fork_rng(devices=[]):
+            torch.default_generator.manual_seed(seed)
+            drawn = list(sampler)
+    else:
+        drawn = list(sampler)
+    return positions("sampler", drawn, count)
+
+
+def positions(name: str, value: Any, count: int) -> Ids:
+    """Positions among `count` inputs."""
+    result = _checks.ids(name, value)
+    if len(result) and result.max() >= count:
+        raise InvalidArgument(f"{name} holds position {result.max()}, but there are {count} inputs")
+    return result
+
+
+def distinct(seeds: Ids) -> tuple[Ids, Ids]:
+    """Each seed once, in order of first appearance, and the place of every seed among those."""
+    _, first, inverse = np.unique(seeds, return_index=True, return_inverse=True)
+    order = np.argsort(first)
+    return seeds[first[order]], np.argsort(order)[inverse]
+
+
+def repeat_seeds(fields: dict[str, Any], places: Ids) -> dict[str, Any]:
+    """Turns a batch of distinct seeds into one whose `i`th node is its seed number `places[i]`.
+
+    Each copy of a seed gets the edges that the seed drew, so a model gives all copies one output.
+    An edge that comes from a seed comes from its first copy.
+    """
+    seeds, *later_nodes = fields["num_sampled_nodes"]
+    if seeds == len(places):
+        return fields
+    nodes = np.concatenate([places, np.arange(seeds, len(fields["n_id"]))])
+    new_place = np.arange(len(fields["n_id"])) + len(places) - seeds
+    new_place[:seeds] = np.unique(places, return_index=True)[1]
+
+    # The first hop's edges come first, grouped by the seed that drew them.
+    first_hop = sum(fields["num_sampled_edges"][:1])
+    drawn = np.bincount(fields["edge_index"][1, :first_hop], minlength=seeds)
+    counts = drawn[places]
+    shifts = (np.cumsum(drawn) - drawn)[places] - (np.cumsum(counts) - counts)
+    copied = np.arange(counts.sum()) + np.repeat(shifts, counts)
+    edges = np.concatenate([copied, np.arange(first_hop, fields["edge_index"].shape[1])])
+    edge_index = np.ascontiguousarray(new_place[fields["edge_index"][:, edges]])
+    edge_index[1, : len(copied)] = np.repeat(np.arange(len(places)), counts)
+
+    hops = fields["num_sampled_edges"]
+    return {
+        **fields,
+        **_take(fields, NODE_FIELDS, nodes),
+        **_take(fields, EDGE_FIELDS, edges),
+        "edge_index": edge_index,
+        "num_sampled_nodes": [len(places), *later_nodes],
+        "num_sampled_edges": [len(copied), *hops[1:]] if hops else [],
+    }
+
+
+def _take(fields: dict[str, Any], names: Iterable[str], index: Ids) -> dict[str, NDArray[Any]]:
+    return {name: fields[name][index] for name in names if fields.get(name) is not None}

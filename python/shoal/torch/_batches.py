@@ -1,0 +1,78 @@
+"""Makes a PyG `Data` of a batch."""
+
+import dataclasses
+from typing import Any
+
+import numpy as np
+import torch
+from torch_geometric.data import Data
+from torch_geometric.utils import coalesce
+
+from .._seeds import EDGE_FIELDS
+from ..errors import InvalidArgument
+from ..results import Batch
+from ._tensors import rows_tensor
+
+
+def to_data(batch: Batch) -> Data:
+    """Every field of the batch, with tensors that share its memory."""
+    fields = {}
+    for field in dataclasses.fields(batch):
+        value = getattr(batch, field.name)
+        fields[field.name] = rows_tensor(value) if isinstance(value, np.ndarray) else value
+    return Data(**fields, num_nodes=len(batch.n_id))
+
+
+def make_bidirectional(data: Data) -> None:
+    """Adds the reverse of every edge and merges repeated edges, as PyG does."""
+    both = torch.cat([data.edge_index, data.edge_index.flip(0)], dim=1)
+    origins = torch.arange(data.num_edges, device=both.device).repeat(2)
+    data.edge_index, origins = coalesce(both, origins, data.num_nodes, "min", sort_by_row=False)
+    for name in EDGE_FIELDS:
+        if name in data:
+            data[name] = data[name][origins]
+    # The edges are no longer in the order of the hops.
+    data.num_sampled_nodes = data.num_sampled_edges = None
+
+
+def add_local_attributes(data: Data, local: Data) -> None:
+    """Adds the part of `local` that the batch covers, and puts it all on `local`'s devices.
+
+    The edges and the feature rows always come from the cluster, if it has any.
+    """
+    n_id, e_id = data.n_id, data.e_id if "e_id" in data else None
+    for name, value in local.items():
+        if name in ("x", "edge_index") and name in data:
+            if isinstance(value, torch.Tensor):
+                data[name] = data[name].to(value.device)
+        elif name == "num_nodes":
+            continue
+        elif local.is_node_attr(name):
+            data[name] = _select(name, value, n_id, local)
+        elif not local.is_edge_attr(name):
+            if name not in data:
+                data[name] = value
+        elif e_id is not None:
+            data[name] = _select(name, value, e_id, local)
+        else:
+            raise InvalidArgument(
+                f"data.{name} has an entry for each edge, but the graph has no edge ids: import it"
+                f" with shoal.torch.import_data, or delete data.{name}"
+            )
+
+
+def _select(name: str, value: Any, index: torch.Tensor, local: Data) -> Any:
+    dim = local.__cat_dim__(name, value)
+    try:
+        if isinstance(value, np.ndarray):
+            return torch.from_numpy(np.take(value, index.cpu().numpy(), axis=dim))
+        if isinstance(value, torch.Tensor):
+            return value.index_select(dim, index.to(value.device))
+        if isinstance(value, list | tuple):
+            return [value[at] for at in index.tolist()]
+        return value[index]
+    except IndexError:
+        raise InvalidArgument(
+            f"the batch reaches id {int(index.max())}, which data.{name} has no entry for: read a"
+            " snapshot from before it was written, or pass the graph and labels= in place of data"
+        ) from None
