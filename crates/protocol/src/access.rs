@@ -15,8 +15,6 @@ use crate::Error;
 
 /// The name in every server's certificate.
 pub const SERVER_NAME: &str = "shoal";
-/// What a reader asks for in the TLS handshake, where everybody else asks for HTTP.
-pub const READS_PROTOCOL: &[u8] = b"shoal-reads";
 
 /// What a token allows. Each includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

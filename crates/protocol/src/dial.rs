@@ -1,5 +1,6 @@
 //! The one place where gRPC connections are made, and where a caller's credentials are kept.
 
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -9,7 +10,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use rustls::client::Resumption;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use rustls::{ClientConfig, RootCertStore};
 use tonic::body::Body;
 use tonic::codegen::Service;
 use tonic::codegen::http::header::AUTHORIZATION;
@@ -17,7 +18,8 @@ use tonic::codegen::http::{HeaderValue, Request};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 
 use crate::Error;
-use crate::access::{READS_PROTOCOL, SERVER_NAME, Token, ciphers};
+use crate::access::{SERVER_NAME, Token, ciphers};
+use crate::tls::TlsStream;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -78,7 +80,7 @@ impl Dialer {
         let reads =
             reads.with_safe_default_protocol_versions().map_err(|cause| unusable(&cause))?;
         let mut reads = reads.with_root_certificates(roots).with_no_client_auth();
-        reads.alpn_protocols = vec![READS_PROTOCOL.to_vec()];
+        reads.enable_secret_extraction = true;
         // Its store has a lock, which a forked child could find held for ever.
         reads.resumption = Resumption::disabled();
         Ok(Self(Some(Arc::new(Credentials { token, grpc, reads: Arc::new(reads) }))))
@@ -89,10 +91,15 @@ impl Dialer {
         self.0.as_ref()?.token.as_ref()
     }
 
-    /// The TLS session for a reader's new connection, if this dialer uses TLS.
-    pub fn reads_session(&self) -> Result<Option<ClientConnection>, rustls::Error> {
-        let name = SERVER_NAME.try_into().expect("the name is a valid one");
-        self.0.as_ref().map(|own| ClientConnection::new(own.reads.clone(), name)).transpose()
+    /// Whether connections use TLS.
+    pub fn is_secure(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Starts TLS on a reader's new connection. The dialer must be [secure](Self::is_secure).
+    pub fn encrypt<S: Read + Write>(&self, socket: S) -> io::Result<TlsStream<S>> {
+        let own = self.0.as_ref().ok_or_else(|| io::Error::other("no authority was given"))?;
+        TlsStream::connect(socket, own.reads.clone())
     }
 
     /// A new connection to `host:port`, shared only by its own clones. Needs a tokio runtime.

@@ -14,9 +14,12 @@ use crate::access::Token;
 /// The first bytes from a reader, by which a server tells it from an HTTP client.
 pub const MAGIC: [u8; 7] = *b"SHOALRD";
 /// The byte after [`MAGIC`]. It changes whenever a head or a body does.
-pub const VERSION: u8 = 6;
+pub const VERSION: u8 = 7;
+/// What a reader sends in the clear before a TLS handshake: [`MAGIC`], and a byte that is no version.
+pub const TLS_PREAMBLE: [u8; 8] = *b"SHOALRD\xff";
 
-const PREFIX_BYTES: usize = 8;
+/// A frame begins with so many bytes, which hold its [`lengths`].
+pub const PREFIX_BYTES: usize = 8;
 const MAX_HEAD_BYTES: usize = 4 << 20;
 /// An empty inbox reads at most this much, which is a frame or so, and fits a core's own cache.
 const READ_BYTES: usize = 64 << 10;
@@ -64,6 +67,25 @@ pub fn put(out: &mut Vec<u8>, head: &impl Serialize, body: impl FnOnce(&mut Vec<
         body(out);
         Ok(())
     });
+}
+
+/// The lengths of the head and the body of the frame that begins with `prefix`.
+pub fn lengths(
+    prefix: [u8; PREFIX_BYTES],
+    max_head_bytes: usize,
+    max_body_bytes: usize,
+) -> Result<(usize, usize), Malformed> {
+    let both = u64::from_le_bytes(prefix);
+    let (head, body) = (both as u32 as usize, (both >> u32::BITS) as usize);
+    if head > max_head_bytes || body > max_body_bytes {
+        return Err(Malformed("too long"));
+    }
+    Ok((head, body))
+}
+
+/// Decodes a frame's head.
+pub fn head<H: DeserializeOwned>(bytes: &[u8]) -> Result<H, Malformed> {
+    postcard::from_bytes(bytes).map_err(|_| Malformed("unreadable head"))
 }
 
 /// Gathers bytes from a stream, blocking or not, into whole frames.
@@ -117,7 +139,7 @@ impl Inbox {
         };
         self.start += PREFIX_BYTES + frame.len();
         let (head, body) = frame.split_at(head);
-        Ok(Some((postcard::from_bytes(head).map_err(|_| Malformed("unreadable head"))?, body)))
+        Ok(Some((self::head(head)?, body)))
     }
 
     /// Gives back the memory that an unusually large frame took.
@@ -128,13 +150,7 @@ impl Inbox {
     }
 
     fn lengths(&self) -> Result<Option<(usize, usize)>, Malformed> {
-        let ([head, body, ..], _) = self.buffer[self.start..self.end].as_chunks() else {
-            return Ok(None);
-        };
-        let [head, body] = [head, body].map(|length| u32::from_le_bytes(*length) as usize);
-        if head > MAX_HEAD_BYTES || body > self.max_body_bytes {
-            return Err(Malformed("too long"));
-        }
-        Ok(Some((head, body)))
+        let prefix = self.buffer[self.start..self.end].first_chunk();
+        prefix.map(|prefix| lengths(*prefix, MAX_HEAD_BYTES, self.max_body_bytes)).transpose()
     }
 }

@@ -12,6 +12,7 @@ pub mod limits;
 mod map;
 pub mod reads;
 pub mod status;
+pub mod tls;
 
 pub use dial::{Channel, Dialer, UNDELIVERED};
 pub use error::Error;

@@ -1,8 +1,8 @@
 //! A server's one port.
 //!
-//! The first byte of a connection tells a reader of batches from everyone else. A reader gets a
-//! thread of its own; the rest speak HTTP, which carries gRPC and the pages for monitoring. Under
-//! TLS the handshake tells the same. A server with keys still answers without TLS, but only to say
+//! The first byte of a connection tells a reader of batches from everyone else. A reader is passed to
+//! the read threads, which also make its TLS handshake. The rest speak HTTP, which carries gRPC and the
+//! pages for monitoring. A server with keys still answers without TLS, but only to say
 //! whether it is healthy, or why it refuses.
 
 use std::io;
@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use rustix::net::sockopt::set_tcp_user_timeout;
 use shoal_protocol::UNDELIVERED;
-use shoal_protocol::access::READS_PROTOCOL;
 use shoal_protocol::frames::MAGIC;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::{Semaphore, mpsc};
@@ -20,10 +19,11 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::caller::{Caller, Probation};
 use crate::keys::Keys;
+use crate::reads::max_descriptors;
 use crate::server::Server;
 use crate::serving::Serving;
 
-/// How many connections may be waiting to be let in, and for how long.
+/// How many connections may be waiting to be let in, and for how long. More wait in the backlog.
 const MAX_ON_PROBATION: usize = 4_096;
 const PROBATION: Duration = Duration::from_secs(10);
 /// First bytes. No method of HTTP that is answered here begins with either.
@@ -31,8 +31,8 @@ const READER: u8 = MAGIC[0];
 const TLS_HANDSHAKE: u8 = 22;
 const PAUSE: Duration = Duration::from_millis(20);
 
-/// Every trainer may connect at the same moment.
-pub(crate) const BACKLOG: u32 = 4_096;
+/// Every trainer may connect at the same moment. Linux lowers this to `net.core.somaxconn`.
+pub(crate) const BACKLOG: u32 = 65_535;
 
 /// Claims the port. Connections are refused until it is listened on.
 pub(crate) async fn bind(address: &str) -> io::Result<TcpSocket> {
@@ -72,7 +72,11 @@ async fn accept(
     http: mpsc::Sender<io::Result<Caller>>,
 ) {
     let places = Arc::new(Semaphore::new(MAX_ON_PROBATION));
-    loop {
+    while let Ok(_place) = places.clone().acquire_owned().await {
+        // They may have a quarter of the descriptors, and readers a half. The rest are for files.
+        while (MAX_ON_PROBATION - places.available_permits()) as u64 > max_descriptors() / 4 {
+            sleep(Duration::from_millis(1)).await;
+        }
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
             Err(error) => {
@@ -81,7 +85,6 @@ async fn accept(
                 continue;
             }
         };
-        let Ok(_place) = places.clone().try_acquire_owned() else { continue };
         let probation = Probation { ends: Box::pin(sleep(PROBATION)), _place };
         let (server, keys, http) = (server.clone(), keys.clone(), http.clone());
         tokio::spawn(async move {
@@ -96,7 +99,7 @@ async fn accept(
     }
 }
 
-/// Hands a reader to its thread, and returns anybody else.
+/// Hands a reader to the read threads, and returns anybody else.
 async fn sort(
     stream: TcpStream,
     server: &Server,
@@ -104,33 +107,19 @@ async fn sort(
     probation: Probation,
 ) -> io::Result<Option<Caller>> {
     stream.set_nodelay(true)?;
-    let reads = || {
-        let serving = server.serving.get();
-        serving
-            .map(Serving::reads)
-            .ok_or_else(|| io::Error::other("this server has not started yet"))
-    };
     let mut first = [0];
     stream.peek(&mut first).await?;
-    match first[0] {
-        READER => reads()?.serve(stream.into_std()?),
-        TLS_HANDSHAKE => {
-            let tls =
-                keys.tls().ok_or_else(|| io::Error::other("TLS, but this server has no keys"))?;
-            let stream = TlsAcceptor::from(tls).accept(stream).await?;
-            if stream.get_ref().1.alpn_protocol() != Some(READS_PROTOCOL) {
-                limit_silence(stream.get_ref().0)?;
-                return Ok(Some(Caller::new(stream, true, probation)));
-            }
-            let (stream, session) = stream.into_inner();
-            reads()?.serve_encrypted(session, stream.into_std()?);
-        }
-        _ => {
-            limit_silence(&stream)?;
-            return Ok(Some(Caller::new(stream, false, probation)));
-        }
+    if first[0] == READER {
+        let not_started = || io::Error::other("this server has not started yet");
+        let reads = server.serving.get().map(Serving::reads).ok_or_else(not_started)?;
+        return reads.serve(stream.into_std()?).await.map(|()| None);
     }
-    Ok(None)
+    limit_silence(&stream)?;
+    if first[0] != TLS_HANDSHAKE {
+        return Ok(Some(Caller::new(stream, false, probation)));
+    }
+    let tls = keys.tls().ok_or_else(|| io::Error::other("TLS, but this server has no keys"))?;
+    Ok(Some(Caller::new(TlsAcceptor::from(tls).accept(stream).await?, true, probation)))
 }
 
 /// Not for readers, who may leave a long answer unread while they work on another.

@@ -1,23 +1,13 @@
 //! Who gets a busy server's cores: writes and heartbeats, then reads, then upkeep.
 //!
 //! Each step of five leaves a thread about a third of the share. Nothing is ever starved outright.
-//! Shares are by the thread, so hundreds of readers must each be nicer than a few. But niceness also
-//! counts against other programs, such as a trainer on the same laptop, so a few must not be too nice.
+//! Shares are by the thread, and there is about one read thread for each core however many trainers read.
 
-use std::num::NonZero;
-use std::sync::LazyLock;
+/// How much nicer than the async runtime the read threads are.
+pub(crate) const READS: i32 = 5;
 
 /// How much nicer than the async runtime compaction, scrubbing and copying are.
 pub(crate) const UPKEEP: i32 = 11;
-
-/// The same for a reader's thread, when so many others are connected.
-pub(crate) fn of_reader(others: u32) -> i32 {
-    static CORES: LazyLock<u32> =
-        LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get) as u32);
-    // Three steps halve a share. That is done at 8, 16 and 32 readers a core.
-    let doublings = (others / (4 * *CORES)).max(1).ilog2().min(3);
-    5 + 3 * doublings as i32
-}
 
 /// Makes the calling thread nicer, for the rest of its life.
 pub(crate) fn lower(by: i32) {

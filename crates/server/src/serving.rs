@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use shoal_catalog::Receipt;
+use shoal_graph::Memory;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::import_server::ImportServer;
 use shoal_protocol::proto::replicas_server::ReplicasServer;
@@ -67,7 +68,7 @@ impl Serving {
         let serving = Self {
             gateway,
             mirror,
-            reads: Reads::new(Arc::new(held), keys),
+            reads: Reads::start(Arc::new(held), keys, Memory::now().total_bytes)?,
             routes: routes.prepare().into_axum_router(),
             replicas,
         };

@@ -18,6 +18,7 @@ use shoal_types::{Epoch, GraphId, PartitionId, Repeats};
 
 struct OneReplica(Replica);
 
+#[async_trait::async_trait]
 impl Holdings for OneReplica {
     fn server(&self) -> ServerId {
         ServerId(0)
@@ -35,7 +36,7 @@ impl Holdings for OneReplica {
         Epoch::IMPORT
     }
 
-    fn view(&self, _: PartitionId, at: At, _: Instant) -> Result<View, Refusal> {
+    async fn view(&self, _: PartitionId, at: At, _: Instant) -> Result<View, Refusal> {
         let (At::Exactly(epoch) | At::AtLeast(epoch)) = at;
         self.0.view(epoch).map_err(|_| Refusal::Behind)
     }
@@ -56,11 +57,11 @@ impl Holdings for OneReplica {
 /// Millions of TCP connections would use up the machine's ports, so one asks for the door.
 static DOOR: LazyLock<SocketAddr> = LazyLock::new(|| {
     let dir = tempfile::TempDir::new().unwrap().keep();
-    let reads =
-        Reads::new(Arc::new(OneReplica(replica(&dir, &schema(Repeats::Keep)))), Default::default());
+    let holdings = Arc::new(OneReplica(replica(&dir, &schema(Repeats::Keep))));
+    let reads = Reads::start(holdings, Default::default(), 1 << 30).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    reads.serve(listener.accept().unwrap().0);
+    futures::executor::block_on(reads.serve(listener.accept().unwrap().0)).unwrap();
     let (graph, epoch, patience) = (GraphId(0), Epoch(1), Duration::ZERO);
     let read = Read {
         graph,

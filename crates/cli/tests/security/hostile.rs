@@ -16,8 +16,8 @@ use shoal_types::{Epoch, GraphId, Handle, PartitionId};
 use crate::common::*;
 use crate::locked::{Keys, Locked};
 
-/// How a reader, a gRPC client, a browser and a TLS client begin.
-fn openings(graph: GraphId, keys: &Keys) -> [Vec<u8>; 4] {
+/// How a reader, a gRPC client, a browser, a TLS client and a reader with TLS begin.
+fn openings(graph: GraphId, keys: &Keys) -> [Vec<u8>; 5] {
     let mut reader = frames::greeting(None);
     let (epoch, pieces) = (Epoch(1), vec![(PartitionId(0), 2)]);
     let read = reads::Read {
@@ -45,9 +45,17 @@ fn openings(graph: GraphId, keys: &Keys) -> [Vec<u8>; 4] {
         frame(1, 4, 1, headers),
         frame(0, 1, 1, b"\0\0\0\0\x03\x0a\x01k"),
     ];
-    let mut tls = Vec::new();
-    keys.dialer(None).reads_session().unwrap().unwrap().write_tls(&mut tls).unwrap();
-    [reader, grpc.concat(), b"GET /metrics HTTP/1.1\r\nHost: shoal\r\n\r\n".to_vec(), tls]
+    let mut tls = keys.dialer(None).encrypt(std::io::Cursor::new(Vec::new())).unwrap();
+    tls.flush().unwrap();
+    let tls_reader = tls.socket().get_ref().clone();
+    let tls = tls_reader[frames::TLS_PREAMBLE.len()..].to_vec();
+    [
+        reader,
+        grpc.concat(),
+        b"GET /metrics HTTP/1.1\r\nHost: shoal\r\n\r\n".to_vec(),
+        tls,
+        tls_reader,
+    ]
 }
 
 /// Sends each opening cut short, with bytes changed, and with noise after it.

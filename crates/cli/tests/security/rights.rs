@@ -158,9 +158,8 @@ fn a_reader_on_the_same_host_needs_the_same_token() {
     let plain = || TcpStream::connect(locked.first()).unwrap();
     assert!(matches!(greet(plain(), Some(&token)), Reply::Unauthorized(_)));
 
-    let session = locked.keys.dialer(None).reads_session().unwrap().unwrap();
-    let Reply::Done(report) = greet(rustls::StreamOwned::new(session, plain()), Some(&token))
-    else {
+    let encrypted = locked.keys.dialer(None).encrypt(plain()).unwrap();
+    let Reply::Done(report) = greet(encrypted, Some(&token)) else {
         panic!("the token was not accepted");
     };
     let door = SocketAddr::from_abstract_name(report.door.unwrap().name()).unwrap();

@@ -1,9 +1,10 @@
 //! One connection to one server. Nothing here blocks but [`wait`].
 
-use std::io::{self, ErrorKind, IoSlice, Read};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::{Shutdown, ToSocketAddrs};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -11,9 +12,8 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use shoal_protocol::Dialer;
 use shoal_protocol::frames::{self, Inbox};
 use shoal_protocol::reads::{Door, MAX_REPLY_BYTES, Request};
+use shoal_protocol::tls::TlsStream;
 use socket2::{Domain, SockAddr, Socket, Type};
-
-use super::tls::Tls;
 
 /// Enough for a whole request, so that the server need not wait for the client to be scheduled.
 const LOCAL_SEND_BUFFER_BYTES: usize = 1 << 20;
@@ -21,9 +21,9 @@ const LOCAL_SEND_BUFFER_BYTES: usize = 1 << 20;
 const KEPT_BYTES: usize = 4 << 20;
 
 pub struct Link {
-    socket: Socket,
+    socket: Arc<Socket>,
     /// Never through a door, which no network lies behind.
-    tls: Option<Box<Tls>>,
+    tls: Option<Box<TlsStream<Unsignalled>>>,
     /// Whether it goes through a door.
     local: bool,
     /// A file to send beside the next bytes.
@@ -47,9 +47,11 @@ impl Link {
             Err(error) if error.raw_os_error() != Some(IN_PROGRESS) => return Err(error),
             _ => {}
         }
-        let session = dialer.reads_session().map_err(io::Error::other)?;
-        let tls = session.map(|session| Tls::new(session, &socket).map(Box::new)).transpose()?;
-        Ok(Self { tls, ..Self::over(socket, false, dialer) })
+        let mut link = Self::over(socket, false, dialer);
+        if dialer.is_secure() {
+            link.tls = Some(Box::new(dialer.encrypt(Unsignalled(link.socket.clone()))?));
+        }
+        Ok(link)
     }
 
     /// Connects to a server on this host.
@@ -67,7 +69,7 @@ impl Link {
     fn over(socket: Socket, local: bool, dialer: &Dialer) -> Self {
         let outbox = frames::greeting(dialer.token());
         Self {
-            socket,
+            socket: Arc::new(socket),
             tls: None,
             local,
             file: None,
@@ -105,7 +107,8 @@ impl Link {
     pub fn flush(&mut self) -> io::Result<()> {
         while self.sent < self.outbox.len() {
             let rest = &self.outbox[self.sent..];
-            let sent = if let Some(tls) = &mut self.tls { tls.send(rest) } else { self.send(rest) };
+            let sent =
+                if let Some(tls) = &mut self.tls { tls.write(rest) } else { self.send(rest) };
             match if_ready(sent)? {
                 Some(bytes) => (self.sent, self.file) = (self.sent + bytes, None),
                 None => return Ok(()),
@@ -121,7 +124,7 @@ impl Link {
     pub fn receive(&mut self) -> io::Result<Option<usize>> {
         if_ready(match &mut self.tls {
             Some(tls) => self.inbox.fill(tls),
-            None => self.inbox.fill(&mut self.socket),
+            None => self.inbox.fill(&mut &*self.socket),
         })
     }
 
@@ -146,14 +149,33 @@ impl Link {
     }
 }
 
+/// A socket that is written without raising SIGPIPE, which a host program may not ignore.
+struct Unsignalled(Arc<Socket>);
+
+impl Read for Unsignalled {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        (&*self.0).read(buffer)
+    }
+}
+
+impl Write for Unsignalled {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(rustix::net::send(&self.0, bytes, SendFlags::NOSIGNAL)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// A server that may still be writing rows into an array.
-pub struct Straggler(Socket);
+pub struct Straggler(Arc<Socket>);
 
 impl Straggler {
     /// A server closes its end only after it has stopped writing, or by dying.
     pub fn has_finished(&mut self) -> bool {
         loop {
-            match if_ready(self.0.read(&mut [0; 1 << 16])) {
+            match if_ready((&*self.0).read(&mut [0; 1 << 16])) {
                 Ok(None) => return false,
                 Ok(Some(1..)) => {}
                 Ok(Some(0)) | Err(_) => return true,

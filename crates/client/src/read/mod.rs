@@ -23,7 +23,6 @@ mod plan;
 mod round;
 mod session;
 mod steps;
-mod tls;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;

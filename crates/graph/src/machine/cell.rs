@@ -22,6 +22,11 @@ pub(crate) struct Cell<'a> {
     memory: PhantomData<&'a [u8]>,
 }
 
+// SAFETY: it stands for a shared borrow of plain bytes.
+unsafe impl Send for Cell<'_> {}
+// SAFETY: as above.
+unsafe impl Sync for Cell<'_> {}
+
 impl<'a> Cell<'a> {
     /// One that has never been on a disk, and needs no checksum.
     #[inline(always)]

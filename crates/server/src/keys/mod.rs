@@ -18,7 +18,7 @@ use ring::digest::{SHA256, digest};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use shoal_protocol::access::{READS_PROTOCOL, Right, Token, ciphers};
+use shoal_protocol::access::{Right, Token, ciphers};
 use shoal_protocol::{Dialer, Error};
 
 pub use self::make::make;
@@ -36,6 +36,7 @@ pub struct Keys(Option<Arc<Loaded>>);
 
 struct Loaded {
     tls: Arc<ServerConfig>,
+    reads_tls: Arc<ServerConfig>,
     dialer: Dialer,
     /// By the token's [`fingerprint`].
     rights: HashMap<String, Right>,
@@ -81,9 +82,16 @@ impl Keys {
             .with_safe_default_protocol_versions()
             .and_then(|tls| tls.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|e| unusable(CERTIFICATE, &e))?;
-        tls.alpn_protocols = [READS_PROTOCOL, b"h2", b"http/1.1"].map(<[u8]>::to_vec).into();
         tls.send_tls13_tickets = 0;
-        Ok(Self(Some(Arc::new(Loaded { tls: Arc::new(tls), dialer, rights }))))
+        let mut reads_tls = tls.clone();
+        reads_tls.enable_secret_extraction = true;
+        tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Ok(Self(Some(Arc::new(Loaded {
+            tls: tls.into(),
+            reads_tls: reads_tls.into(),
+            dialer,
+            rights,
+        }))))
     }
 
     /// How this server reaches the others.
@@ -91,6 +99,12 @@ impl Keys {
         self.0.as_ref().map(|keys| keys.dialer.clone()).unwrap_or_default()
     }
 
+    /// TLS for readers, who encrypt their own records.
+    pub(crate) fn reads_tls(&self) -> Option<Arc<ServerConfig>> {
+        Some(self.0.as_ref()?.reads_tls.clone())
+    }
+
+    /// TLS for HTTP and gRPC.
     pub(crate) fn tls(&self) -> Option<Arc<ServerConfig>> {
         Some(self.0.as_ref()?.tls.clone())
     }

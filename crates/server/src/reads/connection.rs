@@ -1,162 +1,94 @@
 //! One reader's connection: the greeting, then one call after another.
 
-use std::io::{self, Read, Write};
-use std::net::TcpStream;
-use std::os::fd::{AsFd, OwnedFd};
+use std::io;
 use std::time::{Duration, Instant};
 
-use rustix::net::sockopt::{self, Timeout};
 use shoal_protocol::access::Right;
-use shoal_protocol::frames::{self, Inbox, MAGIC, Malformed, VERSION};
+use shoal_protocol::frames::{self, MAGIC, Malformed, PREFIX_BYTES, TLS_PREAMBLE, VERSION};
 use shoal_protocol::reads::{MAX_REQUEST_BYTES, Reply, Request};
 
-use super::Reads;
-use super::call::{Call, Scratch};
+use super::call::{Call, REQUEST_TIMEOUT};
+use super::shared::Shared;
+use super::stream::Stream;
 use crate::keys::Shown;
 
-const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
-/// A client that has gone quiet gives up its thread after this long. It reconnects when it wakes.
+/// A client has this long in all to finish its TLS handshake and to show its token.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection that has been idle for this long is closed. Its client reconnects when it needs to.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// A request that has begun has this long to arrive, and longer as it proves to be large.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const MIN_BYTES_A_SECOND: usize = 10_000;
-/// A client that has stopped reading gives up its view of an epoch after this long.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Left to itself TCP puts megabytes in flight for each reader, and writes and heartbeats queue behind
-/// them. This is enough to fill a link within a data center.
-const SEND_BUFFER_BYTES: usize = 256 << 10;
-/// Buffers that one unusual call made larger than this are not kept for the next.
-pub const KEPT_BYTES: usize = 4 << 20;
+/// Enough for a request that names every partition.
+const MAX_HEAD_BYTES: usize = 256 << 10;
+/// How much is read and dropped from a client that is turned away.
+const MAX_DISCARDED_BYTES: usize = 4 << 20;
 
-/// A way from a client.
-pub trait Stream: Read + Write + AsFd + Send + 'static {
-    /// Whether nobody else can see what is sent.
-    const IS_PRIVATE: bool;
-
-    /// Sets whatever this kind of socket needs.
-    fn prepare(&self) -> io::Result<()>;
-
-    /// The file that came beside the last request, if one did.
-    fn take_file(&mut self) -> Option<OwnedFd> {
-        None
-    }
-}
-
-impl Stream for TcpStream {
-    const IS_PRIVATE: bool = false;
-
-    fn prepare(&self) -> io::Result<()> {
-        self.set_nonblocking(false)?;
-        sockopt::set_socket_send_buffer_size(self, SEND_BUFFER_BYTES)?;
-        self.set_nodelay(true)
-    }
-}
-
-pub fn run(reads: &Reads, mut stream: impl Stream) -> io::Result<()> {
-    stream.prepare()?;
-    sockopt::set_socket_timeout(&stream, Timeout::Send, Some(WRITE_TIMEOUT))?;
-    greet(reads, &mut stream)?;
-    sockopt::set_socket_timeout(&stream, Timeout::Recv, Some(IDLE_TIMEOUT))?;
-
-    let mut inbox = Inbox::new(MAX_REQUEST_BYTES);
-    let mut scratch = Scratch::default();
-    let mut arrival = Arrival::default();
+/// Serves a client until it leaves. `is_private` says that nobody else can see what is sent.
+pub async fn run(shared: &Shared, stream: Stream, is_private: bool) -> io::Result<()> {
+    let mut stream = greet(shared, stream, is_private).await?;
     loop {
-        let request = inbox.take()?;
-        if request.is_some() {
-            arrival = Arrival::default();
+        let until = Instant::now() + REQUEST_TIMEOUT;
+        let mut prefix = [0; PREFIX_BYTES];
+        stream.read_exact(&mut prefix, until).await?;
+        let (head_bytes, body_bytes) = frames::lengths(prefix, MAX_HEAD_BYTES, MAX_REQUEST_BYTES)?;
+        let mut head = vec![0; head_bytes];
+        stream.read_exact(&mut head, until).await?;
+        match frames::head(&head)? {
+            Request::Read(read) => Call::new(shared, &mut stream, &read).answer(body_bytes).await?,
+            Request::Map if body_bytes > 0 => return Err(Malformed("a needless body").into()),
+            Request::Map => {
+                send(&mut stream, &Reply::Map((*shared.holdings.map()).clone()), until).await?;
+            }
         }
-        match request {
-            None => arrival.wait_for_more(|| inbox.fill(&mut stream))?,
-            Some((Request::Map, _)) => {
-                send(&mut stream, &Reply::Map((*reads.holdings.map()).clone()))?;
-            }
-            Some((Request::Read(read), body)) => {
-                let array = stream.take_file().map(|file| reads.destinations.get(&file));
-                Call::new(reads, &read, array.transpose()?.as_deref(), &mut scratch)
-                    .answer(body, &mut stream)?;
-                scratch.shrink();
-                inbox.shrink_to(KEPT_BYTES);
-            }
+        drop(head);
+        tokio::select! {
+            biased;
+            ready = tokio::time::timeout(IDLE_TIMEOUT, stream.idle()) => ready??,
+            () = shared.admission.eviction() => return Ok(()),
         }
     }
 }
 
-/// The coming of one request, which may not be dragged out.
-#[derive(Default)]
-struct Arrival {
-    bytes: usize,
-    began: Option<Instant>,
-}
-
-impl Arrival {
-    fn wait_for_more(&mut self, receive: impl FnOnce() -> io::Result<usize>) -> io::Result<()> {
-        if self.bytes > 0 {
-            let allowed =
-                REQUEST_TIMEOUT + Duration::from_secs((self.bytes / MIN_BYTES_A_SECOND) as u64);
-            if self.began.get_or_insert_with(Instant::now).elapsed() > allowed {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-        }
-        self.bytes += receive()?;
-        Ok(())
+/// Makes the TLS handshake if the client asks for one, and checks its version and its token.
+async fn greet(shared: &Shared, mut stream: Stream, mut is_private: bool) -> io::Result<Stream> {
+    let until = Instant::now() + GREETING_TIMEOUT;
+    let mut opening = [0; MAGIC.len() + 1];
+    stream.read_exact(&mut opening, until).await?;
+    if opening == TLS_PREAMBLE {
+        let no_keys = || io::Error::other("TLS, but this server has no keys");
+        (stream, is_private) =
+            (stream.into_tls(shared.keys.reads_tls().ok_or_else(no_keys)?)?, true);
+        stream.read_exact(&mut opening, until).await?;
     }
-}
-
-fn greet<S: Stream>(reads: &Reads, stream: &mut S) -> io::Result<()> {
-    let mut stranger = Stranger { stream, until: Instant::now() + GREETING_TIMEOUT };
-    let mut greeting = [0; MAGIC.len() + 1];
-    stranger.read_exact(&mut greeting)?;
-    let [magic @ .., version] = greeting;
+    let [magic @ .., version] = opening;
     if magic != MAGIC {
         return Err(Malformed("no greeting").into());
     }
-    if version != VERSION {
-        return stranger.turn_away(&Reply::Rejected(format!(
+    let refusal = if version == VERSION {
+        let mut length = [0];
+        stream.read_exact(&mut length, until).await?;
+        let mut token = vec![0; length[0].into()];
+        stream.read_exact(&mut token, until).await?;
+        let shown = if is_private { Shown::Token(&token) } else { Shown::InTheClear };
+        match shared.keys.admit(shown, Right::Read) {
+            Ok(()) => return Ok(stream),
+            Err(why) => Reply::Unauthorized(why.to_string()),
+        }
+    } else {
+        Reply::Rejected(format!(
             "the client speaks version {version} of the read protocol and the server {VERSION}: \
              install the same release of Shoal on both"
-        )));
+        ))
+    };
+    send(&mut stream, &refusal, until).await?;
+    // Closing with the client's request unread would reset the connection, and lose the reason.
+    let (mut discarded, mut ignored) = (0, vec![0; 4096]);
+    while discarded < MAX_DISCARDED_BYTES {
+        discarded += stream.read(&mut ignored, until).await?;
     }
-    let mut length = [0];
-    stranger.read_exact(&mut length)?;
-    let mut token = vec![0; length[0].into()];
-    stranger.read_exact(&mut token)?;
-    let shown = if S::IS_PRIVATE { Shown::Token(&token) } else { Shown::InTheClear };
-    let admitted = reads.keys.admit(shown, Right::Read);
-    admitted.or_else(|why| stranger.turn_away(&Reply::Unauthorized(why.to_string())))
+    Err(io::ErrorKind::PermissionDenied.into())
 }
 
-/// A client that has not been let in. It has one deadline, however slowly it sends.
-struct Stranger<'a, S> {
-    stream: &'a mut S,
-    until: Instant,
-}
-
-impl<S: Stream> Stranger<'_, S> {
-    fn turn_away(self, why: &Reply) -> io::Result<()> {
-        send(self.stream, why)?;
-        // Closing with the client's request unread would reset the connection, and lose the reason.
-        io::copy(&mut self.take(KEPT_BYTES as u64), &mut io::sink())?;
-        Err(io::ErrorKind::PermissionDenied.into())
-    }
-}
-
-impl<S: Stream> Read for Stranger<'_, S> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        loop {
-            // With no time left, setting the timeout fails.
-            let left = self.until.saturating_duration_since(Instant::now());
-            sockopt::set_socket_timeout(&*self.stream, Timeout::Recv, Some(left))?;
-            match self.stream.read(buffer) {
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                read => return read,
-            }
-        }
-    }
-}
-
-fn send(stream: &mut impl Write, reply: &Reply) -> io::Result<()> {
+async fn send(stream: &mut Stream, reply: &Reply, until: Instant) -> io::Result<()> {
     let mut out = Vec::new();
     frames::put(&mut out, reply, |_| ());
-    stream.write_all(&out)
+    stream.write_all(&mut &out[..], until).await
 }

@@ -1,141 +1,115 @@
 //! Answering the calls that make batches.
 //!
-//! Each connection has a thread that blocks: it reads a call, draws or gathers a chunk, writes it,
-//! and goes on to the next while the bytes are still in its core's cache. A page fault or a slow
-//! client then stalls nobody else, and the async runtime is left to writes and heartbeats. Reads
-//! change nothing and take no part in replication: all that they know comes through [`Holdings`].
+//! Each connection is a task on a small [`pool`] of threads, which are nicer than those that handle
+//! writes and heartbeats. The task reads a request, waits for its [`admission`], and then draws or
+//! gathers one [`chunk`] after another, sending each while its bytes are still in the core's cache. It
+//! gives up its thread whenever it would have to wait, so a slow or paused client holds none.
+//!
+//! Reads change nothing and take no part in replication. All that they know comes through [`Holdings`].
 
+mod admission;
 mod call;
+mod chunk;
 mod connection;
 mod door;
-mod encrypted;
+mod holdings;
+mod pool;
+mod shared;
+mod stream;
 
+use std::io;
 use std::net::TcpStream;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Instant;
+use std::time::Duration;
 
-use shoal_graph::View;
-use shoal_protocol::reads::{Door, Refusal};
-use shoal_protocol::{ClusterMap, ServerId};
-use shoal_types::{Epoch, PartitionId};
+use rustix::net::sockopt::set_socket_send_buffer_size;
+use tokio::net::UnixListener;
 
-use self::connection::Stream;
-use self::door::Destinations;
-use self::encrypted::Encrypted;
+use self::admission::Admission;
+pub(crate) use self::admission::max_descriptors;
+pub use self::holdings::{At, Holdings};
+use self::pool::Pool;
+use self::shared::Shared;
+use self::stream::Stream;
 use crate::keys::Keys;
 
-/// Each is a thread. A trainer with two batches in flight holds two.
-const MAX_CONNECTIONS: u32 = 8192;
+/// Left to itself TCP puts megabytes in flight for each reader, and writes and heartbeats queue behind
+/// them. This is enough to fill a link within a data center.
+const SEND_BUFFER_BYTES: usize = 256 << 10;
+/// Enough for a whole reply to a client on this host, so that the call seldom waits for it.
+const LOCAL_SEND_BUFFER_BYTES: usize = 2 << 20;
+const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
 
-/// Which epoch a read will accept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum At {
-    /// This one.
-    Exactly(Epoch),
-    /// The newest here, once it is no older than this one.
-    AtLeast(Epoch),
-}
-
-/// What a server holds, as reads see it.
-pub trait Holdings: Send + Sync + 'static {
-    /// This server.
-    fn server(&self) -> ServerId;
-    /// The newest map.
-    fn map(&self) -> Arc<ClusterMap>;
-    /// Each replica that has caught up and is serving, with the newest epoch that it has applied.
-    fn held(&self) -> Vec<(PartitionId, Epoch)>;
-    /// The newest epoch when this server started, or last opened a replica.
-    fn floor(&self) -> Epoch;
-    /// A view of a serving replica, blocking no later than `until` for it to reach the epoch.
-    fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal>;
-    /// An instant such that no write acknowledged before it is missing from `epoch`.
-    fn confirmed(&self, epoch: Epoch) -> Option<Instant>;
-    /// A read met bytes that fail their checksum.
-    fn damaged(&self, partition: PartitionId, damage: &str);
-    /// The writes that are passing through this server. They count towards how busy it says it is,
-    /// since each waits several times behind what it sends to readers.
-    fn writes(&self) -> u32;
-}
-
-/// Serves readers' connections.
+/// Serves readers' connections, for as long as the process lives.
 #[derive(Clone)]
 pub struct Reads {
-    holdings: Arc<dyn Holdings>,
-    keys: Keys,
-    connections: Gauge,
-    calls: Gauge,
-    door: Option<Door>,
-    destinations: Arc<Destinations>,
+    shared: Arc<Shared>,
+    pool: Arc<Pool>,
 }
 
 impl Reads {
-    /// Reads of these holdings. Clients on this host are let in from now on.
-    pub fn new(holdings: Arc<dyn Holdings>, keys: Keys) -> Self {
+    /// Starts to serve these holdings, in a server that has so much memory in all. Clients on this host
+    /// can connect from now on.
+    pub fn start(holdings: Arc<dyn Holdings>, keys: Keys, memory_bytes: u64) -> io::Result<Self> {
+        // The server's own runtime ends before the process does, and its timers with it.
+        let timers = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        // Dropping a runtime inside another one panics, and an error below would do that.
+        let timers: &_ = Box::leak(Box::new(timers));
+        let _entered = timers.enter();
         let opened = door::open()
-            .inspect_err(|error| tracing::warn!(%error, "clients on this host must use sockets"));
-        let reads = Self {
+            .inspect_err(|error| tracing::warn!(%error, "clients on this host must use TCP"));
+        let shared = Arc::new(Shared {
             holdings,
             keys,
-            connections: Gauge::default(),
-            calls: Gauge::default(),
+            admission: Admission::new(memory_bytes),
+            calls: Default::default(),
             door: opened.as_ref().ok().map(|(door, _)| *door),
-            destinations: Arc::default(),
-        };
+            destinations: Default::default(),
+            idle_buffers: Default::default(),
+        });
+        let reads = Self { shared, pool: Pool::start(timers.handle().clone())? };
         if let Ok((_, listener)) = opened {
-            door::attend(listener, reads.clone());
+            timers.spawn(reads.clone().accept_local(listener));
         }
-        reads
+        let keep_time = || timers.block_on(std::future::pending::<()>());
+        std::thread::Builder::new().name("shoal-timers".into()).spawn(keep_time)?;
+        Ok(reads)
     }
 
-    /// Takes over a connection whose greeting is still unread.
-    pub fn serve(&self, stream: TcpStream) {
-        self.spawn(stream);
+    /// Takes over a connection from which nothing has been read, once there is room for it.
+    pub async fn serve(&self, stream: TcpStream) -> io::Result<()> {
+        stream.set_nonblocking(true)?;
+        stream.set_nodelay(true)?;
+        set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
+        self.spawn(stream.into(), false).await
     }
 
-    /// Takes over a connection whose TLS handshake is done.
-    pub(crate) fn serve_encrypted(&self, session: rustls::ServerConnection, stream: TcpStream) {
-        self.spawn(Encrypted::new(session, stream));
-    }
-
-    fn spawn(&self, stream: impl Stream) {
-        let counted = self.connections.enter();
-        if counted.others >= MAX_CONNECTIONS {
-            return tracing::warn!("refused a reader: {MAX_CONNECTIONS} are connected already");
+    /// Accepts clients on this host, and between them unmaps the arrays of those that have gone.
+    async fn accept_local(self, listener: UnixListener) {
+        let accept = async || {
+            let stream = listener.accept().await?.0.into_std()?;
+            set_socket_send_buffer_size(&stream, LOCAL_SEND_BUFFER_BYTES)?;
+            io::Result::Ok(stream)
+        };
+        loop {
+            if let Ok(accepted) = tokio::time::timeout(door::KEPT_FOR / 4, accept()).await
+                && let Err(error) = async { self.spawn(accepted?.into(), true).await }.await
+            {
+                tracing::debug!(%error, "cannot accept a client on this host");
+                tokio::time::sleep(AFTER_FAILED_ACCEPT).await;
+            }
+            self.shared.destinations.expire();
         }
-        let reads = self.clone();
-        let spawned = std::thread::Builder::new().name("shoal-read".into()).spawn(move || {
-            let counted = counted;
-            crate::priority::lower(crate::priority::of_reader(counted.others));
-            if let Err(error) = connection::run(&reads, stream) {
+    }
+
+    async fn spawn(&self, socket: OwnedFd, is_private: bool) -> io::Result<()> {
+        let (shared, counted) = (self.shared.clone(), self.shared.admission.connection().await);
+        self.pool.spawn(socket, |watch| async move {
+            let _counted = counted;
+            if let Err(error) = connection::run(&shared, Stream::new(watch), is_private).await {
                 tracing::debug!(%error, "a reader's connection ended");
             }
-        });
-        if let Err(error) = spawned {
-            tracing::warn!(%error, "refused a reader: no thread could be started");
-        }
-    }
-}
-
-/// How many of something are under way.
-#[derive(Clone, Default)]
-struct Gauge(Arc<AtomicU32>);
-
-/// One of them, until it is dropped.
-struct Counted {
-    gauge: Gauge,
-    /// How many there were when this one began.
-    others: u32,
-}
-
-impl Gauge {
-    fn enter(&self) -> Counted {
-        Counted { gauge: self.clone(), others: self.0.fetch_add(1, Ordering::Relaxed) }
-    }
-}
-
-impl Drop for Counted {
-    fn drop(&mut self) {
-        self.gauge.0.fetch_sub(1, Ordering::Relaxed);
+        })
     }
 }

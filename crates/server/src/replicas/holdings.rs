@@ -19,6 +19,7 @@ pub(crate) struct Held {
     pub gateway: Arc<Gateway>,
 }
 
+#[tonic::async_trait]
 impl Holdings for Held {
     fn server(&self) -> ServerId {
         self.replicas.ports.me.server
@@ -41,10 +42,10 @@ impl Holdings for Held {
         slots.values().filter_map(|slot| slot.floor()).fold(self.replicas.floor, Epoch::max)
     }
 
-    fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal> {
+    async fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal> {
         let (At::Exactly(wanted) | At::AtLeast(wanted)) = at;
         let slot = self.replicas.slot(partition).ok_or(Refusal::NotServing)?;
-        let replica = slot.serving_at(wanted, until).ok_or(Refusal::NotServing)?;
+        let replica = slot.serving_at(wanted, until.into()).await.ok_or(Refusal::NotServing)?;
         match at {
             // A replica may still have an expired epoch, but whether it does must not show.
             At::Exactly(epoch) if self.mirror.state().is_expired(epoch) => Err(Refusal::Expired),

@@ -60,10 +60,7 @@ impl Disk for Threads {
         };
         match bytes_per_s {
             None => drop(spawn_blocking(work)),
-            Some(_) => drop(std::thread::spawn(|| {
-                crate::priority::lower(crate::priority::UPKEEP);
-                work();
-            })),
+            Some(_) => spawn_upkeep(work).await,
         }
         if let Ok(Err(panic)) = ended.await {
             resume_unwind(panic);
@@ -81,6 +78,23 @@ impl Disk for Threads {
 
     fn memory(&self) -> Memory {
         Memory::now()
+    }
+}
+
+/// Runs `work` on a new thread that yields to reads. Under a limit on threads it waits until it gets one.
+async fn spawn_upkeep(work: impl FnOnce() + Send + 'static) {
+    loop {
+        // A thread that cannot start drops its closure, so the work is sent only to one that has.
+        let (send, receive) = std::sync::mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        let run = move || {
+            crate::priority::lower(crate::priority::UPKEEP);
+            receive.into_iter().for_each(|work| work());
+        };
+        match std::thread::Builder::new().name("shoal-upkeep".into()).spawn(run) {
+            Ok(_) => return drop(send.send(Box::new(work))),
+            Err(error) => tracing::warn!(%error, "cannot start a thread; is the limit too low?"),
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }
 

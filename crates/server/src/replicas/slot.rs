@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use shoal_graph::{Checkpoint, FileEntry, Replica};
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::folder::Home;
 use crate::admin::ReplicaReport;
@@ -34,8 +34,8 @@ pub(super) struct Slot {
     pub partition: PartitionId,
     pub home: Home,
     tenant: Mutex<Option<Tenant>>,
-    /// Wakes the threads that wait for an epoch.
-    advanced: Condvar,
+    /// Wakes the reads that wait for an epoch.
+    advanced: Notify,
     /// Wakes the task that must find another replica.
     pub vacated: Notify,
     loans: Mutex<Vec<(Arc<Checkpoint>, Instant)>>,
@@ -64,14 +64,13 @@ impl Slot {
         tenant.as_ref().filter(|tenant| tenant.serving().is_some()).map(|tenant| tenant.floor)
     }
 
-    /// Like [`Slot::serving`], but blocks until it holds `epoch` or the time is up.
-    pub fn serving_at(&self, epoch: Epoch, until: std::time::Instant) -> Option<Arc<Replica>> {
-        let mut tenant = self.tenant.lock();
+    /// Like [`Slot::serving`], but waits until it holds `epoch` or the time is up.
+    pub async fn serving_at(&self, epoch: Epoch, until: Instant) -> Option<Arc<Replica>> {
         loop {
-            let replica = tenant.as_ref()?.serving()?.clone();
-            if replica.applied() >= epoch
-                || self.advanced.wait_until(&mut tenant, until).timed_out()
-            {
+            // Made before the look at the epoch, so that it hears of any that is applied after.
+            let advanced = self.advanced.notified();
+            let replica = self.serving()?;
+            if replica.applied() >= epoch || timeout_at(until, advanced).await.is_err() {
                 return Some(replica);
             }
         }
@@ -111,9 +110,7 @@ impl Slot {
 
     /// To be called after each epoch is applied.
     pub fn wake_readers(&self) {
-        // A reader holds the lock from its look at the epoch until it sleeps.
-        drop(self.tenant.lock());
-        self.advanced.notify_all();
+        self.advanced.notify_waiters();
     }
 
     /// Lets go of a replica that has moved away. Its files are about to be deleted, and a compaction

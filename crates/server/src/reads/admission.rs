@@ -1,0 +1,271 @@
+//! Limits on the memory and the file descriptors that readers may use.
+//!
+//! A call reserves the bytes that it will need before its body is read. When none are left it waits in
+//! line, for as long as its client is willing to. Nobody can know how much a draw near a hub will give,
+//! so a chunk that turns out to be large reserves more, from a second budget, and is drawn again.
+//!
+//! A client that stops in the middle of a call keeps its reservation only while nobody else needs it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Resource, getrlimit};
+use shoal_protocol::limits::MAX_BATCH_EDGES;
+use shoal_protocol::reads::{Read, Refusal, Work};
+use shoal_types::Handle;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+
+/// What any call may have waiting to be sent, apart from drawn neighbors.
+const REPLY_BYTES: usize = 192 << 10;
+/// A drawn neighbor as it is encoded, at worst.
+const ENCODED_EDGE_BYTES: usize = 12;
+/// The same, with its handle before it is encoded, in vectors that may be twice as long as they need be.
+const DRAWN_EDGE_BYTES: usize = 2 * (size_of::<Handle>() + ENCODED_EDGE_BYTES);
+/// A chunk with more neighbors than this needs a reservation of its own.
+const SMALL_DRAW_EDGES: usize = 1 << 17;
+
+/// The share of the server's memory that calls may hold together, and the most that is of any use.
+const CALLS_SHARE: u64 = 16;
+const MAX_CALLS_BYTES: u64 = 1 << 30;
+/// The share that one request may need, and that large draws may hold together.
+const LARGE_SHARE: u64 = 4;
+const MAX_LARGE_BYTES: u64 = 4 << 30;
+
+/// How often a transfer that is waiting for its client looks at whether it may go on waiting.
+const STALL: Duration = Duration::from_millis(500);
+/// The least bytes a second that a transfer must move while others wait for memory, and at other times.
+const MIN_RATE: (f64, f64) = (1e6, 1e4);
+
+/// A server's budgets.
+pub struct Admission {
+    calls: Budget,
+    large_draws: Budget,
+    connections: Gauge,
+    /// Asks the connection that has been idle for longest to close.
+    crowded: Notify,
+}
+
+/// Memory that is given back when this is dropped.
+pub type Reservation<'a> = SemaphorePermit<'a>;
+
+/// Bytes that are handed out in order of asking.
+struct Budget {
+    free_kibibytes: Semaphore,
+    bytes: usize,
+    waiting: Gauge,
+}
+
+impl Budget {
+    fn new(bytes: u64) -> Self {
+        let bytes = bytes as usize;
+        Self { free_kibibytes: Semaphore::new(bytes >> 10), bytes, waiting: Gauge::default() }
+    }
+
+    async fn reserve(&self, bytes: usize, until: Instant) -> Result<Reservation<'_>, Refusal> {
+        let kibibytes = (bytes >> 10) as u32;
+        if let Ok(reservation) = self.free_kibibytes.try_acquire_many(kibibytes) {
+            return Ok(reservation);
+        }
+        let _waiting = self.waiting.enter();
+        let turn = self.free_kibibytes.acquire_many(kibibytes);
+        let reserved = tokio::time::timeout_at(until.into(), turn).await;
+        reserved.ok().and_then(Result::ok).ok_or(Refusal::Overloaded)
+    }
+}
+
+impl Admission {
+    /// For a server that has so much memory in all.
+    pub fn new(memory_bytes: u64) -> Self {
+        Self {
+            calls: Budget::new((memory_bytes / CALLS_SHARE).min(MAX_CALLS_BYTES)),
+            large_draws: Budget::new((memory_bytes / LARGE_SHARE).min(MAX_LARGE_BYTES)),
+            connections: Gauge::default(),
+            crowded: Notify::new(),
+        }
+    }
+
+    /// Waits for a call's turn. One that needs more than the whole budget runs alone.
+    pub async fn call(&self, bytes: usize, until: Instant) -> Result<Reservation<'_>, Refusal> {
+        if bytes > self.large_draws.bytes {
+            return Err(Refusal::TooLarge);
+        }
+        self.calls.reserve(bytes.min(self.calls.bytes), until).await
+    }
+
+    /// Waits for room for a chunk that had more neighbors than `edges`. Returns how many it may now have.
+    pub async fn larger_draw(
+        &self,
+        edges: usize,
+        until: Instant,
+    ) -> Result<(usize, Reservation<'_>), Refusal> {
+        let most = MAX_BATCH_EDGES.min(self.large_draws.bytes / DRAWN_EDGE_BYTES);
+        if edges >= most {
+            return Err(Refusal::TooLarge);
+        }
+        let edges = (8 * edges.max(SMALL_DRAW_EDGES)).min(most);
+        Ok((edges, self.large_draws.reserve(edges * DRAWN_EDGE_BYTES, until).await?))
+    }
+
+    /// Waits until one more reader may be connected, and closes idle connections to make room.
+    pub async fn connection(&self) -> Counted {
+        while self.is_crowded() {
+            self.crowded.notify_one();
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        self.connections.enter()
+    }
+
+    /// Returns when an idle connection should close, to give its descriptor to another.
+    pub async fn eviction(&self) {
+        loop {
+            self.crowded.notified().await;
+            if self.is_crowded() {
+                return;
+            }
+        }
+    }
+
+    /// Readers get half of the descriptors, so that files and writers always find some.
+    fn is_crowded(&self) -> bool {
+        u64::from(self.connections.count()) >= max_descriptors() / 2
+    }
+}
+
+/// How many files and sockets this process may have open. An operator can change it at any time.
+pub fn max_descriptors() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// The memory that a call needs. One that only asks what the server holds never has to wait.
+pub fn call_bytes(read: &Read, body_bytes: usize) -> usize {
+    let nodes = read.pieces.iter().map(|piece| piece.1 as usize).max().unwrap_or(0);
+    if nodes == 0 && read.changes_since.is_empty() {
+        return body_bytes;
+    }
+    let edges = chunk_edges(read.work, nodes);
+    let piece = nodes * (size_of::<Handle>() + size_of::<u32>());
+    body_bytes + piece + edges * ENCODED_EDGE_BYTES + REPLY_BYTES
+}
+
+/// How many neighbors a chunk of so many nodes may give within its call's own reservation.
+pub fn chunk_edges(work: Work, nodes: usize) -> usize {
+    let each = match work {
+        Work::Draw { fanout, .. } => fanout.0,
+        Work::Scan { limit, .. } | Work::Lists { limit, .. } => limit,
+        _ => 0,
+    };
+    (nodes.min(work.chunk_nodes(0)) * each as usize).min(SMALL_DRAW_EDGES)
+}
+
+/// Bytes on their way to or from a client, during a call.
+pub struct Transfer<'a> {
+    admission: &'a Admission,
+    began: Instant,
+    /// When [`Transfer::check`] is next due.
+    pub next_check: Instant,
+    /// When it fails if no byte has moved. Each byte that does adds a little.
+    until: Instant,
+}
+
+impl<'a> Transfer<'a> {
+    pub fn new(admission: &'a Admission, until: Instant) -> Self {
+        let began = Instant::now();
+        Self { admission, began, next_check: began + STALL, until }
+    }
+
+    /// Given the error that ended a wait and the bytes moved so far, says whether to go on.
+    pub fn check(&mut self, error: io::Error, bytes: usize) -> io::Result<()> {
+        self.next_check = Instant::now() + STALL;
+        let Admission { calls, large_draws, .. } = self.admission;
+        let earned = |rate| Duration::from_secs_f64(bytes as f64 / rate);
+        let is_in_the_way = calls.waiting.count() + large_draws.waiting.count() > 0
+            && self.began.elapsed() >= STALL + earned(MIN_RATE.0);
+        let is_late = Instant::now() > self.until + earned(MIN_RATE.1);
+        match error.kind() {
+            io::ErrorKind::TimedOut if !is_in_the_way && !is_late => Ok(()),
+            _ => Err(error),
+        }
+    }
+}
+
+/// How many of something there are.
+#[derive(Default)]
+pub struct Gauge(Arc<AtomicU32>);
+
+/// One of them, until it is dropped.
+pub struct Counted {
+    gauge: Arc<AtomicU32>,
+    /// How many there were before this one.
+    pub others: u32,
+}
+
+impl Gauge {
+    pub fn enter(&self) -> Counted {
+        Counted { gauge: self.0.clone(), others: self.0.fetch_add(1, Relaxed) }
+    }
+
+    fn count(&self) -> u32 {
+        self.0.load(Relaxed)
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.gauge.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    const MEMORY: u64 = 400 << 20;
+
+    fn in_an_hour() -> Instant {
+        Instant::now() + Duration::from_secs(3600)
+    }
+
+    #[tokio::test]
+    async fn a_call_waits_for_memory_until_its_patience_ends() {
+        let admission = Admission::new(MEMORY);
+        let first = admission.call(20 << 20, in_an_hour()).await;
+        let impatient = admission.call(20 << 20, Instant::now()).await;
+        assert_eq!(impatient.err(), Some(Refusal::Overloaded));
+
+        let mut patient = Box::pin(admission.call(20 << 20, in_an_hour()));
+        assert!((&mut patient).now_or_never().is_none());
+        assert!(admission.call(0, Instant::now()).await.is_ok(), "an empty call must not wait");
+        drop(first);
+        assert!(patient.await.is_ok());
+        assert_eq!(admission.call(101 << 20, in_an_hour()).await.err(), Some(Refusal::TooLarge));
+    }
+
+    #[tokio::test]
+    async fn draws_grow_to_a_quarter_of_memory_and_take_turns() {
+        let (admission, mut edges) = (Admission::new(MEMORY), SMALL_DRAW_EDGES);
+        while let Ok((more, _)) = admission.larger_draw(edges, in_an_hour()).await {
+            edges = more;
+        }
+        assert_eq!(edges, MEMORY as usize / 4 / DRAWN_EDGE_BYTES);
+        let _largest = admission.larger_draw(edges - 1, in_an_hour()).await;
+        assert_eq!(admission.larger_draw(1, Instant::now()).await.err(), Some(Refusal::Overloaded));
+    }
+
+    #[tokio::test]
+    async fn a_stalled_client_is_dropped_only_when_another_needs_its_memory() {
+        let admission = Admission::new(MEMORY);
+        let _all = admission.call(25 << 20, in_an_hour()).await;
+        let mut transfer = Transfer::new(&admission, in_an_hour());
+        transfer.began -= 2 * STALL;
+        let mut check = |bytes| transfer.check(io::ErrorKind::TimedOut.into(), bytes);
+        assert!(check(0).is_ok());
+
+        let mut next = Box::pin(admission.call(1 << 20, in_an_hour()));
+        assert!((&mut next).now_or_never().is_none());
+        assert!(check(1 << 30).is_ok() && check(0).is_err());
+    }
+}

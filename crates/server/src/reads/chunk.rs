@@ -1,0 +1,146 @@
+//! Reading the answer for one chunk of nodes from a view, and encoding it. Nothing here waits.
+
+use std::cell::RefCell;
+
+use shoal_graph::{ReadError, Rows, View};
+use shoal_memory::{Destination, fetch_ahead};
+use shoal_protocol::handles;
+use shoal_protocol::reads::{self, Refusal, Work};
+use shoal_types::{Epoch, Fanout, Handle, NodeId};
+
+/// The most unknown nodes that one refusal names.
+const MAX_UNKNOWN: usize = 1 << 16;
+/// A client that has missed more changes to a partition than this starts its cache afresh.
+const MAX_CHANGES: usize = 1 << 18;
+/// Rows that go into a client's array are checked so many at a time, in the first-level cache.
+const STAGED_ROWS: usize = 16;
+/// A thread keeps room for this many handles between chunks.
+const KEPT_HANDLES: usize = 1 << 18;
+
+/// One chunk's answer, before it is encoded.
+#[derive(Default)]
+pub struct Answer {
+    ids: Vec<NodeId>,
+    located: Vec<Option<Handle>>,
+    counts: Vec<u32>,
+    handles: Vec<Handle>,
+    changes: Vec<(Handle, Epoch)>,
+    staged: Vec<u8>,
+}
+
+/// What one chunk is about.
+pub struct Chunk<'a, 'p> {
+    pub nodes: &'a [Handle],
+    /// The rows of the whole piece. Those of these nodes come next.
+    pub rows: &'a mut Rows<'p>,
+    /// For [`Work::RowsInPlace`], where each node's row goes.
+    pub places: &'a [u32],
+    /// The client's array, and the width of its rows.
+    pub array: Option<(&'a Destination, usize)>,
+    /// An answer with more neighbors than this fails with [`ReadError::TooLarge`].
+    pub max_edges: usize,
+}
+
+impl Answer {
+    /// Calls `work` with this thread's buffers, and afterwards frees them if it made them large.
+    pub fn with<T>(work: impl FnOnce(&mut Self) -> T) -> T {
+        thread_local!(static ANSWER: RefCell<Answer> = RefCell::default());
+        ANSWER.with_borrow_mut(|answer| {
+            let outcome = work(answer);
+            if answer.handles.capacity() > KEPT_HANDLES {
+                *answer = Self::default();
+            }
+            outcome
+        })
+    }
+
+    /// Appends the nodes whose rows have changed since an epoch.
+    pub fn put_changes(&mut self, view: &View, since: Epoch, out: &mut Vec<u8>) {
+        let Self { handles, changes, .. } = self;
+        changes.clear();
+        let known = view.changed_since(since, MAX_CHANGES, changes);
+        handles.clear();
+        handles.extend(changes.iter().map(|change| change.0));
+        handles.sort_unstable();
+        handles.dedup();
+        reads::put_changes(out, known.then_some(handles));
+    }
+
+    /// Appends the body of the chunk for these nodes.
+    pub fn put(
+        &mut self,
+        view: &View,
+        work: Work,
+        Chunk { nodes, rows, places, array, max_edges }: Chunk,
+        out: &mut Vec<u8>,
+    ) -> Result<(), ReadError> {
+        let Self { ids, located, counts, handles, staged, .. } = self;
+        ids.clear();
+        handles.clear();
+        match work {
+            Work::Locate { .. } => {
+                located.clear();
+                ids.extend(nodes.iter().map(|node| node.written_id().unwrap_or_default()));
+                view.locate(ids, located)?;
+                // Whether a written node exists depends on the epoch, which is not yet chosen.
+                handles.extend(located.iter().zip(nodes).map(|(found, id)| found.unwrap_or(*id)));
+                handles::put(out, handles);
+            }
+            Work::Draw { seed, fanout } => {
+                counts.clear();
+                view.draw(nodes, seed, fanout, max_edges, counts, handles)?;
+                reads::put_drawn(out, fanout, counts, handles);
+            }
+            Work::Ids => {
+                view.ids(nodes, ids)?;
+                out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
+            }
+            Work::Rows => rows.append(nodes.len(), out)?,
+            Work::RowsInPlace => {
+                let Some((array, row_bytes)) = array else { return Ok(()) };
+                let matrix = array.matrix(row_bytes);
+                for places in places.chunks(STAGED_ROWS) {
+                    fetch_ahead(places, 0);
+                    staged.clear();
+                    rows.append(places.len(), staged)?;
+                    let records = staged.chunks_exact(staged.len() / places.len());
+                    for (&place, record) in places.iter().zip(records) {
+                        let (id, row) = record.split_at(size_of::<NodeId>());
+                        out.extend_from_slice(id);
+                        matrix.put(place as usize, row);
+                    }
+                }
+            }
+            Work::Scan { from, limit } => {
+                view.scan(from, (limit as usize).min(max_edges + 1), handles)?;
+                within(max_edges, handles)?;
+                reads::put_drawn(out, Fanout(limit), &[handles.len() as u32], handles);
+            }
+            Work::Lists { from, limit } => {
+                counts.clear();
+                for &node in nodes {
+                    let before = handles.len();
+                    view.list(node, from, (limit as usize).min(max_edges + 1 - before), handles)?;
+                    within(max_edges, handles)?;
+                    counts.push((handles.len() - before) as u32);
+                }
+                reads::put_drawn(out, Fanout(limit), counts, handles);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn within(max_edges: usize, handles: &[Handle]) -> Result<(), ReadError> {
+    if handles.len() <= max_edges { Ok(()) } else { Err(ReadError::TooLarge) }
+}
+
+/// Names every unknown node of a piece, so that the user can correct them all at once.
+pub fn unknown(view: &View, nodes: &[Handle]) -> Refusal {
+    let mut ids = Vec::new();
+    let unknown = nodes.iter().copied().filter(|&node| {
+        ids.clear();
+        matches!(view.ids(&[node], &mut ids), Err(ReadError::Unknown(_)))
+    });
+    Refusal::Unknown(unknown.take(MAX_UNKNOWN).collect())
+}

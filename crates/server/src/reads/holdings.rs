@@ -1,0 +1,40 @@
+//! What reads need to know of the server that they run in.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use shoal_graph::View;
+use shoal_protocol::reads::Refusal;
+use shoal_protocol::{ClusterMap, ServerId};
+use shoal_types::{Epoch, PartitionId};
+
+/// Which epoch a read will accept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum At {
+    /// This one.
+    Exactly(Epoch),
+    /// The newest here, once it is no older than this one.
+    AtLeast(Epoch),
+}
+
+/// What a server holds, as reads see it.
+#[tonic::async_trait]
+pub trait Holdings: Send + Sync + 'static {
+    /// This server.
+    fn server(&self) -> ServerId;
+    /// The newest map.
+    fn map(&self) -> Arc<ClusterMap>;
+    /// Each replica that has caught up and is serving, with the newest epoch that it has applied.
+    fn held(&self) -> Vec<(PartitionId, Epoch)>;
+    /// The newest epoch when this server started, or last opened a replica.
+    fn floor(&self) -> Epoch;
+    /// A view of a serving replica, waiting no later than `until` for it to reach the epoch.
+    async fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal>;
+    /// An instant such that no write acknowledged before it is missing from `epoch`.
+    fn confirmed(&self, epoch: Epoch) -> Option<Instant>;
+    /// A read met bytes that fail their checksum.
+    fn damaged(&self, partition: PartitionId, damage: &str);
+    /// The writes that are passing through this server. They count towards how busy it says it is,
+    /// since each waits several times behind what it sends to readers.
+    fn writes(&self) -> u32;
+}

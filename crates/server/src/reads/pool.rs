@@ -1,0 +1,244 @@
+//! The threads that answer reads.
+//!
+//! Every connection is a task, and a few threads take turns at all of them. The idle threads all wait
+//! on one `epoll`, so a request wakes exactly one, which answers it without handing it to another. A
+//! thread that is descheduled or waits for a page holds up only its own task.
+//!
+//! A long call gives up its thread after each short slice of time. Those that are marked as bulk then
+//! wait a little longer than others, so a hop is not stuck behind hundreds of megabytes of rows.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::io;
+use std::mem::MaybeUninit;
+use std::num::NonZero;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
+
+use async_task::{Runnable, ScheduleInfo, WithInfo};
+use parking_lot::Mutex;
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::event::{EventfdFlags, Timespec, eventfd};
+use slab::Slab;
+
+use crate::priority;
+
+/// The pool starts with this many threads. While all are busy it adds up to one more for each core.
+const FIRST_THREADS: usize = 2;
+/// A bulk task lets others pass that became ready up to this much later, so it is never starved.
+const BULK_DELAY: Duration = Duration::from_millis(20);
+/// The most events that a busy thread collects between two tasks.
+const EVENTS: usize = 64;
+/// Stands for the `eventfd` among the keys of sockets.
+const WAKE_UP: u64 = u64::MAX;
+
+thread_local! {
+    /// Whether this is a pool thread between two tasks, which will run what it wakes itself.
+    static IS_BETWEEN_TASKS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A pool lasts as long as its process.
+pub struct Pool {
+    epoll: OwnedFd,
+    /// Each write to it wakes one idle thread.
+    wake_up: OwnedFd,
+    queue: Mutex<Queue>,
+    /// For each socket, the task that is waiting for it.
+    waiting: Mutex<Slab<Option<Waker>>>,
+    /// The runtime whose timers the tasks use.
+    timers: tokio::runtime::Handle,
+    max_threads: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// The ordinary and the bulk tasks that are ready, each with the time at which it is due.
+    ready: [VecDeque<(Instant, Runnable)>; 2],
+    threads: usize,
+    /// The threads that are waiting on the `epoll`, or are about to.
+    idle: usize,
+}
+
+impl Queue {
+    fn is_empty(&self) -> bool {
+        self.ready.iter().all(VecDeque::is_empty)
+    }
+
+    fn pop(&mut self) -> Option<Runnable> {
+        let lanes = self.ready.iter_mut().filter(|lane| !lane.is_empty());
+        Some(lanes.min_by_key(|lane| lane[0].0)?.pop_front()?.1)
+    }
+}
+
+impl Pool {
+    pub fn start(timers: tokio::runtime::Handle) -> io::Result<Arc<Self>> {
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let wake_up = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        epoll::add(&epoll, &wake_up, EventData::new_u64(WAKE_UP), EventFlags::IN | EventFlags::ET)?;
+        let queue = Mutex::new(Queue { threads: FIRST_THREADS, ..Queue::default() });
+        let max_threads =
+            FIRST_THREADS + std::thread::available_parallelism().map_or(1, NonZero::get);
+        let waiting = Mutex::default();
+        let pool = Arc::new(Self { epoll, wake_up, queue, waiting, timers, max_threads });
+        for _ in 0..FIRST_THREADS {
+            pool.add_thread(priority::READS)?;
+        }
+        Ok(pool)
+    }
+
+    /// Runs `task` for a socket that does not block. A panic ends only that task.
+    pub fn spawn<F>(
+        self: &Arc<Self>,
+        socket: OwnedFd,
+        task: impl FnOnce(Watch) -> F,
+    ) -> io::Result<()>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (key, is_bulk) = (self.waiting.lock().insert(None), Arc::<AtomicBool>::default());
+        let watch =
+            Watch { pool: self.clone(), socket: Arc::new(socket), key, is_bulk: is_bulk.clone() };
+        epoll::add(
+            &self.epoll,
+            &watch.socket,
+            EventData::new_u64(key as u64),
+            EventFlags::ONESHOT,
+        )?;
+        let pool = self.clone();
+        let schedule = WithInfo(move |runnable, info: ScheduleInfo| {
+            pool.schedule(runnable, is_bulk.load(Relaxed), info.woken_while_running);
+        });
+        let task = task(watch);
+        let (runnable, handle) =
+            async_task::Builder::new().propagate_panic(true).spawn(|()| task, schedule);
+        handle.detach();
+        runnable.schedule();
+        Ok(())
+    }
+
+    fn schedule(&self, task: Runnable, is_bulk: bool, has_yielded: bool) {
+        let due = Instant::now() + if is_bulk { BULK_DELAY } else { Duration::ZERO };
+        let mut queue = self.queue.lock();
+        queue.ready[usize::from(is_bulk)].push_back((due, task));
+        let wakes_a_thread = queue.idle > 0 && !has_yielded && !IS_BETWEEN_TASKS.get();
+        drop(queue);
+        if wakes_a_thread {
+            self.wake_a_thread();
+        }
+    }
+
+    fn wake_a_thread(&self) {
+        rustix::io::write(&self.wake_up, &1u64.to_ne_bytes()).ok();
+    }
+
+    /// A thread inherits its niceness, and makes itself so much nicer still.
+    fn add_thread(self: &Arc<Self>, nicer: i32) -> io::Result<()> {
+        let pool = self.clone();
+        let work = move || {
+            priority::lower(nicer);
+            let _timers = pool.timers.enter();
+            loop {
+                if let Some(task) = pool.next_task() {
+                    task.run();
+                }
+            }
+        };
+        std::thread::Builder::new().name("shoal-read".into()).spawn(work).map(drop)
+    }
+
+    /// Wakes the tasks whose sockets are ready, waiting for one if there is nothing else to do.
+    fn next_task(self: &Arc<Self>) -> Option<Runnable> {
+        let mut queue = self.queue.lock();
+        let is_idle = queue.is_empty();
+        queue.idle += usize::from(is_idle);
+        drop(queue);
+
+        // An idle thread takes a single event, and leaves the next to another thread.
+        let (most, timeout) =
+            if is_idle { (1, None) } else { (EVENTS, Some(&Timespec::default())) };
+        let mut events = [MaybeUninit::uninit(); EVENTS];
+        if let Ok((events, _)) = epoll::wait(&self.epoll, &mut events[..most], timeout) {
+            IS_BETWEEN_TASKS.set(true);
+            for event in events {
+                let key = event.data.u64() as usize;
+                let waker = self.waiting.lock().get_mut(key).and_then(Option::take);
+                waker.into_iter().for_each(Waker::wake);
+            }
+            IS_BETWEEN_TASKS.set(false);
+        }
+
+        let mut queue = self.queue.lock();
+        queue.idle -= usize::from(is_idle);
+        let task = queue.pop()?;
+        let needs_help = queue.idle > 0 && !queue.is_empty();
+        let grows = queue.idle == 0 && queue.threads < self.max_threads;
+        queue.threads += usize::from(grows);
+        drop(queue);
+        if needs_help {
+            self.wake_a_thread();
+        }
+        // Under a limit on threads, the pool does all of its work with those that it has.
+        if grows && self.add_thread(0).is_err() {
+            self.queue.lock().threads -= 1;
+        }
+        Some(task)
+    }
+}
+
+/// A task's socket, and its place in the pool.
+pub struct Watch {
+    pool: Arc<Pool>,
+    socket: Arc<OwnedFd>,
+    key: usize,
+    is_bulk: Arc<AtomicBool>,
+}
+
+impl Watch {
+    pub fn socket(&self) -> &Arc<OwnedFd> {
+        &self.socket
+    }
+
+    /// Says whether the task should let others go first from now on.
+    pub fn set_bulk(&self, is_bulk: bool) {
+        self.is_bulk.store(is_bulk, Relaxed);
+    }
+
+    /// Waits until the socket is ready for any of `events`. Rarely, it returns early.
+    pub async fn ready(&self, events: EventFlags) -> io::Result<()> {
+        let mut is_armed = false;
+        std::future::poll_fn(|context| {
+            if std::mem::replace(&mut is_armed, true) {
+                // The event takes the waker. If it is still there, something else woke the task.
+                let has_come = self.pool.waiting.lock()[self.key].is_none();
+                return if has_come { Poll::Ready(Ok(())) } else { Poll::Pending };
+            }
+            self.pool.waiting.lock()[self.key] = Some(context.waker().clone());
+            let key = EventData::new_u64(self.key as u64);
+            epoll::modify(&self.pool.epoll, &self.socket, key, events | EventFlags::ONESHOT)?;
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        let _dropped_after_unlocking = self.pool.waiting.lock().remove(self.key);
+    }
+}
+
+/// Lets the other tasks that are ready have the thread.
+pub async fn yield_now() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}

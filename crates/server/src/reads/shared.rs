@@ -1,0 +1,55 @@
+//! What all of a server's readers share.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_protocol::reads::Door;
+use shoal_types::Handle;
+
+use super::admission::{Admission, Gauge};
+use super::door::Destinations;
+use super::holdings::Holdings;
+use crate::keys::Keys;
+
+/// How many sets of buffers are kept for later calls, and how large one may be.
+const KEPT_BUFFERS: usize = 16;
+const KEPT_BYTES: usize = 4 << 20;
+
+pub struct Shared {
+    pub holdings: Arc<dyn Holdings>,
+    pub keys: Keys,
+    pub admission: Admission,
+    /// The calls that are running or waiting for their turn.
+    pub calls: Gauge,
+    pub door: Option<Door>,
+    pub destinations: Destinations,
+    /// The last to be used comes last, since it is likeliest to be in a cache.
+    pub idle_buffers: Mutex<Vec<Buffers>>,
+}
+
+/// A call's working memory. Calls pass it on, so they allocate nothing and an idle connection holds none.
+#[derive(Default)]
+pub struct Buffers {
+    /// The request's body, followed by whatever an earlier call left there.
+    pub body: Vec<u8>,
+    /// The nodes of the current piece, and their places in the client's array.
+    pub nodes: Vec<Handle>,
+    pub places: Vec<u32>,
+    /// Frames that have not been sent yet.
+    pub out: Vec<u8>,
+}
+
+impl Shared {
+    pub fn take_buffers(&self) -> Buffers {
+        self.idle_buffers.lock().pop().unwrap_or_default()
+    }
+
+    pub fn keep_buffers(&self, buffers: Buffers) {
+        let Buffers { body, nodes, places, out } = &buffers;
+        let piece = nodes.capacity() * size_of::<Handle>() + places.capacity() * size_of::<u32>();
+        let mut idle = self.idle_buffers.lock();
+        if idle.len() < KEPT_BUFFERS && body.capacity() + piece + out.capacity() <= KEPT_BYTES {
+            idle.push(buffers);
+        }
+    }
+}
