@@ -3,7 +3,7 @@
 //! They need no graph and no map, only one server that answers. Each is safe to repeat, so servers
 //! are asked one after another, without waiting long for any, until one gives a good answer.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -13,9 +13,11 @@ use shoal_protocol::proto::change_request::Change;
 use shoal_protocol::proto::{ChangeRequest, StatusRequest};
 pub use shoal_protocol::status::*;
 use shoal_protocol::{Channel, Dialer, Error, ServerId};
-use tokio::runtime::Runtime;
-use tokio::time::{Instant, sleep_until};
+use shoal_scheduler::Attempts;
+use tokio::time::sleep_until;
 use tonic::{Request, Status};
+
+use crate::channels::Channels;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const NEXT_SERVER_AFTER: Duration = Duration::from_millis(500);
@@ -25,25 +27,22 @@ const SECOND_OPINION: Duration = Duration::from_millis(1500);
 /// A connection for an operator. Its calls block.
 pub struct Admin {
     servers: Vec<(String, AdminClient<Channel>)>,
-    runtime: Runtime,
+    channels: Channels,
 }
 
 impl Admin {
     /// For the cluster at these addresses, separated by commas. Nothing is sent yet.
     pub fn new(addresses: &str, dialer: &Dialer) -> Result<Self, Error> {
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
-        let runtime =
-            runtime.map_err(|error| Error::unavailable(format!("no thread started: {error}")))?;
+        let channels = Channels::default();
         let dial = |address: &str| {
-            let _inside = runtime.enter();
-            let client = AdminClient::new(dialer.channel(address)?)
+            let _inside = channels.runtime()?.enter();
+            let client = AdminClient::new(channels.channel(dialer, address)?)
                 .max_decoding_message_size(MAX_MESSAGE_BYTES);
             Ok((address.to_owned(), client))
         };
         let servers =
             addresses.split(',').map(str::trim).map(dial).collect::<Result<_, Error>>()?;
-        Ok(Self { servers, runtime })
+        Ok(Self { servers, channels })
     }
 
     /// How the cluster is doing, by a server that hears a majority of the catalog if any does.
@@ -91,20 +90,22 @@ impl Admin {
         ask: impl AsyncFn(AdminClient<Channel>) -> Result<T, Status>,
         good: fn(&T) -> bool,
     ) -> Result<T, Error> {
-        self.runtime.block_on(async {
-            let (mut servers, mut calls) = (self.servers.iter(), FuturesUnordered::new());
+        self.channels.runtime()?.block_on(async {
+            let (count, mut calls) = (self.servers.len(), FuturesUnordered::new());
+            let mut attempts = Attempts::among(count, NEXT_SERVER_AFTER, Instant::now());
             let (mut deadline, mut answer, mut refusal) = (Instant::now() + TIMEOUT, None, None);
             let mut cause = "all are silent".to_owned();
             while Instant::now() < deadline {
-                calls.extend(
-                    servers
-                        .next()
-                        .map(async |(address, server)| (address, ask(server.clone()).await)),
-                );
-                let (address, reply) = tokio::select! {
+                // Each server is asked once.
+                let unasked = Some(attempts.sent()).filter(|&at| at < count);
+                let next = attempts.next(Instant::now(), |_| unasked);
+                calls.extend(next.map(async |at| (at, ask(self.servers[at].1.clone()).await)));
+                let (at, reply) = tokio::select! {
                     call = calls.next() => if let Some(call) = call { call } else { break },
-                    () = sleep_until(deadline.min(Instant::now() + NEXT_SERVER_AFTER)) => continue,
+                    () = sleep_until(deadline.min(attempts.next_at()).into()) => continue,
                 };
+                attempts.failed(at, Instant::now());
+                let address = &self.servers[at].0;
                 match reply.map_err(|status| (Error::from_status(&status), status)) {
                     Ok(reply) if good(&reply) => return Ok(reply),
                     Ok(reply) => {

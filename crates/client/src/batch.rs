@@ -1,12 +1,13 @@
 //! What a read asks for, and what it returns.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use shoal_protocol::ServerId;
+use shoal_scheduler::Lag;
 use shoal_types::Epoch;
 
-use crate::Buffer;
+use crate::buffer::Buffer;
 
 /// A batch to sample.
 #[derive(Clone, Copy, Debug)]
@@ -68,23 +69,6 @@ impl Rows {
     /// See [`Lag::now`].
     pub fn lag(&self) -> Duration {
         self.lag.now()
-    }
-}
-
-/// How far behind the writes an epoch may be. It grows while a result waits to be used.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Lag(Option<(Instant, Duration)>);
-
-impl Lag {
-    /// From a server's answer to a question sent at `asked`. The server measured later than that,
-    /// so counting from the question can only overstate the lag.
-    pub(crate) fn reported(asked: Instant, lag: Option<Duration>) -> Self {
-        Self(lag.map(|lag| (asked, lag)))
-    }
-
-    /// No write acknowledged longer ago than this is missing. [`Duration::MAX`] if no server knew.
-    pub fn now(self) -> Duration {
-        self.0.map_or(Duration::MAX, |(asked, lag)| lag.saturating_add(asked.elapsed()))
     }
 }
 

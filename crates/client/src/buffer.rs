@@ -14,8 +14,8 @@ use shoal_memory::{Array, HUGE_PAGE_BYTES, Matrix};
 use shoal_protocol::Error;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::net::Straggler;
 use crate::process::{Pid, lock};
-use crate::read::Straggler;
 
 /// Smaller arrays come from the allocator.
 const MAPPED_BYTES: usize = 256 << 10;

@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use shoal_cache::Cache;
+use shoal_types::Schema;
 
-use crate::client::Cluster;
+use crate::options::Options;
 
 const DEFAULT_BYTES: usize = 256 << 20;
 /// A request of this many rows says something about the cache's worth, and justifies its memory.
@@ -32,7 +33,12 @@ impl Default for Caching {
 
 impl Caching {
     /// The cache, if a request for so many rows should look in it.
-    pub fn for_request(&self, cluster: &Cluster, lookups: usize) -> Option<&Cache> {
+    pub fn for_request(
+        &self,
+        schema: &Schema,
+        options: &Options,
+        lookups: usize,
+    ) -> Option<&Cache> {
         let large = lookups >= LARGE_REQUEST;
         let useless = large && self.hit_share.load(Relaxed) < USELESS;
         if lookups == 0 || (useless && fastrand::u32(..TRIED_ONCE_IN) > 0) {
@@ -40,8 +46,8 @@ impl Caching {
         }
         // Where the system gives no shared memory, reads go on without a cache.
         let cache = self.cache.get_or_init(|| {
-            let bytes = cluster.options.cache_bytes.unwrap_or(DEFAULT_BYTES);
-            Some(Arc::new(Cache::open(&cluster.schema, bytes, cluster.options.share_cache).ok()??))
+            let bytes = options.cache_bytes.unwrap_or(DEFAULT_BYTES);
+            Some(Arc::new(Cache::open(schema, bytes, options.share_cache).ok()??))
         });
         let cache = cache.as_ref()?;
         if large && !self.committed.swap(true, Relaxed) {

@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
-use shoal_protocol::{ClusterMap, Dialer, Error, ServerId};
+use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, PartitionId, Schema};
 
+use crate::cluster::Cluster;
 use crate::options::Deadline;
-use crate::process::PerProcess;
-use crate::read::{self, Reader, Wanted};
+use crate::read::{Reader, Wanted, Workspaces};
 use crate::{Batch, Call, Lag, Options, Rows, Sample};
 
 /// How long a read may spend on making sure that a node is unknown.
@@ -20,28 +19,9 @@ const SECOND_LOOK: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub struct Client {
     pub(crate) cluster: Arc<Cluster>,
+    workspaces: Arc<Workspaces>,
     /// The newest epoch that this client has seen or written to.
     floor: Arc<AtomicU64>,
-}
-
-/// What the clients of one connection share.
-pub(crate) struct Cluster {
-    pub options: Options,
-    pub schema: Schema,
-    pub dialer: Dialer,
-    pub map: ArcSwap<ClusterMap>,
-    pub process: PerProcess,
-}
-
-impl Cluster {
-    /// Takes a map, if it is a newer one of the same graph.
-    pub fn offer_map(&self, offered: ClusterMap) {
-        if offered.schema == Some(self.schema) {
-            let offered = Arc::new(offered);
-            self.map
-                .rcu(|map| Arc::clone(if offered.version > map.version { &offered } else { map }));
-        }
-    }
 }
 
 impl Client {
@@ -52,23 +32,19 @@ impl Client {
 
     /// [`Client::connect`], with a deadline of its own or a way to interrupt it.
     pub fn connect_with(addresses: &str, options: Options, call: &Call) -> Result<Self, Error> {
-        let dialer = Dialer::new(options.token.as_deref(), options.tls_ca.as_deref())?;
-        let (schema, map) = read::discover(addresses, &dialer, Deadline::new(call, &options))?;
         let floor = options.min_epoch.unwrap_or_default().max(Epoch::IMPORT);
-        let cluster = Cluster {
-            options,
-            schema,
-            dialer,
-            map: ArcSwap::from_pointee(map),
-            process: PerProcess::default(),
-        };
-        Ok(Self { cluster: Arc::new(cluster), floor: Arc::new(floor.0.into()) })
+        let deadline = Deadline::new(call, &options);
+        Ok(Self {
+            cluster: Arc::new(Cluster::connect(addresses, options, deadline)?),
+            workspaces: Arc::default(),
+            floor: Arc::new(floor.0.into()),
+        })
     }
 
     /// A client of its own, which starts from what this one has seen and shares its connections.
     #[must_use]
     pub fn detached(&self) -> Self {
-        Self { cluster: Arc::clone(&self.cluster), floor: Arc::new(self.seen().0.into()) }
+        Self { floor: Arc::new(self.seen().0.into()), ..self.clone() }
     }
 
     /// The shape of the graph.
@@ -135,14 +111,14 @@ impl Client {
         read: impl Fn(Reader, Wanted) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let deadline = self.deadline(call);
-        let reader = |deadline| Reader::new(&self.cluster, deadline);
+        let reader = |deadline| self.reader_until(deadline);
         let ids = match read(reader(deadline), Wanted::Newest(self.seen())) {
             Err(Error::UnknownNode { ids }) => ids,
             outcome => return outcome,
         };
         let soon = deadline.within(SECOND_LOOK);
         let look = |newest| reader(soon).owners(&ids, Wanted::Newest(newest));
-        match self.resolve(None, soon).and_then(look) {
+        match self.cluster.resolve(None, soon).and_then(look) {
             Ok((epoch, _)) => read(reader(deadline), Wanted::Newest(epoch.max(self.seen()))),
             Err(error @ (Error::UnknownNode { .. } | Error::Interrupted)) => Err(error),
             Err(_) => Err(Error::UnknownNode { ids }),
@@ -154,7 +130,11 @@ impl Client {
     }
 
     pub(crate) fn reader<'a>(&'a self, call: &Call<'a>) -> Reader<'a> {
-        Reader::new(&self.cluster, self.deadline(call))
+        self.reader_until(self.deadline(call))
+    }
+
+    pub(crate) fn reader_until<'a>(&'a self, deadline: Deadline<'a>) -> Reader<'a> {
+        Reader::new(&self.cluster, &self.workspaces, deadline)
     }
 
     fn hand_over(&self, epoch: Epoch, lag: Lag) -> Result<(), Error> {

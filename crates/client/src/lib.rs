@@ -15,24 +15,28 @@
 //!
 //! | to change | look in |
 //! | --- | --- |
-//! | the steps of a batch, its epoch, hedging and retries | `read` |
-//! | which replica is trusted to be quick, and what is refused under load | `health`, `admission` |
+//! | what a batch asks the servers for, step by step | `read` |
+//! | which replica is asked, hedging, retries and the choice of an epoch | the `shoal-scheduler` crate |
+//! | connections, TLS and host names | `net` |
+//! | how many batches are in flight, and what is refused under load | `admission` |
 //! | when the cache is used, and where a batch's arrays come from | `caching`, `buffer` |
 //! | fetching ahead | `loader` |
 //! | writes, and the server that they go through | `write`, `convoy`, `route`, `control` |
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
-//! | what is begun afresh after a `fork` | `process` |
+//! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
 
 pub mod admin;
 mod admission;
 mod batch;
 mod buffer;
 mod caching;
+mod channels;
 mod client;
+mod cluster;
 mod control;
 mod convoy;
-mod health;
 mod loader;
+mod net;
 mod options;
 mod process;
 mod read;
@@ -41,13 +45,14 @@ mod scan;
 mod snapshot;
 mod write;
 
-pub use batch::{Batch, Lag, Rows, Sample, Stats};
+pub use batch::{Batch, Rows, Sample, Stats};
 pub use buffer::Buffer;
 pub use client::Client;
 pub use loader::{Loader, Recipe, Source};
 pub use options::{Call, Options};
 pub use scan::{EdgePage, NodePage};
 pub use shoal_protocol::{Error, ServerId};
+pub use shoal_scheduler::Lag;
 pub use shoal_types::{Dtype, Epoch, PartitionId, Position, Schema, Time, TimeUnit, Timed};
 pub use snapshot::{At, Snapshot};
 pub use write::{Ack, Bookmark, Write};

@@ -1,4 +1,4 @@
-//! What a client cannot carry across a `fork`: sockets, threads and locks.
+//! State that cannot be carried across a `fork`: sockets, threads and locks.
 //!
 //! A child finds that the state which it inherited belongs to another process, and starts afresh.
 //! It never drops that state: the runtime's threads are gone, and any lock may be held for ever.
@@ -6,14 +6,6 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use arc_swap::ArcSwap;
-
-use crate::admission::Admission;
-use crate::buffer::Pool;
-use crate::caching::Caching;
-use crate::control::Control;
-use crate::convoy::Convoy;
-use crate::health::Health;
-use crate::read::{Doors, Lane};
 
 /// A process's id.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,58 +17,34 @@ impl Pid {
     }
 }
 
-/// One process's share of a client.
-pub struct Process {
-    pid: Pid,
-    /// Lanes that no call is using.
-    pub lanes: Mutex<Vec<Lane>>,
-    pub health: Mutex<Health>,
-    pub admission: Admission,
-    pub buffers: Arc<Pool>,
-    pub caching: Caching,
-    pub doors: Doors,
-    pub control: Control,
-    pub convoy: Mutex<Convoy>,
-}
+/// A value of which each process has its own.
+pub struct PerProcess<T>(ArcSwap<(Pid, Arc<T>)>);
 
-impl Default for Process {
+impl<T: Default> Default for PerProcess<T> {
     fn default() -> Self {
-        Self {
-            pid: Pid::current(),
-            lanes: Mutex::default(),
-            health: Mutex::default(),
-            admission: Admission::default(),
-            buffers: Arc::default(),
-            caching: Caching::default(),
-            doors: Doors::default(),
-            control: Control::default(),
-            convoy: Mutex::default(),
-        }
+        Self(ArcSwap::from_pointee((Pid::current(), Arc::default())))
     }
 }
 
-/// The [`Process`] of whichever process asks.
-#[derive(Default)]
-pub struct PerProcess(ArcSwap<Process>);
-
-impl PerProcess {
-    pub fn get(&self) -> Arc<Process> {
+impl<T: Default> PerProcess<T> {
+    /// The value of whichever process asks.
+    pub fn get(&self) -> Arc<T> {
         loop {
-            let process = self.0.load_full();
-            if process.pid == Pid::current() {
-                return process;
+            let owned = self.0.load_full();
+            if owned.0 == Pid::current() {
+                return Arc::clone(&owned.1);
             }
-            self.0.compare_and_swap(&process, Arc::default());
-            std::mem::forget(process);
+            self.0.compare_and_swap(&owned, Arc::new((Pid::current(), Arc::default())));
+            std::mem::forget(owned);
         }
     }
 }
 
-impl Drop for PerProcess {
+impl<T> Drop for PerProcess<T> {
     fn drop(&mut self) {
-        let process = self.0.load_full();
-        if process.pid != Pid::current() {
-            std::mem::forget(process);
+        let owned = self.0.load_full();
+        if owned.0 != Pid::current() {
+            std::mem::forget(owned);
         }
     }
 }

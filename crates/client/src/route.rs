@@ -5,8 +5,9 @@ use std::time::Instant;
 
 use shoal_protocol::{ClusterMap, ServerId};
 
+use crate::cluster::Process;
 use crate::convoy::rank;
-use crate::process::{Process, lock};
+use crate::process::lock;
 
 /// Those that failed lately come last.
 pub struct Route<'a> {

@@ -4,8 +4,7 @@ use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::{Error, proto};
 use shoal_types::Epoch;
 
-use crate::options::Deadline;
-use crate::read::{Reader, Wanted};
+use crate::read::Wanted;
 use crate::{Batch, Call, Client, Rows, Sample};
 
 /// Which epoch a snapshot reads.
@@ -30,16 +29,18 @@ impl Client {
     /// A snapshot. It does not keep its epoch from expiring: [`Snapshot::pin`] does.
     pub fn snapshot(&self, at: At, call: &Call) -> Result<Snapshot, Error> {
         let deadline = self.deadline(call);
-        let probe = |wanted| Reader::new(&self.cluster, deadline).probe(wanted);
+        let probe = |wanted| self.reader_until(deadline).probe(wanted);
         let epoch = match at {
             At::Newest => probe(Wanted::Newest(self.seen()))?,
-            At::Pin(name) => self.resolve(Some(checked_name("a pin's name", name)?), deadline)?,
+            At::Pin(name) => {
+                self.cluster.resolve(Some(checked_name("a pin's name", name)?), deadline)?
+            }
             At::Epoch(epoch) => {
                 // Only the catalog can say that an epoch does not exist, but it is not needed to
                 // say that one does.
                 let mut newest = probe(Wanted::Newest(Epoch::IMPORT))?;
                 if epoch > newest {
-                    newest = self.resolve(None, deadline)?;
+                    newest = self.cluster.resolve(None, deadline)?;
                 }
                 if !(Epoch::IMPORT..=newest).contains(&epoch) {
                     return Err(Error::InvalidArgument(format!(
@@ -57,24 +58,18 @@ impl Client {
     /// Makes every later read hold all writes that were acknowledged, to anyone, before this call.
     /// Unlike a read, it needs the catalog.
     pub fn catch_up(&self, call: &Call) -> Result<(), Error> {
-        self.resolve(None, self.deadline(call)).map(|newest| self.advance_to(newest))
+        self.cluster.resolve(None, self.deadline(call)).map(|newest| self.advance_to(newest))
     }
 
     /// Lets go of a pin, if there is one of this name.
     pub fn unpin(&self, name: &str, call: &Call) -> Result<(), Error> {
         let name = checked_name("a pin's name", name)?;
         let request = proto::UnpinRequest { name, nonce: getrandom::u64().ok() };
-        self.ask(self.deadline(call), request, async |mut graph, request| {
-            graph.unpin(request).await
-        })
-        .map(|proto::UnpinReply {}| ())
-    }
-
-    /// Asks the catalog for the epoch of a pin, or for the newest.
-    pub(crate) fn resolve(&self, pin: Option<String>, deadline: Deadline) -> Result<Epoch, Error> {
-        let request = proto::ResolveRequest { pin };
-        self.ask(deadline, request, async |mut graph, request| graph.resolve(request).await)
-            .map(|reply| Epoch(reply.epoch))
+        self.cluster
+            .ask(self.deadline(call), request, async |mut graph, request| {
+                graph.unpin(request).await
+            })
+            .map(|proto::UnpinReply {}| ())
     }
 }
 
@@ -105,6 +100,7 @@ impl Snapshot {
         let request = proto::PinRequest { name, epoch: self.epoch.0, nonce: getrandom::u64().ok() };
         let deadline = self.client.deadline(call);
         self.client
+            .cluster
             .ask(deadline, request, async |mut graph, request| graph.pin(request).await)
             .map(|proto::PinReply {}| ())
     }

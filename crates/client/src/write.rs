@@ -79,18 +79,20 @@ impl Client {
     /// What a bookmark holds, as of every write acknowledged before this call.
     pub fn bookmark(&self, name: &str, call: &Call) -> Result<Vec<u8>, Error> {
         let request = proto::ReadBookmarkRequest { name: checked_name("a bookmark's name", name)? };
-        self.ask(self.deadline(call), request, async |mut graph, request| {
-            graph.read_bookmark(request).await
-        })
-        .map(|reply| reply.value.into())
+        self.cluster
+            .ask(self.deadline(call), request, async |mut graph, request| {
+                graph.read_bookmark(request).await
+            })
+            .map(|reply| reply.value.into())
     }
 
     /// Moves the graph's clock forward to `to`, and says where it is. It needs an operator's rights.
     pub fn move_clock(&self, to: Time, call: &Call) -> Result<Time, Error> {
         let request = proto::MoveClockRequest { to };
-        let reply = self.ask(self.deadline(call), request, async |mut graph, request| {
-            graph.move_clock(request).await
-        })?;
+        let reply =
+            self.cluster.ask(self.deadline(call), request, async |mut graph, request| {
+                graph.move_clock(request).await
+            })?;
         self.catch_up(call).map(|()| reply.clock)
     }
 
@@ -126,6 +128,7 @@ impl Client {
         };
         let hedging = Hedging::for_bytes(bytes).at_least(overdue.min(deadline.timeout / 2));
         let (acknowledged_by, reply) = self
+            .cluster
             .call(deadline, hedging, planned, request, async |mut graph, request| {
                 graph.write(request).await
             })

@@ -6,6 +6,7 @@
 use prefetch_index::prefetch_index;
 use shoal_cache::{Piece, Price, Visit};
 use shoal_memory::{Matrix, fetch_ahead, fetched_ahead};
+use shoal_protocol::Error;
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::reads::Work;
@@ -13,11 +14,9 @@ use shoal_types::{Handle, NodeId, PartitionId};
 
 use super::news::News;
 use super::pieces::Pieces;
-use super::round::{Chunk, Task};
 use super::session::{Session, Stop};
-use super::too_large;
-use crate::Buffer;
-use crate::buffer::Writers;
+use super::task::{Chunk, Task};
+use crate::buffer::{Buffer, Writers};
 use crate::process::lock;
 
 /// How many nodes ahead the place of an id is prefetched.
@@ -41,7 +40,7 @@ impl Fetcher {
         let (schema, process) = (session.cluster.schema, session.process);
         let row_bytes = if features { schema.row_bytes() } else { 0 };
         if nodes.len().saturating_mul(row_bytes) > MAX_BATCH_ROW_BYTES {
-            return Err(too_large().into());
+            return Err(Error::too_large().into());
         }
         self.pieces.deal(schema.partitions, (0..).zip(fetched_ahead(nodes)));
         // A partition whose rows all come from the cache must still be heard from.
@@ -56,9 +55,9 @@ impl Fetcher {
 
         let (matrix, file) = x.fill(row_bytes);
         let lookups = self.count(&remote);
-        let cache = process.caching.for_request(session.cluster, lookups);
+        let cache = process.caching.for_request(&schema, &session.cluster.options, lookups);
         if let Some(cache) = cache {
-            News { cache, partitions: &remote }.catch_up(session)?;
+            catch_up(&News { cache, partitions: &remote }, session)?;
             cache.begin(&mut self.visit, session.epoch, lookups);
             let map = session.cluster.map.load();
             for &partition in &remote {
@@ -95,6 +94,18 @@ impl Fetcher {
     fn count(&self, partitions: &[PartitionId]) -> usize {
         partitions.iter().map(|partition| self.pieces.nodes[partition.index()].len()).sum()
     }
+}
+
+/// Asks for whatever news the cache still lacks, beside the least work that there is.
+fn catch_up(news: &News, session: &mut Session) -> Result<(), Stop> {
+    let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
+    for &partition in news.partitions {
+        if news.unheard(partition, session.epoch).is_some() {
+            pieces[partition.index()].push(Handle::imported(0));
+        }
+    }
+    let task = Task { news: Some(news), ..Task::new(Work::Locate { or_newer: false }, &pieces) };
+    session.round(task, &mut |_| Ok(()))
 }
 
 /// Puts a chunk's ids, and its rows if it carries any, in their places.

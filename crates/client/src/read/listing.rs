@@ -1,13 +1,15 @@
 //! The steps of a [scan](crate::Snapshot::nodes): a partition's nodes, and their whole lists.
 
+use shoal_protocol::Error;
 use shoal_protocol::reads::{self, Work};
-use shoal_types::{Fanout, Handle, PartitionId};
+use shoal_scheduler::Wanted;
+use shoal_types::{Epoch, Fanout, Handle, PartitionId};
 
 use super::fetch::Fetcher;
-use super::round::{Chunk, Task};
+use super::reader::Reader;
 use super::session::{Session, Stop};
-use super::{Reader, Wanted};
-use crate::{Buffer, Epoch, Error};
+use super::task::{Chunk, Task};
+use crate::buffer::Buffer;
 
 /// Some entries of each of a run of lists.
 #[derive(Default)]

@@ -5,11 +5,8 @@
 
 use shoal_cache::Cache;
 use shoal_protocol::frames::Malformed;
-use shoal_protocol::reads::{self, Work};
-use shoal_types::{Epoch, Handle, PartitionId};
-
-use super::round::Task;
-use super::session::{Session, Stop};
+use shoal_protocol::reads::{self};
+use shoal_types::{Epoch, PartitionId};
 
 /// A cache, and the partitions whose rows a request will look for in it.
 pub struct News<'a> {
@@ -36,18 +33,5 @@ impl News<'_> {
             None => self.cache.start_afresh(partition, epoch),
         }
         Ok(())
-    }
-
-    /// Asks for whatever news is still missing, beside the least work that there is.
-    pub fn catch_up(&self, session: &mut Session) -> Result<(), Stop> {
-        let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
-        for &partition in self.partitions {
-            if self.unheard(partition, session.epoch).is_some() {
-                pieces[partition.index()].push(Handle::imported(0));
-            }
-        }
-        let task =
-            Task { news: Some(self), ..Task::new(Work::Locate { or_newer: false }, &pieces) };
-        session.round(task, &mut |_| Ok(()))
     }
 }

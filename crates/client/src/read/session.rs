@@ -1,116 +1,307 @@
-//! What the rounds of one request share.
+//! One read's dealings with the servers: the I/O around the scheduler's state machine.
+//!
+//! The scheduler says which calls to send and cancel, and how long to wait. This file does that on
+//! leased connections, and tells the scheduler what comes back. It decides nothing itself.
 
+use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
-use shoal_protocol::reads::{Report, Work};
+use shoal_protocol::frames::Malformed;
+use shoal_protocol::reads::{Reply, Report, Request, Work};
 use shoal_protocol::{ClusterMap, Error, ServerId};
-use shoal_types::{Epoch, Handle, NodeId, PartitionId};
+pub use shoal_scheduler::Stop;
+use shoal_scheduler::{Action, Ask, Context, Lag, Limits, Location, Next, Read, Wanted};
+use shoal_types::{Epoch, Handle, PartitionId};
 
-use super::evidence::Evidence;
-use super::link::{Link, Straggler};
-use super::round::{Round, Sink, Task};
-use crate::Stats;
-use crate::client::Cluster;
+use super::task::{Chunk, Sink, Task};
+use crate::batch::Stats;
+use crate::cluster::{Cluster, Process};
+use crate::net::{self, Lease, Straggler};
 use crate::options::Deadline;
-use crate::process::Process;
+use crate::process::lock;
 
-/// Links on which no call is under way.
-pub type Links = HashMap<ServerId, Link>;
-
-/// Why a request cannot go on as it was.
-pub enum Stop {
-    Failed(Error),
-    /// The epoch chosen is not held widely enough, and this older one may be.
-    SettleFor(Epoch),
-}
-
-impl From<Error> for Stop {
-    fn from(error: Error) -> Self {
-        Self::Failed(error)
-    }
-}
+/// A link is read this many times in a row, while its inbox is in the core's cache.
+const READS_A_TURN: usize = 64;
+/// A round that is waiting both for replies and for a free connection looks for the latter this often.
+const LEASE_TICK: Duration = Duration::from_millis(1);
+/// A round that has had nothing to do for this long, for lack of a connection, opens one more.
+const INSIST_AFTER: Duration = Duration::from_millis(250);
 
 pub struct Session<'a> {
     pub cluster: &'a Cluster,
     pub process: &'a Process,
-    pub deadline: Deadline<'a>,
-    pub links: &'a mut Links,
-    pub evidence: &'a mut Evidence,
     /// The epoch being read.
     pub epoch: Epoch,
-    /// The oldest that the request may settle for.
-    pub floor: Epoch,
     pub stats: Stats,
-    /// Calls given up on while they were writing to the request's array.
+    /// Calls that were cancelled while they were writing to the read's array.
     pub stragglers: Vec<Straggler>,
-    /// How long its rounds have had nothing to do but wait for servers.
-    pub waited: Duration,
-    pub last_interruption_check: Instant,
+    read: Read,
+    deadline: Deadline<'a>,
+    map: Arc<ClusterMap>,
+    last_interruption_check: Instant,
 }
 
-impl Session<'_> {
-    pub fn round(&mut self, task: Task, sink: &mut Sink) -> Result<(), Stop> {
-        self.touch(task.pieces);
-        Round::new(self, task, &mut |chunk| sink(chunk)).run()
+/// The I/O of one call in flight.
+struct Call<'a> {
+    lease: Lease<'a>,
+    work: Work,
+    received_bytes: usize,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(
+        cluster: &'a Cluster,
+        process: &'a Process,
+        wanted: Wanted,
+        deadline: Deadline<'a>,
+    ) -> Self {
+        let Deadline { at, timeout, .. } = deadline;
+        let limits = Limits { deadline: at, timeout, hedging: cluster.options.hedging };
+        let (partitions, now) = (cluster.schema.partitions as usize, Instant::now());
+        let read = Read::new(partitions, wanted, limits, fastrand::u64(..), now);
+        Self {
+            cluster,
+            process,
+            epoch: read.epoch(),
+            stats: Stats::default(),
+            stragglers: Vec::new(),
+            read,
+            deadline,
+            map: cluster.map.load_full(),
+            last_interruption_check: now,
+        }
     }
 
-    /// Notes that the request touches the partitions that have a piece.
+    /// Takes the outcome of the last locating or fetching, and says which is to be done next.
+    pub fn advance(&mut self, outcome: Result<(), Stop>) -> Next {
+        let next = self.schedule(|read, cx| read.advance(outcome, cx));
+        self.epoch = self.read.epoch();
+        next
+    }
+
+    /// Reads this epoch in place of the one just chosen, or else the oldest that the read allows.
+    pub fn prefer(&mut self, epoch: Epoch) {
+        self.read.prefer(epoch, Instant::now());
+        self.epoch = self.read.epoch();
+    }
+
+    pub fn lag(&self) -> Lag {
+        self.read.lag()
+    }
+
+    /// Notes that the answer depends on the partitions that have a piece.
     pub fn touch(&mut self, pieces: &[Vec<Handle>]) {
         for (partition, _) in (0..).zip(pieces).filter(|(_, piece)| !piece.is_empty()) {
-            self.evidence.touch(PartitionId(partition));
+            self.read.touch(PartitionId(partition));
         }
     }
 
     /// The partitions that no server on this host has, in ascending order. Only their rows are cached.
     pub fn remote_partitions(&self) -> Vec<PartitionId> {
-        let (map, doors) = (self.cluster.map.load(), &self.process.doors);
-        let remote = |&partition: &_| !map.replicas(partition).iter().any(|&s| doors.is_local(s));
-        (0..self.cluster.schema.partitions).map(PartitionId).filter(remote).collect()
+        let health = lock(&self.process.health);
+        let is_local = |&server: &ServerId| health.location(server) == Location::Local;
+        let is_remote = |&partition: &_| !self.map.replicas(partition).iter().any(is_local);
+        (0..self.cluster.schema.partitions).map(PartitionId).filter(is_remote).collect()
+    }
+
+    /// Has the servers do a task, and passes their answers to `sink`.
+    pub fn round(&mut self, task: Task, sink: &mut Sink) -> Result<(), Stop> {
+        self.read.begin(task.step(&self.cluster.schema), Instant::now());
+        self.run(&task, sink)
+    }
+
+    /// Runs a round that the scheduler has begun by itself, and whose calls ask only for reports.
+    pub fn ask(&mut self, work: Work) -> Result<(), Stop> {
+        let pieces = vec![Vec::new(); self.cluster.schema.partitions as usize];
+        self.run(&Task::new(work, &pieces), &mut |_| Ok(()))
+    }
+
+    fn schedule<T>(&mut self, act: impl FnOnce(&mut Read, &mut Context) -> T) -> T {
+        let health = &mut lock(&self.process.health);
+        act(&mut self.read, &mut Context { now: Instant::now(), map: &self.map, health })
+    }
+
+    fn run(&mut self, task: &Task, sink: &mut Sink) -> Result<(), Stop> {
+        let connections = &self.process.connections;
+        let (mut calls, mut leases) = (Vec::<Call>::new(), VecDeque::new());
+        // How long the round has been waiting for a connection since it last got one.
+        let mut starved = Duration::ZERO;
+        self.map = self.cluster.map.load_full();
+        loop {
+            let (leases_ended, mut lacks_connection) = (connections.leases_ended(), false);
+            let mut take_connection = |server| {
+                let lease = connections.lease(server, starved > INSIST_AFTER);
+                lacks_connection |= lease.is_none();
+                lease.map(|lease| leases.push_back(lease)).is_some()
+            };
+            match self.schedule(|read, cx| read.round().poll(cx, &mut take_connection)) {
+                Action::Send { server, asks, is_hedge } => {
+                    let lease = leases.pop_front().filter(|lease| lease.server == server);
+                    let lease = lease.expect("calls are sent in the order of their leases");
+                    let mut call = Call { lease, work: task.work, received_bytes: 0 };
+                    self.stats.hedges += u64::from(is_hedge);
+                    starved = Duration::ZERO;
+                    match self.send(&mut call, task, &asks) {
+                        Ok(()) => calls.push(call),
+                        Err(error) => self.failed(call, &error),
+                    }
+                }
+                Action::Cancel(server) => {
+                    let at = calls.iter().position(|call| call.lease.server == server);
+                    at.into_iter().for_each(|at| self.cancel(calls.swap_remove(at)));
+                }
+                Action::Wait(timeout) => {
+                    let lacking = lacks_connection.then_some(leases_ended);
+                    let (ready, waited) = self.wait(&calls, lacking, timeout);
+                    starved += if lacks_connection { waited } else { Duration::ZERO };
+                    for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
+                        match self.receive(&mut calls[at], task, sink) {
+                            Ok(None) => {}
+                            Ok(Some(report)) => self.finished(calls.swap_remove(at), &report),
+                            Err(error) => self.failed(calls.swap_remove(at), &error),
+                        }
+                    }
+                    self.check_interrupted();
+                }
+                Action::Finish(outcome) => return outcome,
+            }
+        }
+    }
+
+    fn send(&mut self, call: &mut Call, task: &Task, asks: &[Ask]) -> io::Result<()> {
+        let link = call.lease.open(&self.map, &self.cluster.dialer)?;
+        let with_nodes = || asks.iter().filter(|ask| !ask.nodes.is_empty());
+        if task.in_place.is_some_and(|(file, _)| with_nodes().count() > 0 && link.attach(file)) {
+            call.work = Work::RowsInPlace;
+        }
+        let mut head = self.cluster.read(&self.map, self.epoch, call.work, self.deadline.left());
+        head.pieces = asks.iter().map(|ask| (ask.partition, ask.nodes.len() as u32)).collect();
+        if let Some(news) = task.news {
+            let unheard =
+                |ask: &Ask| Some((ask.partition, news.unheard(ask.partition, self.epoch)?));
+            head.changes_since = with_nodes().filter_map(unheard).collect();
+        }
+        let body = |body: &mut _| task.put_body(&self.cluster.schema, call.work, asks, body);
+        self.stats.bytes_sent += link.queue(&Request::Read(head), body) as u64;
+        self.stats.calls += 1;
+        link.flush()
+    }
+
+    /// Waits until some calls can make progress, and says which, and how long that took. If the round
+    /// lacks a connection, `leases_ended` is that count from before it asked for one.
+    fn wait(
+        &mut self,
+        calls: &[Call],
+        leases_ended: Option<u64>,
+        timeout: Duration,
+    ) -> (Vec<bool>, Duration) {
+        let (before, mut timeout) = (Instant::now(), timeout.min(Deadline::TICK));
+        let ready = match leases_ended {
+            Some(leases_ended) if calls.is_empty() => {
+                self.process.connections.wait(leases_ended, timeout);
+                Vec::new()
+            }
+            _ => {
+                timeout = if leases_ended.is_some() { timeout.min(LEASE_TICK) } else { timeout };
+                net::wait(calls.iter().filter_map(|call| call.lease.link.as_ref()), timeout)
+            }
+        };
+        // Beyond the timeout, it was this process that was not running.
+        let waited = before.elapsed().min(timeout);
+        self.read.round().waited(waited);
+        (ready, waited)
+    }
+
+    /// Moves a call along, and returns its report if it has ended.
+    fn receive(
+        &mut self,
+        call: &mut Call,
+        task: &Task,
+        sink: &mut Sink,
+    ) -> io::Result<Option<Report>> {
+        let (server, work) = (call.lease.server, call.work);
+        let link = call.lease.link.as_mut().expect("a call in flight has a link");
+        // A step of a handshake is a sign of life too.
+        self.read.round().heard(server, 0);
+        link.flush()?;
+        for _ in 0..READS_A_TURN {
+            let Some(bytes) = link.receive()? else { break };
+            self.read.round().heard(server, bytes);
+            call.received_bytes += bytes;
+            self.stats.bytes_received += bytes as u64;
+            *self.stats.bytes_by_server.entry(server).or_default() += bytes as u64;
+            while let Some((reply, body)) = link.inbox.take()? {
+                match reply {
+                    Reply::Chunk(partition) => {
+                        let take = |nodes| sink(Chunk { partition, nodes, work, body });
+                        self.read.round().chunk(server, partition, take)?;
+                    }
+                    Reply::Refused(partition, why) => {
+                        self.schedule(|read, cx| read.round().refused(server, partition, why, cx))?;
+                    }
+                    Reply::Changes(partition) => {
+                        let news = task.news.ok_or(Malformed("news that was not asked for"))?;
+                        self.read.round().check_asked(server, partition)?;
+                        news.hear(partition, self.epoch, body)?;
+                    }
+                    Reply::Map(map) => {
+                        self.cluster.offer_map(map);
+                        self.map = self.cluster.map.load_full();
+                    }
+                    Reply::Rejected(why) => return Err(io::Error::other(why)),
+                    Reply::Unauthorized(why) => {
+                        self.read.round().fail(Error::Unauthorized(why));
+                        return Ok(None);
+                    }
+                    Reply::Done(report) if report.server != server => {
+                        return Err(io::Error::other("another server has that address"));
+                    }
+                    Reply::Done(report) => {
+                        self.schedule(|read, cx| read.round().finished(server, &report, cx))?;
+                        return Ok(Some(report));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn finished(&mut self, call: Call, report: &Report) {
+        call.lease.give_back();
+        self.cluster.locate(self.process, report);
+    }
+
+    fn failed(&mut self, mut call: Call, error: &io::Error) {
+        let was_stale = call.lease.reused && call.received_bytes == 0;
+        let (server, blame) = (call.lease.server, (!was_stale).then(|| error.to_string()));
+        self.schedule(|read, cx| read.round().failed(server, blame.as_deref(), cx));
+        self.abandon(&mut call);
+    }
+
+    /// A call is cancelled by closing its connection, unless its request has yet to leave.
+    fn cancel(&mut self, mut call: Call) {
+        if call.lease.link.as_mut().is_some_and(|link| link.withdraw()) {
+            call.lease.give_back();
+        } else {
+            self.abandon(&mut call);
+        }
+    }
+
+    /// A server that was writing into the array may not stop at once.
+    fn abandon(&mut self, call: &mut Call) {
+        let writing = call.lease.link.take().filter(|_| call.work == Work::RowsInPlace);
+        self.stragglers.extend(writing.map(net::Link::abandon));
     }
 
     /// Asking may mean taking Python's lock, so it is done only now and then.
-    pub fn check_interrupted(&mut self) -> Result<(), Error> {
-        if self.last_interruption_check.elapsed() < Deadline::TICK {
-            return Ok(());
-        }
-        self.last_interruption_check = Instant::now();
-        self.deadline.check_interrupted()
-    }
-
-    /// A link to a server, and whether it has been used before.
-    pub fn link(&mut self, map: &ClusterMap, server: ServerId) -> io::Result<(Link, bool)> {
-        let doors = &self.process.doors;
-        let kept = self.links.remove(&server);
-        if let Some(link) = kept.filter(|link| link.is_local() || !doors.is_local(server)) {
-            return Ok((link, true));
-        }
-        match (doors.open(server, &self.cluster.dialer), map.servers.get(&server)) {
-            (Some(link), _) => Ok((link, false)),
-            (None, Some(address)) => Ok((Link::open(address, &self.cluster.dialer)?, false)),
-            (None, None) => Err(io::Error::other("it has left the cluster")),
-        }
-    }
-
-    /// Takes the report that ended a call, and keeps its link for the next.
-    pub fn ended(&mut self, link: Link, sent: Instant, report: &Report) {
-        self.evidence.note(sent, report);
-        self.links.insert(report.server, link);
-        if self.cluster.options.same_host {
-            self.process.doors.learn(report.server, report.door, &self.cluster.dialer);
-        }
-    }
-
-    /// About what one node's answer costs its server, in bytes sent or their worth in cache misses.
-    pub fn answer_bytes(&self, work: Work) -> usize {
-        match work {
-            Work::Locate { .. } | Work::Ids => size_of::<Handle>(),
-            Work::Draw { fanout, .. } => size_of::<Handle>() * fanout.0.min(64) as usize,
-            Work::Scan { limit, .. } | Work::Lists { limit, .. } => {
-                size_of::<Handle>() * limit as usize
+    fn check_interrupted(&mut self) {
+        if self.last_interruption_check.elapsed() >= Deadline::TICK {
+            self.last_interruption_check = Instant::now();
+            if let Err(interrupted) = self.deadline.check_interrupted() {
+                self.read.round().fail(interrupted);
             }
-            Work::Rows | Work::RowsInPlace => size_of::<NodeId>() + self.cluster.schema.row_bytes(),
         }
     }
 }

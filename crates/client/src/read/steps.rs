@@ -1,7 +1,5 @@
 //! The steps of a request, each a round of calls.
 
-use std::time::Duration;
-
 use shoal_memory::fetched_ahead;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_IDS};
 use shoal_protocol::reads::{self, Work};
@@ -13,11 +11,9 @@ use super::fetch::Fetcher;
 use super::labels::Labels;
 use super::news::News;
 use super::pieces::{Drawn, Draws, Pieces};
-use super::round::{Chunk, Task};
 use super::session::{Session, Stop};
-use super::{PROBE_PATIENCE, Wanted, too_large};
-use crate::process::lock;
-use crate::{Batch, Rows};
+use super::task::{Chunk, Task};
+use crate::batch::{Batch, Rows};
 
 /// The draws of so many nodes are labelled at a time, while they are in the core's cache.
 const MERGED_NODES: usize = 256;
@@ -42,32 +38,6 @@ pub struct Steps<'a> {
 }
 
 impl Steps<'_> {
-    /// Locates the caller's ids and chooses the epoch.
-    pub fn begin(&mut self, ids: &[i64], wanted: Wanted) -> Result<(), Stop> {
-        let work = Work::Locate { or_newer: matches!(wanted, Wanted::Newest(_)) };
-        self.locate(work, ids)?;
-        if ids.is_empty() {
-            self.probe(work)?;
-        }
-        if let Wanted::Newest(floor) = wanted {
-            // The few servers asked so far may be cut off from the catalog.
-            if self.session.evidence.all_stale() {
-                self.hear_majority()?;
-            }
-            let mut health = lock(&self.session.process.health);
-            let now = std::time::Instant::now();
-            let newest = self.session.evidence.widely_held(|server| health.strike(server, now));
-            drop(health);
-            self.choose(newest.unwrap_or(floor).max(floor));
-        }
-        Ok(())
-    }
-
-    pub fn choose(&mut self, epoch: Epoch) {
-        self.session.epoch = epoch;
-        self.session.evidence.choose(epoch);
-    }
-
     pub fn sample(&mut self, fanouts: &[Fanout], seed: u64, features: bool) -> Result<Batch, Stop> {
         let Scratch { given, labels, edges, .. } = &mut *self.scratch;
         labels.clear();
@@ -98,7 +68,7 @@ impl Steps<'_> {
             num_sampled_edges,
             epoch: self.session.epoch,
             seed,
-            lag: self.session.evidence.lag,
+            lag: self.session.lag(),
             stats: std::mem::take(&mut self.session.stats),
         })
     }
@@ -107,7 +77,7 @@ impl Steps<'_> {
         let Scratch { given, fetcher, .. } = &mut *self.scratch;
         let (_, x) = fetcher.fetch(&mut self.session, given, true)?;
         let stats = std::mem::take(&mut self.session.stats);
-        Ok(Rows { x, epoch: self.session.epoch, lag: self.session.evidence.lag, stats })
+        Ok(Rows { x, epoch: self.session.epoch, lag: self.session.lag(), stats })
     }
 
     pub fn owners(&mut self) -> Result<(Epoch, Vec<PartitionId>), Stop> {
@@ -118,7 +88,8 @@ impl Steps<'_> {
         Ok((self.session.epoch, given.iter().map(|&node| owners.of(node)).collect()))
     }
 
-    fn locate(&mut self, work: Work, ids: &[i64]) -> Result<(), Stop> {
+    /// Finds the handles of the caller's ids.
+    pub fn locate(&mut self, work: Work, ids: &[i64]) -> Result<(), Stop> {
         if ids.len() > MAX_IDS {
             let problem = format!("{} ids are over the limit of {MAX_IDS}: split them", ids.len());
             return Err(Error::InvalidArgument(problem).into());
@@ -143,65 +114,6 @@ impl Steps<'_> {
                 Ok(())
             },
         )
-    }
-
-    /// With no ids to locate, asks any partition at all about the epoch.
-    fn probe(&mut self, work: Work) -> Result<(), Stop> {
-        let (deadline, partitions) =
-            (self.session.deadline, self.session.cluster.schema.partitions);
-        let mut partition = PartitionId(fastrand::u32(..partitions));
-        loop {
-            let outcome = self.within(PROBE_PATIENCE, |steps| {
-                let pieces = &steps.scratch.pieces.nodes;
-                let task = Task { probe: Some(partition), ..Task::new(work, pieces) };
-                steps.session.round(task, &mut |_| Ok(()))
-            });
-            match outcome {
-                Err(Stop::Failed(Error::Unavailable { .. })) if !deadline.passed() => {
-                    partition = PartitionId((partition.0 + 1) % partitions);
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    /// Waits until a majority of each partition touched so far has said that it holds the epoch.
-    pub fn hear_majority(&mut self) -> Result<(), Stop> {
-        self.hear(false)
-    }
-
-    /// The epoch at which a finished read must begin again, if its majorities need a server that has
-    /// returned since. The replicas that have not spoken yet are asked first, as that is far cheaper.
-    pub fn floor_above(&mut self) -> Result<Option<Epoch>, Error> {
-        let above = |Session { evidence, cluster, epoch, .. }: &Session| {
-            evidence.floor_above(&cluster.map.load(), *epoch)
-        };
-        if above(&self.session).is_some() {
-            // A silent one must not take the time that beginning again needs.
-            let patience = PROBE_PATIENCE.min(self.session.deadline.left() / 4);
-            let heard = self.within(patience, |steps| steps.hear(true));
-            if let Err(Stop::Failed(Error::Interrupted)) = heard {
-                return Err(Error::Interrupted);
-            }
-        }
-        Ok(above(&self.session))
-    }
-
-    /// Takes a step that may use no more than `span` of the request's time.
-    fn within<T>(&mut self, span: Duration, step: impl FnOnce(&mut Self) -> T) -> T {
-        let deadline = self.session.deadline;
-        self.session.deadline = deadline.within(span);
-        let outcome = step(self);
-        self.session.deadline = deadline;
-        outcome
-    }
-
-    fn hear(&mut self, steady: bool) -> Result<(), Stop> {
-        let work = Work::Locate { or_newer: true };
-        let Scratch { pieces, .. } = &mut *self.scratch;
-        pieces.deal(self.session.cluster.schema.partitions, []);
-        let task = Task { confirm: true, steady, ..Task::new(work, &pieces.nodes) };
-        self.session.round(task, &mut |_| Ok(()))
     }
 
     /// Expands the nodes from label `first` on, and says how many edges that made.
@@ -235,7 +147,7 @@ impl Steps<'_> {
             Ok(())
         })?;
         if total > room {
-            return Err(too_large().into());
+            return Err(Error::too_large().into());
         }
         labels.reserve(total, &self.session.process.buffers)?;
         let (mut merged, end) = (draws.merged(), labels.nodes().len());
@@ -246,7 +158,7 @@ impl Steps<'_> {
             labels.label(neighbors, &mut edges.neighbors);
         }
         if labels.nodes().len() > MAX_BATCH_NODES {
-            return Err(too_large().into());
+            return Err(Error::too_large().into());
         }
         Ok(total)
     }

@@ -2,10 +2,10 @@
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
-use std::net::{Shutdown, ToSocketAddrs};
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
@@ -19,6 +19,8 @@ use socket2::{Domain, SockAddr, Socket, Type};
 const LOCAL_SEND_BUFFER_BYTES: usize = 1 << 20;
 /// Buffers that one unusual call made larger than this are not kept for the next.
 const KEPT_BYTES: usize = 4 << 20;
+/// A handshake that has taken this long is not worth keeping: its packets may have been lost.
+const LONGEST_HANDSHAKE: Duration = Duration::from_secs(3);
 
 pub struct Link {
     socket: Arc<Socket>,
@@ -31,15 +33,15 @@ pub struct Link {
     outbox: Vec<u8>,
     /// How much of `outbox` the socket has taken.
     sent: usize,
+    /// Where the last request starts in `outbox`, until all of it has been sent.
+    request_start: Option<usize>,
+    opened: Instant,
     pub inbox: Inbox,
 }
 
 impl Link {
     /// Starts to connect. A failure may show only at the first [`Link::flush`] or [`Link::receive`].
-    pub fn open(address: &str, dialer: &Dialer) -> io::Result<Self> {
-        // A name such as `localhost` often has both kinds of address, and servers listen on the first.
-        let peer = address.to_socket_addrs()?.min_by_key(|peer| peer.is_ipv6());
-        let peer = peer.ok_or_else(|| io::Error::other("the name has no address"))?;
+    pub fn open(peer: SocketAddr, dialer: &Dialer) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(peer), Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
@@ -75,6 +77,8 @@ impl Link {
             file: None,
             outbox,
             sent: 0,
+            request_start: None,
+            opened: Instant::now(),
             inbox: Inbox::new(MAX_REPLY_BYTES),
         }
     }
@@ -99,8 +103,20 @@ impl Link {
     pub fn queue(&mut self, request: &Request, body: impl FnOnce(&mut Vec<u8>)) -> usize {
         self.inbox.shrink_to(KEPT_BYTES);
         let before = self.outbox.len();
+        self.request_start = Some(before);
         frames::put(&mut self.outbox, request, body);
         self.outbox.len() - before
+    }
+
+    /// Takes back the queued request if the TLS handshake has kept it waiting, and says whether it did.
+    /// The link can then serve another call, and the server's work on the handshake is not lost.
+    pub fn withdraw(&mut self) -> bool {
+        let is_handshaking = self.tls.is_some()
+            && self.sent == 0
+            && self.opened.elapsed() < LONGEST_HANDSHAKE
+            && self.socket.peer_addr().is_ok();
+        let start = self.request_start.take_if(|_| is_handshaking);
+        start.map(|start| self.outbox.truncate(start)).is_some()
     }
 
     /// Sends as much as the socket will take.
@@ -116,7 +132,7 @@ impl Link {
         }
         self.outbox.clear();
         self.outbox.shrink_to(KEPT_BYTES);
-        self.sent = 0;
+        (self.sent, self.request_start) = (0, None);
         self.tls.as_mut().map_or(Ok(()), |tls| if_ready(tls.flush()).map(drop))
     }
 

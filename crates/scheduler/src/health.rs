@@ -34,9 +34,33 @@ const SPEED_GAIN: f32 = 1.0 / 16.0;
 /// The most that one call says of a server's slowness.
 const MAX_SLOWNESS: f32 = 16.0;
 
-/// The standing of every server.
+/// Each call already under way on a server raises its estimated cost by this fraction.
+const CROWDING: f32 = 0.25;
+
+/// Where a server is, as seen from the client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Location {
+    /// It has not answered yet.
+    #[default]
+    Unknown,
+    /// On the client's own host.
+    Local,
+    /// Across the network.
+    Remote,
+}
+
+/// What the choice of a replica needs to know about a server.
+#[derive(Clone, Copy, Debug)]
+pub struct Opinion {
+    /// How many times longer than an idle, ordinary server it is expected to take.
+    pub slowness: f32,
+    pub avoided: bool,
+    pub location: Location,
+}
+
+/// What a client has learnt about every server.
 pub struct Health {
-    servers: HashMap<ServerId, Standing>,
+    servers: HashMap<ServerId, Record>,
     /// The 95th percentile of a call's longest silence, in seconds.
     usual_silence: f32,
     hedges_left: f32,
@@ -45,7 +69,8 @@ pub struct Health {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Standing {
+struct Record {
+    location: Location,
     strikes: f32,
     avoided_until: Option<Instant>,
     /// A moving average of the calls that it said were under way.
@@ -54,7 +79,7 @@ struct Standing {
     slowness: Option<(f32, Instant)>,
 }
 
-impl Standing {
+impl Record {
     fn slowness(&self, now: Instant) -> f32 {
         self.slowness.map_or(0.0, |(slowness, then)| {
             slowness
@@ -76,7 +101,7 @@ impl Default for Health {
 
 impl Health {
     /// How long a call may be silent before another replica is asked.
-    pub fn hedge_delay(&self) -> Duration {
+    pub(crate) fn hedge_delay(&self) -> Duration {
         if self.hedges_left < 1.0 {
             return HEDGE_DELAY_WHEN_SPENT;
         }
@@ -88,25 +113,35 @@ impl Health {
         self.servers.get(&server).and_then(|s| s.avoided_until).is_some_and(|until| now < until)
     }
 
-    /// The calls that one sent to this server now would be likely to find there.
-    pub fn busy(&self, server: ServerId) -> f32 {
-        self.servers.get(&server).map_or(0.0, |standing| standing.busy)
+    /// Where a server is.
+    pub fn location(&self, server: ServerId) -> Location {
+        self.servers.get(&server).map_or(Location::Unknown, |record| record.location)
+    }
+
+    /// Notes where a server has turned out to be.
+    pub fn locate(&mut self, server: ServerId, location: Location) {
+        self.servers.entry(server).or_default().location = location;
+    }
+
+    pub(crate) fn opinion(&self, server: ServerId, now: Instant) -> Opinion {
+        let record = self.servers.get(&server).copied().unwrap_or_default();
+        Opinion {
+            slowness: (1.0 + record.slowness(now)) * (1.0 + CROWDING * record.busy),
+            avoided: record.avoided_until.is_some_and(|until| now < until),
+            location: record.location,
+        }
     }
 
     /// The shortest queue at any of these servers, over the mean of all.
     pub fn crowding(&self, servers: &[ServerId]) -> f32 {
-        let all: f32 = self.servers.values().map(|standing| standing.busy).sum();
-        let least = servers.iter().map(|&server| self.busy(server)).reduce(f32::min);
+        let all: f32 = self.servers.values().map(|record| record.busy).sum();
+        let busy = |server| self.servers.get(server).map_or(0.0, |record| record.busy);
+        let least = servers.iter().map(busy).reduce(f32::min);
         (1.0 + least.unwrap_or(0.0)) / (1.0 + all / self.servers.len().max(1) as f32)
     }
 
-    /// How many times longer than others' this server's large answers have been taking.
-    pub fn pace(&self, server: ServerId, now: Instant) -> f32 {
-        1.0 + self.servers.get(&server).map_or(0.0, |standing| standing.slowness(now))
-    }
-
     /// Each byte of a large answer took so long.
-    pub fn observe_speed(&mut self, server: ServerId, byte_s: f32, now: Instant) {
+    pub(crate) fn observe_speed(&mut self, server: ServerId, byte_s: f32, now: Instant) {
         let usual = self.usual_byte_s.get_or_insert(byte_s);
         let pace = byte_s / *usual;
         *usual *= pace.powf(SPEED_GAIN);
@@ -114,45 +149,45 @@ impl Health {
     }
 
     /// A large answer took, or was going to take, so many times as long as is usual.
-    pub fn observe_pace(&mut self, server: ServerId, pace: f32, now: Instant) {
-        let standing = self.servers.entry(server).or_default();
+    pub(crate) fn observe_pace(&mut self, server: ServerId, pace: f32, now: Instant) {
+        let record = self.servers.entry(server).or_default();
         let slowness = (pace - 1.0).clamp(0.0, MAX_SLOWNESS);
-        standing.slowness = Some((standing.slowness(now).midpoint(slowness), now));
+        record.slowness = Some((record.slowness(now).midpoint(slowness), now));
     }
 
     /// A call is overdue, after so long a silence.
-    pub fn hedge(&mut self, server: ServerId, silence: Duration, now: Instant) {
+    pub(crate) fn hedged(&mut self, server: ServerId, silence: Duration, now: Instant) {
         // One silent server is no sign of overload, however many calls it has swallowed.
         if !self.avoids(server, now) {
             self.hedges_left = (self.hedges_left - 1.0).max(0.0);
         }
         self.strike(server, now);
         // Asking a silent server costs a whole wait, where one that refuses costs next to nothing.
-        let standing = self.servers.entry(server).or_default();
-        let avoidance = silence.mul_f32(standing.strikes.exp2()).min(LONGEST_AVOIDANCE);
-        standing.avoided_until = standing.avoided_until.max(Some(now + avoidance));
+        let record = self.servers.entry(server).or_default();
+        let avoidance = silence.mul_f32(record.strikes.exp2()).min(LONGEST_AVOIDANCE);
+        record.avoided_until = record.avoided_until.max(Some(now + avoidance));
     }
 
     /// A server answered in good time.
-    pub fn answered(&mut self, server: ServerId, busy: u32) {
+    pub(crate) fn answered(&mut self, server: ServerId, busy: u32) {
         self.hedges_left = (self.hedges_left + HEDGE_BUDGET.0).min(HEDGE_BUDGET.1);
-        let standing = self.servers.entry(server).or_default();
-        standing.strikes = (standing.strikes - 1.0 / CALLS_TO_FORGIVE).max(0.0);
-        standing.busy += (busy as f32 - standing.busy) / 2.0;
+        let record = self.servers.entry(server).or_default();
+        record.strikes = (record.strikes - 1.0 / CALLS_TO_FORGIVE).max(0.0);
+        record.busy += (busy as f32 - record.busy) / 2.0;
     }
 
     /// A server was unreachable, slow or behind.
     pub fn strike(&mut self, server: ServerId, now: Instant) {
         // Calls that were already under way when it failed tell nothing new.
         if !self.avoids(server, now) {
-            let standing = self.servers.entry(server).or_default();
-            standing.avoided_until = Some(now + FIRST_AVOIDANCE.mul_f32(standing.strikes.exp2()));
-            standing.strikes = (standing.strikes + 1.0).min(MAX_STRIKES);
+            let record = self.servers.entry(server).or_default();
+            record.avoided_until = Some(now + FIRST_AVOIDANCE.mul_f32(record.strikes.exp2()));
+            record.strikes = (record.strikes + 1.0).min(MAX_STRIKES);
         }
     }
 
     /// A call's longest silence was at least this.
-    pub fn observe_silence(&mut self, silence: Duration) {
+    pub(crate) fn observe_silence(&mut self, silence: Duration) {
         let unusual = f32::from(silence.as_secs_f32() > self.usual_silence);
         let moved = self.usual_silence * (SILENCE_STEP * (unusual - UNUSUAL_SHARE)).exp();
         let (least, most) = HEDGE_DELAYS;
@@ -169,17 +204,17 @@ mod tests {
     #[test]
     fn a_silent_server_is_avoided_for_longer_than_it_was_waited_for_and_then_tried_again() {
         let (mut health, now, waited) = (Health::default(), Instant::now(), Duration::from_secs(1));
-        health.hedge(SILENT, waited, now);
+        health.hedged(SILENT, waited, now);
         assert!(health.avoids(SILENT, now + waited));
         assert!(!health.avoids(SILENT, now + 3 * waited));
-        health.hedge(SILENT, waited, now + 3 * waited);
+        health.hedged(SILENT, waited, now + 3 * waited);
         assert!(health.avoids(SILENT, now + 6 * waited));
     }
 
     #[test]
     fn hedges_stop_when_every_server_is_slow_and_return_with_good_calls() {
         let (mut health, now) = (Health::default(), Instant::now());
-        (0..100).for_each(|id| health.hedge(ServerId(id), Duration::ZERO, now));
+        (0..100).for_each(|id| health.hedged(ServerId(id), Duration::ZERO, now));
         assert_eq!(health.hedge_delay(), HEDGE_DELAY_WHEN_SPENT);
         (0..30).for_each(|_| health.answered(SILENT, 0));
         assert!(health.hedge_delay() < HEDGE_DELAY_WHEN_SPENT);

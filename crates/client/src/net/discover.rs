@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{Reply, Request};
 use shoal_protocol::{ClusterMap, Dialer, Error};
+use shoal_scheduler::Attempts;
 use shoal_types::Schema;
 
 use super::link::{self, Link};
+use super::pool::Connections;
 use crate::options::Deadline;
 
 /// How long the addresses already asked have before one more is.
@@ -18,6 +20,7 @@ const NO_GRAPH: &str = "has no graph yet: run `shoal import`";
 /// Asks one address after another, without waiting long for any, until one has a graph.
 pub fn discover(
     addresses: &str,
+    connections: &Connections,
     dialer: &Dialer,
     deadline: Deadline,
 ) -> Result<(Schema, ClusterMap), Error> {
@@ -25,24 +28,24 @@ pub fn discover(
     fastrand::shuffle(&mut addresses);
     let mut problems = vec!["did not answer".to_owned(); addresses.len()];
     let mut asking: Vec<(usize, Link)> = Vec::new();
-    let (mut turn, mut next_at) = (0, Instant::now());
+    let mut attempts = Attempts::among(addresses.len(), NEXT_ADDRESS_AFTER, Instant::now());
     while !deadline.passed() {
         deadline.check_interrupted()?;
-        if Instant::now() >= next_at || (asking.is_empty() && turn < addresses.len()) {
-            let at = turn % addresses.len();
-            (turn, next_at) = (turn + 1, Instant::now() + NEXT_ADDRESS_AFTER);
-            if asking.iter().all(|asked| asked.0 != at) {
-                match Link::open(addresses[at], dialer) {
-                    Ok(mut link) => {
-                        link.queue(&Request::Map, |_| ());
-                        asking.push((at, link));
-                    }
-                    Err(error) => problems[at] = error.to_string(),
+        if let Some(at) = attempts.next_in_turn(addresses.len(), Instant::now()) {
+            match connections.dial(addresses[at], dialer) {
+                Ok(mut link) => {
+                    link.queue(&Request::Map, |_| ());
+                    asking.push((at, link));
+                }
+                Err(error) => {
+                    problems[at] = error.to_string();
+                    attempts.failed(at, Instant::now());
                 }
             }
             continue;
         }
-        let timeout = next_at.min(deadline.at).saturating_duration_since(Instant::now());
+        let timeout = attempts.next_at().saturating_duration_since(Instant::now());
+        let timeout = timeout.min(deadline.left());
         let ready = link::wait(asking.iter().map(|asked| &asked.1), timeout);
         for place in (0..asking.len()).rev().filter(|&place| ready[place]) {
             let (at, link) = &mut asking[place];
@@ -58,7 +61,7 @@ pub fn discover(
                 Ok(Some(_)) => Malformed("not a map").to_string(),
                 Err(error) => error.to_string(),
             };
-            asking.swap_remove(place);
+            attempts.failed(asking.swap_remove(place).0, Instant::now());
         }
     }
     if problems.iter().all(|problem| problem == NO_GRAPH) {

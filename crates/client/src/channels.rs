@@ -1,0 +1,69 @@
+//! One process's gRPC connections, and the thread that they run on. Both are made when first needed.
+
+use std::sync::{Mutex, OnceLock};
+
+use foldhash::HashMap;
+use shoal_protocol::limits::MAX_MESSAGE_BYTES;
+use shoal_protocol::proto::graph_client::GraphClient;
+use shoal_protocol::{Channel, Dialer, Error};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::process::lock;
+
+#[derive(Default)]
+pub struct Channels {
+    channels: Mutex<HashMap<String, Channel>>,
+    runtime: OnceLock<Runtime>,
+    starting: Mutex<()>,
+}
+
+impl Channels {
+    /// A failure to start is not remembered: the process may be short of files or threads only for now.
+    pub fn runtime(&self) -> Result<&Runtime, Error> {
+        let _starting = lock(&self.starting);
+        if let Some(runtime) = self.runtime.get() {
+            return Ok(runtime);
+        }
+        // Tokio returns an error if it cannot open a file, but panics if it cannot start a thread.
+        let started = std::panic::catch_unwind(|| {
+            Builder::new_multi_thread()
+                .worker_threads(1)
+                .thread_name("shoal-client")
+                .enable_all()
+                .build()
+        });
+        let cause = match started {
+            Ok(Ok(runtime)) => return Ok(self.runtime.get_or_init(|| runtime)),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "no thread or file could be had".to_owned(),
+        };
+        Err(Error::unavailable(format!(
+            "this process could not set up a connection ({cause}): check its limits on open files and \
+             threads, then try again"
+        )))
+    }
+
+    /// The connection to an address. Call it inside the runtime.
+    pub fn channel(&self, dialer: &Dialer, address: &str) -> Result<Channel, Error> {
+        let mut channels = lock(&self.channels);
+        if !channels.contains_key(address) {
+            channels.insert(address.to_owned(), dialer.channel(address)?);
+        }
+        Ok(channels[address].clone())
+    }
+
+    /// The same, for writes and pins.
+    pub fn graph(&self, dialer: &Dialer, address: &str) -> Result<GraphClient<Channel>, Error> {
+        let channel = self.channel(dialer, address)?;
+        Ok(GraphClient::new(channel).max_encoding_message_size(MAX_MESSAGE_BYTES))
+    }
+}
+
+impl Drop for Channels {
+    fn drop(&mut self) {
+        // Waiting is not allowed inside another runtime, and a look-up of a name may never end.
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What the clones of a client share: the map, and each process's connections, hints and memory.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use shoal_protocol::reads::{Read, Report, Request, Work};
+use shoal_protocol::{ClusterMap, Dialer, Error};
+use shoal_scheduler::{Health, Location};
+use shoal_types::{Epoch, Schema};
+
+use crate::admission::Admission;
+use crate::buffer::Pool;
+use crate::caching::Caching;
+use crate::channels::Channels;
+use crate::convoy::Convoy;
+use crate::net::{self, Connections};
+use crate::options::{Deadline, Options};
+use crate::process::{PerProcess, lock};
+
+/// One graph on one cluster.
+pub struct Cluster {
+    pub options: Options,
+    pub schema: Schema,
+    pub dialer: Dialer,
+    pub map: ArcSwap<ClusterMap>,
+    pub process: PerProcess<Process>,
+}
+
+/// The part of a client that cannot be carried across a `fork`.
+#[derive(Default)]
+pub struct Process {
+    pub connections: Connections,
+    pub health: Mutex<Health>,
+    pub admission: Admission,
+    pub buffers: Arc<Pool>,
+    pub caching: Caching,
+    pub channels: Channels,
+    pub convoy: Mutex<Convoy>,
+}
+
+impl Cluster {
+    /// Finds the graph through any one of the addresses, and then connects to every server.
+    pub fn connect(addresses: &str, options: Options, deadline: Deadline) -> Result<Self, Error> {
+        let dialer = Dialer::new(options.token.as_deref(), options.tls_ca.as_deref())?;
+        let per_process = PerProcess::<Process>::default();
+        let process = per_process.get();
+        let (schema, map) = net::discover(addresses, &process.connections, &dialer, deadline)?;
+        let map = ArcSwap::from_pointee(map);
+        let cluster = Self { options, schema, dialer, map, process: per_process };
+
+        let (map, deadline) = (cluster.map.load_full(), deadline.within(deadline.left() / 2));
+        let work = Work::Locate { or_newer: true };
+        let request = Request::Read(cluster.read(&map, Epoch::IMPORT, work, deadline.left()));
+        let answered = |report: &Report| cluster.locate(&process, report);
+        net::warm_up(&process.connections, (&map, &cluster.dialer), &request, deadline, answered)?;
+        Ok(cluster)
+    }
+
+    /// The head of a call, with no pieces yet.
+    pub fn read(&self, map: &ClusterMap, epoch: Epoch, work: Work, patience: Duration) -> Read {
+        Read {
+            graph: self.schema.graph,
+            map_version: map.version,
+            epoch,
+            patience,
+            work,
+            pieces: Vec::new(),
+            changes_since: Vec::new(),
+        }
+    }
+
+    /// Learns from a report whether its server is on this host.
+    pub fn locate(&self, process: &Process, report: &Report) {
+        let location = match self.options.same_host {
+            true => process.connections.locate(report.server, report.door, &self.dialer),
+            false => Location::Remote,
+        };
+        lock(&process.health).locate(report.server, location);
+    }
+
+    /// Takes a map, if it is a newer one of the same graph.
+    pub fn offer_map(&self, offered: ClusterMap) {
+        if offered.schema == Some(self.schema) {
+            let offered = Arc::new(offered);
+            self.map
+                .rcu(|map| Arc::clone(if offered.version > map.version { &offered } else { map }));
+        }
+    }
+}

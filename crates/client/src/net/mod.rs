@@ -1,0 +1,12 @@
+//! The sockets that reads travel on. Nothing here decides which server is asked for what.
+
+mod discover;
+mod link;
+mod names;
+mod pool;
+mod warm_up;
+
+pub use self::discover::discover;
+pub use self::link::{Link, Straggler, wait};
+pub use self::pool::{Connections, Lease};
+pub use self::warm_up::warm_up;

@@ -1,0 +1,138 @@
+//! Looking up host names without blocking.
+//!
+//! The system's resolver can block for many seconds and cannot be interrupted. So each look-up runs on a
+//! thread of its own, and a read that needs a name before it is known asks another replica meanwhile.
+//! A name that has been found once keeps its address until a later look-up finds another.
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+
+use crate::process::lock;
+
+/// A name is looked up again if a connection is opened this long after the last look-up ended.
+const REFRESH_AFTER: Duration = Duration::from_secs(1);
+/// The first look-up of a name is waited for this long, which is enough for a hosts file or a cache.
+const FIRST_WAIT: Duration = Duration::from_millis(2);
+
+/// The addresses of the names that one process has asked for.
+pub struct Names {
+    shared: Arc<(Mutex<HashMap<String, Entry>>, Condvar)>,
+    look_up: fn(&str) -> io::Result<SocketAddr>,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// The last address that was found or, if none ever was, the last error.
+    found: Option<Result<SocketAddr, String>>,
+    ended: Option<Instant>,
+    under_way: bool,
+}
+
+impl Default for Names {
+    fn default() -> Self {
+        Self { shared: Arc::default(), look_up: ask_the_system }
+    }
+}
+
+impl Names {
+    /// The address of `host:port`. The error is `WouldBlock` until its first look-up has ended.
+    pub fn resolve(&self, name: &str) -> io::Result<SocketAddr> {
+        if let Ok(address) = name.parse() {
+            return Ok(address);
+        }
+        let mut entries = lock(&self.shared.0);
+        let entry = entries.entry(name.to_owned()).or_default();
+        if !entry.under_way && entry.ended.is_none_or(|at| at.elapsed() > REFRESH_AFTER) {
+            match self.start(name) {
+                Ok(()) => entry.under_way = true,
+                Err(error) if entry.found.is_none() => return Err(error),
+                Err(_) => {}
+            }
+            let unknown = |entries: &mut HashMap<String, Entry>| entries[name].found.is_none();
+            let waited = self.shared.1.wait_timeout_while(entries, FIRST_WAIT, unknown);
+            entries = waited.unwrap_or_else(PoisonError::into_inner).0;
+        }
+        match entries[name].found.clone() {
+            Some(found) => found.map_err(io::Error::other),
+            None => {
+                Err(io::Error::new(ErrorKind::WouldBlock, "the look-up of its name has no reply"))
+            }
+        }
+    }
+
+    fn start(&self, name: &str) -> io::Result<()> {
+        let (shared, look_up, name) = (Arc::clone(&self.shared), self.look_up, name.to_owned());
+        let work = move || {
+            let found = look_up(&name).map_err(|error| error.to_string());
+            let mut entries = lock(&shared.0);
+            let entry = entries.entry(name).or_default();
+            if found.is_ok() || !matches!(entry.found, Some(Ok(_))) {
+                entry.found = Some(found);
+            }
+            (entry.ended, entry.under_way) = (Some(Instant::now()), false);
+            shared.1.notify_all();
+        };
+        std::thread::Builder::new().name("shoal-names".into()).spawn(work).map(drop)
+    }
+}
+
+fn ask_the_system(name: &str) -> io::Result<SocketAddr> {
+    // A name such as `localhost` often has both kinds of address, and servers listen on the first.
+    let address = name.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+    address.ok_or_else(|| io::Error::other("the name has no address"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+    use super::*;
+
+    fn when_known(names: &Names, name: &str) -> io::Result<SocketAddr> {
+        loop {
+            match names.resolve(name) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::yield_now(),
+                known => return known,
+            }
+        }
+    }
+
+    #[test]
+    fn a_look_up_that_never_ends_holds_up_nobody_and_is_started_once() {
+        static STARTED: AtomicU32 = AtomicU32::new(0);
+        let look_up = |name: &str| {
+            if name == "silent:1" {
+                STARTED.fetch_add(1, SeqCst);
+                loop {
+                    std::thread::park();
+                }
+            }
+            Ok(SocketAddr::from(([127, 0, 0, 1], 1)))
+        };
+        let names = Names { look_up, ..Names::default() };
+        for _ in 0..20 {
+            assert_eq!(names.resolve("silent:1").unwrap_err().kind(), ErrorKind::WouldBlock);
+        }
+        assert_eq!(when_known(&names, "well:1").unwrap().port(), 1);
+        assert!(STARTED.load(SeqCst) <= 1);
+    }
+
+    #[test]
+    fn a_name_keeps_its_address_while_look_ups_fail_and_then_follows_a_move() {
+        static LOOK_UPS: AtomicU32 = AtomicU32::new(0);
+        let look_up = |_: &str| match LOOK_UPS.fetch_add(1, SeqCst) {
+            0 => Ok(SocketAddr::from(([127, 0, 0, 1], 1))),
+            1 => Err(io::Error::other("no name server")),
+            _ => Ok(SocketAddr::from(([127, 0, 0, 1], 2))),
+        };
+        let names = Names { look_up, ..Names::default() };
+        assert_eq!(when_known(&names, "moving:1").unwrap().port(), 1);
+        while names.resolve("moving:1").unwrap().port() == 1 {
+            lock(&names.shared.0).values_mut().for_each(|entry| entry.ended = None);
+        }
+    }
+}

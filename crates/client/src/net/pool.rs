@@ -1,0 +1,219 @@
+//! One process's connections to the servers, shared by all of its reads.
+//!
+//! A connection carries one call at a time. A read *leases* one for each call, and reads the answer on
+//! its own thread, straight into its own arrays. A server gets only a few connections, however many
+//! batches are in flight: a call that finds them all in use waits, while its round sends others.
+//!
+//! Every report names the server's Unix socket. If that opens, the server is on this host, and all its
+//! later connections go there.
+
+use std::io::{self, ErrorKind};
+use std::sync::{Condvar, Mutex, PoisonError};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
+use shoal_protocol::reads::Door;
+use shoal_protocol::{ClusterMap, Dialer, ServerId};
+use shoal_scheduler::Location;
+
+use super::link::Link;
+use super::names::Names;
+use crate::process::lock;
+
+/// With three, two batches can be receiving rows from a server while a third samples there.
+const CONNECTIONS_PER_SERVER: usize = 3;
+
+/// The connections to every server.
+pub struct Connections {
+    state: Mutex<State>,
+    freed: Condvar,
+    names: Names,
+    /// Half of the files that the process may open. The rest are left to the user's program.
+    max_idle: usize,
+}
+
+#[derive(Default)]
+struct State {
+    servers: HashMap<ServerId, Server>,
+    /// How many connections are idle, on all servers.
+    idle: usize,
+    /// Counts the leases that have ended, so that a waiting read cannot miss one.
+    leases_ended: u64,
+    waiting_reads: usize,
+}
+
+#[derive(Default)]
+struct Server {
+    idle: Vec<Link>,
+    leased: usize,
+    /// The Unix socket that the server last named, and whether it opened.
+    door: Option<(Door, bool)>,
+}
+
+/// The right to one connection to a server. Dropping it closes the connection.
+pub struct Lease<'a> {
+    connections: &'a Connections,
+    pub server: ServerId,
+    /// `None` until it is opened, if there was no idle one.
+    pub link: Option<Link>,
+    /// The link had been idle, so its failure may mean only that the server closed it meanwhile.
+    pub reused: bool,
+    /// Whether the link goes back to the pool.
+    keep: bool,
+}
+
+impl Default for Connections {
+    fn default() -> Self {
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Self {
+            state: Mutex::default(),
+            freed: Condvar::new(),
+            names: Names::default(),
+            max_idle: usize::try_from(files / 2).unwrap_or(usize::MAX),
+        }
+    }
+}
+
+impl Connections {
+    /// Reserves a connection, unless all of the server's are in use. A read that has waited too long
+    /// may `insist`, so that no frozen thread can hold up the others. Its connection is not kept.
+    pub fn lease(&self, server: ServerId, insist: bool) -> Option<Lease<'_>> {
+        let mut state = lock(&self.state);
+        let entry = state.servers.entry(server).or_default();
+        if entry.leased >= CONNECTIONS_PER_SERVER && !insist {
+            return None;
+        }
+        entry.leased += 1;
+        let link = entry.idle.pop();
+        let reused = link.is_some();
+        state.idle -= usize::from(reused);
+        Some(Lease { connections: self, server, link, reused, keep: false })
+    }
+
+    /// How many connections are kept at most.
+    pub fn capacity(&self) -> usize {
+        self.max_idle
+    }
+
+    /// A number to pass to [`Connections::wait`]. Take it before asking for leases.
+    pub fn leases_ended(&self) -> u64 {
+        lock(&self.state).leases_ended
+    }
+
+    /// Blocks until some lease has ended since `leases_ended` was taken.
+    pub fn wait(&self, leases_ended: u64, timeout: Duration) {
+        let mut state = lock(&self.state);
+        state.waiting_reads += 1;
+        let unchanged = |state: &mut State| state.leases_ended == leases_ended;
+        let waited = self.freed.wait_timeout_while(state, timeout, unchanged);
+        waited.unwrap_or_else(PoisonError::into_inner).0.waiting_reads -= 1;
+    }
+
+    /// Starts to connect to an address over the network.
+    pub fn dial(&self, address: &str, dialer: &Dialer) -> io::Result<Link> {
+        let peer = self.names.resolve(address)?;
+        Link::open(peer, dialer).or_else(|error| {
+            let is_out_of_files = Errno::from_io_error(&error) == Some(Errno::MFILE);
+            if is_out_of_files && self.close_one_idle() {
+                Link::open(peer, dialer)
+            } else {
+                Err(error)
+            }
+        })
+    }
+
+    /// Tries the Unix socket that a report names, if it is new. Says where the server is.
+    pub fn locate(&self, server: ServerId, door: Option<Door>, dialer: &Dialer) -> Location {
+        let Some(door) = door else { return Location::Remote };
+        let known = lock(&self.state).servers.get(&server).and_then(|entry| entry.door);
+        let opens = match known {
+            Some((known, opens)) if known == door => opens,
+            _ => {
+                let link = match Link::open_local(door, dialer) {
+                    Ok(link) => Some(link),
+                    Err(error) if is_elsewhere(&error) => None,
+                    // This process may be short of files just now. The next report tries again.
+                    Err(_) => return Location::Unknown,
+                };
+                let (mut state, opens) = (lock(&self.state), link.is_some());
+                let State { servers, idle, .. } = &mut *state;
+                let entry = servers.entry(server).or_default();
+                entry.door = Some((door, opens));
+                if let Some(link) = link {
+                    *idle = *idle + 1 - entry.idle.len();
+                    entry.idle = vec![link];
+                }
+                opens
+            }
+        };
+        if opens { Location::Local } else { Location::Remote }
+    }
+
+    fn open(&self, server: ServerId, map: &ClusterMap, dialer: &Dialer) -> io::Result<Link> {
+        let door = lock(&self.state).servers.get(&server).and_then(|entry| entry.door);
+        if let Some((door, true)) = door {
+            if let Ok(link) = Link::open_local(door, dialer) {
+                return Ok(link);
+            }
+            // The server may have restarted. If so, its next report will name another socket.
+            lock(&self.state).servers.entry(server).or_default().door = None;
+        }
+        let address = map.servers.get(&server);
+        self.dial(address.ok_or_else(|| io::Error::other("it has left the cluster"))?, dialer)
+    }
+
+    /// Closes an idle connection of the server that has the most, and says whether there was one.
+    fn close_one_idle(&self) -> bool {
+        let mut state = lock(&self.state);
+        let most = state.servers.values_mut().max_by_key(|entry| entry.idle.len());
+        let closed = most.and_then(|entry| entry.idle.pop()).is_some();
+        state.idle -= usize::from(closed);
+        closed
+    }
+}
+
+impl Lease<'_> {
+    /// The connection, which is opened now if there was no idle one.
+    pub fn open(&mut self, map: &ClusterMap, dialer: &Dialer) -> io::Result<&mut Link> {
+        let link = self.link.take();
+        let link = link.map_or_else(|| self.connections.open(self.server, map, dialer), Ok)?;
+        Ok(self.link.insert(link))
+    }
+
+    /// Keeps the connection for another call. It must have none under way.
+    pub fn give_back(mut self) {
+        self.keep = true;
+    }
+}
+
+impl Drop for Lease<'_> {
+    fn drop(&mut self) {
+        let mut state = lock(&self.connections.state);
+        let has_room = state.idle < self.connections.max_idle;
+        let entry = state.servers.entry(self.server).or_default();
+        entry.leased -= 1;
+        let is_local = entry.door.is_some_and(|(_, opens)| opens);
+        let wanted = |link: &mut Link| {
+            self.keep
+                && has_room
+                && entry.leased + entry.idle.len() < CONNECTIONS_PER_SERVER
+                && (link.is_local() || !is_local)
+        };
+        if let Some(link) = self.link.take_if(wanted) {
+            entry.idle.push(link);
+            state.idle += 1;
+        }
+        state.leases_ended += 1;
+        if state.waiting_reads > 0 {
+            self.connections.freed.notify_all();
+        }
+    }
+}
+
+/// Whether a Unix socket's failure to open means that its server is not on this host.
+fn is_elsewhere(error: &io::Error) -> bool {
+    use ErrorKind::{ConnectionRefused, NotFound, PermissionDenied};
+    matches!(error.kind(), ConnectionRefused | NotFound | PermissionDenied)
+}

@@ -1,0 +1,137 @@
+//! The entry to a read: checking its arguments, and running its steps as the scheduler directs.
+
+use std::hash::BuildHasher;
+use std::sync::{Arc, Mutex};
+
+use foldhash::fast::FixedState;
+use shoal_protocol::Error;
+use shoal_protocol::limits::MAX_HOPS;
+use shoal_protocol::reads::Work;
+use shoal_scheduler::{Next, Wanted};
+use shoal_types::{Epoch, Fanout, PartitionId};
+
+use super::session::{Session, Stop};
+use super::steps::{Scratch, Steps};
+use crate::batch::{Batch, Rows, Sample};
+use crate::cluster::{Cluster, Process};
+use crate::options::Deadline;
+use crate::process::{PerProcess, lock};
+
+/// The most idle workspaces that a client keeps.
+const MAX_IDLE_WORKSPACES: usize = 64;
+
+/// The working memory of past reads, kept for the next ones.
+#[derive(Default)]
+pub struct Workspaces(PerProcess<Mutex<Vec<Scratch>>>);
+
+/// One request.
+pub struct Reader<'a> {
+    cluster: &'a Cluster,
+    process: Arc<Process>,
+    workspaces: &'a Workspaces,
+    deadline: Deadline<'a>,
+    /// Given the epoch that the request would read, says which it is to try first.
+    agree: Option<&'a dyn Fn(Epoch) -> Epoch>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(cluster: &'a Cluster, workspaces: &'a Workspaces, deadline: Deadline<'a>) -> Self {
+        Self { cluster, process: cluster.process.get(), workspaces, deadline, agree: None }
+    }
+
+    /// Lets a loader move the choice of an epoch, though never below the floor.
+    pub fn agreeing(self, agree: &'a dyn Fn(Epoch) -> Epoch) -> Self {
+        Self { agree: Some(agree), ..self }
+    }
+
+    pub fn sample(self, sample: &Sample, wanted: Wanted) -> Result<Batch, Error> {
+        let fanouts = checked_fanouts(sample.fanouts)?;
+        check_distinct(sample.seeds)?;
+        let process = Arc::clone(&self.process);
+        let shape =
+            FixedState::default().hash_one((sample.seeds.len(), sample.fanouts, sample.features));
+        let admitted = process.admission.admit(shape, &self.deadline)?;
+        self.read(sample.seeds, wanted, |steps| {
+            steps.sample(&fanouts, sample.seed, sample.features)
+        })
+        .inspect(|batch| admitted.delivered(batch.n_id.len()))
+    }
+
+    pub fn features(self, ids: &[i64], wanted: Wanted) -> Result<Rows, Error> {
+        self.read(ids, wanted, |steps| steps.rows())
+    }
+
+    pub fn owners(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<PartitionId>), Error> {
+        self.read(ids, wanted, |steps| steps.owners())
+    }
+
+    /// The epoch that a request would read now, if it can be read.
+    pub fn probe(self, wanted: Wanted) -> Result<Epoch, Error> {
+        self.read(&[], wanted, |steps| Ok(steps.session.epoch))
+    }
+
+    /// Locates `ids`, and runs `fetch` at the epoch that is chosen. Either may have to be done again.
+    pub(super) fn read<T>(
+        mut self,
+        ids: &[i64],
+        wanted: Wanted,
+        fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
+    ) -> Result<T, Error> {
+        let workspaces = self.workspaces.0.get();
+        let mut scratch = lock(&workspaces).pop().unwrap_or_default();
+        let session = Session::new(self.cluster, &self.process, wanted, self.deadline);
+        let mut steps = Steps { session, scratch: &mut scratch };
+        let (mut outcome, mut fetched) = (Ok(()), None);
+        let result = loop {
+            outcome = match steps.session.advance(outcome) {
+                Next::Locate { or_newer } => steps.locate(Work::Locate { or_newer }, ids),
+                Next::Ask { or_newer } => steps.session.ask(Work::Locate { or_newer }),
+                Next::Fetch => {
+                    if let Some(agree) = self.agree.take() {
+                        steps.session.prefer(agree(steps.session.epoch));
+                    }
+                    // An earlier result's memory serves for the new one.
+                    drop(fetched.take());
+                    fetch(&mut steps).map(|result| fetched = Some(result))
+                }
+                Next::Finish(outcome) => {
+                    break outcome.map(|()| fetched.expect("a read ends well only after a fetch"));
+                }
+            };
+        };
+        let mut idle = lock(&workspaces);
+        if idle.len() < MAX_IDLE_WORKSPACES {
+            idle.push(scratch);
+        }
+        result
+    }
+}
+
+fn checked_fanouts(fanouts: &[i32]) -> Result<Vec<Fanout>, Error> {
+    if fanouts.len() > MAX_HOPS {
+        let hops = fanouts.len();
+        return Err(Error::InvalidArgument(format!(
+            "{hops} hops are over the limit of {MAX_HOPS}"
+        )));
+    }
+    let checked = |&fanout| match u32::try_from(fanout) {
+        Ok(count) => Ok(Fanout(count)),
+        Err(_) if fanout == -1 => Ok(Fanout::ALL),
+        Err(_) => Err(Error::InvalidArgument(format!(
+            "{fanout} is not a fanout: give a count, or -1 for every neighbor"
+        ))),
+    };
+    fanouts.iter().map(checked).collect()
+}
+
+fn check_distinct(seeds: &[i64]) -> Result<(), Error> {
+    let mut sorted = seeds.to_vec();
+    sorted.sort_unstable();
+    match sorted.windows(2).find(|pair| pair[0] == pair[1]) {
+        Some(pair) => Err(Error::InvalidArgument(format!(
+            "node {} is among the seeds more than once: give each once",
+            pair[0]
+        ))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,84 @@
+//! What a step asks the servers for, and how it gets their answers.
+
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+
+use shoal_protocol::frames::Malformed;
+use shoal_protocol::handles;
+use shoal_protocol::reads::Work;
+use shoal_scheduler::{Ask, Step};
+use shoal_types::{Handle, NodeId, PartitionId, Schema};
+use zerocopy::IntoBytes;
+
+use super::news::News;
+
+/// A drawn neighbor takes a server about as long as this many bytes of rows.
+const NEIGHBOR_COST: usize = 128;
+
+/// The same work on a piece of each partition.
+pub struct Task<'a> {
+    pub work: Work,
+    /// For each partition, its nodes.
+    pub pieces: &'a [Vec<Handle>],
+    /// Whether the round also waits until a majority of every touched partition holds the epoch.
+    pub confirm: bool,
+    /// The array that a server on this host may write rows into, and the pieces' places in it.
+    pub in_place: Option<(BorrowedFd<'a>, &'a [Vec<u32>])>,
+    /// Is told which rows have changed, in each partition that has a piece.
+    pub news: Option<&'a News<'a>>,
+}
+
+/// The answer for some nodes of a partition's piece.
+pub struct Chunk<'a> {
+    pub partition: PartitionId,
+    pub nodes: Range<usize>,
+    /// What the call that brought it asked for.
+    pub work: Work,
+    pub body: &'a [u8],
+}
+
+/// Takes each chunk once, and each partition's in order.
+pub type Sink<'a> = dyn FnMut(Chunk) -> Result<(), Malformed> + 'a;
+
+impl<'a> Task<'a> {
+    pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
+        Self { work, pieces, confirm: false, in_place: None, news: None }
+    }
+
+    /// The task as the scheduler sees it.
+    pub fn step(&self, schema: &Schema) -> Step {
+        let handles = |count: u32| size_of::<Handle>() * count as usize;
+        let (node_bytes, node_cost) = match self.work {
+            Work::Locate { .. } | Work::Ids => (handles(1), handles(1)),
+            Work::Draw { fanout, .. } => {
+                let count = fanout.0.min(64);
+                (handles(count), NEIGHBOR_COST * count as usize)
+            }
+            Work::Scan { limit, .. } | Work::Lists { limit, .. } => {
+                (handles(limit), handles(limit))
+            }
+            Work::Rows | Work::RowsInPlace => {
+                let bytes = size_of::<NodeId>() + schema.row_bytes();
+                (bytes, bytes)
+            }
+        };
+        Step {
+            sizes: self.pieces.iter().map(Vec::len).collect(),
+            chunk_nodes: self.work.chunk_nodes(schema.row_bytes()),
+            node_bytes,
+            node_cost,
+            confirm: self.confirm,
+        }
+    }
+
+    /// Appends the body of a call that asks for `work` on these stretches of the pieces.
+    pub fn put_body(&self, schema: &Schema, work: Work, asks: &[Ask], body: &mut Vec<u8>) {
+        for ask in asks {
+            let (partition, nodes) = (ask.partition.index(), ask.nodes.clone());
+            handles::put_piece(body, schema.owners(), &self.pieces[partition][nodes.clone()]);
+            if let (Work::RowsInPlace, Some((_, places))) = (work, self.in_place) {
+                body.extend_from_slice(places[partition][nodes].as_bytes());
+            }
+        }
+    }
+}

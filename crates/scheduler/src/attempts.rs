@@ -1,0 +1,120 @@
+//! Hedging for a request that any one server can answer, and that is safe to repeat.
+//!
+//! Finding the cluster, writes, pins and an operator's commands all work the same way: a server that
+//! fails is followed by another, and one that stays silent is joined by another, until one answers.
+
+use std::time::{Duration, Instant};
+
+/// The pause after a failure doubles from the first of these to the second.
+const PAUSES: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(400));
+
+/// Says when to send the next copy of a request. `T` names a server.
+#[derive(Debug)]
+pub struct Attempts<T> {
+    /// The servers that have a copy and have not answered.
+    waiting: Vec<T>,
+    hedge_delay: Duration,
+    next_at: Instant,
+    pause: Duration,
+    /// How many more failures are followed by the next copy at once.
+    free_failures: usize,
+    sent: usize,
+}
+
+impl<T: Copy + PartialEq> Attempts<T> {
+    /// The first copy is due `now`, and another whenever all have been silent for `hedge_delay`.
+    pub fn new(hedge_delay: Duration, now: Instant) -> Self {
+        let (waiting, pause) = (Vec::new(), PAUSES.0);
+        Self { waiting, hedge_delay, next_at: now, pause, free_failures: 0, sent: 0 }
+    }
+
+    /// When the next copy is due.
+    pub fn next_at(&self) -> Instant {
+        self.next_at
+    }
+
+    /// The servers that have a copy and have not answered.
+    pub fn waiting(&self) -> &[T] {
+        &self.waiting
+    }
+
+    /// Makes the next copy due now.
+    pub fn hurry(&mut self, now: Instant) {
+        self.next_at = now;
+    }
+
+    /// If a copy is due, returns the server to send it to. `choose` picks one, given those that are
+    /// silent, or gives up this turn.
+    pub fn next(&mut self, now: Instant, choose: impl FnOnce(&[T]) -> Option<T>) -> Option<T> {
+        if now < self.next_at {
+            return None;
+        }
+        self.next_at = now + self.hedge_delay;
+        let server = choose(&self.waiting)?;
+        self.waiting.push(server);
+        self.sent += 1;
+        Some(server)
+    }
+
+    /// A server has failed, or has given an answer that will not do.
+    pub fn failed(&mut self, server: T, now: Instant) {
+        self.waiting.retain(|&other| other != server);
+        if self.free_failures > 0 {
+            self.free_failures -= 1;
+            self.next_at = now;
+        } else {
+            self.next_at = self.next_at.min(now + self.pause);
+            self.pause = (2 * self.pause).min(PAUSES.1);
+        }
+    }
+}
+
+impl Attempts<usize> {
+    /// For a list of so many addresses, any of which may be out of date. Pauses begin only once as
+    /// many have failed as there are.
+    pub fn among(count: usize, hedge_delay: Duration, now: Instant) -> Self {
+        Self { free_failures: count, ..Self::new(hedge_delay, now) }
+    }
+
+    /// As [`Attempts::next`], taking the first `count` addresses in turn.
+    pub fn next_in_turn(&mut self, count: usize, now: Instant) -> Option<usize> {
+        let mut turns = (self.sent..self.sent + count).map(|turn| turn % count);
+        self.next(now, |waiting| turns.find(|at| !waiting.contains(at)))
+    }
+
+    /// How many copies have been sent.
+    pub fn sent(&self) -> usize {
+        self.sent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DELAY: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_silent_server_is_joined_by_another_and_a_failed_one_is_followed_at_once() {
+        let now = Instant::now();
+        let mut attempts = Attempts::among(3, DELAY, now);
+        assert_eq!(attempts.next_in_turn(3, now), Some(0));
+        assert_eq!(attempts.next_in_turn(3, now + DELAY / 2), None);
+        assert_eq!(attempts.next_in_turn(3, now + DELAY), Some(1));
+        attempts.failed(1, now + DELAY);
+        assert_eq!(attempts.next_in_turn(3, now + DELAY), Some(2));
+        assert_eq!(attempts.waiting(), [0, 2]);
+    }
+
+    #[test]
+    fn a_server_that_keeps_failing_is_asked_less_and_less_often() {
+        let began = Instant::now();
+        let (mut attempts, mut now) = (Attempts::among(1, DELAY, began), began);
+        while now < began + DELAY {
+            assert_eq!(attempts.next_in_turn(1, now), Some(0));
+            attempts.failed(0, now);
+            now = attempts.next_at();
+        }
+        assert_eq!(attempts.sent(), 9);
+    }
+}

@@ -1,0 +1,111 @@
+//! One call in flight, and when to stop counting on it.
+//!
+//! A call's silence is measured on its round's *idle clock*, which runs only while the client has
+//! nothing to do but wait. So a client that is itself the bottleneck never blames a server, and hedges
+//! only with time that it would otherwise waste.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use shoal_protocol::ServerId;
+use shoal_types::PartitionId;
+
+/// What a call asks of one partition.
+#[derive(Clone, Debug)]
+pub struct Ask {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Positions in the partition's piece. If there are none, the call asks only whether the server
+    /// holds the epoch.
+    pub nodes: Range<usize>,
+    /// Where the next chunk will start.
+    pub(crate) next: usize,
+    pub(crate) refused: bool,
+}
+
+impl Ask {
+    pub(crate) fn new(partition: PartitionId, nodes: Range<usize>) -> Self {
+        Self { partition, next: nodes.start, nodes, refused: false }
+    }
+
+    pub(crate) fn expects_chunks(&self) -> bool {
+        !self.refused && self.next < self.nodes.end
+    }
+}
+
+pub struct Call {
+    pub server: ServerId,
+    pub asks: Vec<Ask>,
+    pub sent: Instant,
+    /// How much of the round's window it takes.
+    pub window_bytes: usize,
+    /// Its pieces have been handed to other replicas, though it may still finish first.
+    pub late: bool,
+    pub received_bytes: usize,
+    /// These three are on the idle clock.
+    began: Duration,
+    last_heard: Duration,
+    longest_silence: Duration,
+}
+
+impl Call {
+    pub fn new(server: ServerId, asks: Vec<Ask>, sent: Instant, idle: Duration) -> Self {
+        Self {
+            server,
+            asks,
+            sent,
+            window_bytes: 0,
+            late: false,
+            received_bytes: 0,
+            began: idle,
+            last_heard: idle,
+            longest_silence: Duration::ZERO,
+        }
+    }
+
+    pub fn heard(&mut self, bytes: usize, idle: Duration) {
+        self.longest_silence = self.longest_silence(idle);
+        self.last_heard = idle;
+        self.received_bytes += bytes;
+    }
+
+    pub fn longest_silence(&self, idle: Duration) -> Duration {
+        self.longest_silence.max(self.silence(idle))
+    }
+
+    pub fn silence(&self, idle: Duration) -> Duration {
+        idle - self.last_heard
+    }
+
+    /// How long the client has waited since the call was sent.
+    pub fn age(&self, idle: Duration) -> Duration {
+        idle - self.began
+    }
+
+    /// Whether it has sent all its chunks, so that only its report is still to come.
+    pub fn is_ending(&self) -> bool {
+        !self.late && self.received_bytes > 0 && !self.asks.iter().any(Ask::expects_chunks)
+    }
+
+    /// Whether other calls have brought all that it has yet to send or, if it is late, are ahead of
+    /// it. `done` says for how many nodes of each partition's piece the answer has come.
+    pub fn is_overtaken(&self, done: &[usize]) -> bool {
+        let overtaken = |ask: &Ask| {
+            let done = done[ask.partition.index()];
+            done == ask.nodes.end || (self.late && done > ask.next)
+        };
+        let mut expected = self.asks.iter().filter(|ask| ask.expects_chunks()).peekable();
+        expected.peek().is_some() && expected.all(overtaken)
+    }
+
+    /// How many of its nodes it has yet to answer for.
+    pub fn nodes_left(&self) -> usize {
+        self.asks.iter().filter(|ask| !ask.refused).map(|ask| ask.nodes.end - ask.next).sum()
+    }
+
+    /// The share of its nodes that it has answered for.
+    pub fn progress(&self) -> f32 {
+        let all: usize = self.asks.iter().map(|ask| ask.nodes.len()).sum();
+        if all == 0 { 1.0 } else { 1.0 - self.nodes_left() as f32 / all as f32 }
+    }
+}

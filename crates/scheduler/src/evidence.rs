@@ -1,0 +1,181 @@
+//! What the servers have told one read: which epoch to read, who holds it, and how fresh it is.
+//!
+//! A *witness* of a partition is a replica that has said that it holds the epoch. A read is handed over
+//! only when a majority of the replicas of every partition that it touched are witnesses. Only answers
+//! to this read's own calls count, so the majority was reachable while the read ran.
+//!
+//! A server that has restarted reports a *floor*: the newest epoch when it came back. It may have
+//! brought back writes that the other replicas still lack, so it is a *steady* witness only for epochs
+//! from its floor on.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use shoal_protocol::reads::Report;
+use shoal_protocol::{ClusterMap, ServerId, majority};
+use shoal_types::{Epoch, PartitionId};
+
+use crate::lag::Lag;
+
+/// A server whose lag is this much greater than another's is left out of the choice of an epoch.
+const FAR_BEHIND: Duration = Duration::from_millis(500);
+
+pub struct Evidence {
+    /// For each partition, whether the read has touched it.
+    touched: Vec<bool>,
+    /// The newest epoch that each replica has said that it holds.
+    held: HashMap<(PartitionId, ServerId), Epoch>,
+    /// The newest epoch that each report offered.
+    offers: Vec<Offer>,
+    /// The greatest floor that each server has reported.
+    floors: HashMap<ServerId, Epoch>,
+    /// The lag of the epoch being read.
+    pub lag: Lag,
+}
+
+struct Offer {
+    server: ServerId,
+    epoch: Epoch,
+    lag: Lag,
+}
+
+/// Which replicas may make up a majority.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Witnesses {
+    Any,
+    /// Only those that have not restarted since the epoch.
+    Steady,
+}
+
+impl Evidence {
+    pub fn new(partitions: usize) -> Self {
+        Self {
+            touched: vec![false; partitions],
+            held: HashMap::default(),
+            offers: Vec::new(),
+            floors: HashMap::default(),
+            lag: Lag::default(),
+        }
+    }
+
+    pub fn touch(&mut self, partition: PartitionId) {
+        self.touched[partition.index()] = true;
+    }
+
+    pub fn touched(&self) -> impl Iterator<Item = PartitionId> {
+        (0..).map(PartitionId).zip(&self.touched).filter_map(|(at, &is)| is.then_some(at))
+    }
+
+    pub fn partitions(&self) -> usize {
+        self.touched.len()
+    }
+
+    /// Takes the report that ended a call which was sent at `asked`.
+    pub fn note(&mut self, asked: Instant, report: &Report, now: Instant) {
+        let floor = self.floors.entry(report.server).or_default();
+        *floor = report.floor.max(*floor);
+        self.held.extend(report.held.iter().map(|&(at, epoch)| ((at, report.server), epoch)));
+        if let Some(epoch) = report.newest {
+            let lag = Lag::reported(asked, report.newest_lag);
+            self.offers.push(Offer { server: report.server, epoch, lag });
+        }
+        let lag = Lag::reported(asked, report.lag);
+        if lag.at(now) < self.lag.at(now) {
+            self.lag = lag;
+        }
+    }
+
+    /// Whether a call to this server has ended during this read.
+    pub fn has_heard(&self, server: ServerId) -> bool {
+        self.floors.contains_key(&server)
+    }
+
+    /// The newest epoch that `server` has said its replica of `partition` holds.
+    pub fn held(&self, partition: PartitionId, server: ServerId) -> Option<Epoch> {
+        self.held.get(&(partition, server)).copied()
+    }
+
+    pub fn is_witness(&self, partition: PartitionId, server: ServerId, epoch: Epoch) -> bool {
+        self.held(partition, server) >= Some(epoch)
+    }
+
+    /// How many more of a partition's replicas must say that they hold `epoch`.
+    pub fn witnesses_missing(
+        &self,
+        map: &ClusterMap,
+        partition: PartitionId,
+        epoch: Epoch,
+        which: Witnesses,
+    ) -> usize {
+        let counts = |&&server: &&ServerId| {
+            self.is_witness(partition, server, epoch)
+                && (which == Witnesses::Any || self.floors[&server] <= epoch)
+        };
+        let replicas = map.replicas(partition);
+        majority(replicas.len()).saturating_sub(replicas.iter().filter(counts).count())
+    }
+
+    /// The epoch that must be read in place of `epoch`, if a majority for that one needs a server that
+    /// has restarted since.
+    pub fn floor_above(&self, map: &ClusterMap, epoch: Epoch) -> Option<Epoch> {
+        let floor = self.floors.values().copied().max().filter(|&floor| floor > epoch)?;
+        let is_short = |at| self.witnesses_missing(map, at, epoch, Witnesses::Steady) > 0;
+        self.touched().any(is_short).then_some(floor)
+    }
+
+    /// Whether every server that has answered might be far behind the others.
+    pub fn all_stale(&self, now: Instant) -> bool {
+        self.least_lag(now) > 2 * FAR_BEHIND
+    }
+
+    /// The newest epoch that all who answered hold, so that nobody is waited for. Servers that are far
+    /// behind the rest are left out, and passed to `behind`.
+    pub fn widely_held(&self, now: Instant, mut behind: impl FnMut(ServerId)) -> Option<Epoch> {
+        let limit = self.least_lag(now).saturating_add(FAR_BEHIND);
+        let newest = self.offers.iter().map(|offer| offer.epoch).max();
+        let keeping_up = self.offers.iter().filter(|offer| {
+            let keeps_up = offer.lag.at(now) <= limit || Some(offer.epoch) == newest;
+            if !keeps_up {
+                behind(offer.server);
+            }
+            keeps_up
+        });
+        keeping_up.map(|offer| offer.epoch).min()
+    }
+
+    /// Starts on another epoch. What is known of an earlier epoch's lag holds for a later one too.
+    pub fn choose(&mut self, epoch: Epoch, now: Instant) {
+        let earlier = self.offers.iter().filter(|offer| offer.epoch <= epoch);
+        self.lag = earlier.map(|offer| offer.lag).min_by_key(|lag| lag.at(now)).unwrap_or_default();
+    }
+
+    fn least_lag(&self, now: Instant) -> Duration {
+        self.offers.iter().map(|offer| offer.lag.at(now)).min().unwrap_or(Duration::MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_has_restarted_moves_the_epoch_only_if_the_majority_needs_it() {
+        let map =
+            ClusterMap { placement: vec![[0, 1, 2].map(ServerId).into()], ..Default::default() };
+        let report = |server, held, floor| Report {
+            server: ServerId(server),
+            held: vec![(PartitionId(0), Epoch(held))],
+            floor: Epoch(floor),
+            ..Report::default()
+        };
+        let (mut evidence, now) = (Evidence::new(1), Instant::now());
+        evidence.touch(PartitionId(0));
+        evidence.note(now, &report(0, 5, 1), now);
+        evidence.note(now, &report(1, 9, 9), now);
+        assert_eq!(evidence.floor_above(&map, Epoch(5)), Some(Epoch(9)));
+        evidence.note(now, &report(2, 4, 1), now);
+        assert_eq!(evidence.floor_above(&map, Epoch(5)), Some(Epoch(9)));
+        evidence.note(now, &report(2, 5, 1), now);
+        assert_eq!(evidence.floor_above(&map, Epoch(5)), None);
+    }
+}

@@ -1,0 +1,38 @@
+//! The decisions of a read, as state machines without I/O.
+//!
+//! A read is a few steps: locate the seeds, sample each hop, fetch the rows. Each step asks the same
+//! thing about a *piece* of each partition (the step's nodes that the partition owns), and is carried
+//! out as one *round* of calls, with one call to each server that it needs. This crate decides which
+//! replica gets which piece, when another replica is asked as well, which epoch is read, and whether
+//! enough replicas have confirmed that epoch.
+//!
+//! It knows how many nodes a piece has, but never which. It opens no socket and reads no clock, and
+//! its random numbers come from a seed. A *driver* tells it the time and what the servers said, and does
+//! the [`Action`]s that it returns. The client is one driver, and the simulator is another.
+//!
+//! | to change | look in |
+//! | --- | --- |
+//! | the choice of an epoch, and when a read starts again | `read`, `evidence` |
+//! | sending, hedging, retrying and cancelling calls | `round`, `call` |
+//! | which replica gets a piece | `plan` |
+//! | what a client remembers about servers between reads | `health` |
+//! | the message of a read that ran out of time | `round::timeout` |
+//! | hedging a write, or any other request that one server answers | `attempts` |
+
+mod attempts;
+mod call;
+mod evidence;
+mod health;
+mod lag;
+mod plan;
+mod read;
+mod round;
+mod step;
+
+pub use attempts::Attempts;
+pub use call::Ask;
+pub use health::{Health, Location};
+pub use lag::Lag;
+pub use read::{Next, Read, Wanted};
+pub use round::{Action, Context, Limits, Round, Stop};
+pub use step::Step;

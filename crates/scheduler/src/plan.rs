@@ -1,0 +1,270 @@
+//! Which replica is asked for which piece.
+//!
+//! Each piece goes to the replica that should finish it soonest, given what the plan has already put
+//! there. A call has a fixed cost besides, so small pieces gather on few servers and large ones spread
+//! over all of them. Costs are in bytes of rows, or in what takes a server as long.
+
+use foldhash::HashMap;
+use shoal_protocol::ServerId;
+use shoal_types::PartitionId;
+
+use crate::health::{Location, Opinion};
+
+/// The fixed cost of a call.
+const CALL_COST: f32 = (256 << 10) as f32;
+/// The extra cost of a server that this read has heard from already. Asking another brings witnesses.
+const HEARD_COST: f32 = 0.4 * CALL_COST;
+/// Costs are blurred by up to this share, so that clients which know the same do not all choose alike.
+const NOISE: f32 = 0.3;
+/// What work on this host costs, as a share of the same work over the network.
+const LOCAL: f32 = 0.1;
+/// At most this many pieces are moved in one chain to relieve a server.
+const LONGEST_CHAIN: usize = 8;
+
+/// A replica that could be asked now.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    pub server: ServerId,
+    pub opinion: Opinion,
+    /// Whether this read has heard from it.
+    pub heard: bool,
+}
+
+impl Candidate {
+    fn is_local(&self) -> bool {
+        self.opinion.location == Location::Local
+    }
+
+    fn is_as_good_as(&self, other: &Self) -> bool {
+        self.is_local() == other.is_local()
+            && self.opinion.slowness <= other.opinion.slowness * (1.0 + NOISE)
+    }
+}
+
+/// A call that has yet to be sent.
+#[derive(Debug)]
+pub struct Planned {
+    pub server: ServerId,
+    /// Partitions whose nodes it asks about.
+    pub pieces: Vec<PartitionId>,
+    /// Partitions for which it asks only whether the epoch is held.
+    pub confirmations: Vec<PartitionId>,
+    pub cost: usize,
+    pub is_local: bool,
+    /// The server was chosen although it was being avoided.
+    pub was_avoided: bool,
+}
+
+impl Planned {
+    pub fn empty(server: ServerId) -> Self {
+        let (pieces, confirmations) = Default::default();
+        Self { server, pieces, confirmations, cost: 0, is_local: false, was_avoided: false }
+    }
+}
+
+/// The calls that a round is going to send.
+pub struct Plan {
+    calls: Vec<Planned>,
+    /// Where each server's call is in `calls`.
+    places: HashMap<ServerId, usize>,
+    /// The cost of what each server has yet to send for a call in flight.
+    in_flight: HashMap<ServerId, usize>,
+    /// The pieces that are worth a call of their own.
+    large: HashMap<PartitionId, Large>,
+    random: fastrand::Rng,
+}
+
+struct Large {
+    cost: usize,
+    /// The replicas that would do about as well as the one that was chosen first.
+    equals: Vec<Candidate>,
+}
+
+impl Plan {
+    pub fn new(
+        planned: impl Iterator<Item = Planned>,
+        in_flight: impl Iterator<Item = (ServerId, usize)>,
+        random: fastrand::Rng,
+    ) -> Self {
+        let calls: Vec<_> = planned.collect();
+        let places = calls.iter().enumerate().map(|(at, call)| (call.server, at)).collect();
+        Self { calls, places, in_flight: in_flight.collect(), large: HashMap::default(), random }
+    }
+
+    /// Gives a piece to the best of the candidates, and says whether there was any.
+    pub fn assign(&mut self, partition: PartitionId, cost: usize, among: &[Candidate]) -> bool {
+        let Some(chosen) = self.cheapest(cost, among) else { return false };
+        self.add(partition, cost, &chosen);
+        if cost as f32 >= CALL_COST {
+            let equals = among.iter().copied().filter(|it| it.is_as_good_as(&chosen)).collect();
+            self.large.insert(partition, Large { cost, equals });
+        }
+        true
+    }
+
+    /// Asks a candidate whether it holds a partition's epoch, if possible in a call that goes anyway.
+    pub fn ask_to_confirm(&mut self, at: PartitionId, among: &[Candidate]) -> Option<ServerId> {
+        let chosen = self.cheapest(0, among)?;
+        let call = self.call(&chosen);
+        if !call.pieces.contains(&at) {
+            call.confirmations.push(at);
+        }
+        Some(chosen.server)
+    }
+
+    /// The calls, in the order in which to send them: those on this host first, and then any that are
+    /// far larger than the rest, since those must not be the last to start.
+    pub fn into_calls(mut self) -> Vec<Planned> {
+        self.even_out();
+        let mut calls = self.calls;
+        let mean = calls.iter().map(|call| call.cost).sum::<usize>() / calls.len().max(1);
+        calls.retain(|call| !call.pieces.is_empty() || !call.confirmations.is_empty());
+        self.random.shuffle(&mut calls);
+        calls.sort_by_key(|call| (!call.is_local, call.cost < 2 * mean));
+        calls
+    }
+
+    /// The last pieces often find all their replicas taken while other servers have nothing, and a
+    /// round lasts as long as its longest call. So large pieces move along to make room, as in
+    /// bipartite matching.
+    fn even_out(&mut self) {
+        if self.large.is_empty() {
+            return;
+        }
+        let mut heaviest: Vec<_> = self.calls.iter().map(|it| (it.cost, it.server)).collect();
+        heaviest.sort_unstable_by(|a, b| b.cmp(a));
+        let mean = heaviest.iter().map(|it| it.0).sum::<usize>() / heaviest.len();
+        for (_, server) in heaviest {
+            let load = self.load(server);
+            if load > mean {
+                self.relieve(server, load - load / 8, &mut vec![server]);
+            }
+        }
+    }
+
+    /// Brings a server's load down to `limit` by moving one piece to a server that then has no more, or
+    /// that can be relieved in its turn.
+    fn relieve(&mut self, server: ServerId, limit: usize, tried: &mut Vec<ServerId>) -> bool {
+        let Some(&place) = self.places.get(&server) else { return false };
+        let excess = self.load(server).saturating_sub(limit);
+        let mut moves = Vec::new();
+        for partition in &self.calls[place].pieces {
+            if let Some(large) = self.large.get(partition).filter(|large| large.cost >= excess) {
+                moves.extend(large.equals.iter().map(|to| (*partition, large.cost, *to)));
+            }
+        }
+        moves.sort_by_key(|(_, cost, to)| self.load(to.server) + cost);
+        for (partition, cost, to) in moves {
+            if cost > limit || tried.contains(&to.server) || tried.len() > LONGEST_CHAIN {
+                continue;
+            }
+            tried.push(to.server);
+            self.add(partition, cost, &to);
+            let fits = self.load(to.server) <= limit || self.relieve(to.server, limit, tried);
+            self.remove(partition, cost, if fits { server } else { to.server });
+            if fits {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn add(&mut self, partition: PartitionId, cost: usize, to: &Candidate) {
+        let call = self.call(to);
+        call.confirmations.retain(|&other| other != partition);
+        call.pieces.push(partition);
+        call.cost += cost;
+    }
+
+    fn remove(&mut self, partition: PartitionId, cost: usize, from: ServerId) {
+        let call = &mut self.calls[self.places[&from]];
+        call.pieces.retain(|&other| other != partition);
+        call.cost -= cost;
+    }
+
+    fn load(&self, server: ServerId) -> usize {
+        let planned = self.places.get(&server).map_or(0, |&at| self.calls[at].cost);
+        planned + self.in_flight.get(&server).unwrap_or(&0)
+    }
+
+    fn cheapest(&mut self, cost: usize, among: &[Candidate]) -> Option<Candidate> {
+        let costs = among.iter().map(|candidate| {
+            let is_new = !self.places.contains_key(&candidate.server);
+            let load = self.load(candidate.server) + cost;
+            let work = load as f32 + CALL_COST * f32::from(is_new);
+            let cost = work * candidate.opinion.slowness + HEARD_COST * f32::from(candidate.heard);
+            let distance = if candidate.is_local() { LOCAL } else { 1.0 };
+            (cost * distance * (1.0 + NOISE * self.random.f32()), *candidate)
+        });
+        costs.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, candidate)| candidate)
+    }
+
+    fn call(&mut self, to: &Candidate) -> &mut Planned {
+        let at = *self.places.entry(to.server).or_insert_with(|| {
+            self.calls.push(Planned { is_local: to.is_local(), ..Planned::empty(to.server) });
+            self.calls.len() - 1
+        });
+        self.calls[at].was_avoided |= to.opinion.avoided;
+        &mut self.calls[at]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LARGE: usize = 4 << 20;
+
+    fn candidate(id: u32, slowness: f32) -> Candidate {
+        let opinion = Opinion { slowness, avoided: false, location: Location::Remote };
+        Candidate { server: ServerId(id), opinion, heard: false }
+    }
+
+    fn plan(seed: u64) -> Plan {
+        Plan::new([].into_iter(), [].into_iter(), fastrand::Rng::with_seed(seed))
+    }
+
+    fn calls_for(cost: usize) -> usize {
+        let (mut plan, three) = (plan(0), [0, 1, 2].map(|id| candidate(id, 1.0)));
+        (0..3).for_each(|partition| _ = plan.assign(PartitionId(partition), cost, &three));
+        plan.into_calls().len()
+    }
+
+    #[test]
+    fn small_pieces_share_a_call_and_large_ones_spread() {
+        assert_eq!((calls_for(100), calls_for(LARGE)), (1, 3));
+    }
+
+    /// Plans eight large pieces, each held by three neighbors on a ring of eight servers.
+    fn on_a_ring(seed: u64, slowness: impl Fn(u32) -> f32) -> Vec<Planned> {
+        let (mut plan, mut partitions) = (plan(seed), Vec::from_iter(0..8));
+        plan.random.shuffle(&mut partitions);
+        for partition in partitions {
+            let ids = [0, 1, 2].map(|offset| (partition + offset) % 8);
+            plan.assign(PartitionId(partition), LARGE, &ids.map(|id| candidate(id, slowness(id))));
+        }
+        plan.into_calls()
+    }
+
+    #[test]
+    fn large_pieces_make_room_for_each_other_on_their_own_replicas() {
+        for seed in 0..200 {
+            let mut asked = Vec::new();
+            for Planned { server, pieces, .. } in on_a_ring(seed, |_| 1.0) {
+                let is_its_own = (server.0 + 8 - pieces[0].0) % 8 < 3;
+                assert!(pieces.len() == 1 && is_its_own, "{server}: {pieces:?}");
+                asked.push(pieces[0].0);
+            }
+            asked.sort_unstable();
+            assert_eq!(asked, Vec::from_iter(0..8));
+        }
+    }
+
+    #[test]
+    fn no_piece_is_moved_to_a_slow_replica_to_make_room() {
+        for seed in 0..200 {
+            let calls = on_a_ring(seed, |server| if server == 5 { 10.0 } else { 1.0 });
+            assert!(calls.iter().all(|call| call.server.0 != 5), "{calls:?}");
+        }
+    }
+}

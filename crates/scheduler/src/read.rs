@@ -1,0 +1,212 @@
+//! One read from start to end: which epoch it reads, and when it must start again.
+//!
+//! The driver owns two parts of the work, each made of [rounds](Read::begin): *locating* the caller's
+//! ids, and *fetching* whatever the caller wants at an epoch. [`Read::advance`] says which comes next,
+//! and runs rounds of its own in between when it needs to hear from more servers.
+//!
+//! ```text
+//!  Locate ──> (all stale? hear a majority) ──> choose the epoch ──> Fetch ──> Finish
+//!    ^                                               ^                │
+//!    │                                               └── too few hold the epoch: an older one
+//!    └── the epoch has expired, or its majority needs a server that has restarted since
+//! ```
+
+use std::time::{Duration, Instant};
+
+use shoal_protocol::Error;
+use shoal_types::{Epoch, PartitionId};
+
+use crate::evidence::{Evidence, Witnesses};
+use crate::lag::Lag;
+use crate::round::{Context, Goal, Limits, Round, Stop, Terms};
+use crate::step::Step;
+
+/// The longest that a read looks for other witnesses before it starts again at a newer epoch.
+const REPLACEMENT_WAIT: Duration = Duration::from_millis(500);
+
+/// Which epoch a read is for.
+#[derive(Clone, Copy, Debug)]
+pub enum Wanted {
+    /// The newest that is widely held, and no older than this.
+    Newest(Epoch),
+    /// This one.
+    Exactly(Epoch),
+}
+
+/// What the driver is to do next. It then passes the outcome to [`Read::advance`].
+#[derive(Debug)]
+pub enum Next {
+    /// Locate the caller's ids, at [`Read::epoch`] or, if `or_newer`, at any later one.
+    Locate {
+        /// Whether servers may answer from a later epoch.
+        or_newer: bool,
+    },
+    /// Run the round that the read has begun by itself. Its calls locate no nodes.
+    Ask {
+        /// Whether servers may answer from a later epoch.
+        or_newer: bool,
+    },
+    /// Fetch all that the caller wants, at [`Read::epoch`]. Any earlier result is void.
+    Fetch,
+    /// The read is over. If all is well, the last fetch's result is the answer.
+    Finish(Result<(), Error>),
+}
+
+/// What the driver is doing at the read's request.
+enum Phase {
+    Starting,
+    Locating,
+    /// There was nothing to locate, so any one server is asked about the epoch.
+    Probing,
+    /// All who answered may be cut off from the catalog, so a majority is asked.
+    Refreshing,
+    Fetching,
+    /// One replica said that a node is unknown. That is an answer too, and needs a majority.
+    ConfirmingUnknown(Error),
+    /// This answer's majority needs a server that has restarted, so the other replicas are asked.
+    ReplacingWitnesses(Result<(), Error>),
+}
+
+/// The state of one read.
+pub struct Read {
+    phase: Phase,
+    wants_newest: bool,
+    round: Round,
+}
+
+impl Read {
+    /// A read of a graph that has so many partitions. `seed` fixes its random choices.
+    pub fn new(partitions: usize, wanted: Wanted, limits: Limits, seed: u64, now: Instant) -> Self {
+        let (Wanted::Newest(epoch) | Wanted::Exactly(epoch)) = wanted;
+        let terms = Terms {
+            epoch,
+            min_epoch: epoch,
+            limits,
+            evidence: Evidence::new(partitions),
+            random: fastrand::Rng::with_seed(seed),
+            waited: Duration::ZERO,
+        };
+        Self {
+            phase: Phase::Starting,
+            wants_newest: matches!(wanted, Wanted::Newest(_)),
+            round: Round::new(terms, now),
+        }
+    }
+
+    /// The epoch that calls are to ask for.
+    pub fn epoch(&self) -> Epoch {
+        self.round.terms.epoch
+    }
+
+    /// How far behind the writes that epoch may be.
+    pub fn lag(&self) -> Lag {
+        self.round.terms.evidence.lag
+    }
+
+    /// Reads this epoch in place of the one just chosen, or else the oldest that the read allows.
+    /// Call it only between [`Next::Fetch`] and the fetch's first round.
+    pub fn prefer(&mut self, epoch: Epoch, now: Instant) {
+        let terms = &mut self.round.terms;
+        terms.epoch = epoch.max(terms.min_epoch);
+        terms.evidence.choose(terms.epoch, now);
+    }
+
+    /// Notes that the answer depends on a partition, even if no round has a piece of it.
+    pub fn touch(&mut self, partition: PartitionId) {
+        self.round.terms.evidence.touch(partition);
+    }
+
+    /// Begins a round, as part of locating or fetching.
+    pub fn begin(&mut self, step: Step, now: Instant) {
+        let goal = if step.confirm { Goal::Majority(Witnesses::Any) } else { Goal::Answers };
+        let explores = matches!(self.phase, Phase::Locating);
+        self.round.begin(step, goal, explores, now);
+    }
+
+    /// The round under way.
+    pub fn round(&mut self) -> &mut Round {
+        &mut self.round
+    }
+
+    /// Takes the outcome of what the driver was last told to do, or `Ok` at first.
+    pub fn advance(&mut self, outcome: Result<(), Stop>, cx: &mut Context) -> Next {
+        let evidence = &self.round.terms.evidence;
+        match (std::mem::replace(&mut self.phase, Phase::Starting), outcome) {
+            (_, Err(Stop::Failed(Error::Interrupted))) => Next::Finish(Err(Error::Interrupted)),
+            (Phase::ReplacingWitnesses(answer), _) => {
+                match evidence.floor_above(cx.map, self.epoch()) {
+                    Some(floor) => self.start_at(floor),
+                    None => Next::Finish(answer),
+                }
+            }
+            (_, Err(Stop::SettleFor(epoch))) => self.fetch_at(epoch, cx.now),
+            // The epoch came from servers that are cut off, or this process slept. Whoever calls it
+            // expired has newer ones.
+            (_, Err(Stop::Failed(Error::EpochExpired(_)))) if self.wants_newest => {
+                self.start_at(self.epoch().next())
+            }
+            (Phase::Fetching, Err(Stop::Failed(unknown @ Error::UnknownNode { .. })))
+                if self.wants_newest =>
+            {
+                self.ask(Phase::ConfirmingUnknown(unknown), Goal::Majority(Witnesses::Any), cx.now)
+            }
+            (_, Err(Stop::Failed(error))) => Next::Finish(Err(error)),
+            (Phase::Starting, Ok(())) => self.start_at(self.epoch()),
+            (Phase::Locating, Ok(())) if evidence.touched().next().is_none() => {
+                self.ask(Phase::Probing, Goal::AnyReplica, cx.now)
+            }
+            (Phase::Locating | Phase::Probing, Ok(()))
+                if self.wants_newest && evidence.all_stale(cx.now) =>
+            {
+                self.ask(Phase::Refreshing, Goal::Majority(Witnesses::Any), cx.now)
+            }
+            (Phase::Locating | Phase::Probing | Phase::Refreshing, Ok(())) => self.choose_epoch(cx),
+            (Phase::Fetching, Ok(())) => self.conclude(Ok(()), cx),
+            (Phase::ConfirmingUnknown(unknown), Ok(())) => self.conclude(Err(unknown), cx),
+        }
+    }
+
+    fn start_at(&mut self, min_epoch: Epoch) -> Next {
+        (self.round.terms.min_epoch, self.round.terms.epoch) = (min_epoch, min_epoch);
+        self.phase = Phase::Locating;
+        Next::Locate { or_newer: self.wants_newest }
+    }
+
+    fn choose_epoch(&mut self, cx: &mut Context) -> Next {
+        if !self.wants_newest {
+            self.phase = Phase::Fetching;
+            return Next::Fetch;
+        }
+        let evidence = &self.round.terms.evidence;
+        let newest = evidence.widely_held(cx.now, |server| cx.health.strike(server, cx.now));
+        self.fetch_at(newest.unwrap_or_default(), cx.now)
+    }
+
+    fn fetch_at(&mut self, epoch: Epoch, now: Instant) -> Next {
+        self.prefer(epoch, now);
+        self.phase = Phase::Fetching;
+        Next::Fetch
+    }
+
+    /// Hands an answer over, unless its majority needs a server that has restarted since the epoch.
+    /// Then the replicas that have not spoken yet are asked, which is far cheaper than starting again.
+    fn conclude(&mut self, answer: Result<(), Error>, cx: &Context) -> Next {
+        let evidence = &self.round.terms.evidence;
+        if !self.wants_newest || evidence.floor_above(cx.map, self.epoch()).is_none() {
+            return Next::Finish(answer);
+        }
+        let next =
+            self.ask(Phase::ReplacingWitnesses(answer), Goal::Majority(Witnesses::Steady), cx.now);
+        // A silent replica must not take the time that starting again needs.
+        let left = self.round.time_left(cx.now);
+        self.round.end_by(cx.now + REPLACEMENT_WAIT.min(left / 4));
+        next
+    }
+
+    fn ask(&mut self, phase: Phase, goal: Goal, now: Instant) -> Next {
+        let step = Step::empty(self.round.terms.evidence.partitions());
+        self.round.begin(step, goal, true, now);
+        self.phase = phase;
+        Next::Ask { or_newer: self.wants_newest }
+    }
+}

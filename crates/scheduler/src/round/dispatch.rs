@@ -1,0 +1,209 @@
+//! What a round sends, and when.
+
+use std::time::Duration;
+
+use shoal_protocol::{Error, ServerId};
+use shoal_types::PartitionId;
+
+use super::{Action, Context, Goal, RETRY_AFTER, Round};
+use crate::call::{Ask, Call};
+use crate::evidence::Witnesses;
+use crate::health::Location;
+use crate::plan::{Candidate, Plan, Planned};
+
+/// How often a round that is stuck asks some other server whether the map has changed.
+pub const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
+/// The most that a round lets servers put on the network at once. More would not come sooner, and
+/// would queue ahead of writes and small calls.
+const WINDOW_BYTES: usize = 4 << 20;
+/// The least and the most of the window that one call takes. A server's send buffer lets no more of
+/// one answer be on its way.
+const CALL_BYTES: (usize, usize) = (32 << 10, 512 << 10);
+
+impl Round {
+    /// Plans calls for whatever nobody is bringing, and sends those that can go now.
+    pub(super) fn dispatch(
+        &mut self,
+        cx: &mut Context,
+        take_connection: &mut impl FnMut(ServerId) -> bool,
+    ) -> Result<(), Error> {
+        self.send_planned(cx, take_connection);
+        if cx.now < self.next_plan {
+            return Ok(());
+        }
+        self.next_plan = cx.now + RETRY_AFTER.0;
+        if !self.unassigned.is_empty() {
+            self.plan_pieces(cx);
+            self.send_planned(cx, take_connection);
+        }
+        // Every report speaks for all that its server holds, so most witnesses need no call of their own.
+        if self.planned.is_empty() {
+            match self.goal {
+                Goal::Answers => {}
+                Goal::AnyReplica => self.plan_probe(cx),
+                Goal::Majority(which) => {
+                    if !self.plan_witnesses(cx) && which == Witnesses::Steady {
+                        return Err(Error::unavailable("no other replica can confirm the epoch"));
+                    }
+                }
+            }
+            self.plan_map_check(cx);
+            self.send_planned(cx, take_connection);
+        }
+        Ok(())
+    }
+
+    /// Gives each unassigned piece to a replica, if it has one that can be asked now.
+    fn plan_pieces(&mut self, cx: &Context) {
+        let mut unassigned = std::mem::take(&mut self.unassigned);
+        unassigned.retain(|&partition| !self.left(partition).is_empty());
+        // Large pieces are placed first, so that small ones can even out the rest.
+        self.terms.random.shuffle(&mut unassigned);
+        unassigned.sort_by_key(|&partition| self.left(partition).len().leading_zeros());
+        let mut plan = self.new_plan();
+        let mut candidates = Vec::new();
+        unassigned.retain(|&partition| {
+            self.find_candidates(partition, cx, |_| true, &mut candidates);
+            let cost = self.left(partition).len() * self.step.node_cost;
+            !plan.assign(partition, cost, &candidates)
+        });
+        self.unassigned = unassigned;
+        self.planned = plan.into_calls().into();
+    }
+
+    /// Asks for the witnesses that no call in flight will bring. Says whether there were enough to ask.
+    fn plan_witnesses(&mut self, cx: &Context) -> bool {
+        self.update_unconfirmed(cx.map);
+        let (mut plan, mut candidates, mut enough) = (self.new_plan(), Vec::new(), true);
+        for &partition in &self.unconfirmed {
+            let is_coming = |&server: &ServerId| {
+                !self.is_witness(partition, server) && self.call(server).is_some_and(|it| !it.late)
+            };
+            let mut coming: Vec<_> =
+                cx.map.replicas(partition).iter().copied().filter(is_coming).collect();
+            while coming.len() < self.witnesses_missing(partition, cx.map) {
+                let is_new = |it| !coming.contains(&it) && !self.is_witness(partition, it);
+                self.find_candidates(partition, cx, is_new, &mut candidates);
+                let Some(server) = plan.ask_to_confirm(partition, &candidates) else {
+                    enough = false;
+                    break;
+                };
+                coming.push(server);
+            }
+        }
+        self.planned = plan.into_calls().into();
+        enough
+    }
+
+    /// Asks one replica of any partition, unless one is being asked already or has just failed.
+    fn plan_probe(&mut self, cx: &Context) {
+        let just_failed = self.setbacks.values().any(|it| cx.now < it.until - it.pause / 2);
+        if just_failed || self.calls.iter().any(|call| !call.late) {
+            return;
+        }
+        let partition = PartitionId(self.terms.random.u32(..self.done.len() as u32));
+        let (mut plan, mut candidates) = (self.new_plan(), Vec::new());
+        self.find_candidates(partition, cx, |_| true, &mut candidates);
+        plan.ask_to_confirm(partition, &candidates);
+        self.planned = plan.into_calls().into();
+    }
+
+    /// If nobody is answering, the replicas may have moved, and any server can say so.
+    fn plan_map_check(&mut self, cx: &Context) {
+        let is_stuck = self.planned.is_empty() && self.calls.iter().all(|call| call.late);
+        if is_stuck && cx.now >= self.next_map_check {
+            self.next_map_check = cx.now + MAP_CHECK_EVERY;
+            let servers = cx.map.servers.keys().copied();
+            let free: Vec<_> = servers.filter(|&server| self.call(server).is_none()).collect();
+            let check = |server| Planned { was_avoided: true, ..Planned::empty(server) };
+            self.planned.extend(self.terms.random.choice(free).map(check));
+        }
+    }
+
+    /// A plan that starts from the calls that are planned or in flight.
+    fn new_plan(&mut self) -> Plan {
+        let trusted = self.calls.iter().filter(|call| !call.late);
+        let in_flight = trusted.map(|call| (call.server, call.nodes_left() * self.step.node_cost));
+        Plan::new(self.planned.drain(..), in_flight, self.terms.random.fork())
+    }
+
+    /// Finds the replicas that can be asked now. Avoided ones count only if there is no other.
+    fn find_candidates(
+        &self,
+        partition: PartitionId,
+        cx: &Context,
+        wanted: impl Fn(ServerId) -> bool,
+        candidates: &mut Vec<Candidate>,
+    ) {
+        let usable = cx.map.replicas(partition).iter().copied().filter(|&server| {
+            wanted(server)
+                && self.setbacks.get(&(partition, server)).is_none_or(|it| cx.now >= it.until)
+                && self.call(server).is_none_or(|call| !call.late)
+        });
+        candidates.clear();
+        candidates.extend(usable.map(|server| Candidate {
+            server,
+            opinion: cx.health.opinion(server, cx.now),
+            heard: self.terms.evidence.has_heard(server),
+        }));
+        if candidates.iter().any(|it| !it.opinion.avoided) {
+            candidates.retain(|it| !it.opinion.avoided);
+        }
+        // A server that is never asked is never found to be on this host. So while little is at stake,
+        // it gets the benefit of the doubt against one that is known to be.
+        if self.explores && candidates.iter().any(|it| it.opinion.location == Location::Local) {
+            for it in candidates.iter_mut().filter(|it| it.opinion.location == Location::Unknown) {
+                it.opinion.location = Location::Local;
+            }
+        }
+    }
+
+    /// Sends the planned calls for which there is room in the window, and a connection.
+    fn send_planned(&mut self, cx: &Context, take_connection: &mut impl FnMut(ServerId) -> bool) {
+        let trusted = self.calls.iter().filter(|call| !call.late);
+        let mut window_bytes: usize = trusted.map(|call| call.window_bytes).sum();
+        let mut at = 0;
+        while let Some(planned) = self.planned.get(at) {
+            let (server, call) = (planned.server, self.call(planned.server));
+            // Local calls come first in a plan, and take none of the window.
+            if window_bytes >= WINDOW_BYTES && !planned.is_local {
+                break;
+            }
+            // The server may have failed this read, or another, since the call was planned.
+            let has_failed = call.is_some_and(|call| call.late)
+                || (!planned.was_avoided && cx.health.avoids(server, cx.now));
+            if !has_failed && (call.is_some() || !take_connection(server)) {
+                at += 1;
+                continue;
+            }
+            let planned = self.planned.remove(at).expect("it was just looked at");
+            if has_failed {
+                self.unassigned.extend(planned.pieces);
+                self.next_plan = cx.now;
+            } else {
+                window_bytes += self.send(&planned, cx);
+            }
+        }
+    }
+
+    /// Says how much of the window the call takes.
+    fn send(&mut self, planned: &Planned, cx: &Context) -> usize {
+        // A late call may have finished a piece meanwhile. The ask is then empty, and harmless.
+        let pieces = planned.pieces.iter().map(|&at| Ask::new(at, self.left(at)));
+        let confirmations = planned.confirmations.iter().map(|&at| Ask::new(at, 0..0));
+        let asks: Vec<_> = pieces.chain(confirmations).collect();
+        let mut is_hedge = false;
+        for partition in &planned.pieces {
+            is_hedge |= std::mem::replace(&mut self.was_sent[partition.index()], true);
+        }
+        let mut call = Call::new(planned.server, asks.clone(), cx.now, self.terms.waited);
+        if !planned.is_local {
+            let bytes = call.nodes_left() * self.step.node_bytes;
+            call.window_bytes = bytes.clamp(CALL_BYTES.0, CALL_BYTES.1);
+        }
+        let window_bytes = call.window_bytes;
+        self.calls.push(call);
+        self.actions.push_back(Action::Send { server: planned.server, asks, is_hedge });
+        window_bytes
+    }
+}

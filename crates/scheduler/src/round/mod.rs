@@ -1,0 +1,342 @@
+//! One round: the same work on a piece of each partition, from whichever replicas answer first.
+//!
+//! With no faults, a round is one call to each server that it needs. Every unfinished piece is in exactly
+//! one of three places: *unassigned*, in a *planned* call that waits for room in the window or for a
+//! connection, or in a call in flight that is not late. When a call fails, is refused or becomes late,
+//! what is left of its pieces is unassigned again, and so goes to other replicas. That one rule is both
+//! retrying and hedging. Chunks are taken in order from whoever has the next one, and a call that has
+//! been overtaken is cancelled.
+//!
+//! This file has the round's state and its main loop. `dispatch` decides what to send, `replies` takes
+//! what comes back, and `timeout` explains a round that ran out of time.
+
+mod dispatch;
+mod replies;
+mod timeout;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use shoal_protocol::{ClusterMap, Error, ServerId};
+use shoal_types::{Epoch, PartitionId};
+
+use crate::call::{Ask, Call};
+use crate::evidence::{Evidence, Witnesses};
+use crate::health::Health;
+use crate::plan::Planned;
+use crate::step::Step;
+
+/// A replica that failed or refused is asked again after the first of these, doubling up to the second.
+const RETRY_AFTER: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(320));
+/// When most calls have ended, one that has done less than this share of its work is late.
+const CRAWLING: f32 = 0.5;
+
+/// What the driver lends to the state machines each time that it calls them.
+pub struct Context<'a> {
+    /// The time.
+    pub now: Instant,
+    /// The newest map that the client has.
+    pub map: &'a ClusterMap,
+    /// What all of the client's reads have learnt about the servers.
+    pub health: &'a mut Health,
+}
+
+/// The time that a read has, and whether it may hedge.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// When it must end.
+    pub deadline: Instant,
+    /// The timeout as the user gave it, for error messages.
+    pub timeout: Duration,
+    /// Whether it asks a second replica when the first is slow.
+    pub hedging: bool,
+}
+
+/// What a round wants its driver to do. It has at most one call in flight on each server.
+#[derive(Debug)]
+pub enum Action {
+    /// Send a call, on the connection that was just taken for it.
+    Send {
+        /// Whom to call.
+        server: ServerId,
+        /// What to ask. A call that asks nothing still brings a report, and any newer map.
+        asks: Vec<Ask>,
+        /// Whether it repeats work that another call was given.
+        is_hedge: bool,
+    },
+    /// Stop the call on this server. Tell the round nothing more about it.
+    Cancel(ServerId),
+    /// Wait at most this long for a reply or a free connection, then call [`Round::waited`].
+    Wait(Duration),
+    /// The round is over, and every call has ended or been cancelled.
+    Finish(Result<(), Stop>),
+}
+
+/// Why a read cannot go on as it was.
+#[derive(Debug)]
+pub enum Stop {
+    /// It has failed.
+    Failed(Error),
+    /// Too few replicas hold the epoch, and enough may hold this older one.
+    SettleFor(Epoch),
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// What a round needs, besides the answers for its pieces.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Goal {
+    Answers,
+    /// A majority of every partition that the read has touched.
+    Majority(Witnesses),
+    /// The word of one replica of any partition.
+    AnyReplica,
+}
+
+/// What the rounds of one read share.
+pub struct Terms {
+    pub epoch: Epoch,
+    /// The oldest epoch that the read may settle for.
+    pub min_epoch: Epoch,
+    pub limits: Limits,
+    pub evidence: Evidence,
+    pub random: fastrand::Rng,
+    /// The idle clock: how long the read has had nothing to do but wait.
+    pub waited: Duration,
+}
+
+/// Why a replica is being left alone for a while.
+struct Setback {
+    why: String,
+    pause: Duration,
+    until: Instant,
+}
+
+/// The calls of a read's current step.
+pub struct Round {
+    pub(crate) terms: Terms,
+    step: Step,
+    goal: Goal,
+    /// Whether it is cheap enough to try servers that may turn out to be on this host.
+    explores: bool,
+    began: Instant,
+    deadline: Instant,
+
+    /// For each partition, for how many nodes of its piece the answer has come.
+    done: Vec<usize>,
+    /// For each partition, whether its piece has been sent to any replica.
+    was_sent: Vec<bool>,
+    pieces_left: usize,
+    unassigned: Vec<PartitionId>,
+    planned: VecDeque<Planned>,
+    calls: Vec<Call>,
+    calls_finished: usize,
+    /// Partitions that lacked witnesses when the round last looked.
+    unconfirmed: Vec<PartitionId>,
+
+    setbacks: HashMap<(PartitionId, ServerId), Setback>,
+    /// The ids that servers have called unknown.
+    unknown: Vec<i64>,
+    /// Set when the round must end early.
+    stop: Option<Stop>,
+    /// When there may next be something to plan.
+    next_plan: Instant,
+    next_map_check: Instant,
+    actions: VecDeque<Action>,
+}
+
+impl Round {
+    /// A round that has nothing to do until it is begun.
+    pub(crate) fn new(terms: Terms, now: Instant) -> Self {
+        Self {
+            deadline: terms.limits.deadline,
+            terms,
+            step: Step::empty(0),
+            goal: Goal::Answers,
+            explores: false,
+            began: now,
+            done: Vec::new(),
+            was_sent: Vec::new(),
+            pieces_left: 0,
+            unassigned: Vec::new(),
+            planned: VecDeque::new(),
+            calls: Vec::new(),
+            calls_finished: 0,
+            unconfirmed: Vec::new(),
+            setbacks: HashMap::default(),
+            unknown: Vec::new(),
+            stop: None,
+            next_plan: now,
+            next_map_check: now,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn begin(&mut self, step: Step, goal: Goal, explores: bool, now: Instant) {
+        assert!(self.calls.is_empty() && self.actions.is_empty(), "the last round has not ended");
+        let sizes = (0..).map(PartitionId).zip(&step.sizes);
+        self.unassigned = sizes.filter_map(|(at, &size)| (size > 0).then_some(at)).collect();
+        self.unassigned.iter().for_each(|&partition| self.terms.evidence.touch(partition));
+        self.pieces_left = self.unassigned.len();
+        (self.done, self.was_sent) = (vec![0; step.sizes.len()], vec![false; step.sizes.len()]);
+        (self.step, self.goal, self.explores) = (step, goal, explores);
+        (self.began, self.deadline) = (now, self.terms.limits.deadline);
+        (self.next_plan, self.next_map_check) = (now, now + dispatch::MAP_CHECK_EVERY);
+        self.calls_finished = 0;
+        self.planned.clear();
+        self.unconfirmed.clear();
+        self.setbacks.clear();
+        self.unknown.clear();
+    }
+
+    pub(crate) fn end_by(&mut self, deadline: Instant) {
+        self.deadline = self.deadline.min(deadline);
+    }
+
+    /// How long the round may still take.
+    pub fn time_left(&self, now: Instant) -> Duration {
+        self.deadline.saturating_duration_since(now)
+    }
+
+    /// Says what to do next. `take_connection` reserves a connection to a server for the call that is
+    /// about to be sent, or says that all of them are in use.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        take_connection: &mut impl FnMut(ServerId) -> bool,
+    ) -> Action {
+        if let Some(action) = self.actions.pop_front() {
+            return action;
+        }
+        let hedge_delay = match self.terms.limits.hedging {
+            true => cx.health.hedge_delay(),
+            false => self.terms.limits.timeout,
+        };
+        self.review_calls(hedge_delay, cx);
+        // The driver hears of cancellations first, since they free connections and servers.
+        if let Some(action) = self.actions.pop_front() {
+            return action;
+        }
+        let mut outcome = self.outcome(cx);
+        if outcome.is_none() {
+            outcome = self.dispatch(cx, take_connection).err().map(|stop| Err(stop.into()));
+        }
+        if let Some(outcome) = outcome {
+            self.actions.extend(self.calls.drain(..).map(|call| Action::Cancel(call.server)));
+            self.actions.push_back(Action::Finish(outcome));
+        }
+        self.actions.pop_front().unwrap_or_else(|| {
+            let trusted = self.calls.iter().filter(|call| !call.late);
+            let silence = trusted.map(|call| call.silence(self.terms.waited)).max();
+            let timer = self.next_plan.min(self.deadline).saturating_duration_since(cx.now);
+            Action::Wait(silence.map_or(timer, |it| timer.min(hedge_delay.saturating_sub(it))))
+        })
+    }
+
+    /// Advances the idle clock, after the driver has had nothing to do for so long.
+    pub fn waited(&mut self, idle: Duration) {
+        self.terms.waited += idle;
+    }
+
+    /// Ends the round with an error that no other replica could avoid.
+    pub fn fail(&mut self, error: Error) {
+        self.stop = Some(error.into());
+    }
+
+    /// How the round ends, if it is to end now.
+    fn outcome(&mut self, cx: &Context) -> Option<Result<(), Stop>> {
+        if let Some(stop) = self.stop.take() {
+            return Some(Err(stop));
+        }
+        let out_of_time = cx.now >= self.deadline;
+        if !self.has_everything(cx.map) {
+            return out_of_time.then(|| Err(self.timeout_error(cx.map).into()));
+        }
+        // A call that has sent all its chunks is about to send its report, and is worth waiting for.
+        if !out_of_time && self.calls.iter().any(Call::is_ending) {
+            return None;
+        }
+        let ids = std::mem::take(&mut self.unknown);
+        Some(if ids.is_empty() { Ok(()) } else { Err(Error::UnknownNode { ids }.into()) })
+    }
+
+    fn has_everything(&mut self, map: &ClusterMap) -> bool {
+        self.pieces_left == 0 && self.goal != Goal::AnyReplica && {
+            self.update_unconfirmed(map);
+            self.unconfirmed.is_empty()
+        }
+    }
+
+    /// The list is made afresh before it is left empty, so the last word is on the current map.
+    fn update_unconfirmed(&mut self, map: &ClusterMap) {
+        let mut unconfirmed = std::mem::take(&mut self.unconfirmed);
+        let is_short = |partition: &PartitionId| self.witnesses_missing(*partition, map) > 0;
+        unconfirmed.retain(is_short);
+        if unconfirmed.is_empty() && matches!(self.goal, Goal::Majority(_)) {
+            unconfirmed.extend(self.terms.evidence.touched().filter(is_short));
+        }
+        self.unconfirmed = unconfirmed;
+    }
+
+    /// For a partition that the read has touched.
+    fn witnesses_missing(&self, partition: PartitionId, map: &ClusterMap) -> usize {
+        match self.goal {
+            // With an unknown node there will be no result to confirm.
+            Goal::Majority(which) if self.unknown.is_empty() => {
+                self.terms.evidence.witnesses_missing(map, partition, self.terms.epoch, which)
+            }
+            _ => 0,
+        }
+    }
+
+    fn is_witness(&self, partition: PartitionId, server: ServerId) -> bool {
+        self.terms.evidence.is_witness(partition, server, self.terms.epoch)
+    }
+
+    /// The nodes of a partition's piece whose answer has yet to come.
+    fn left(&self, partition: PartitionId) -> Range<usize> {
+        self.done[partition.index()]..self.step.sizes[partition.index()]
+    }
+
+    fn call(&self, server: ServerId) -> Option<&Call> {
+        self.calls.iter().find(|call| call.server == server)
+    }
+
+    /// Stops counting on calls that are late, and cancels those that others have overtaken.
+    fn review_calls(&mut self, hedge_delay: Duration, cx: &mut Context) {
+        let idle = self.terms.waited;
+        let mostly_done = self.planned.is_empty() && self.calls_finished >= self.calls.len();
+        for call in self.calls.iter_mut().filter(|call| !call.late) {
+            let crawls =
+                || mostly_done && call.age(idle) > 2 * hedge_delay && call.progress() < CRAWLING;
+            if call.silence(idle) >= hedge_delay || crawls() {
+                call.late = true;
+                let asks = call.asks.iter().filter(|ask| ask.expects_chunks());
+                self.unassigned.extend(asks.map(|ask| ask.partition));
+                self.next_plan = cx.now;
+                cx.health.hedged(call.server, call.silence(idle), cx.now);
+                if call.received_bytes > 0 {
+                    cx.health.observe_pace(call.server, call.progress().recip(), cx.now);
+                }
+                cx.health.observe_silence(call.longest_silence(idle));
+            }
+        }
+        for call in self.calls.extract_if(.., |call| call.is_overtaken(&self.done)) {
+            self.actions.push_back(Action::Cancel(call.server));
+            self.next_plan = cx.now;
+        }
+    }
+
+    fn set_back(&mut self, partition: PartitionId, server: ServerId, why: String, now: Instant) {
+        let last = self.setbacks.get(&(partition, server));
+        let pause = last.map_or(RETRY_AFTER.0, |last| (2 * last.pause).min(RETRY_AFTER.1));
+        self.setbacks.insert((partition, server), Setback { why, pause, until: now + pause });
+        self.next_plan = now;
+    }
+}

@@ -1,0 +1,176 @@
+//! What a round does with the servers' replies.
+//!
+//! Each method is about the call in flight on `server`. If one returns an error, the server has broken
+//! the protocol, and the driver must close the connection and call [`Round::failed`].
+
+use std::ops::Range;
+use std::time::Duration;
+
+use shoal_protocol::frames::Malformed;
+use shoal_protocol::reads::{Refusal, Report};
+use shoal_protocol::{Error, ServerId};
+use shoal_types::PartitionId;
+
+use super::{Context, Goal, Round, Stop};
+use crate::call::{Ask, Call};
+
+/// A round that a replica has held up this long by being behind settles for that replica's epoch.
+const SETTLE_AFTER: Duration = Duration::from_millis(600);
+/// An answer this long says something about its server's speed.
+const LARGE_ANSWER_BYTES: usize = 256 << 10;
+
+impl Round {
+    /// The call has shown a sign of life, with so many bytes of its answer.
+    pub fn heard(&mut self, server: ServerId, bytes: usize) {
+        let at = self.position(server);
+        self.calls[at].heard(bytes, self.terms.waited);
+    }
+
+    /// The next chunk of a piece has come. Unless another replica was quicker, `take` is given the
+    /// positions of its nodes. So it sees each chunk once, and each piece's chunks in order.
+    pub fn chunk(
+        &mut self,
+        server: ServerId,
+        partition: PartitionId,
+        take: impl FnOnce(Range<usize>) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        let at = self.position(server);
+        let ask = find(&mut self.calls[at], partition)?;
+        if !ask.expects_chunks() {
+            return Err(Malformed("a chunk too many"));
+        }
+        let nodes = ask.next..ask.nodes.end.min(ask.next + self.step.chunk_nodes);
+        let done = &mut self.done[partition.index()];
+        if nodes.start == *done {
+            take(nodes.clone())?;
+            *done = nodes.end;
+            self.pieces_left -= usize::from(nodes.end == ask.nodes.end);
+        }
+        ask.next = nodes.end;
+        Ok(())
+    }
+
+    /// Fails unless the call asked about this partition.
+    pub fn check_asked(
+        &mut self,
+        server: ServerId,
+        partition: PartitionId,
+    ) -> Result<(), Malformed> {
+        let at = self.position(server);
+        find(&mut self.calls[at], partition).map(drop)
+    }
+
+    /// The server will send nothing more of a piece.
+    pub fn refused(
+        &mut self,
+        server: ServerId,
+        partition: PartitionId,
+        why: Refusal,
+        cx: &mut Context,
+    ) -> Result<(), Malformed> {
+        let at = self.position(server);
+        let late = self.calls[at].late;
+        let ask = find(&mut self.calls[at], partition)?;
+        if ask.expects_chunks() && !late {
+            self.unassigned.push(partition);
+        }
+        ask.refused = true;
+        match why {
+            Refusal::Expired => self.fail(Error::expired(self.terms.epoch)),
+            Refusal::TooLarge => self.fail(Error::too_large()),
+            // An imported node is in every epoch, so a replica that lacks one is at fault.
+            Refusal::Unknown(nodes) if nodes.first().is_some_and(|n| n.written_id().is_some()) => {
+                if !self.left(partition).is_empty() {
+                    self.done[partition.index()] = self.left(partition).end;
+                    self.pieces_left -= 1;
+                    self.unknown.extend(nodes.iter().filter_map(|node| Some(node.written_id()?.0)));
+                }
+            }
+            why => {
+                if why == Refusal::Behind {
+                    cx.health.strike(server, cx.now);
+                }
+                self.set_back(partition, server, why.to_string(), cx.now);
+            }
+        }
+        Ok(())
+    }
+
+    /// The call has ended with this report, and its connection is free for another.
+    pub fn finished(
+        &mut self,
+        server: ServerId,
+        report: &Report,
+        cx: &mut Context,
+    ) -> Result<(), Malformed> {
+        let at = self.position(server);
+        if self.calls[at].asks.iter().any(Ask::expects_chunks) {
+            return Err(Malformed("the call ended early"));
+        }
+        let call = self.calls.remove(at);
+        self.calls_finished += 1;
+        self.next_plan = cx.now;
+        self.terms.evidence.note(call.sent, report, cx.now);
+        if !call.late && call.asks.iter().all(|ask| !ask.refused) {
+            cx.health.answered(server, report.busy);
+            cx.health.observe_silence(call.longest_silence(self.terms.waited));
+            if call.received_bytes >= LARGE_ANSWER_BYTES && call.window_bytes > 0 {
+                let byte_s = (cx.now - call.sent).as_secs_f32() / call.received_bytes as f32;
+                cx.health.observe_speed(server, byte_s, cx.now);
+            }
+        }
+        for &Ask { partition, refused, .. } in &call.asks {
+            if refused {
+                self.settle_if_held_up(partition, server, cx);
+            } else if self.goal == Goal::AnyReplica {
+                self.goal = Goal::Answers;
+            } else if self.is_witness(partition, server) {
+                self.setbacks.remove(&(partition, server));
+            } else {
+                self.set_back(partition, server, Refusal::NotServing.to_string(), cx.now);
+            }
+        }
+        Ok(())
+    }
+
+    /// The call's connection has failed, or could not be made. `blame` says why, unless the failure
+    /// may mean only that the connection had been idle for too long.
+    pub fn failed(&mut self, server: ServerId, blame: Option<&str>, cx: &mut Context) {
+        // It may have been cancelled already, by an action that the driver has yet to take.
+        let Some(at) = self.calls.iter().position(|call| call.server == server) else { return };
+        let call = self.calls.remove(at);
+        self.next_plan = cx.now;
+        if !call.late {
+            let asks = call.asks.iter().filter(|ask| ask.expects_chunks());
+            self.unassigned.extend(asks.map(|ask| ask.partition));
+        }
+        if let Some(why) = blame {
+            cx.health.strike(server, cx.now);
+            for ask in &call.asks {
+                self.set_back(ask.partition, server, format!("cannot be reached: {why}"), cx.now);
+            }
+        }
+    }
+
+    /// Gives up on the epoch, if a replica that the round still needs has stayed behind it.
+    fn settle_if_held_up(&mut self, partition: PartitionId, server: ServerId, cx: &Context) {
+        let held = self.terms.evidence.held(partition, server);
+        let held = held.filter(|held| (self.terms.min_epoch..self.terms.epoch).contains(held));
+        if let Some(epoch) = held
+            && cx.now - self.began > SETTLE_AFTER
+            && (!self.left(partition).is_empty() || self.witnesses_missing(partition, cx.map) > 0)
+        {
+            self.stop.get_or_insert(Stop::SettleFor(epoch));
+        }
+    }
+
+    fn position(&self, server: ServerId) -> usize {
+        let at = self.calls.iter().position(|call| call.server == server);
+        at.expect("the driver speaks only of calls in flight")
+    }
+}
+
+fn find(call: &mut Call, partition: PartitionId) -> Result<&mut Ask, Malformed> {
+    let ask = call.asks.iter_mut().find(|ask| ask.partition == partition);
+    ask.ok_or(Malformed("an answer for a partition that was not asked about"))
+}

@@ -1,0 +1,103 @@
+//! The error of a round that ran out of time. It says which of three things happened, since each has a
+//! different cure: a partition had no majority, servers were slow, or the time went by in the client.
+
+use shoal_protocol::{ClusterMap, Error, ServerId, majority};
+use shoal_types::PartitionId;
+
+use super::{Goal, Round};
+
+/// A message names at most this many partitions.
+const PARTITIONS_NAMED: usize = 16;
+
+impl Round {
+    pub(super) fn timeout_error(&mut self, map: &ClusterMap) -> Error {
+        let lacking = self.lacking(map);
+        let faults = |at| map.replicas(at).iter().filter(|&&it| self.is_at_fault(at, it)).count();
+        let has_no_majority = |at| {
+            let replicas = map.replicas(at).len();
+            replicas - faults(at) < majority(replicas)
+        };
+        let among = |is: &dyn Fn(PartitionId) -> bool| -> Vec<_> {
+            lacking.iter().copied().filter(|&at| is(at)).collect()
+        };
+        let (timeout, waited) = (self.terms.limits.timeout, self.terms.waited);
+
+        let partitions = among(&has_no_majority);
+        if !partitions.is_empty() {
+            let message = format!(
+                "no majority of partition {} answered for epoch {} within {timeout:?} ({}): run \
+                 `shoal status` to see what is wrong, then try again",
+                names(&partitions),
+                self.terms.epoch,
+                self.describe(partitions[0], map),
+            );
+            return Error::Unavailable { partitions, message };
+        }
+        let partitions = among(&|at| faults(at) > 0);
+        if !partitions.is_empty() {
+            let message = format!(
+                "the read did not end within {timeout:?}, of which it waited {waited:.1?} for servers. \
+                 Partition {} had a replica that was slow or had failed, and no time was left to use \
+                 the others ({}): try again, allow longer, or run `shoal status`",
+                names(&partitions),
+                self.describe(partitions[0], map),
+            );
+            return Error::Unavailable { partitions, message };
+        }
+        let cause = match 2 * waited > timeout {
+            true => "so they or the network are overloaded",
+            false => "and the rest went by in this process",
+        };
+        let message = format!(
+            "the read did not end within {timeout:?}, though no server that it still needed had failed. \
+             It waited {waited:.1?} for servers, {cause}: try again, allow longer, or ask for less at \
+             a time"
+        );
+        Error::Unavailable { partitions: lacking, message }
+    }
+
+    /// The partitions from which the round still needs something, in ascending order.
+    fn lacking(&mut self, map: &ClusterMap) -> Vec<PartitionId> {
+        self.unconfirmed.clear();
+        self.update_unconfirmed(map);
+        let is_lacking = |at: &PartitionId| {
+            self.goal == Goal::AnyReplica
+                || !self.left(*at).is_empty()
+                || self.unconfirmed.binary_search(at).is_ok()
+        };
+        (0..self.done.len() as u32).map(PartitionId).filter(is_lacking).collect()
+    }
+
+    /// Whether a replica has failed or refused, or is silent now. One that is sending is only slow.
+    fn is_at_fault(&self, partition: PartitionId, server: ServerId) -> bool {
+        let is_silent = self.call(server).is_some_and(|call| {
+            let silence = call.silence(self.terms.waited);
+            (call.late && 2 * silence > call.age(self.terms.waited))
+                || 2 * silence > self.terms.limits.timeout
+        });
+        is_silent || self.setbacks.contains_key(&(partition, server))
+    }
+
+    /// What has become of each replica of a partition.
+    fn describe(&self, partition: PartitionId, map: &ClusterMap) -> String {
+        let replicas = map.replicas(partition).iter().map(|&server| {
+            let address = map.servers.get(&server).map_or("no address", String::as_str);
+            let state = match (self.setbacks.get(&(partition, server)), self.call(server)) {
+                (Some(setback), _) => setback.why.clone(),
+                (None, Some(call)) if self.is_at_fault(partition, server) => {
+                    format!("has been silent for {:.1?}", call.silence(self.terms.waited))
+                }
+                (None, Some(_)) => "was still answering".to_owned(),
+                (None, None) if self.is_witness(partition, server) => "is well".to_owned(),
+                (None, None) => "was not asked".to_owned(),
+            };
+            format!("server {server} at {address} {state}")
+        });
+        format!("of partition {partition}: {}", replicas.collect::<Vec<_>>().join("; "))
+    }
+}
+
+fn names(partitions: &[PartitionId]) -> String {
+    let named = partitions.iter().take(PARTITIONS_NAMED).map(PartitionId::to_string);
+    named.collect::<Vec<_>>().join(", ")
+}
