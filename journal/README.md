@@ -21,6 +21,7 @@ in the history, at the commit that its entry names.
 | [write-path](write-path.md) | What a write waits for, and how that is tested. |
 | [write-cost](write-cost.md) | Small writes meet at one gateway, and share their calls. |
 | [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
+| [full-disks](full-disks.md) | A server keeps a reserve, and pushes back before its disk is full. |
 | [storage-layout](storage-layout.md) | A replica is one base and one delta, read without locks. |
 | [compaction](compaction.md) | Checkpoints are frequent and cheap, and folds are rare. |
 | [settling](settling.md) | Rewritten rows go back to their slots, in a copy in memory. |

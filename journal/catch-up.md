@@ -33,9 +33,10 @@ write is in a checkpoint about a minute later, and the scrubber reads those.
 **Not waiting for the third replica** means that a commit often arrives before its part. The follower
 waits 25 ms for it before asking a peer, and stops asking the moment that it comes.
 
-**Rates.** Copies into one server share 100 MiB/s, compaction has 128 MiB/s and scrubbing 8 MiB/s, one
-replica at a time. They are chosen, not tuned: a copy takes a fifth of what a small machine's network
-moves, and rebuilds a partition of 50 GB in eight minutes. Files are written in aligned pieces of 2 MiB,
+**Rates.** Copies into one server first shared a fixed 100 MiB/s, which would refill a production server in 27 minutes however idle it was.
+They now have no rate (`replicas/transfer.rs`). Each piece is asked of the next peer that has the file, and is followed by a pause if it took more than twice
+as long as that peer's quickest. We chose delay as the signal because it needs no setting and covers links, disks and cores alike. A
+setting for the link's speed, or the servers' own count of reads (both reasoned about), would each see only one of them. Files are written in aligned pieces of 2 MiB,
 since Linux maps only such files in huge pages.
 
 **A copy yields to reads.** At full load a rebuild [cost 12.2% of the batches](../benchmarks/stragglers), half of that for the dead server. A copy's

@@ -57,6 +57,13 @@ pub enum Command {
         /// Whether it is silent.
         silent: bool,
     },
+    /// A server says whether its disk has room for another replica.
+    SetShortOfSpace {
+        /// Who says so.
+        by: Receipt,
+        /// True if it has none.
+        short: bool,
+    },
     /// Gives a server up for lost, drains it or removes it.
     SetStanding {
         /// The server.

@@ -36,6 +36,8 @@ pub struct Server {
     pub standing: Standing,
     /// Since when the leader has not heard from it.
     pub silent_since: Option<Time>,
+    /// Whether its disk has no room for another replica.
+    pub short_of_space: bool,
 }
 
 /// The cluster's one graph.

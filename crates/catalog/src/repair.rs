@@ -42,7 +42,7 @@ pub fn plan(state: &State, replace_after: Duration) -> Vec<Command> {
         let target = &layout.servers[&moving.to];
         let gone =
             target.silent_since.is_some_and(|since| state.now.since(since) >= TARGET_PATIENCE);
-        if gone || target.standing != Standing::Serving {
+        if gone || target.short_of_space || target.standing != Standing::Serving {
             commands.push(Command::CancelMove { partition, moving });
         }
     }

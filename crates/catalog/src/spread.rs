@@ -47,13 +47,14 @@ impl<'a> Spread<'a> {
         self.placements
     }
 
-    /// The available servers that are building fewer replicas than `limit`.
+    /// The available servers that have disk to spare, and are building fewer replicas than `limit`.
     pub fn with_room(&self, limit: usize) -> Vec<ServerId> {
         let mut building = BTreeMap::<ServerId, usize>::new();
         for moving in self.placements.iter().filter_map(|placement| placement.moving) {
             *building.entry(moving.to).or_default() += 1;
         }
-        let available = self.layout.roster().filter(|(_, server)| server.is_available());
+        let available =
+            self.layout.roster().filter(|(_, it)| it.is_available() && !it.short_of_space);
         let has_room = |id: &ServerId| building.get(id).is_none_or(|&count| count < limit);
         available.map(|(id, _)| id).filter(has_room).collect()
     }

@@ -17,6 +17,7 @@ use shoal_catalog::ClusterId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::StartError;
+use crate::replicas::Space;
 
 /// Changes with the layout of the folder, or the format of parts, replicas or the catalog's files.
 const VERSION: u32 = 2;
@@ -145,8 +146,7 @@ impl DataFolder {
 
     /// What is left on the folder's disk, or zero if that cannot be told.
     pub fn free_bytes(&self) -> u64 {
-        rustix::fs::fstatvfs(&self.locked)
-            .map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        Space::of(&self.path).map_or(0, |space| space.free)
     }
 }
 

@@ -12,9 +12,10 @@
 //! | Raft, the mirror, and what the leader does unasked | `catalog` |
 //! | who is let in | [`keys`], `routes`, `caller` |
 //! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring` |
-//! | the data folder, the settings, and who gets the cores | `folder`, `config`, `priority` |
+//! | the data folder, the settings, and who gets the cores | `folder`, `ballast`, `config`, `priority` |
 
 mod admin;
+mod ballast;
 mod caller;
 mod catalog;
 mod config;

@@ -100,6 +100,11 @@ impl Serving {
         (!self.gateway.is_busy()).then_some(gateway)
     }
 
+    /// The bytes of disk that are kept free, and why writes are refused if too few are.
+    pub fn disk_reserve(&self) -> (u64, Option<String>) {
+        (self.replicas.headroom.reserve(), self.replicas.headroom.shortage())
+    }
+
     /// Every replica that this server has or is building. It does not block.
     pub fn replicas(&self) -> Vec<ReplicaReport> {
         self.replicas.reports()

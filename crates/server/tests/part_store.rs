@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use futures::future::join_all;
 use shoal_catalog::{Time, WriteId};
 use shoal_graph::Memory;
-use shoal_server::replicas::{Disk, Job, PartName, PartStore, SealedPart, Threads};
+use shoal_server::replicas::{Disk, Job, PartName, PartStore, SealedPart, Space, Threads};
 use shoal_types::PartitionId;
 
 #[derive(Default)]
@@ -42,6 +42,10 @@ impl Disk for Watched {
             return Err(io::ErrorKind::StorageFull.into());
         }
         Threads.save(path, file, offset, bytes).await
+    }
+
+    async fn space(&self, path: &Path) -> Space {
+        Threads.space(path).await
     }
 
     fn memory(&self) -> Memory {
@@ -126,7 +130,7 @@ async fn a_file_is_deleted_only_once_none_of_its_parts_is_needed() {
     open(dir.path()).0.put(vec![part(0), part(1)]).await.unwrap();
     open(dir.path()).0.put(vec![part(1), part(2)]).await.unwrap();
     let (store, _) = open(dir.path());
-    store.sweep(|write| write.begun == Time(2));
+    store.sweep(|name| name.write.begun == Time(2));
     assert_eq!((held(&store), files(dir.path()).len()), (vec![1, 2], 1));
     store.sweep(|_| false);
     assert_eq!((held(&store), files(dir.path()).len()), (vec![], 0));

@@ -98,6 +98,8 @@ pub enum Service {
     },
     /// These partitions have no majority of working disks, so no write to them is acknowledged.
     Unwritable(Vec<PartitionId>),
+    /// Writes may be refused, but no read of the newest epoch fails.
+    Readable,
     /// The catalog has no majority: reads go on, and no new write is acknowledged.
     ReadOnly,
     /// A majority of each of these partitions needs a replica that has forgotten writes.

@@ -91,6 +91,7 @@ impl Catalog {
             Command::Add { address } => self.add(address),
             Command::Start { server, after, zone } => self.start(*server, *after, zone.as_deref()),
             Command::SetSilent { server, silent } => self.set_silent(*server, *silent),
+            Command::SetShortOfSpace { by, short } => self.set_short_of_space(*by, *short),
             Command::SetStanding { server, standing } => self.set_standing(*server, *standing),
             Command::BeginImport { schema, fingerprint } => {
                 self.begin_import(*schema, *fingerprint)

@@ -81,6 +81,14 @@ impl Catalog {
         Ok(Outcome::Done)
     }
 
+    pub(super) fn set_short_of_space(&mut self, by: Receipt, short: bool) -> Verdict {
+        self.require_current(by)?;
+        if self.server(by.server)?.short_of_space != short {
+            self.edit_server(by.server, |server| server.short_of_space = short);
+        }
+        Ok(Outcome::Done)
+    }
+
     pub(super) fn set_standing(&mut self, id: ServerId, standing: Standing) -> Verdict {
         let (server, layout) = (self.server(id)?, &self.state.layout);
         let others = layout
@@ -147,6 +155,7 @@ fn newcomer(address: &str) -> Server {
         incarnation: Incarnation(0),
         standing: Standing::Serving,
         silent_since: None,
+        short_of_space: false,
     }
 }
 

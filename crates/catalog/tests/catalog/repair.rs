@@ -140,3 +140,14 @@ fn a_server_is_removed_only_when_empty_and_stays_out_until_added() {
     settle(&mut rig);
     assert_eq!(rig.loads(), [3; 4]);
 }
+
+#[test]
+fn a_server_that_is_short_of_space_is_given_no_replica() {
+    let mut rig = Rig::imported(7, 7);
+    rig.set_standing(3, Standing::Draining).unwrap();
+    plan(&mut rig);
+    let target = rig.placement(0).moving.unwrap().to.0;
+    rig.must(Command::SetShortOfSpace { by: rig.receipt(target), short: true });
+    settle(&mut rig);
+    assert_eq!((rig.loads()[3], rig.loads()[target as usize]), (0, 3));
+}

@@ -39,7 +39,7 @@ pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     let seats = survey.seats();
     for (id, report) in &survey.reports {
         if let Some(trouble) = &report.vitals.disk_trouble {
-            let remedy = format!("free some space, or `shoal server drain {id}`");
+            let remedy = format!("free some space, add servers, or `shoal server drain {id}`");
             problems.push(format!("server {id} cannot write to its disk ({trouble}): {remedy}"));
         }
         match (seats.get(id), &report.waiting) {

@@ -23,6 +23,8 @@ pub(crate) struct Report {
     pub seats: Option<Vec<(String, bool)>>,
     pub replicas: Vec<ReplicaReport>,
     pub free_bytes: u64,
+    /// Writes are refused once no more than this is free.
+    pub reserve_bytes: u64,
     pub vitals: Vitals,
 }
 
@@ -54,13 +56,18 @@ impl Server {
             .seats
             .into_iter()
             .map(|seat| (seat.address, seat.voter && seat.keeping_up != Some(false)));
+        let (reserve_bytes, shortage) =
+            self.serving.get().map(|serving| serving.disk_reserve()).unwrap_or_default();
+        let mut vitals = self.vitals.lock().clone();
+        vitals.disk_trouble = vitals.disk_trouble.or(shortage);
         Report {
             started: self.serving.get().is_some(),
             waiting,
             seats: (status.standing == Standing::Leader).then(|| seats.collect()),
             replicas: self.serving.get().map(|serving| serving.replicas()).unwrap_or_default(),
             free_bytes: self.folder.free_bytes(),
-            vitals: self.vitals.lock().clone(),
+            reserve_bytes,
+            vitals,
         }
     }
 

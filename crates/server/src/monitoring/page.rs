@@ -33,7 +33,7 @@ impl Server {
         text
     }
 
-    fn gauges(&self, state: &State, report: &Report) -> [(&'static str, f64, &'static str); 13] {
+    fn gauges(&self, state: &State, report: &Report) -> [(&'static str, f64, &'static str); 14] {
         let (layout, newest) = (&state.layout, state.newest());
         let leads = self.member.group().status().standing == Standing::Leader;
         let silent = layout.roster().filter(|(_, server)| server.silent_since.is_some()).count();
@@ -50,8 +50,9 @@ impl Server {
             ("partitions", self.mirror.map().placement.len() as f64, "The graph's partitions"),
             ("silent_servers", silent as f64, "Servers that the leader does not hear"),
             ("moves", moves as f64, "Replicas being built on another server"),
-            ("disk_failing", failing.into(), "Whether the last trial write failed"),
+            ("disk_failing", failing.into(), "Whether the disk fails or is nearly full"),
             ("free_bytes", report.free_bytes as f64, "Left on the data folder's disk"),
+            ("reserve_bytes", report.reserve_bytes as f64, "What must stay free for writes"),
             ("resident_bytes", resident as f64, "In memory"),
             ("private_bytes", private as f64, "In memory, apart from mapped files"),
         ]

@@ -48,7 +48,11 @@ impl Server {
         loop {
             sleep(EVERY).await;
             let server = self.clone();
-            let mut trial = spawn_blocking(move || server.folder.try_write());
+            let mut trial = spawn_blocking(move || {
+                // A file system that cannot set space aside has to do without.
+                crate::ballast::adjust(server.folder.path()).ok();
+                server.folder.try_write()
+            });
             let outcome = loop {
                 match timeout(DISK_PATIENCE, &mut trial).await {
                     Ok(outcome) => break outcome.unwrap_or_else(|panic| Err(panic.into())),

@@ -80,6 +80,9 @@ impl Replicas {
     }
 
     async fn store(&self, Store { parts }: Store) -> Result<Stored, String> {
+        if !parts.is_empty() {
+            self.headroom.spend(parts.iter().map(|(_, part)| part.bytes().len() as u64).sum())?;
+        }
         self.parts.put(parts).await?;
         let slots = self.slots();
         let keeping_up = slots.iter().filter(|slot| self.is_keeping_up(slot));

@@ -16,20 +16,18 @@ use shoal_catalog::Digest;
 use shoal_graph::{Manifest, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Replicas;
 use super::follow::Follower;
-use super::messages::{Lend, ReadFile};
+use super::messages::Lend;
 use super::slot::Slot;
 use super::staging::Staging;
+use super::transfer::{Source, Transfer};
 
-/// All the copies into one server share this rate.
-const COPY_BYTES_PER_S: f64 = (100 << 20) as f64;
 /// How long peers have to offer a checkpoint, and how much longer once one has.
 const LEND_TIMEOUT: Duration = Duration::from_secs(3);
 const LEND_GRACE: Duration = Duration::from_millis(200);
-const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(250);
 /// With no peer to copy from, this server's own files are checked again after so many attempts.
 const ATTEMPTS_PER_RECHECK: u32 = 40;
@@ -83,6 +81,7 @@ impl Copier<'_> {
         let (slot, ports) = (self.slot.clone(), &self.replicas.ports);
         let state = ports.state();
         let floor = state.newest().max(self.replicas.floor);
+        let (horizon, pinned) = (state.horizon, state.pinned());
         let manifests = state.layout.graph.as_ref().and_then(|graph| graph.manifests.as_ref());
         let imported = manifests.and_then(|digests| digests.get(slot.partition.index())).copied();
         let job = move || {
@@ -94,7 +93,10 @@ impl Copier<'_> {
             if !(is_ours && is_committed) {
                 return Err(StoreError::Absent(dir));
             }
-            slot.fill(Replica::open(&dir)?, floor);
+            // A peer's checkpoint may hold epochs that have expired since.
+            let replica = Replica::open(&dir)?;
+            replica.retain(horizon, &pinned);
+            slot.fill(replica, floor);
             Ok(dir)
         };
         let (home, dir) = (self.slot.home.clone(), ports.disk.run(job).await?);
@@ -104,13 +106,21 @@ impl Copier<'_> {
 
     /// Makes one attempt to copy a checkpoint of at least this epoch.
     async fn copy(&mut self, at_least: Epoch) -> Result<(), String> {
-        let (peer, manifest) = self.choose(at_least).await.ok_or("no peer has one to copy")?;
+        let mut sources = self.offers(at_least).await;
+        let first = sources.first().ok_or("no peer has one to copy")?;
+        let (peer, manifest) = (first.server, first.manifest.clone());
+        // After a failure one peer is used alone, so that a silent or damaged one can be told apart.
+        if !self.failed.is_empty() {
+            sources.truncate(1);
+        }
         self.failed.retain(|&failed| failed != peer);
         self.failed.push(peer);
         let (partition, epoch, bytes) = (self.slot.partition, manifest.epoch, manifest.bytes());
-        tracing::info!(%partition, %peer, %epoch, bytes, "copying a replica");
         let staging = self.stage(manifest).await?;
-        self.transfer(peer, &staging).await?;
+        self.check_room(&staging).await?;
+        tracing::info!(%partition, %peer, %epoch, bytes, "copying a replica");
+        let (replicas, slot) = (self.replicas, self.slot);
+        Transfer { replicas, slot, staging: &staging, sources: &sources }.run().await?;
         self.install(staging).await?;
         self.failed.clear();
         Ok(())
@@ -128,7 +138,8 @@ impl Copier<'_> {
         self.install(self.stage(manifest).await.ok()?).await.ok()
     }
 
-    async fn choose(&self, at_least: Epoch) -> Option<(ServerId, Manifest)> {
+    /// The peers that lend a checkpoint of at least this epoch, the best first.
+    async fn offers(&self, at_least: Epoch) -> Vec<Source> {
         let (graph, partition) = (self.slot.graph, self.slot.partition);
         let state = self.replicas.ports.state();
         let ask = |peer| async move {
@@ -146,9 +157,10 @@ impl Copier<'_> {
                 deadline = deadline.min(Instant::now() + LEND_GRACE);
             }
         }
-        offers.into_iter().min_by_key(|(peer, manifest)| {
+        offers.sort_by_key(|(peer, manifest)| {
             (self.failed.iter().position(|failed| failed == peer), Reverse(manifest.epoch))
-        })
+        });
+        offers.into_iter().map(|(peer, manifest)| Source::new(peer, manifest)).collect()
     }
 
     async fn stage(&self, manifest: Manifest) -> Result<Arc<Staging>, String> {
@@ -158,36 +170,16 @@ impl Copier<'_> {
         staging.map(Arc::new).map_err(|error| error.to_string())
     }
 
-    async fn transfer(&self, peer: ServerId, staging: &Arc<Staging>) -> Result<(), String> {
-        let (graph, partition) = (self.slot.graph, self.slot.partition);
-        let disk = &self.replicas.ports.disk;
-        for file in &staging.manifest.files {
-            let (into, entry) = (staging.clone(), file.clone());
-            let mut offset = disk.run(move || into.held(&entry)).await;
-            while offset < file.bytes {
-                let question = ReadFile { partition, file: file.clone(), offset };
-                let piece = timeout(PIECE_TIMEOUT, self.replicas.ask(graph, peer, question)).await;
-                let piece = piece.map_err(|_| format!("server {peer} fell silent"))??;
-                let bytes = piece.len() as u64;
-                if bytes == 0 {
-                    return Err(format!("server {peer} sent too little of {}", file.name));
-                }
-                let (into, entry) = (staging.clone(), file.clone());
-                let written = disk.behind_reads(move || into.write(&entry, offset, &piece)).await;
-                written.map_err(|error| format!("cannot write {}: {error}", file.name))?;
-                offset += bytes;
-                sleep_until(self.book(bytes)).await;
-            }
+    async fn check_room(&self, staging: &Arc<Staging>) -> Result<(), String> {
+        let (Replicas { ports, headroom, .. }, staging) = (self.replicas, staging.clone());
+        let job = move || staging.manifest.files.iter().map(|it| it.bytes - staging.held(it)).sum();
+        let missing: u64 = ports.disk.run(job).await;
+        let moving = ports.state().placement(self.slot.partition).and_then(|placed| placed.moving);
+        if moving.is_some_and(|moving| moving.to == ports.me.server) {
+            headroom.admit_replica(missing)
+        } else {
+            headroom.admit_refill(missing)
         }
-        Ok(())
-    }
-
-    /// Counts bytes against the server's rate, and says when the next may be asked for.
-    fn book(&self, bytes: u64) -> Instant {
-        let cost = Duration::from_secs_f64(bytes as f64 / COPY_BYTES_PER_S);
-        let mut booked = self.replicas.copies_booked.lock();
-        *booked = Instant::now().max(*booked + cost);
-        *booked
     }
 
     async fn install(&self, staging: Arc<Staging>) -> Result<(), String> {

@@ -21,6 +21,7 @@ use super::Replicas;
 use super::messages::Fetch;
 use super::parts::{PartName, PartStore, SealedPart};
 use super::slot::Slot;
+use super::space::Pressure;
 
 /// No further epoch joins a step of this many parts.
 const STEP_PARTS: usize = 1024;
@@ -40,6 +41,8 @@ pub(super) struct Follower<'a> {
     replica: Arc<Replica>,
     /// Parts that the store would not take. Reads go on even when the disk is full.
     unsaved: BTreeMap<WriteId, SealedPart>,
+    /// The bytes fetched since the disk became critically full.
+    overdraft: u64,
     /// The peer that last had what was missing.
     helper: Option<ServerId>,
     /// Whether the slot's note may be about something that the next epoch applied puts right.
@@ -48,7 +51,15 @@ pub(super) struct Follower<'a> {
 
 impl<'a> Follower<'a> {
     pub fn new(replicas: &'a Replicas, slot: &'a Arc<Slot>, replica: Arc<Replica>) -> Self {
-        Self { replicas, slot, replica, unsaved: BTreeMap::new(), helper: None, was_stuck: true }
+        Self {
+            replicas,
+            slot,
+            replica,
+            unsaved: BTreeMap::new(),
+            overdraft: 0,
+            helper: None,
+            was_stuck: true,
+        }
     }
 
     /// Follows until only a copy can help, and returns the epoch which that copy must reach.
@@ -80,6 +91,12 @@ impl<'a> Follower<'a> {
         let step = self.next_step(state);
         let (next, writes) = step.first()?;
         if !self.await_parts(writes).await {
+            if self.is_overdrawn() {
+                self.was_stuck = true;
+                self.slot.note(Some("it falls behind until the disk has room".to_owned()));
+                sleep(RETRY).await;
+                return None;
+            }
             let checkpoint = self.fetch(state, &step).await?;
             return (checkpoint >= *next).then_some(*next);
         }
@@ -119,6 +136,15 @@ impl<'a> Follower<'a> {
             step.push((state.newest(), Vec::new()));
         }
         step
+    }
+
+    /// Whether the replica must stop growing. It may go on a little, so that reads see the last writes
+    /// from before the disks filled.
+    fn is_overdrawn(&mut self) -> bool {
+        if self.replicas.headroom.pressure() < Pressure::Critical {
+            self.overdraft = 0;
+        }
+        self.overdraft > self.replicas.headroom.reserve() / 16
     }
 
     fn has(&self, write: WriteId) -> bool {
@@ -181,7 +207,11 @@ impl<'a> Follower<'a> {
         let partition = self.slot.partition;
         let named =
             parts.iter().map(|&(write, ref part)| (PartName { write, partition }, part.clone()));
-        if self.replicas.parts.put(named.collect()).await.is_err() {
+        let bytes = parts.iter().map(|(_, part)| part.bytes().len() as u64).sum();
+        self.overdraft += bytes;
+        if self.replicas.headroom.spend(bytes).is_err()
+            || self.replicas.parts.put(named.collect()).await.is_err()
+        {
             self.unsaved.extend(parts);
         }
     }

@@ -173,7 +173,7 @@ impl Replicas {
         if !self.ports.state().layout.held_by(self.ports.me.server).any(|held| held == partition) {
             return Err(invalid(format!("partition {partition} is not placed on this server")));
         }
-        let home = self.home(graph.schema.graph, partition);
+        let (home, bytes) = (self.home(graph.schema.graph, partition), manifest.bytes());
         let job = move || match Manifest::read(&home.uploaded()) {
             Ok(installed) if installed == manifest => Ok(None),
             Ok(_) => Err(invalid(format!(
@@ -186,7 +186,12 @@ impl Replicas {
                 Ok(Some(staging.manifest.files.iter().map(|file| staging.held(file)).collect()))
             }
         };
-        self.ports.disk.run(job).await
+        let held: Option<Vec<u64>> = self.ports.disk.run(job).await?;
+        if let Some(held) = &held {
+            let fits = self.headroom.admit_refill(bytes - held.iter().sum::<u64>());
+            fits.map_err(|why| Error::unavailable(format!("{why}: add disk or servers")))?;
+        }
+        Ok(held)
     }
 
     /// Adds to a file of an upload that was offered.

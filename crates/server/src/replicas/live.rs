@@ -17,7 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tonic::async_trait;
 
-use super::{CatalogLink, Disk, Job};
+use super::{CatalogLink, Disk, Job, Space};
 use crate::catalog::{Mirror, ProposeError, Proposer};
 
 pub(crate) struct Catalog {
@@ -74,6 +74,12 @@ impl Disk for Threads {
     async fn save(&self, _: &Path, file: Arc<File>, offset: u64, bytes: Vec<u8>) -> io::Result<()> {
         spawn_blocking(move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()))
             .await?
+    }
+
+    async fn space(&self, path: &Path) -> Space {
+        let path = path.to_owned();
+        // If the size cannot be told, a full disk shows when a write fails.
+        spawn_blocking(move || Space::of(&path).ok()).await.ok().flatten().unwrap_or(Space::AMPLE)
     }
 
     fn memory(&self) -> Memory {

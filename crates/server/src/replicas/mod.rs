@@ -6,7 +6,7 @@
 //! log. A restart, an old disk, an empty disk and damage are therefore one case, being behind, and a
 //! replica answers nothing until it holds the epoch that was newest when it was opened.
 //!
-//! [`upkeep`] compacts, scrubs and sweeps. [`answer`] serves other servers' [`messages`], [`holdings`]
+//! [`upkeep`] compacts and scrubs, and [`space`] keeps the disk from filling. [`answer`] serves other servers' [`messages`], [`holdings`]
 //! serves reads, and [`import`] takes uploads. Only [`line`](mod@line) and [`live`] know of sockets and
 //! threads: the rest goes through [`ports`].
 
@@ -22,7 +22,9 @@ pub(crate) mod messages;
 mod parts;
 mod ports;
 mod slot;
+mod space;
 mod staging;
+mod transfer;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -31,19 +33,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use shoal_catalog::State;
 use shoal_graph::Replica;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::Instant;
 
 use self::folder::Home;
 pub use self::live::Threads;
 pub use self::parts::{Appender, PartName, PartStore, SealedPart};
 pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
 use self::slot::Slot;
+use self::space::Headroom;
+pub use self::space::Space;
 use crate::admin::ReplicaReport;
 pub use crate::catalog::ProposeError;
 
@@ -55,8 +58,7 @@ pub struct Replicas {
     root: PathBuf,
     parts: Arc<PartStore>,
     slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
-    /// Until when the copies into this server have used up their rate.
-    copies_booked: Mutex<Instant>,
+    pub(crate) headroom: Headroom,
     copies_made: AtomicU64,
 }
 
@@ -73,13 +75,14 @@ impl Replicas {
         let (root, parts) = (data.join("replicas"), data.join("parts"));
         let job = move || folder::create(&root).and_then(|()| Ok((root, PartStore::open(parts)?)));
         let (root, (parts, appender)) = ports.disk.run(job).await?;
+        let headroom = Headroom::new(ports.disk.space(&root).await);
         let replicas = Arc::new(Self {
             ports,
             floor,
             root,
             parts,
             slots: RwLock::default(),
-            copies_booked: Mutex::new(Instant::now()),
+            headroom,
             copies_made: AtomicU64::new(0),
         });
         Ok((replicas.clone(), replicas.run(appender)))
@@ -132,8 +135,9 @@ impl Replicas {
         let mut tasks = JoinSet::new();
         tasks.spawn(appender.run(self.ports.disk.clone()));
         tasks.spawn(self.clone().compact());
+        tasks.spawn(self.clone().reclaim());
         tasks.spawn(self.clone().scrub());
-        tasks.spawn(self.clone().sweep_parts());
+        tasks.spawn(self.clone().tend_space());
         tasks.spawn(self.clone().report());
         let mut keepers = BTreeMap::new();
         loop {

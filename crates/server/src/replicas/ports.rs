@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tonic::async_trait;
 
+use super::Space;
 use crate::catalog::ProposeError;
 
 /// One run of one server, and its ways out.
@@ -95,6 +96,8 @@ pub trait Disk: Send + Sync {
         offset: u64,
         bytes: Vec<u8>,
     ) -> io::Result<()>;
+    /// The size of the file system that holds `path`, and what is left of it.
+    async fn space(&self, path: &Path) -> Space;
     /// The memory that caches the disk, and how much of it could be put to another use.
     fn memory(&self) -> Memory;
 }

@@ -3,17 +3,18 @@
 //! Each is a loop of its own, which takes the replicas one at a time and at a limited rate, so that
 //! reads keep most of the machine. None of them decides by this server's clock what may be forgotten.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::{Command, State, WriteId};
+use shoal_catalog::{Command, State};
 use shoal_graph::{Replica, StoreError};
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep};
 
 use super::Replicas;
 use super::slot::Slot;
+use super::space::Pressure;
 
 const TICK: Duration = Duration::from_millis(500);
 /// A write is in a checkpoint about this long after its commit, so a restart replays no more. With a
@@ -25,7 +26,12 @@ const COMPACTION_RETRY: Duration = Duration::from_secs(2);
 const IN_USE: Duration = Duration::from_secs(2);
 const SCRUB_BYTES_PER_S: u64 = 8 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
-const SWEEP_REST: Duration = Duration::from_secs(10);
+/// On a disk that is short of space, a replica is checkpointed this soon after a write.
+const EARLY_CHECKPOINT_AGE: Duration = Duration::from_secs(2);
+/// A full compaction to free space is followed by a rest of this many times as long, or at least
+/// [`RECLAIM_REST`].
+const RECLAIM_PATIENCE: u32 = 4;
+const RECLAIM_REST: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Replicas {
@@ -58,9 +64,43 @@ impl Replicas {
         }
     }
 
+    /// While writes are refused for lack of space, gives back the disk of whatever has expired. Ordinary
+    /// compaction would wait for more writes first.
+    pub(super) async fn reclaim(self: Arc<Self>) {
+        let mut reclaimed = HashMap::new();
+        loop {
+            sleep(RECLAIM_REST).await;
+            for slot in self.slots() {
+                let state = self.ports.state();
+                let retained = (state.horizon, state.pinned());
+                let is_due = self.headroom.shortage().is_some()
+                    && state.horizon > Epoch::IMPORT
+                    && reclaimed.get(&slot.partition) != Some(&retained);
+                let follows = |replica: &Arc<Replica>| replica.applied() >= state.horizon;
+                let Some(replica) = slot.replica().filter(|it| is_due && follows(it)) else {
+                    continue;
+                };
+                // By then the follower has told the replica of this horizon.
+                sleep(TICK).await;
+                let (compacted, began) = (replica.clone(), Instant::now());
+                let job = move |pace: &mut dyn FnMut(u64)| compacted.compact_fully(pace);
+                match self.ports.disk.paced(Some(COMPACTION_BYTES_PER_S), job).await {
+                    Ok(()) => drop(reclaimed.insert(slot.partition, retained)),
+                    Err(StoreError::Damaged(damage)) => slot.condemn(&replica, &damage),
+                    Err(error) => {
+                        tracing::warn!(partition = %slot.partition, %error, "cannot compact")
+                    }
+                }
+                sleep(began.elapsed() * RECLAIM_PATIENCE).await;
+            }
+        }
+    }
+
     fn needs_compaction(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
         let (applied, checkpointed) = (replica.applied(), replica.checkpointed());
-        let is_old = |epoch, at| epoch < state.horizon || state.now.since(at) >= CHECKPOINT_AGE;
+        let is_short = self.headroom.pressure() >= Pressure::Short;
+        let age = if is_short { EARLY_CHECKPOINT_AGE } else { CHECKPOINT_AGE };
+        let is_old = |epoch, at| epoch < state.horizon || state.now.since(at) >= age;
         let mut old = state
             .log
             .after(checkpointed)
@@ -98,23 +138,7 @@ impl Replicas {
         }
     }
 
-    /// Drops the parts that were abandoned, or whose epochs the catalog has cut from the log.
-    pub(super) async fn sweep_parts(self: Arc<Self>) {
-        loop {
-            sleep(SWEEP_REST).await;
-            let (state, parts) = (self.ports.state(), self.parts.clone());
-            let ended: Vec<_> = self.slots().iter().flat_map(|slot| slot.end_loans()).collect();
-            let job = move || {
-                drop(ended);
-                let writes = state.log.after(Epoch(0)).flat_map(|record| &record.writes);
-                let logged: HashSet<WriteId> = writes.map(|record| record.write).collect();
-                parts.sweep(|write| write.begun >= state.fence || logged.contains(&write));
-            };
-            self.ports.disk.run(job).await;
-        }
-    }
-
-    /// Tells the catalog of new checkpoints, and of moves that this server can finish.
+    /// Tells the catalog of new checkpoints, of moves that this server can finish, and of a lack of space.
     pub(super) async fn report(self: Arc<Self>) {
         let (by, mut reported) = (self.ports.me, None);
         let propose =
@@ -132,6 +156,10 @@ impl Replicas {
                     // If this fails, the move is still there at the next tick.
                     let _ = propose(Command::FinishMove { by, partition, durable }).await;
                 }
+            }
+            let short = self.headroom.is_short();
+            if state.layout.servers.get(&by.server).is_some_and(|me| me.short_of_space != short) {
+                let _ = propose(Command::SetShortOfSpace { by, short }).await;
             }
             // The catalog forgets a report when a replica moves away, and it may have moved back.
             let report = Some((state.layout.version, checkpoints.clone()));

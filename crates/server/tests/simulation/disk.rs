@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use shoal_server::replicas::{Disk, Job};
+use shoal_server::replicas::{Disk, Job, Space};
 use tokio::time::sleep;
 use tonic::async_trait;
 
@@ -23,6 +23,8 @@ pub struct Drive {
     /// Syncs fail, and lose what they were to save.
     pub is_failing: bool,
     pub is_slow: bool,
+    /// What is left of a disk of 1 GiB, whose reserve is 64 MiB. None is plenty.
+    pub free_mib: Option<u64>,
     /// A compaction or scrub that begins now never ends.
     pub stalls_upkeep: bool,
     /// It was wiped or rolled back, and the catalog has seen no start since.
@@ -149,6 +151,11 @@ impl Process {
 impl Disk for Process {
     fn memory(&self) -> shoal_graph::Memory {
         shoal_graph::Memory::AMPLE
+    }
+
+    async fn space(&self, _: &Path) -> Space {
+        let free_mib = self.world.machines[self.id].drive.lock().free_mib;
+        free_mib.map_or(Space::AMPLE, |mib| Space { free: mib << 20, capacity: 1 << 30 })
     }
 
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job) {

@@ -23,10 +23,12 @@ struct Crowd {
     writers: i64,
     /// Whether they keep to one gateway until it fails them, and so share its rounds.
     in_convoy: bool,
+    /// What the servers' disks have free, if that is little.
+    free_mib: Option<u64>,
 }
 
-const SCATTERED: Crowd = Crowd { writers: 3, in_convoy: false };
-const CONVOY: Crowd = Crowd { writers: 6, in_convoy: true };
+const SCATTERED: Crowd = Crowd { writers: 3, in_convoy: false, free_mib: None };
+const CONVOY: Crowd = Crowd { writers: 6, in_convoy: true, free_mib: None };
 /// No write gives this node a row.
 const NOBODY: i64 = 1 << 40;
 
@@ -45,6 +47,11 @@ fn random_faults_cost_time_but_never_a_write() {
 #[test]
 fn random_faults_spare_writes_that_share_their_calls() {
     run_seeds(CONVOY);
+}
+
+#[test]
+fn random_faults_lose_nothing_when_servers_drop_parts_early_for_lack_of_space() {
+    run_seeds(Crowd { free_mib: Some(100), ..SCATTERED });
 }
 
 fn run_seeds(crowd: Crowd) {
@@ -88,6 +95,7 @@ fn run(seed: u64, crowd: Crowd, totals: &Totals) -> u64 {
     simulate(seed, servers as usize, schema, async |world| {
         world.import(world.chance(30).then(|| world.roll(world.ids()))).await;
         world.ids().for_each(|id| world.back_up(id));
+        world.machines.iter().for_each(|it| it.drive.lock().free_mib = crowd.free_mib);
         let stop = Arc::<AtomicBool>::default();
         // Some runs are short and dense. Others are long enough for checkpoints, fences and expiry.
         let pace_ms = [100, 1000, 8000][world.roll(0..3)];
@@ -107,6 +115,7 @@ fn run(seed: u64, crowd: Crowd, totals: &Totals) -> u64 {
             }
         }
         stop.store(true, Ordering::Relaxed);
+        world.machines.iter().for_each(|it| it.drive.lock().free_mib = None);
         world.heal().await;
         world.until("every write is settled", || writers.iter().all(|it| it.is_finished())).await;
         world.settle().await;

@@ -7,7 +7,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use shoal_client::admin::ServerState;
 
 use super::network::{Host, Link};
 use super::rig::IN_FLIGHT;
@@ -76,6 +77,26 @@ impl Rig<'_> {
         self.recorder.phase(&name, Service::Unwritable(self.status.lost_without(&failing)));
         sleep(SPELL);
         self.recorder.phase("the disks work again", Service::Unknown);
+        Ok(())
+    }
+
+    /// Writes may be refused. Reads go on, and the catalog stays well enough to let a server start.
+    pub(super) fn disk_limit(&mut self, restarted: usize) -> anyhow::Result<()> {
+        self.recorder.phase("the disks are nearly full", Service::Readable);
+        for machine in &self.machines {
+            // A server keeps a quarter of so small a disk free, so this is on either side of that.
+            let percent = *[100, 110, 125, 140].choose(&mut self.random).unwrap_or(&100);
+            let disk_bytes = (machine.used_bytes() * percent / 100) as i64;
+            machine.set(Switches { disk_bytes, ..Switches::default() })?;
+        }
+        sleep(SPELL);
+        self.cluster.restart(restarted)?;
+        self.wait_until("a server to start on nearly full disks", |rig| {
+            let status = rig.admin.status().ok().filter(|status| status.catalog.majority);
+            status.is_some_and(|status| status.servers[restarted].state == ServerState::Up)
+        })?;
+        sleep(SPELL / 2);
+        self.recorder.phase("the disks have room again", Service::Readable);
         Ok(())
     }
 

@@ -27,6 +27,8 @@ pub struct Switches {
     pub fsync_fails: bool,
     /// Added to the time of day.
     pub clock_offset_s: i64,
+    /// The size of the disk. Zero leaves it as large as it really is.
+    pub disk_bytes: i64,
 }
 
 /// A bit that was flipped.
@@ -81,9 +83,17 @@ impl Machine {
 
     /// Takes effect at once.
     pub fn set(&self, switches: Switches) -> io::Result<()> {
-        let Switches { disk_full, fsync_fails, clock_offset_s } = switches;
-        let words = [disk_full.into(), fsync_fails.into(), clock_offset_s].map(i64::to_ne_bytes);
+        let Switches { disk_full, fsync_fails, clock_offset_s, disk_bytes } = switches;
+        let words = [disk_full.into(), fsync_fails.into(), clock_offset_s, disk_bytes]
+            .map(i64::to_ne_bytes);
         self.switches.write_all_at(words.as_flattened(), 0)
+    }
+
+    /// What the files on the disk add up to.
+    pub fn used_bytes(&self) -> u64 {
+        let mut files = Vec::new();
+        list_files(&self.platter.data, &mut files);
+        files.iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum()
     }
 
     /// Drops what the stopped server had not synced.

@@ -80,6 +80,8 @@ pub enum Fault {
     TwoReplicasGone,
     /// The disks of two replicas of a partition fill or fail.
     TwoDisksFail,
+    /// Every disk shrinks until little or nothing is free, and one server restarts meanwhile.
+    DiskLimit,
     /// The catalog's leader is left in a minority of servers, while clients reach both sides.
     Split,
     /// No server reaches any other, while clients reach all.
@@ -132,6 +134,7 @@ impl Rig<'_> {
             Fault::PowerLossAll => self.power_loss_all()?,
             Fault::TwoReplicasGone => self.two_replicas_gone(victim)?,
             Fault::TwoDisksFail => self.two_disks_fail(victim)?,
+            Fault::DiskLimit => self.disk_limit(victim)?,
             Fault::Split => self.split(),
             Fault::NoCatalog => self.no_catalog(),
             Fault::Trap => self.partition_trap(victim)?,

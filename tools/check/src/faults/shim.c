@@ -15,6 +15,7 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <ftw.h>
 #include <limits.h>
 #include <pthread.h>
 #include <stdbool.h>
@@ -24,6 +25,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <time.h>
@@ -33,7 +35,7 @@ enum { SLOTS = 4096, KEY_BYTES = 64, COPY_BYTES = 32 * 1024, AT_CURSOR = -1 };
 
 // Set by the checker while the server runs. Mirrors `Switches` in machine.rs.
 struct switches {
-    int64_t disk_full, fsync_fails, clock_offset_s;
+    int64_t disk_full, fsync_fails, clock_offset_s, disk_bytes;
 };
 
 // The platter's copy of the file `key` is current but for the bytes from `low` up to `high`. A file
@@ -97,6 +99,34 @@ static bool in_data_folder(int fd, struct file *file) {
            (path[length] == '/' || path[length] == '\0');
 }
 
+// ---- A disk of limited size ----
+
+static _Thread_local int64_t counted_bytes;
+
+static int count_file(const char *path, const struct stat *stat, int kind) {
+    (void)path;
+    if (kind == FTW_F) counted_bytes += stat->st_size;
+    return 0;
+}
+
+// Mirrors `used_bytes` in machine.rs.
+static int64_t free_bytes(void) {
+    counted_bytes = 0;
+    ftw(data, count_file, 8);
+    return counted_bytes < switches->disk_bytes ? switches->disk_bytes - counted_bytes : 0;
+}
+
+int statvfs(const char *path, struct statvfs *disk) {
+    int (*real)(const char *, struct statvfs *) = dlsym(RTLD_NEXT, "statvfs");
+    int result = real(path, disk);
+    if (result == 0 && switches && switches->disk_bytes) {
+        disk->f_frsize = 1;
+        disk->f_blocks = switches->disk_bytes;
+        disk->f_bavail = disk->f_bfree = free_bytes();
+    }
+    return result;
+}
+
 // ---- Writing ----
 
 static ssize_t real_write(int fd, const struct iovec *parts, int count, off_t at) {
@@ -108,6 +138,7 @@ static ssize_t tracked_write(int fd, const struct iovec *parts, int count, off_t
     struct file file;
     if (!in_data_folder(fd, &file)) return real_write(fd, parts, count, at);
     if (switches->disk_full) return fail(ENOSPC);
+    if (switches->disk_bytes && count > 0 && free_bytes() < (int64_t)parts->iov_len) return fail(ENOSPC);
     struct slot *slot = file.slot;
     pthread_mutex_lock(&slot->lock);
     ssize_t written = real_write(fd, parts, count, at);

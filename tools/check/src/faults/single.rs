@@ -84,6 +84,7 @@ impl Rig<'_> {
             disk_full: fault == Fault::FullDisk,
             fsync_fails: fault == Fault::FailedFsync,
             clock_offset_s: if fault == Fault::ClockJump { jump_s } else { 0 },
+            ..Switches::default()
         })
     }
 

@@ -93,7 +93,7 @@ fn failed(case: &mut Case, phase: &Phase, read: &Read, failure: &Failure) {
     let (seeds, newest) = (&read.question.seeds, read.at == At::Newest);
     let owed = match &phase.service {
         Service::Full => true,
-        Service::ReadOnly => newest,
+        Service::ReadOnly | Service::Readable => newest,
         // A pin's name is looked up in the catalog, before any partition is touched.
         Service::Without { catalog: false, .. }
             if named.is_empty() && matches!(read.at, At::Pin(_)) =>

@@ -15,6 +15,7 @@ use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -89,6 +90,8 @@ pub struct PartStore {
     /// Bounded by `room`.
     queue: mpsc::UnboundedSender<Put>,
     arrivals: Notify,
+    /// The size at which a file is closed.
+    file_bytes: AtomicU64,
 }
 
 /// The one task that appends. The store takes no parts unless [`Appender::run`] is running.
@@ -122,6 +125,7 @@ impl PartStore {
             room: Arc::new(Semaphore::new(QUEUE_BYTES)),
             queue: sender,
             arrivals: Notify::new(),
+            file_bytes: FILE_BYTES.into(),
         });
         let next_file = numbers.last().map_or(0, |last| last.saturating_add(1));
         Ok((store.clone(), Appender { store, queue, next_file, open: None, is_failing: false }))
@@ -177,9 +181,14 @@ impl PartStore {
         }
     }
 
-    /// Deletes the closed files that hold no part of a needed write. Blocks.
-    pub fn sweep(&self, is_needed: impl Fn(WriteId) -> bool) {
-        let is_needless = |file: &mut PartFile| !file.names.iter().any(|n| is_needed(n.write));
+    /// Keeps files small on a small disk, since space is given back a whole file at a time.
+    pub(crate) fn limit_files_to(&self, bytes: u64) {
+        self.file_bytes.store(bytes.min(FILE_BYTES), Ordering::Relaxed);
+    }
+
+    /// Deletes the closed files that hold no needed part. Blocks.
+    pub fn sweep(&self, is_needed: impl Fn(PartName) -> bool) {
+        let is_needless = |file: &mut PartFile| !file.names.iter().any(|&name| is_needed(name));
         let needless: Vec<PartFile> = self.closed.lock().extract_if(.., is_needless).collect();
         for file in needless {
             let mut index = self.index.lock();
@@ -208,13 +217,12 @@ impl Appender {
             }
             let parts: Vec<_> = group.iter_mut().flat_map(|put| put.parts.drain(..)).collect();
             let result = self.append(&disk, &parts).await.map_err(|error| {
-                let dir = self.store.dir.display();
-                format!("cannot write to {dir}: {error}: check the disk's space and health")
+                format!("it cannot write to its disk ({error}): check the disk's space and health")
             });
             if let Err(error) = &result
                 && !self.is_failing
             {
-                tracing::error!(error);
+                tracing::error!(folder = %self.store.dir.display(), error);
             }
             self.is_failing = result.is_err();
             let mut queued = self.store.queued.lock();
@@ -229,7 +237,7 @@ impl Appender {
     /// Waits for a call, and closes the open file when its time comes.
     async fn next(&mut self) -> Option<Put> {
         if let Some((file, until)) = &self.open
-            && file.bytes < FILE_BYTES
+            && file.bytes < self.store.file_bytes.load(Ordering::Relaxed)
             && Instant::now() < *until
             && let Ok(put) = timeout_at(*until, self.queue.recv()).await
         {

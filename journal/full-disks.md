@@ -1,0 +1,45 @@
+# Full disks
+
+**The problem.** Three disks of 300 MB that Shoal had filled never recovered. Parts are deleted only when the catalog says so, and the catalog
+needs space to say anything. One dead server also made the others keep every part for twenty minutes, which filled them at 1.2 MB/s of rewrites.
+
+**The decision.** A server keeps a reserve free, and refuses writes before it touches that (`replicas/space.rs`). Near the reserve it drops the parts that it
+has in a checkpoint, whoever else may want them. A small ballast file covers a disk that something else has filled (`ballast.rs`).
+
+**The result.** On real file systems of 100 MB (`crates/cli/tests/small_disks.rs`), writes are refused with a clear error, reads go on, all three
+servers restart, and writes resume once the pins that held the space are gone. With one server dead, 150 MB of rewrites go through.
+
+## How large a reserve
+
+| option | why, or why not |
+| --- | --- |
+| A share of the disk, such as 5% (reasoned about) | A laptop with 40 GB free of 1 TB would refuse a graph of 10 MB. |
+| A setting (reasoned about) | Nobody would know what to set, and the need grows with the graph. |
+| **64 MiB plus an eighth of the replicas, at most a quarter of the disk** | It follows what compaction needs: a checkpoint of each replica, and a second copy of what it rewrites. |
+| The whole reserve as a real file (reasoned about) | It would survive other programs, but only until it is released. So only the catalog's few megabytes are held that way. |
+
+Free space is measured twice a second, and each store is subtracted in between, so a burst cannot overshoot.
+
+## Who decides to give up on an absent server
+
+We first meant to have the catalog cut its log early. But that needs the catalog, and a full disk is local knowledge. It turned out that no new
+protocol was needed. A part that this server has in a checkpoint is as durable there as in the part store. A peer that asks for it is already told of
+the checkpoint instead, and copies it. So the decision is one more rule in the sweep. The write path's simulation runs its random faults a third time
+with every disk short of space.
+
+Parts are otherwise kept for a minute after their write began, in case it has yet to commit. Once the log is cut, a committed part looks just like
+that, so a server remembers the last minute of epochs.
+
+## Three things that would have refilled the disk
+
+- A server that refuses writes still applies those that its two peers accept, and checkpoints them. Below half the reserve it stops fetching
+  them. It may fetch a sixteenth of the reserve first: if two disks fill at once, both must still get the last acknowledged write, or reads would stop.
+- Compaction is paid for by writes, so with writes refused nothing would ever expire from the disk. A server at its reserve compacts fully whenever
+  the horizon or the pins have changed.
+- The planner would rebuild a dead server's replicas on the emptiest servers by count, however full their disks. A server now tells the catalog when
+  it is short of space or a copy did not fit, and the move goes elsewhere.
+
+## Found on the way
+
+The new timing exposed two old faults in the simulation's scripts. A freshly copied replica still had expired epochs until its follower first ran, which no
+client could see. And a write's error named the server's data folder, which also made runs differ from their replays.
