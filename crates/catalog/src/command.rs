@@ -186,6 +186,8 @@ pub struct Commit {
     pub nodes: u64,
     /// The edges in it.
     pub edges: u64,
+    /// Whether writers are waiting to send more, so that the leader should make epochs more often.
+    pub urgent: bool,
     /// The bookmark that it moves, if any.
     pub bookmark: Option<BookmarkMove>,
     /// Its times, if the writer gave any.

@@ -1,5 +1,6 @@
 //! Writes.
 
+use std::cell::Cell;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -12,6 +13,12 @@ use crate::convoy::Trip;
 use crate::process::lock;
 use crate::snapshot::checked_name;
 use crate::{Call, Client};
+
+thread_local! {
+    /// A thread that writes again before this spends most of its time waiting for acknowledgements, so
+    /// its writes are urgent.
+    static BUSY_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 /// Edges and rows that appear together or not at all. Any part may be empty.
 #[derive(Clone, Copy, Debug, Default)]
@@ -114,6 +121,7 @@ impl Client {
             e_id: write.e_id.to_vec(),
             row_time: write.row_time.to_vec(),
             bookmark,
+            urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
         };
         let bytes = request.checked_size()?;
         // A write that is too far ahead of the clock now may not be a moment later.
@@ -150,6 +158,7 @@ impl Client {
             reply.metadata().get(GATEWAY_HEADER).and_then(|id| id.to_str().ok()?.parse().ok());
         let trip =
             Trip { planned, acknowledged_by, hint: hint.map(ServerId), wait: sent.elapsed() };
+        BUSY_UNTIL.set(Some(Instant::now() + trip.wait));
         lock(&process.convoy).note(trip, Instant::now());
         let reply = reply.into_inner();
         self.advance_to(Epoch(reply.epoch));

@@ -116,7 +116,7 @@ impl Server {
             Steward { member: member.clone(), peers: peers.clone(), founders, replace_after };
         tasks.spawn(steward.run());
 
-        let proposer = Proposer::new(mirror.clone(), peers.clone());
+        let proposer = Proposer::new(mirror.clone(), peers.clone(), member.clone(), &address);
         let (vitals, serving) = Default::default();
         let server = Arc::new(Self {
             address,

@@ -17,7 +17,7 @@ use tonic::service::Routes;
 
 use crate::admin::ReplicaReport;
 use crate::catalog::{Mirror, Proposer};
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, choice};
 use crate::keys::Keys;
 use crate::reads::Reads;
 use crate::replicas::holdings::Held;
@@ -90,14 +90,11 @@ impl Serving {
     }
 
     /// Where writers should send their small writes, unless this server is too busy to advise that.
-    ///
-    /// It is the catalog's leader. Every write needs that server anyway, and commits there without a
-    /// trip over the network.
     pub fn next_gateway(&self) -> Option<ServerId> {
         let (leader, state) = (self.mirror.seats().borrow().leader.clone(), self.mirror.state());
         let leader = state.layout.roster().find(|(_, it)| Some(&it.address) == leader.as_ref());
-        let gateway = leader.map_or(self.replicas.ports().me.server, |(id, _)| id);
-        (!self.gateway.is_busy()).then_some(gateway)
+        let leader = leader.map_or(self.replicas.ports().me.server, |(id, _)| id);
+        (!self.gateway.is_busy()).then(|| choice::advise(&state, leader, rand::random()))
     }
 
     /// The bytes of disk that are kept free, and why writes are refused if too few are.

@@ -178,6 +178,7 @@ impl StoreThenCommit {
             },
             nodes: 0,
             edges: 1,
+            urgent: false,
             bookmark: None,
             times: None,
         };

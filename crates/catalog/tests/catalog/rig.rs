@@ -104,6 +104,7 @@ impl Rig {
             layout: self.state().layout.version,
             nodes: 1,
             edges: 2,
+            urgent: false,
             bookmark: None,
             times: None,
         }

@@ -15,6 +15,8 @@ use super::wire::{self, Led, Undecided};
 
 /// The least time from one entry to the next: 40 epochs a second at most.
 const SPACING: Duration = Duration::from_millis(25);
+/// The same while writers wait for one acknowledgement before they send their next write.
+const URGENT_SPACING: Duration = Duration::from_millis(8);
 /// The commits of one round at a gateway arrive within about this, and should make one epoch.
 const STRAGGLERS: Duration = Duration::from_millis(1);
 /// The most time from one entry to the next.
@@ -65,6 +67,8 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
         }
         let since = previous.replace((status.term, now)).filter(|&(term, _)| term == status.term);
         let elapsed = since.map_or(Duration::ZERO, |(_, at)| now - at);
+        let is_urgent = |one: &Waiting| matches!(&one.command, Command::Commit(it) if it.urgent);
+        let spacing = if batch.iter().any(is_urgent) { URGENT_SPACING } else { SPACING };
         let (commands, answers): (Vec<_>, Vec<_>) =
             batch.into_iter().map(|one| (one.command, one.answer)).unzip();
 
@@ -81,7 +85,7 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
             };
             answer.send(verdict).ok();
         }
-        sleep_until(now + SPACING).await;
+        sleep_until(now + spacing).await;
     }
 }
 

@@ -12,8 +12,9 @@ use shoal_protocol::Error;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::wire::{Led, Newest, Request, Undecided};
-use super::{Mirror, Peers};
+use super::peers::Unanswered;
+use super::wire::{self, Led, Newest, Request, Undecided};
+use super::{Member, Mirror, Peers};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// Without word from a majority for this long, a command is held back. Its caller then learns that
@@ -25,6 +26,8 @@ const LEADERLESS: Duration = Duration::from_secs(3);
 pub(crate) struct Proposer {
     mirror: Mirror,
     peers: Peers,
+    /// This server's member and address, for when it leads.
+    own: (Member, Arc<str>),
 }
 
 /// Why a command gave no outcome.
@@ -62,8 +65,8 @@ impl From<ProposeError> for Error {
 }
 
 impl Proposer {
-    pub fn new(mirror: Mirror, peers: Peers) -> Self {
-        Self { mirror, peers }
+    pub fn new(mirror: Mirror, peers: Peers, member: Member, address: &str) -> Self {
+        Self { mirror, peers, own: (member, address.into()) }
     }
 
     /// Has the catalog decide a command. The mirror may show the result only a moment later.
@@ -127,7 +130,7 @@ impl Proposer {
                 let replaced =
                     seats.wait_for(|seats| seats.leader.as_ref().is_some_and(|new| *new != leader));
                 let answer = tokio::select! {
-                    answer = timeout_at(deadline, self.peers.ask::<Led<T>>(&leader, request)) => answer.ok(),
+                    answer = timeout_at(deadline, self.ask::<T>(&leader, request)) => answer.ok(),
                     _ = replaced => None,
                 };
                 let maybe_taken;
@@ -143,6 +146,22 @@ impl Proposer {
             sleep_until(deadline.min(Instant::now() + RETRY_AFTER)).await;
         }
         Err(cause)
+    }
+
+    /// Asks once. A proposal to this server's own member skips the network.
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        leader: &str,
+        request: &Request,
+    ) -> Result<Led<T>, Unanswered> {
+        let (member, address) = &self.own;
+        match request {
+            Request::Propose(command) if leader == &**address => {
+                let answer = wire::encode(&member.propose(Command::clone(command)).await);
+                Ok(wire::decode(&answer).expect("a proposal is answered with a verdict"))
+            }
+            _ => self.peers.ask(leader, request).await,
+        }
     }
 
     fn has_majority(&self) -> bool {

@@ -18,7 +18,7 @@ use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema};
 use tokio::time::{Instant, timeout_at};
 
 use super::no_majority;
-use super::rounds::{Company, Rounds};
+use super::rounds::{Rounds, Traffic};
 use crate::replicas::Replicas;
 use crate::replicas::messages::{Locate, Located};
 
@@ -51,8 +51,8 @@ struct Open {
 }
 
 impl Directory {
-    pub fn new(replicas: Arc<Replicas>, company: &Company) -> Self {
-        let rounds = Rounds::new(replicas.clone(), company);
+    pub fn new(replicas: Arc<Replicas>, traffic: &Arc<Traffic>) -> Self {
+        let rounds = Rounds::new(replicas.clone(), traffic);
         Self { replicas, rounds, usual_wait: Mutex::default(), shunned_until: Mutex::default() }
     }
 

@@ -6,12 +6,14 @@
 //! 4. The catalog commits it, which is the only point of decision. If a replica has restarted or moved
 //!    since it gave its receipt, the catalog refuses, and the parts are stored again under a new name.
 //!
-//! Writes that are under way together make the calls of steps 2 and 3 in [`rounds`].
+//! Writes that are under way together make the calls of steps 2 and 3 in [`rounds`], and [`choice`]
+//! tells writers at which servers to meet.
 //!
 //! A gateway keeps only hints, so losing one loses nothing. It is honest about failure: `Unavailable`
 //! means that no commit of this call can ever be accepted, and `WriteInDoubt` that one was sent and
 //! not answered. The write's key makes sending it again safe.
 
+pub(crate) mod choice;
 mod locate;
 mod newcomers;
 pub(crate) mod request;
@@ -36,7 +38,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use self::locate::Directory;
 use self::newcomers::Newcomers;
 use self::request::Write;
-use self::rounds::{Company, Rounds};
+use self::rounds::{Rounds, Traffic};
 use self::split::Split;
 use crate::catalog::ProposeError;
 use crate::replicas::messages::Store;
@@ -60,7 +62,7 @@ pub struct Gateway {
     replicas: Arc<Replicas>,
     directory: Directory,
     stores: Arc<Rounds<Store>>,
-    company: Company,
+    traffic: Arc<Traffic>,
     newcomers: Mutex<Newcomers>,
     room: Semaphore,
     attempts: AtomicU32,
@@ -69,11 +71,11 @@ pub struct Gateway {
 impl Gateway {
     /// A gateway that reaches the cluster through this server's replicas and their ports.
     pub fn new(replicas: Arc<Replicas>) -> Self {
-        let company = Company::default();
+        let traffic = Arc::default();
         Self {
-            directory: Directory::new(replicas.clone(), &company),
-            stores: Rounds::new(replicas.clone(), &company),
-            company,
+            directory: Directory::new(replicas.clone(), &traffic),
+            stores: Rounds::new(replicas.clone(), &traffic),
+            traffic,
             newcomers: Mutex::default(),
             replicas,
             room: Semaphore::new(IN_FLIGHT_BYTES),
@@ -83,7 +85,7 @@ impl Gateway {
 
     /// How many writes are under way.
     pub fn writes(&self) -> usize {
-        self.company.writes()
+        self.traffic.writes()
     }
 
     /// Whether it has more writes than one server should take.
@@ -101,7 +103,7 @@ impl Gateway {
                 "this server is overloaded with writes: send this one again later, or to another",
             ));
         };
-        let _among = self.company.clone();
+        let _under_way = self.traffic.enter(request.urgent);
         let schema = self.schema(deadline).await?;
         let mut write = self.compute(bytes, move || Write::check(request, &schema)).await?;
         let (handles, created) = match self.resolve(&schema, &write, deadline).await {
@@ -250,6 +252,7 @@ impl Gateway {
                 layout: state.layout.version,
                 nodes,
                 edges: split.edges,
+                urgent: self.traffic.is_urgent(),
                 bookmark: name.bookmark.clone(),
                 times: name.times,
             };

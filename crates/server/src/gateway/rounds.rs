@@ -4,9 +4,13 @@
 //! holds: packets, wake-ups, and for a store a sync. So while a gateway has several writes, their
 //! questions wait for the next *round*, in which each server gets them all as one. Only the calls are
 //! shared. Every write has its own deadline, retries and fate, and one that is alone never waits.
+//!
+//! Rounds are far apart while writes arrive at their own pace, since waiting then costs no throughput.
+//! They follow closely while some writer says that it is waiting to send its next write.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -20,10 +24,15 @@ use tokio::time::{Instant, sleep_until};
 use crate::replicas::Replicas;
 use crate::replicas::messages::{Locate, Question, Store};
 
-/// Rounds are further apart the more servers there are, which holds down a gateway's calls a second.
-const GAP_PER_SERVER: Duration = Duration::from_micros(800);
-const MIN_GAP: Duration = Duration::from_millis(40);
-const MAX_GAP: Duration = Duration::from_millis(100);
+/// The time between rounds is the first of these, plus the second for each server, up to the third.
+/// That holds down a gateway's calls a second in a large cluster.
+type Gap = (Duration, Duration, Duration);
+const RELAXED: Gap =
+    (Duration::from_millis(60), Duration::from_micros(150), Duration::from_millis(100));
+const URGENT: Gap =
+    (Duration::from_millis(2), Duration::from_micros(100), Duration::from_millis(30));
+/// Rounds stay close together for this long after an urgent write has arrived.
+const URGENCY: Duration = Duration::from_millis(200);
 /// Writes that one answer woke are ready for their next step within about this of each other.
 const STRAGGLERS: Duration = Duration::from_millis(1);
 /// A larger question would gain nothing by waiting.
@@ -79,13 +88,42 @@ impl Shared for Store {
     }
 }
 
-/// Counts a gateway's writes: each holds a clone while it is under way.
-#[derive(Clone, Default)]
-pub(super) struct Company(Arc<()>);
+/// The writes that a gateway has under way.
+#[derive(Default)]
+pub(super) struct Traffic {
+    writes: AtomicUsize,
+    urgent_until: Mutex<Option<Instant>>,
+}
 
-impl Company {
+/// One write's part in the [`Traffic`], until it is dropped.
+pub(super) struct UnderWay<'a>(&'a Traffic);
+
+impl Traffic {
+    pub fn enter(&self, urgent: bool) -> UnderWay<'_> {
+        if urgent {
+            *self.urgent_until.lock() = Some(Instant::now() + URGENCY);
+        }
+        self.writes.fetch_add(1, Ordering::Relaxed);
+        UnderWay(self)
+    }
+
     pub fn writes(&self) -> usize {
-        Arc::strong_count(&self.0) - 1
+        self.writes.load(Ordering::Relaxed)
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.urgent_until.lock().is_some_and(|until| Instant::now() < until)
+    }
+
+    fn gap(&self, servers: u32) -> Duration {
+        let (least, per_server, most) = if self.is_urgent() { URGENT } else { RELAXED };
+        (least + per_server * servers).min(most)
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.writes.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -95,7 +133,7 @@ type Queue<Q> = Vec<(Q, Caller<Q>)>;
 /// The rounds of one kind of question.
 pub(super) struct Rounds<Q: Shared> {
     replicas: Arc<Replicas>,
-    writes: std::sync::Weak<()>,
+    traffic: Arc<Traffic>,
     next: Mutex<Round<Q>>,
 }
 
@@ -106,9 +144,9 @@ struct Round<Q: Shared> {
 }
 
 impl<Q: Shared<Answer: Send>> Rounds<Q> {
-    pub fn new(replicas: Arc<Replicas>, company: &Company) -> Arc<Self> {
+    pub fn new(replicas: Arc<Replicas>, traffic: &Arc<Traffic>) -> Arc<Self> {
         let next = Mutex::new(Round { departure: Instant::now(), questions: BTreeMap::new() });
-        Arc::new(Self { replicas, writes: Arc::downgrade(&company.0), next })
+        Arc::new(Self { replicas, traffic: traffic.clone(), next })
     }
 
     /// About when a question that is asked now will be sent.
@@ -143,14 +181,13 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
     }
 
     fn is_alone(&self) -> bool {
-        // The gateway has one too.
-        self.writes.strong_count() <= 2
+        self.traffic.writes() <= 1
     }
 
     async fn send(self: Arc<Self>, departure: Instant) {
         sleep_until(departure).await;
         let servers = self.replicas.ports().state().layout.roster().count() as u32;
-        let gap = (GAP_PER_SERVER * servers).clamp(MIN_GAP, MAX_GAP) / Q::ROUNDS_A_GAP;
+        let gap = self.traffic.gap(servers) / Q::ROUNDS_A_GAP;
         let empty = Round { departure: Instant::now() + gap, questions: BTreeMap::new() };
         let round = std::mem::replace(&mut *self.next.lock(), empty);
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use shoal_protocol::proto::WriteRequest;
+use tokio::time::{Instant, sleep};
 
 use crate::network::CATALOG;
 use crate::world::{schema, simulate};
@@ -43,5 +44,25 @@ fn a_gateway_knows_a_node_that_it_wrote_before_any_replica_does() {
         world.write(gateway, &world.compose(&[(1, 100)], &[])).await.unwrap();
         assert!(world.answering(ack.epoch).is_empty());
         world.heal().await;
+    });
+}
+
+#[test]
+fn writers_that_wait_for_each_acknowledgement_get_closer_rounds() {
+    simulate(0, 4, schema(4), async |world| {
+        world.import(None).await;
+        let time_to_write = async |urgent| {
+            let writer = async |writer: i64| {
+                for _ in 0..10 {
+                    let write = WriteRequest { urgent, ..world.compose(&[(writer, 9)], &[]) };
+                    world.write(0, &write).await.unwrap();
+                }
+            };
+            let began = Instant::now();
+            join_all((0..8).map(writer)).await;
+            began.elapsed()
+        };
+        let (relaxed, urgent) = (time_to_write(false).await, time_to_write(true).await);
+        assert!(urgent < relaxed * 3 / 4, "{urgent:?} against {relaxed:?}");
     });
 }
