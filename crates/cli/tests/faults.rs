@@ -38,6 +38,11 @@ fn disks_fail() {
 }
 
 #[test]
+fn threads_and_descriptors_run_out() {
+    check("4", &["no-threads", "no-descriptors", "crowd"]);
+}
+
+#[test]
 fn majorities_fail() {
     check("3", &["power-loss-all", "two-replicas-gone", "trap", "catalog-trap"]);
 }

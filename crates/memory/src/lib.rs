@@ -11,6 +11,7 @@
 
 mod ahead;
 mod array;
+mod copy;
 mod mapping;
 mod matrix;
 mod segment;

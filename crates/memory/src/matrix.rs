@@ -2,14 +2,15 @@
 
 use std::marker::PhantomData;
 
-const LINE_BYTES: usize = 64;
+use crate::copy::{self, CAN_STREAM, LINE_BYTES};
+
 /// The hardware follows a longer row by itself.
 const PREFETCHED_BYTES: usize = 512;
 
 /// Rows of one width, end to end.
 ///
-/// It never makes a reference to them, since another process may write the same bytes at the same
-/// time. A row read during such a write may be torn: whoever reads must have a way to tell.
+/// Another thread or process may write the same rows at the same time, so they are only ever copied, in
+/// a way that allows for that. A row read during such a write may be torn, and the reader must check.
 ///
 /// Rows are written past the processor's caches where their shape allows: a batch is far larger than
 /// those, and this saves reading each line before it is overwritten. Others are sure to see them
@@ -19,7 +20,6 @@ pub struct Matrix<'a> {
     rows: usize,
     row_bytes: usize,
     /// Rows are whole cache lines, and the processor has the stores that pass its caches.
-    #[cfg(target_arch = "x86_64")]
     streams: bool,
     memory: PhantomData<&'a [u8]>,
 }
@@ -39,9 +39,7 @@ impl<'a> Matrix<'a> {
             start,
             rows,
             row_bytes,
-            #[cfg(target_arch = "x86_64")]
-            streams: (start.addr() | row_bytes).is_multiple_of(LINE_BYTES)
-                && is_x86_feature_detected!("avx"),
+            streams: CAN_STREAM && (start.addr() | row_bytes).is_multiple_of(LINE_BYTES),
             memory: PhantomData,
         }
     }
@@ -70,22 +68,15 @@ impl<'a> Matrix<'a> {
     /// Starts to bring a row into the cache.
     #[inline]
     pub fn prefetch(&self, at: usize) {
-        #[cfg(target_arch = "x86_64")]
         for offset in (0..self.row_bytes.min(PREFETCHED_BYTES)).step_by(LINE_BYTES) {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            // SAFETY: the address is within the row, and a prefetch reads nothing.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(self.row(at).add(offset).cast()) };
+            copy::prefetch(self.row(at).wrapping_add(offset));
         }
     }
 
     /// Puts every row written so far before whatever this thread does next.
     #[inline]
     pub fn publish(&self) {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: every x86-64 processor has SSE.
-        unsafe {
-            std::arch::x86_64::_mm_sfence();
-        }
+        copy::fence();
     }
 
     #[inline]
@@ -99,26 +90,13 @@ impl<'a> Matrix<'a> {
     #[inline]
     unsafe fn copy(&self, at: usize, source: *const u8) {
         let target = self.row(at);
-        #[cfg(target_arch = "x86_64")]
-        if self.streams {
-            // SAFETY: both are a row long, and `streams` stands for the rest.
-            return unsafe { stream(source, target, self.row_bytes / LINE_BYTES) };
+        // SAFETY: both are a row long, and `streams` stands for the rest.
+        unsafe {
+            match self.streams {
+                true => copy::stream(source, target, self.row_bytes),
+                false => copy::copy(source, target, self.row_bytes),
+            }
         }
-        // SAFETY: both are a row long.
-        unsafe { std::ptr::copy(source, target, self.row_bytes) }
-    }
-}
-
-/// # Safety
-/// The processor must have AVX, both pointers must lead to so many lines, and the target's must be aligned.
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx")]
-unsafe fn stream(source: *const u8, target: *mut u8, lines: usize) {
-    use std::arch::x86_64::{__m256i, _mm256_loadu_si256, _mm256_stream_si256};
-    let (source, target) = (source.cast::<__m256i>(), target.cast::<__m256i>());
-    for half in 0..2 * lines {
-        // SAFETY: the caller's promise.
-        unsafe { _mm256_stream_si256(target.add(half), _mm256_loadu_si256(source.add(half))) };
     }
 }
 

@@ -63,8 +63,7 @@ impl Serving {
         let routes = Routes::new(peers.max_decoding_message_size(MAX_MESSAGE_BYTES))
             .add_service(ImportServer::from_arc(replicas.clone()));
         let gateway = Arc::new(Gateway::new(replicas.clone()));
-        let held =
-            Held { replicas: replicas.clone(), mirror: mirror.clone(), gateway: gateway.clone() };
+        let held = Held { replicas: replicas.clone(), mirror: mirror.clone() };
         let serving = Self {
             gateway,
             mirror,

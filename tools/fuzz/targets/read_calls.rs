@@ -48,10 +48,6 @@ impl Holdings for OneReplica {
     fn damaged(&self, _: PartitionId, damage: &str) {
         panic!("a request made a sound replica look damaged: {damage}");
     }
-
-    fn writes(&self) -> u32 {
-        0
-    }
 }
 
 /// Millions of TCP connections would use up the machine's ports, so one asks for the door.

@@ -28,8 +28,6 @@ const FLUSH_IN_PLACE_BYTES: usize = 128 << 10;
 const TIME_SLICE: Duration = Duration::from_millis(1);
 /// A call for the rows of more nodes than this lets other calls go first.
 const BULK_NODES: usize = 1024;
-/// A write that is passing through counts for so many calls, since it waits that often on this server.
-const CALLS_A_WRITE: u32 = 4;
 /// The body of a request that has been admitted has this long to arrive, and longer if it is large.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// No call waits longer than this for its turn, or for a client that has stopped reading.
@@ -237,7 +235,7 @@ impl<'a> Call<'a> {
             newest,
             held,
             floor: if ours { holdings.floor() } else { Default::default() },
-            busy: busy + CALLS_A_WRITE * holdings.writes(),
+            busy,
             door: self.shared.door,
         }
     }

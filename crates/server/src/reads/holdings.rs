@@ -34,7 +34,4 @@ pub trait Holdings: Send + Sync + 'static {
     fn confirmed(&self, epoch: Epoch) -> Option<Instant>;
     /// A read met bytes that fail their checksum.
     fn damaged(&self, partition: PartitionId, damage: &str);
-    /// The writes that are passing through this server. They count towards how busy it says it is,
-    /// since each waits several times behind what it sends to readers.
-    fn writes(&self) -> u32;
 }

@@ -10,13 +10,11 @@ use shoal_types::{Epoch, PartitionId};
 
 use super::Replicas;
 use crate::catalog::Mirror;
-use crate::gateway::Gateway;
 use crate::reads::{At, Holdings};
 
 pub(crate) struct Held {
     pub replicas: Arc<Replicas>,
     pub mirror: Mirror,
-    pub gateway: Arc<Gateway>,
 }
 
 #[tonic::async_trait]
@@ -65,9 +63,5 @@ impl Holdings for Held {
 
     fn damaged(&self, partition: PartitionId, damage: &str) {
         self.replicas.condemn(partition, damage);
-    }
-
-    fn writes(&self) -> u32 {
-        self.gateway.writes() as u32
     }
 }

@@ -29,6 +29,12 @@ pub struct Switches {
     pub clock_offset_s: i64,
     /// The size of the disk. Zero leaves it as large as it really is.
     pub disk_bytes: i64,
+    /// Starting a thread fails with EAGAIN.
+    pub no_threads: bool,
+    /// Opening a file or a socket fails with EMFILE.
+    pub no_descriptors: bool,
+    /// The server whose name gets no reply when it is looked up.
+    pub silent_name: Option<usize>,
 }
 
 /// A bit that was flipped.
@@ -83,9 +89,16 @@ impl Machine {
 
     /// Takes effect at once.
     pub fn set(&self, switches: Switches) -> io::Result<()> {
-        let Switches { disk_full, fsync_fails, clock_offset_s, disk_bytes } = switches;
-        let words = [disk_full.into(), fsync_fails.into(), clock_offset_s, disk_bytes]
-            .map(i64::to_ne_bytes);
+        let words = [
+            switches.disk_full.into(),
+            switches.fsync_fails.into(),
+            switches.clock_offset_s,
+            switches.disk_bytes,
+            switches.no_threads.into(),
+            switches.no_descriptors.into(),
+            switches.silent_name.map_or(-1, |server| server as i64),
+        ]
+        .map(i64::to_ne_bytes);
         self.switches.write_all_at(words.as_flattened(), 0)
     }
 

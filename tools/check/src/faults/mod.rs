@@ -5,8 +5,10 @@
 //! for the network, and a preloaded library for the disk and the clock.
 
 mod compound;
+mod limits;
 mod machine;
 mod moves;
+mod names;
 mod network;
 mod platter;
 mod rig;
@@ -70,12 +72,20 @@ pub enum Fault {
     FailedFsync,
     /// One server's time of day jumps, by up to ten years either way.
     ClockJump,
+    /// One server can start no thread.
+    NoThreads,
+    /// One server can open no file or socket.
+    NoDescriptors,
+    /// Look-ups of one server's name get no reply, and every connection has to be made again.
+    SilentName,
     /// One server is drained, and added again.
     Drain,
     /// One server dies, is rebuilt elsewhere, and returns.
     Replace,
     /// Every server loses power at once.
     PowerLossAll,
+    /// More readers connect to every server than it may have descriptors, and it can start no thread.
+    Crowd,
     /// Two replicas of a partition die, freeze or are cut off. Then one of them returns.
     TwoReplicasGone,
     /// The disks of two replicas of a partition fill or fail.
@@ -135,6 +145,7 @@ impl Rig<'_> {
             Fault::TwoReplicasGone => self.two_replicas_gone(victim)?,
             Fault::TwoDisksFail => self.two_disks_fail(victim)?,
             Fault::DiskLimit => self.disk_limit(victim)?,
+            Fault::Crowd => self.crowd()?,
             Fault::Split => self.split(),
             Fault::NoCatalog => self.no_catalog(),
             Fault::Trap => self.partition_trap(victim)?,

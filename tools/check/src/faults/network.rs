@@ -17,6 +17,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
+use super::names::Names;
+
 const CHUNK_BYTES: usize = 64 << 10;
 const THREADS: usize = 2;
 
@@ -56,6 +58,7 @@ pub struct Network {
     resets: Arc<Notify>,
     runtime: Runtime,
     fronts: Vec<Port>,
+    pub(super) names: Names,
 }
 
 /// The loopback address that a server calls from.
@@ -74,16 +77,20 @@ impl Network {
     /// A sound network, and the stopped cluster of `plan` on it.
     pub fn around(mut plan: Plan) -> anyhow::Result<(Self, Cluster)> {
         let fronts = Port::reserve(plan.servers)?;
-        plan.advertise = fronts.iter().map(Port::address).collect();
+        let names = Names::new();
+        let on_host = |front: &Port, host: String| front.address().replace("127.0.0.1", &host);
+        plan.advertise =
+            (0..).zip(&fronts).map(|(id, front)| on_host(front, names.name(id))).collect();
         let cluster = Cluster::stopped(plan)?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(THREADS)
             .enable_all()
             .build()?;
         let rule = watch::Sender::<Rule>::new(Arc::new(|_, _| Link::Sound));
-        let network = Self { rule, resets: Arc::default(), runtime, fronts };
+        let network = Self { rule, resets: Arc::default(), runtime, fronts, names };
         for (server, front) in cluster.servers().iter().zip(&network.fronts) {
-            network.attach(server.id, &front.address(), &server.address)?;
+            let front = on_host(front, network.names.address(server.id).to_string());
+            network.attach(server.id, &front, &server.address)?;
         }
         Ok((network, cluster))
     }

@@ -73,6 +73,7 @@ impl<'a> Rig<'a> {
         self.network.heal();
         for id in self.servers() {
             self.machines[id].set(Switches::default())?;
+            self.network.names.set_silent(id, false);
             self.cluster.resume(id);
             if self.cluster.pid(id).is_none() {
                 self.cluster.restart(id)?;

@@ -17,7 +17,9 @@
 #include <fcntl.h>
 #include <ftw.h>
 #include <limits.h>
+#include <netdb.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -36,6 +38,7 @@ enum { SLOTS = 4096, KEY_BYTES = 64, COPY_BYTES = 32 * 1024, AT_CURSOR = -1 };
 // Set by the checker while the server runs. Mirrors `Switches` in machine.rs.
 struct switches {
     int64_t disk_full, fsync_fails, clock_offset_s, disk_bytes;
+    int64_t no_threads, no_descriptors, silent_name;
 };
 
 // The platter's copy of the file `key` is current but for the bytes from `low` up to `high`. A file
@@ -240,7 +243,52 @@ int fsync(int fd) {
 
 int fdatasync(int fd) { return fsync(fd); }
 
+// ---- Limits ----
+
+#define REAL(function) ((__typeof__(&function))dlsym(RTLD_NEXT, #function))
+
+int pthread_create(pthread_t *thread, const pthread_attr_t *how, void *(*run)(void *), void *with) {
+    return switches && switches->no_threads ? EAGAIN : REAL(pthread_create)(thread, how, run, with);
+}
+
+// Rust opens files with this function. The shim's own files are opened with `open`, and never fail.
+int open64(const char *path, int flags, ...) {
+    if (switches && switches->no_descriptors) return fail(EMFILE);
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = va_arg(rest, mode_t);
+    va_end(rest);
+    return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
+
+DIR *opendir(const char *path) {
+    if (!switches || !switches->no_descriptors) return REAL(opendir)(path);
+    errno = EMFILE;
+    return NULL;
+}
+
+int socket(int family, int type, int protocol) {
+    if (switches && switches->no_descriptors) return fail(EMFILE);
+    return syscall(SYS_socket, family, type, protocol);
+}
+
+int accept4(int fd, __SOCKADDR_ARG from, socklen_t *length, int flags) {
+    if (switches && switches->no_descriptors) return fail(EMFILE);
+    return syscall(SYS_accept4, fd, from, length, flags);
+}
+
 // ---- The clock and the network ----
+
+// Mirrors names.rs: a server's name is a hexadecimal number, whose last byte is its id.
+int getaddrinfo(const char *host, const char *port, const struct addrinfo *hints,
+                struct addrinfo **found) {
+    bool is_server = switches && host && strncmp(host, "0x", 2) == 0;
+    for (int waited_ms = 0; is_server && switches->silent_name == strtol(host, NULL, 16) % 256;) {
+        if ((waited_ms += 10) > 10000) return EAI_AGAIN;
+        usleep(10000);
+    }
+    return REAL(getaddrinfo)(host, port, hints, found);
+}
 
 int clock_gettime(clockid_t clock, struct timespec *now) {
     if (!switches) return syscall(SYS_clock_gettime, clock, now);

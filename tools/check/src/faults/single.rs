@@ -39,6 +39,8 @@ impl Rig<'_> {
                 self.cluster.restart(id)?;
             }
             Fault::FullDisk | Fault::FailedFsync | Fault::ClockJump => self.switch(fault, id)?,
+            Fault::NoThreads | Fault::NoDescriptors => self.switch(fault, id)?,
+            Fault::SilentName => self.silence_name(id)?,
             Fault::Kill | Fault::PowerLoss | Fault::Wipe | Fault::Rollback | Fault::TornFiles => {
                 self.crash(fault, id, files)?;
             }
@@ -84,8 +86,19 @@ impl Rig<'_> {
             disk_full: fault == Fault::FullDisk,
             fsync_fails: fault == Fault::FailedFsync,
             clock_offset_s: if fault == Fault::ClockJump { jump_s } else { 0 },
+            no_threads: fault == Fault::NoThreads,
+            no_descriptors: fault == Fault::NoDescriptors,
             ..Switches::default()
         })
+    }
+
+    fn silence_name(&self, id: usize) -> io::Result<()> {
+        self.network.names.set_silent(id, true);
+        for machine in &self.machines {
+            machine.set(Switches { silent_name: Some(id), ..Switches::default() })?;
+        }
+        self.network.reset_connections();
+        Ok(())
     }
 
     fn spoil_links(&self, fault: Fault, victim: Host) {

@@ -1,0 +1,50 @@
+//! A crowd of readers, on servers that can start no thread and may open only a few hundred files.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
+use shoal_protocol::frames;
+use shoal_protocol::reads::Request;
+
+use super::{Rig, Switches};
+use crate::record::Service;
+
+/// Each server's limit on descriptors, and how many readers connect to it at once.
+const DESCRIPTORS: u64 = 512;
+const READERS: usize = 600;
+const STAY: Duration = Duration::from_secs(4);
+
+impl Rig<'_> {
+    /// Full service is owed throughout.
+    pub(super) fn crowd(&mut self) -> anyhow::Result<()> {
+        self.recorder.phase("a crowd on every server", Service::Full);
+        let most = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
+        self.limit_descriptors(Rlimit { current: Some(DESCRIPTORS), maximum: most })?;
+        for machine in &self.machines {
+            machine.set(Switches { no_threads: true, ..Switches::default() })?;
+        }
+
+        let mut request = frames::greeting(None);
+        frames::put(&mut request, &Request::Map, |_| ());
+        let mut crowd = Vec::new();
+        for server in self.cluster.servers().iter().cycle().take(READERS * self.machines.len()) {
+            let mut reader = TcpStream::connect(&server.address)?;
+            reader.write_all(&request)?;
+            crowd.push(reader);
+        }
+        sleep(STAY);
+        self.limit_descriptors(Rlimit { current: most, maximum: most })
+    }
+
+    fn limit_descriptors(&self, limit: Rlimit) -> anyhow::Result<()> {
+        let running = self.servers().filter_map(|id| Pid::from_raw(self.cluster.pid(id)? as i32));
+        for server in running {
+            prlimit(Some(server), Resource::Nofile, limit)?;
+        }
+        Ok(())
+    }
+}
