@@ -12,7 +12,7 @@ OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-writes model-check fuzz faults audit planted soak lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-writes model-check fuzz sanitize faults audit planted soak lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -82,6 +82,13 @@ fuzz: ## Fuzz each decoder for ten minutes. Needs a C++ compiler and `cargo inst
 		cargo fuzz run --fuzz-dir tools/fuzz --sanitizer none --debug-assertions --codegen-units 16 --target-dir target/fuzz $$target -- \
 			-max_total_time=$(FUZZ_SECONDS) -max_len=2048 -malloc_limit_mb=512 || exit 1; \
 	done
+
+SANITIZE = RUSTFLAGS="-Zsanitizer=$(1) -Ctarget-cpu=x86-64-v3" cargo +nightly test -Zbuild-std \
+	--target x86_64-unknown-linux-gnu --target-dir target/sanitize --lib --tests \
+	--package shoal-memory --package shoal-cache --package shoal-graph
+sanitize: ## Test the crates with `unsafe` code under AddressSanitizer and ThreadSanitizer. Needs nightly Rust with rust-src
+	$(call SANITIZE,address)
+	$(call SANITIZE,thread)
 
 lint: .venv/.test .venv/.torch ## Check formatting, lints and types
 	cargo fmt --all --check

@@ -38,8 +38,8 @@ fn disks_fail() {
 }
 
 #[test]
-fn threads_and_descriptors_run_out() {
-    check("4", &["no-threads", "no-descriptors", "crowd"]);
+fn threads_descriptors_and_name_servers_fail() {
+    check("4", &["no-threads", "no-descriptors", "crowd", "silent-name"]);
 }
 
 #[test]

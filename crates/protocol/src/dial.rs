@@ -17,9 +17,9 @@ use tonic::codegen::http::header::AUTHORIZATION;
 use tonic::codegen::http::{HeaderValue, Request};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 
-use crate::Error;
 use crate::access::{SERVER_NAME, Token, ciphers};
 use crate::tls::TlsStream;
+use crate::{Error, Names};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,8 +31,21 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 pub const UNDELIVERED: Duration = Duration::from_secs(2);
 
 /// Makes connections to servers. The default has no TLS and no token.
-#[derive(Clone, Debug, Default)]
-pub struct Dialer(Option<Arc<Credentials>>);
+#[derive(Clone, Debug)]
+pub struct Dialer {
+    credentials: Option<Arc<Credentials>>,
+    /// The addresses that names had when they were last found, so that connections can be made again
+    /// while a name server is silent.
+    names: Names,
+    /// The process that `names` belongs to. After a fork its lock may be held for ever.
+    process: u32,
+}
+
+impl Default for Dialer {
+    fn default() -> Self {
+        Self { credentials: None, names: Names::default(), process: std::process::id() }
+    }
+}
 
 #[derive(Debug)]
 struct Credentials {
@@ -83,22 +96,24 @@ impl Dialer {
         reads.enable_secret_extraction = true;
         // Its store has a lock, which a forked child could find held for ever.
         reads.resumption = Resumption::disabled();
-        Ok(Self(Some(Arc::new(Credentials { token, grpc, reads: Arc::new(reads) }))))
+        let credentials = Some(Arc::new(Credentials { token, grpc, reads: Arc::new(reads) }));
+        Ok(Self { credentials, ..Self::default() })
     }
 
     /// The token that a reader greets with.
     pub fn token(&self) -> Option<&Token> {
-        self.0.as_ref()?.token.as_ref()
+        self.credentials.as_ref()?.token.as_ref()
     }
 
     /// Whether connections use TLS.
     pub fn is_secure(&self) -> bool {
-        self.0.is_some()
+        self.credentials.is_some()
     }
 
     /// Starts TLS on a reader's new connection. The dialer must be [secure](Self::is_secure).
     pub fn encrypt<S: Read + Write>(&self, socket: S) -> io::Result<TlsStream<S>> {
-        let own = self.0.as_ref().ok_or_else(|| io::Error::other("no authority was given"))?;
+        let own =
+            self.credentials.as_ref().ok_or_else(|| io::Error::other("no authority was given"))?;
         TlsStream::connect(socket, own.reads.clone())
     }
 
@@ -107,11 +122,13 @@ impl Dialer {
         let not_an_address = |_| {
             Error::InvalidArgument(format!("{address:?} is not an address: write it as host:port"))
         };
-        let endpoint = match &self.0 {
+        let endpoint = match &self.credentials {
             None => Endpoint::from_shared(format!("http://{address}")),
             Some(own) => Endpoint::from_shared(format!("https://{address}"))
                 .and_then(|endpoint| endpoint.tls_config(own.grpc.clone())),
         };
+        let names =
+            if self.process == std::process::id() { self.names.clone() } else { Names::default() };
         // Pings find a connection that was cut while it only waited for answers.
         let connection = endpoint
             .map_err(not_an_address)?
@@ -119,13 +136,13 @@ impl Dialer {
             .keep_alive_timeout(Duration::from_secs(5))
             .initial_stream_window_size(8 << 20)
             .initial_connection_window_size(32 << 20)
-            .connect_with_connector_lazy(connector());
+            .connect_with_connector_lazy(connector(names));
         Ok(Channel { connection, bearer: self.token().map(bearer) })
     }
 }
 
-fn connector() -> HttpConnector {
-    let mut connector = HttpConnector::new();
+fn connector(names: Names) -> HttpConnector<Names> {
+    let mut connector = HttpConnector::new_with_resolver(names);
     connector.enforce_http(false);
     connector.set_nodelay(true);
     connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
@@ -179,7 +196,7 @@ mod tests {
     -> Result<(), Box<dyn std::error::Error>> {
         let deaf = std::net::TcpListener::bind("127.0.0.1:0")?;
         let uri = format!("http://{}", deaf.local_addr()?).parse()?;
-        let mut stream = connector().call(uri).await?.into_inner();
+        let mut stream = connector(Names::default()).call(uri).await?.into_inner();
         let flood = vec![0; 64 << 20];
         let ended = tokio::time::timeout(Duration::from_secs(60), stream.write_all(&flood)).await?;
         assert_eq!(ended.map_err(|error| error.kind()), Err(std::io::ErrorKind::TimedOut));

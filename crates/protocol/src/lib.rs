@@ -10,6 +10,7 @@ pub mod frames;
 pub mod handles;
 pub mod limits;
 mod map;
+mod names;
 pub mod reads;
 pub mod status;
 pub mod tls;
@@ -17,6 +18,7 @@ pub mod tls;
 pub use dial::{Channel, Dialer, UNDELIVERED};
 pub use error::Error;
 pub use map::{ClusterMap, ServerId, majority};
+pub use names::Names;
 
 /// The gRPC header in which a caller may name the graph that it means, as a decimal number.
 pub const GRAPH_HEADER: &str = "shoal-graph";

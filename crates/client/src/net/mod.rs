@@ -2,7 +2,6 @@
 
 mod discover;
 mod link;
-mod names;
 mod pool;
 mod warm_up;
 

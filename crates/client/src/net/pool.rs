@@ -14,12 +14,12 @@ use std::time::Duration;
 use foldhash::HashMap;
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
+use shoal_protocol::Names;
 use shoal_protocol::reads::Door;
 use shoal_protocol::{ClusterMap, Dialer, ServerId};
 use shoal_scheduler::Location;
 
 use super::link::Link;
-use super::names::Names;
 use crate::process::lock;
 
 /// With three, two batches can be receiving rows from a server while a third samples there.

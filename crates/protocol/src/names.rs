@@ -4,27 +4,32 @@
 //! thread of its own, and a read that needs a name before it is known asks another replica meanwhile.
 //! A name that has been found once keeps its address until a later look-up finds another.
 
+use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
-
-use crate::process::lock;
+use hyper_util::client::legacy::connect::dns::Name;
+use tonic::codegen::{BoxFuture, Service};
 
 /// A name is looked up again if a connection is opened this long after the last look-up ended.
 const REFRESH_AFTER: Duration = Duration::from_secs(1);
 /// The first look-up of a name is waited for this long, which is enough for a hosts file or a cache.
 const FIRST_WAIT: Duration = Duration::from_millis(2);
 
-/// The addresses of the names that one process has asked for.
+/// A gRPC connection waits this long for a name's first look-up, and checks this often.
+const CONNECTION_WAIT: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(2));
+
+/// The addresses of the names that one process has asked for. Clones share them.
+#[derive(Clone, Debug)]
 pub struct Names {
     shared: Arc<(Mutex<HashMap<String, Entry>>, Condvar)>,
     look_up: fn(&str) -> io::Result<SocketAddr>,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Entry {
     /// The last address that was found or, if none ever was, the last error.
     found: Option<Result<SocketAddr, String>>,
@@ -78,6 +83,36 @@ impl Names {
         };
         std::thread::Builder::new().name("shoal-names".into()).spawn(work).map(drop)
     }
+}
+
+/// How gRPC connections look up a host. They fill in the port themselves.
+impl Service<Name> for Names {
+    type Response = std::iter::Once<SocketAddr>;
+    type Error = io::Error;
+    type Future = BoxFuture<Self::Response, io::Error>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, host: Name) -> Self::Future {
+        let (names, name, began) = (self.clone(), format!("{host}:0"), Instant::now());
+        Box::pin(async move {
+            loop {
+                match names.resolve(&name) {
+                    Err(error)
+                        if error.kind() == ErrorKind::WouldBlock
+                            && began.elapsed() < CONNECTION_WAIT.0 => {}
+                    found => return found.map(std::iter::once),
+                }
+                tokio::time::sleep(CONNECTION_WAIT.1).await;
+            }
+        })
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn ask_the_system(name: &str) -> io::Result<SocketAddr> {
