@@ -7,6 +7,7 @@ This package needs only NumPy. `shoal.torch` adds what PyTorch Geometric expects
 """
 
 from ._native import __version__
+from .cluster import LocalCluster, local
 from .errors import (
     EpochExpired,
     Error,
@@ -20,6 +21,7 @@ from .errors import (
     WriteInDoubt,
 )
 from .graph import Graph, Snapshot, connect
+from .importing import import_graph
 from .loader import Loader, LoaderBatch
 from .results import Ack, Batch, Rows
 
@@ -33,6 +35,7 @@ __all__ = [
     "LagWarning",
     "Loader",
     "LoaderBatch",
+    "LocalCluster",
     "RetryWarning",
     "Rows",
     "Snapshot",
@@ -43,4 +46,6 @@ __all__ = [
     "WriteInDoubt",
     "__version__",
     "connect",
+    "import_graph",
+    "local",
 ]

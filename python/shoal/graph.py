@@ -113,18 +113,20 @@ class Reader:
 
     def features(self, ids: ArrayLike, *, timeout: float | None = None) -> Rows:
         """Reads the rows of these nodes, all at one epoch."""
-        fields = self._source.features(
-            _checks.ids("ids", ids).tobytes(), _checks.seconds("timeout", timeout)
-        )
-        return Rows(**self._hand_over(fields))
+        ids = _checks.ids("ids", ids)
+        fields = self._source.features(ids.tobytes(), _checks.seconds("timeout", timeout))
+        return Rows(**self._hand_over(fields | {"rows": len(ids)}))
 
     def _hand_over(self, fields: dict[str, Any]) -> dict[str, Any]:
         """Lays arrays over a result's buffers, without copying them."""
-        if fields["x"] is not None:
-            fields["x"] = _view(fields["x"], _checks.NUMPY_DTYPES[self.dtype]).reshape(-1, self.dim)
         if "n_id" in fields:
             fields["n_id"] = _view(fields["n_id"], np.int64)
             fields["edge_index"] = _view(fields["edge_index"], np.int64).reshape(2, -1)
+        # A graph may have no features, so the size of `x` does not tell how many rows it has.
+        rows = len(fields["n_id"]) if "n_id" in fields else fields.pop("rows")
+        if fields["x"] is not None:
+            x = _view(fields["x"], _checks.NUMPY_DTYPES[self.dtype])
+            fields["x"] = x.reshape(rows, self.dim)
         return fields
 
 

@@ -119,7 +119,7 @@ class Loader:
         self.rank = _checks.integer("rank", rank, 0, self.world_size - 1)
         self.locality = _checks.flag("locality", locality)
         self.prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
-        self._features = _checks.flag("features", features)
+        self._features = _checks.flag("features", features) and graph.dim > 0
         self._timeout = _checks.seconds("timeout", timeout)
         self._retry_for = _checks.seconds("retry_for", retry_for, zero=True) or 0.0
 

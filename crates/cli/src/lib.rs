@@ -3,7 +3,12 @@
 //! Each subcommand is one file, with its `Args` and a `run`. It reads arguments, calls the crate that
 //! does the work, and prints. Results go to standard output; logs and errors go to standard error.
 
+// These versions of `println!` and its relatives do not panic when the reader has gone, as `head` does.
+#[macro_use]
+extern crate anstream;
+
 mod cluster;
+mod columns;
 mod companion;
 mod down;
 mod export;
@@ -42,7 +47,7 @@ enum Command {
     Down(down::Args),
     /// Load a graph into a cluster.
     Import(import::Args),
-    /// Stream Parquet or standard input into a live graph, each record exactly once.
+    /// Stream files or standard input into a live graph, each record exactly once.
     Ingest(ingest::Args),
     /// Write one epoch as Parquet: a backup, or the input of another import.
     Export(export::Args),

@@ -12,7 +12,7 @@ use std::process::{Child, Command, Output, Stdio};
 use common::{CALL, ROW_BYTES, SHOAL, Service, eventually, payments, shoal};
 use shoal_check::record::Contents;
 use shoal_client::{At, Client, Dtype, Options, Sample};
-use shoal_import::source::{Memory, Parquet, Source};
+use shoal_import::source::{Memory, Source, Tables};
 use shoal_local::{Cluster, Plan};
 use tempfile::TempDir;
 
@@ -45,7 +45,7 @@ fn sorted(edges: impl IntoIterator<Item = (i64, i64)>, directed: bool) -> Vec<(i
 
 /// The rows and the edges in an export's files.
 fn files(dir: &Path, directed: bool) -> (Rows, Vec<(i64, i64)>) {
-    let source = Parquet::open(&table(dir, "nodes"), &table(dir, "edges")).unwrap();
+    let source = Tables::open(&table(dir, "nodes"), &table(dir, "edges")).unwrap();
     let (shape, mut rows, mut edges) = (source.shape(), Rows::new(), Vec::new());
     for chunk in 0..shape.node_chunks {
         let read = source.read_nodes(chunk, &mut |run| {
@@ -122,7 +122,7 @@ fn an_export_keeps_directions_and_narrow_types_and_an_ingest_rounds_to_them() {
         assert!(text(export(cluster.address(), dir.path(), &[])).contains("--directed"));
         let rows = Rows::from([(1, vec![1, 2]), (2, vec![0xff, 0xff]), (3, one.to_vec())]);
         assert_eq!(files(dir.path(), true), (rows, vec![(1, 2), (2, 1), (2, 2), (3, 1)]));
-        let source = Parquet::open(&table(dir.path(), "nodes"), &table(dir.path(), "edges"));
+        let source = Tables::open(&table(dir.path(), "nodes"), &table(dir.path(), "edges"));
         assert_eq!(source.unwrap().shape().dtype, dtype);
     }
 }

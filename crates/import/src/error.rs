@@ -16,6 +16,9 @@ pub enum Error {
     /// The cluster will not take this import.
     #[error("{0}")]
     Refused(String),
+    /// The token is missing or wrong, or does not allow an import.
+    #[error("{0}")]
+    Unauthorized(String),
 }
 
 impl Error {
@@ -30,8 +33,9 @@ impl Error {
     /// What a failed call to `address` means: only [`Error::Unavailable`] is worth trying again.
     pub(crate) fn of_call(address: &str, status: &Status) -> Self {
         match status.code() {
-            Code::InvalidArgument | Code::Unauthenticated | Code::PermissionDenied => {
-                Self::Refused(status.message().to_owned())
+            Code::InvalidArgument => Self::Refused(status.message().to_owned()),
+            Code::Unauthenticated | Code::PermissionDenied => {
+                Self::Unauthorized(status.message().to_owned())
             }
             _ => Self::Unavailable(format!("{address}: {}", status.message())),
         }

@@ -12,7 +12,7 @@ use anyhow::bail;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde_json::json;
-use shoal_partition::source::{Generated, Parquet, Source};
+use shoal_partition::source::{Generated, Source, Tables};
 use shoal_partition::{Options, Plan, Progress, Step};
 use shoal_workload::{Graph, Node, Spec};
 
@@ -34,7 +34,7 @@ fn main() -> anyhow::Result<()> {
     let args: Vec<String> = std::env::args().skip(1).collect();
     let (source, generated): (Box<dyn Source>, _) = match &args[..] {
         [_, dir] => {
-            (Box::new(Parquet::open(&format!("{dir}/nodes"), &format!("{dir}/edges"))?), None)
+            (Box::new(Tables::open(&format!("{dir}/nodes"), &format!("{dir}/edges"))?), None)
         }
         [_, shape, nodes, edges, seed] => {
             let (nodes, edges, seed) = (nodes.parse()?, edges.parse()?, seed.parse()?);

@@ -105,14 +105,13 @@ fn check_size(source: &dyn Source, partitions: u32) -> Result<()> {
         let problem = format!("{partitions} is not from 1 to {}", Schema::MAX_PARTITIONS);
         return Err(Error::input("--partitions", problem, "Choose a number in that range"));
     }
-    let Shape { nodes, dim, .. } = source.shape();
+    let Shape { nodes, .. } = source.shape();
     if nodes > u64::from(Handle::MAX_INDEX) {
         let problem = format!("there are {nodes}, and an import holds {}", Handle::MAX_INDEX);
         return Err(Error::input("the nodes", problem, "Import fewer, and write the others later"));
     }
-    if nodes == 0 || dim == 0 {
-        let remedy = "Give at least one node, with at least one feature";
-        return Err(Error::input("the nodes", "there are no rows", remedy));
+    if nodes == 0 {
+        return Err(Error::input("the nodes", "there are no rows", "Give at least one node"));
     }
     Ok(())
 }

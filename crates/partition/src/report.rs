@@ -25,6 +25,9 @@ pub struct Report {
     pub partitions: Vec<PartitionReport>,
     /// The nodes with the longest lists, longest first.
     pub hubs: Vec<Hub>,
+    /// Whether every list has each neighbor an even number of times, as it does when an undirected
+    /// graph is given each edge in both directions.
+    pub is_doubled: bool,
 }
 
 /// One partition's loads.
@@ -70,7 +73,14 @@ impl Report {
         }
         let [ends, cut_ends] = count_ends(graph, labels)?;
         let nodes = labels.len() as u64;
-        Ok(Self { nodes, edges: ends / 2, cut_edges: cut_ends / 2, partitions: loads, hubs })
+        Ok(Self {
+            nodes,
+            edges: ends / 2,
+            cut_edges: cut_ends / 2,
+            partitions: loads,
+            hubs,
+            is_doubled: is_doubled(graph)?,
+        })
     }
 
     /// The fraction of the edges that join two partitions.
@@ -102,4 +112,20 @@ fn count_ends(graph: &Adjacency, labels: &[Label]) -> Result<[u64; 2]> {
     };
     let counts = graph.blocks().par_iter().map_init(Vec::new, count_block);
     counts.try_reduce(|| [0, 0], |a, b| Ok([a[0] + b[0], a[1] + b[1]]))
+}
+
+/// Self-loops do not count. In most graphs this ends at the first list.
+fn is_doubled(graph: &Adjacency) -> Result<bool> {
+    let (mut buffer, mut has_pairs) = (Vec::new(), false);
+    for block in graph.blocks() {
+        for node in graph.read(block, &mut buffer)? {
+            for copies in node.list.chunk_by(u32::eq).filter(|copies| copies[0] != node.rank) {
+                if copies.len() % 2 == 1 {
+                    return Ok(false);
+                }
+                has_pairs = true;
+            }
+        }
+    }
+    Ok(has_pairs)
 }

@@ -142,9 +142,8 @@ impl<'a> Wave<'a> {
                 *digest = digest.wrapping_add(nodes::digest(&run, row_bytes));
                 known.find(run.ids, handles).map_err(|_| Error::changed())?;
                 handles.iter_mut().for_each(|rank| *rank = layout.handles[*rank as usize]);
-                for ((&id, &handle), x) in
-                    run.ids.iter().zip(&*handles).zip(run.x.chunks(row_bytes))
-                {
+                for (at, (&id, &handle)) in run.ids.iter().zip(&*handles).enumerate() {
+                    let x = &run.x[at * row_bytes..][..row_bytes];
                     if let Some((bucket, row)) = self.rows.find(owners, handle) {
                         let record = rows.room(bucket, 4 + row_bytes)?;
                         record.extend_from_slice(row.as_bytes());

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use arrow_array::types::Float32Type;
 use arrow_array::{ArrayRef, Int64Array, ListArray, RecordBatch};
 use parquet::arrow::ArrowWriter;
-use shoal_partition::source::{Parquet, Source};
+use shoal_partition::source::{Source, Tables};
 use tempfile::NamedTempFile;
 
 /// One table that serves for the nodes and for the edges.
@@ -29,7 +29,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let file = NamedTempFile::new().unwrap();
     std::fs::write(&file, bytes).unwrap();
     let path = file.path().to_str().unwrap();
-    let Ok(source) = Parquet::open(path, path) else { return };
+    let Ok(source) = Tables::open(path, path) else { return };
     let shape = source.shape();
     (0..shape.node_chunks).for_each(|chunk| drop(source.read_nodes(chunk, &mut |_| Ok(()))));
     (0..shape.edge_chunks).for_each(|chunk| drop(source.read_edges(chunk, &mut |_| Ok(()))));

@@ -1,4 +1,4 @@
-//! `shoal import`: loads a graph from Parquet files, or straight from a generator.
+//! `shoal import`: loads a graph from Parquet or CSV files, or straight from a generator.
 
 mod bars;
 mod settle;
@@ -10,22 +10,23 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use shoal_import::partition::{self, Partitioner};
-use shoal_import::source::{Generated, Parquet, Source};
+use shoal_import::source::{Columns, Generated, Source, Tables};
 use shoal_import::{Options, Share};
-use shoal_types::Repeats;
+use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
 use crate::cluster::Cluster;
+use crate::columns;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     cluster: Cluster,
-    /// Parquet with the columns id and x: a file, a folder, or a URL such as s3://bucket/nodes.
-    /// With --generate, how many nodes.
+    /// The nodes, in Parquet or CSV: a file, a folder, or a URL such as s3://bucket/nodes [default:
+    /// the ends of the edges, with no features]. With --generate, how many nodes.
     #[arg(long, value_name = "PATH")]
-    nodes: String,
-    /// Parquet with the columns src and dst. With --generate, how many edges.
+    nodes: Option<String>,
+    /// The edges, in the same way. With --generate, how many edges.
     #[arg(long, value_name = "PATH")]
     edges: String,
     /// How many partitions to make [default: one for each server].
@@ -46,6 +47,12 @@ pub struct Args {
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
+
+    #[command(flatten)]
+    columns: columns::Args,
+    /// The type to keep the features in [default: float32, unless they have a narrow type already].
+    #[arg(long, help_heading = "Columns")]
+    dtype: Option<DtypeArg>,
 
     /// The most memory to use.
     #[arg(long, value_name = "SIZE", default_value = "4GiB", help_heading = "Resources")]
@@ -75,6 +82,13 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
+enum DtypeArg {
+    Float32,
+    Float16,
+    Bfloat16,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
 enum RepeatsArg {
     Keep,
     Merge,
@@ -91,12 +105,36 @@ enum PartitionerArg {
 impl Args {
     fn source(&self) -> anyhow::Result<Box<dyn Source>> {
         let Some(shape) = self.generate else {
-            return Ok(Box::new(Parquet::open(&self.nodes, &self.edges)?));
+            return Ok(Box::new(self.tables()?));
         };
-        let nodes = self.nodes.parse().context("with --generate, --nodes must be a number")?;
+        let nodes = self
+            .nodes
+            .as_ref()
+            .and_then(|nodes| nodes.parse().ok())
+            .context("with --generate, --nodes must be a number")?;
         let edges = self.edges.parse().context("with --generate, --edges must be a number")?;
         let spec = Spec { shape, nodes, edges, dim: self.dim, seed: self.seed };
         Ok(Box::new(Generated(Graph::new(spec)?)))
+    }
+
+    fn tables(&self) -> anyhow::Result<Tables> {
+        let dtype = self.dtype.map(|dtype| match dtype {
+            DtypeArg::Float32 => Dtype::Float32,
+            DtypeArg::Float16 => Dtype::Float16,
+            DtypeArg::Bfloat16 => Dtype::Bfloat16,
+        });
+        let columns = Columns { dtype, ..self.columns.columns() };
+        let tables = match &self.nodes {
+            Some(nodes) => Tables::open_any(Some(nodes), Some(&self.edges), columns)?,
+            None => Tables::open_edges(&self.edges, columns)?,
+        };
+        columns::report_left_out(&tables);
+        if tables.shape().dim == 0 && !tables.unread_node_columns().is_empty() {
+            eprintln!(
+                "warning: the nodes will have no features. To give them some, use --features"
+            );
+        }
+        Ok(tables)
     }
 
     fn options(&self) -> Options {
@@ -130,10 +168,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         settle::wait(&args.cluster.addresses)?;
     }
     let timing = bars.finish();
+    let imported = imported.inspect_err(|error| {
+        if args.json {
+            println!("{:#}", summary::json_of_error(error));
+        }
+    })?;
+    if imported.report.is_doubled && !args.directed {
+        eprintln!(
+            "warning: every edge is now in the graph twice, since the input lists each in both \
+             directions and an undirected import adds the reverse itself. For such input, use \
+             --directed or --repeats merge"
+        );
+    }
     if args.json {
-        println!("{:#}", summary::json(&imported?, &timing)?);
+        println!("{:#}", summary::json(&imported, &timing)?);
     } else {
-        print!("{}", summary::Summary(&imported?, &timing));
+        print!("{}", summary::Summary(&imported, &timing));
     }
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use bytesize::ByteSize;
 use indicatif::HumanCount;
 use serde_json::{Value, json};
-use shoal_import::Imported;
+use shoal_import::{Error, Imported};
 
 use super::bars::Timing;
 
@@ -19,6 +19,16 @@ pub fn json(imported: &Imported, timing: &Timing) -> serde_json::Result<Value> {
     report["seconds"] = timing.total.as_secs_f64().into();
     report["steps"] = timing.steps.iter().map(step).collect();
     Ok(report)
+}
+
+/// Says what kind of failure it was, so that a program knows whether to try again.
+pub fn json_of_error(error: &Error) -> Value {
+    let kind = match error {
+        Error::Unavailable(_) => "unavailable",
+        Error::Unauthorized(_) => "unauthorized",
+        Error::Build(_) | Error::Refused(_) => "invalid",
+    };
+    json!({"error": kind})
 }
 
 pub struct Summary<'a>(pub &'a Imported, pub &'a Timing);

@@ -3,10 +3,9 @@
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, bail, ensure};
-use half::{bf16, f16};
 use serde::Deserialize;
-use shoal_client::{Dtype, Schema};
-use shoal_import::source::{Parquet, Source};
+use shoal_client::Schema;
+use shoal_import::source::{Source, Tables, push_rounded};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::order::{File, Table};
@@ -33,27 +32,27 @@ impl Record {
 }
 
 /// The records of `files`, in that order.
-pub fn read_parquet(
-    source: &Parquet,
+pub fn read_files(
+    source: &Tables,
     files: &[File],
     schema: &Schema,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
     let shape = source.shape();
     ensure!(
-        shape.nodes == 0 || (shape.dim, shape.dtype) == (schema.dim, schema.dtype),
-        "the rows have {} {:?} features, and the graph's {} {:?}: write them as the graph has them",
+        shape.nodes == 0 || shape.dim == schema.dim,
+        "the rows have {} features, and the graph's {}: name the graph's columns with --features",
         shape.dim,
-        shape.dtype,
         schema.dim,
-        schema.dtype
     );
     for file in files {
         for chunk in file.chunks.clone() {
             match file.table {
                 Table::Nodes => source.read_nodes(chunk, &mut |run| {
-                    let rows = run.ids.iter().zip(run.x.chunks(schema.row_bytes()));
-                    rows.for_each(|(&id, x)| each(Record::Row { id, x: x.into() }));
+                    for (at, &id) in run.ids.iter().enumerate() {
+                        let x = &run.x[at * schema.row_bytes()..][..schema.row_bytes()];
+                        each(Record::Row { id, x: x.into() });
+                    }
                     Ok(())
                 }),
                 Table::Edges => source.read_edges(chunk, &mut |run| {
@@ -108,30 +107,12 @@ fn parse(line: &str, schema: &Schema) -> Result<Record> {
             for value in values {
                 let dtype = schema.dtype;
                 ensure!(
-                    push_rounded(value, dtype, &mut x),
+                    push_rounded(value, dtype, &mut x).is_finite(),
                     "{value:e} is too large for the graph's {dtype:?} features: scale or clip it"
                 );
             }
             Ok(Record::Row { id, x: x.into() })
         }
         _ => bail!("it is neither an edge nor a row: {FORMS}"),
-    }
-}
-
-/// Appends the nearest value of `dtype`, and returns whether that is finite.
-fn push_rounded(value: f64, dtype: Dtype, x: &mut Vec<u8>) -> bool {
-    match dtype {
-        Dtype::Float32 => {
-            x.extend((value as f32).to_le_bytes());
-            (value as f32).is_finite()
-        }
-        Dtype::Float16 => {
-            x.extend(f16::from_f64(value).to_le_bytes());
-            f16::from_f64(value).is_finite()
-        }
-        Dtype::Bfloat16 => {
-            x.extend(bf16::from_f64(value).to_le_bytes());
-            bf16::from_f64(value).is_finite()
-        }
     }
 }

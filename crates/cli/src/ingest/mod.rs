@@ -1,4 +1,4 @@
-//! `shoal ingest`: streams Parquet or standard input into a live graph, each record exactly once.
+//! `shoal ingest`: streams files or standard input into a live graph, each record exactly once.
 //!
 //! It keeps no state of its own. Each write moves a bookmark in the catalog, which says how many
 //! records are in the graph and what they were. So whatever goes wrong, there is one remedy, here and
@@ -15,10 +15,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::{Bookmark, Call, Client, Error, Options, Write};
-use shoal_import::source::Parquet;
+use shoal_import::source::{Columns, Tables};
 
 use self::progress::{Backlog, Progress};
 use crate::cluster::Cluster;
+use crate::columns;
 
 /// How much of the input is read ahead, in records of a row each.
 const AHEAD_BYTES: usize = 16 << 20;
@@ -36,10 +37,10 @@ pub struct Args {
     /// Names this input. Run again under the same name, it goes on where it stopped.
     #[arg(long)]
     name: String,
-    /// Parquet with the columns id and x: a file, a folder, or a URL such as s3://bucket/nodes.
+    /// The nodes, in Parquet or CSV: a file, a folder, or a URL such as s3://bucket/nodes.
     #[arg(long, value_name = "PATH")]
     nodes: Option<String>,
-    /// Parquet with the columns src and dst. The edges are written after the nodes.
+    /// The edges, in the same way. They are written after the nodes.
     #[arg(long, value_name = "PATH")]
     edges: Option<String>,
     /// Standard input leaves out so many records at its start, which were ingested before.
@@ -54,10 +55,12 @@ pub struct Args {
     /// How long to go on trying while the cluster takes no writes.
     #[arg(long, value_name = "TIME", default_value = "5m")]
     patience: humantime::Duration,
+    #[command(flatten)]
+    columns: columns::Args,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { cluster, name, nodes, edges, after, count, forget, patience } = args;
+    let Args { cluster, name, nodes, edges, after, count, forget, patience, columns } = args;
     let client = Client::connect(&cluster.addresses, Options::default())?;
     let ingest = Ingest { client, name, patience: patience.into() };
     let before = ingest.progress()?;
@@ -71,7 +74,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let files = match (nodes.as_deref(), edges.as_deref()) {
         (None, None) => None,
-        (nodes, edges) => Some(ingest.open(nodes, edges, before)?),
+        (nodes, edges) => Some(ingest.open(nodes, edges, columns.columns(), before)?),
     };
 
     let order = files.as_ref().map(|(_, files)| order::encode(files));
@@ -83,7 +86,7 @@ pub fn run(args: Args) -> Result<()> {
         let each = |record| drop(records.send(record));
         match files {
             None => input::read_lines(std::io::stdin().lock(), &schema, each),
-            Some((source, files)) => input::read_parquet(&source, &files, &schema, each),
+            Some((source, files)) => input::read_files(&source, &files, &schema, each),
         }
     });
     let written = ingest.write_all(Backlog::new(arrivals, after), before, order);
@@ -168,9 +171,15 @@ impl Ingest {
         &self,
         nodes: Option<&str>,
         edges: Option<&str>,
+        columns: Columns,
         written: Progress,
-    ) -> Result<(Parquet, Vec<order::File>)> {
-        let source = Parquet::open_any(nodes, edges, Default::default())?;
+    ) -> Result<(Tables, Vec<order::File>)> {
+        let source = Tables::open_any(
+            nodes,
+            edges,
+            Columns { dtype: Some(self.client.schema().dtype), ..columns },
+        )?;
+        columns::report_left_out(&source);
         let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
         Ok((source, order::arrange(files, &self.saved_order()?, written.records)))
     }

@@ -10,7 +10,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use shoal_import::source::Parquet;
+use shoal_import::source::Tables;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The size of a bookmark, which holds one page of the saved order.
@@ -34,7 +34,7 @@ pub struct File {
 }
 
 /// The files of nodes and then the files of edges, each in the order of their names.
-pub fn list(source: &Parquet, nodes_at: &str, edges_at: &str) -> Vec<File> {
+pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
     let mut files = Vec::new();
     let tables: [(_, _, Vec<_>); 2] = [
         (Table::Nodes, nodes_at, source.node_chunks().collect()),

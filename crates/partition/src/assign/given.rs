@@ -10,7 +10,11 @@ use crate::{Error, Result, workers};
 const UNASSIGNED: Label = Label::MAX;
 
 pub(crate) fn open(name: &str) -> Result<Table> {
-    Table::open(name, ["id", "partition"])
+    let mut table = Table::open(name)?;
+    for column in ["id", "partition"] {
+        table.require(column, "An assignment needs the columns id and partition")?;
+    }
+    Ok(table)
 }
 
 /// Reads a table of `id` and `partition`, which must name every node once.

@@ -6,7 +6,7 @@
 
 mod generated;
 mod memory;
-mod parquet;
+mod tables;
 
 use std::fmt;
 
@@ -15,10 +15,10 @@ use shoal_types::{Dtype, Time, TimeUnit};
 
 use crate::Result;
 
-pub(crate) use self::parquet::Table;
-pub use self::parquet::{Columns, Parquet};
 pub use generated::{Generated, GeneratedWithTimes};
 pub use memory::{Memory, MemoryWithData};
+pub(crate) use tables::Table;
+pub use tables::{Casts, Columns, Tables, push_rounded};
 
 /// Nodes and edges to import.
 pub trait Source: Sync {

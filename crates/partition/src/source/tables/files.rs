@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -59,7 +60,7 @@ pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
         find_local(Path::new(location), 0, &mut files)?;
     }
     if files.is_empty() {
-        let remedy = "Name a Parquet file, or a folder of them";
+        let remedy = "Name a Parquet or CSV file, or a folder of them";
         return Err(Error::input(location, "there are no files here", remedy));
     }
     files.sort_by(|a, b| natord::compare(&a.name, &b.name).then_with(|| a.name.cmp(&b.name)));
@@ -67,7 +68,7 @@ pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
 }
 
 /// Writers leave `_SUCCESS`, `_metadata` and `.crc` files beside the data. Everything else must be
-/// Parquet, whatever its name ends in: to pass over a file would be to lose its rows in silence.
+/// data, whatever its name ends in: to pass over a file would be to lose its rows in silence.
 fn is_aside(name: &str) -> bool {
     name.starts_with(['_', '.']) && !name.contains('=')
 }
@@ -174,9 +175,21 @@ struct ReaderState {
 }
 
 impl Reader {
-    /// Why a fetch failed, if one did.
-    pub fn failure(&self) -> Option<Error> {
-        self.state.lock().failure.take().map(|cause| Error::unreadable(&self.file.name, cause))
+    /// Runs a decoder, which panics on some damaged files, and tells those from a failed fetch.
+    pub fn decode<T, E: ToString>(
+        &self,
+        damaged: impl FnOnce(&str) -> Error,
+        decoder: impl FnOnce() -> Result<T, E>,
+    ) -> Result<T> {
+        let cause = match catch_unwind(AssertUnwindSafe(decoder)) {
+            Ok(Ok(decoded)) => return Ok(decoded),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "it cannot be decoded".to_owned(),
+        };
+        Err(match self.state.lock().failure.take() {
+            Some(failure) => Error::unreadable(&self.file.name, failure),
+            None => damaged(&cause),
+        })
     }
 
     /// The bytes from `start` on: at least `length`, and more if they are at hand.

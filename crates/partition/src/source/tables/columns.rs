@@ -1,0 +1,65 @@
+//! Which columns of the input mean what.
+
+use shoal_types::{Dtype, TimeUnit};
+
+use super::numbers::Casts;
+
+/// The columns to read, and how.
+#[derive(Clone, Debug)]
+pub struct Columns {
+    /// The nodes' ids.
+    pub id: String,
+    /// The nodes' features: columns of numbers or of lists of numbers, which are put side by side.
+    /// A name that ends in `*` stands for every column that begins so. By default, the column `x`
+    /// if there is one.
+    pub features: Vec<String>,
+    /// The type to give the features. By default float32, unless they already have a narrow type.
+    pub dtype: Option<Dtype>,
+    /// Where each edge starts.
+    pub src: String,
+    /// Where each edge ends.
+    pub dst: String,
+    /// The edges' times. If the nodes have this column too, it says from when each row holds.
+    pub time: Option<String>,
+    /// The unit to give timestamps in. By default, that of the first file of edges.
+    pub time_unit: Option<TimeUnit>,
+    /// The edges' attributes, named as the features are.
+    pub edge_attr: Vec<String>,
+    /// The edges' ids.
+    pub edge_id: Option<String>,
+    /// How features and attributes may be changed.
+    pub casts: Casts,
+}
+
+impl Default for Columns {
+    fn default() -> Self {
+        Self {
+            id: "id".into(),
+            features: Vec::new(),
+            dtype: None,
+            src: "src".into(),
+            dst: "dst".into(),
+            time: None,
+            time_unit: None,
+            edge_attr: Vec::new(),
+            edge_id: None,
+            casts: Casts::default(),
+        }
+    }
+}
+
+/// Replaces each name that ends in `*` by the `available` ones that it matches, if there are any.
+pub(super) fn expand<'a>(
+    names: &[String],
+    available: impl Iterator<Item = &'a str>,
+) -> Vec<String> {
+    let available: Vec<_> = available.collect();
+    let matching = |name: &String| {
+        let matches =
+            |other: &&&str| name.strip_suffix('*').is_some_and(|start| other.starts_with(start));
+        let found: Vec<_> =
+            available.iter().filter(matches).map(|&other| other.to_owned()).collect();
+        if found.is_empty() { vec![name.clone()] } else { found }
+    };
+    names.iter().flat_map(matching).collect()
+}

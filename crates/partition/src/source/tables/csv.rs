@@ -1,0 +1,122 @@
+//! One CSV file with a header.
+//!
+//! Opening it reads it once, to count its rows, to find where chunks can begin (a quoted field may
+//! hold a line break) and to find each column's type. Guessing a type from the first rows would not
+//! do: the ids `7` and `007` must stay apart even if the second comes on the last line.
+
+use std::fmt::Display;
+use std::io::Cursor;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow_schema::{DataType, Field, Schema, SchemaRef};
+use parquet::file::reader::ChunkReader;
+
+use super::files::Reader;
+use super::format::{Batches, Format};
+use crate::{Error, Result};
+
+const CHUNK_BYTES: u64 = 4 << 20;
+
+pub(super) struct Csv {
+    delimiter: u8,
+    /// A column is of integers or of booleans if all of its values are, and otherwise of text.
+    schema: SchemaRef,
+    /// Each chunk's bytes, and its number of rows.
+    chunks: Vec<(Range<u64>, u64)>,
+}
+
+impl Csv {
+    /// The delimiter of a file of this name, if the name is that of a CSV file.
+    pub fn delimiter(name: &str) -> Option<u8> {
+        match name.rsplit_once('.')?.1.to_ascii_lowercase().as_str() {
+            "csv" => Some(b','),
+            "tsv" => Some(b'\t'),
+            _ => None,
+        }
+    }
+
+    pub fn open(name: &str, reader: &Reader, delimiter: u8) -> Result<Self> {
+        reader.decode(|cause| malformed(&name, cause), || Self::scan(reader.clone(), delimiter))
+    }
+
+    fn scan(reader: Reader, delimiter: u8) -> csv::Result<Self> {
+        let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).from_reader(reader);
+        let names = reader.headers()?.clone();
+        let (mut integers, mut booleans) = (vec![true; names.len()], vec![true; names.len()]);
+        let (mut chunks, mut record) = (Vec::new(), csv::ByteRecord::new());
+        let (mut start, mut rows) = (reader.position().byte(), 0);
+        while reader.read_byte_record(&mut record)? {
+            for (at, field) in record.iter().enumerate().filter(|(_, field)| !field.is_empty()) {
+                integers[at] = integers[at] && is_plain_integer(field);
+                booleans[at] = booleans[at] && is_boolean(field);
+            }
+            rows += 1;
+            let end = reader.position().byte();
+            if end - start >= CHUNK_BYTES {
+                chunks.push((start..end, rows));
+                (start, rows) = (end, 0);
+            }
+        }
+        chunks.push((start..reader.position().byte(), rows));
+        let fields = names.iter().enumerate().map(|(at, name)| {
+            let kind = match (integers[at], booleans[at]) {
+                (true, _) => DataType::Int64,
+                (_, true) => DataType::Boolean,
+                _ => DataType::Utf8,
+            };
+            Field::new(name, kind, true)
+        });
+        Ok(Self { delimiter, schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())), chunks })
+    }
+}
+
+impl Format for Csv {
+    fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    fn chunk_rows(&self) -> Vec<u64> {
+        self.chunks.iter().map(|&(_, rows)| rows).collect()
+    }
+
+    fn batches(
+        &self,
+        reader: Reader,
+        chunk: usize,
+        columns: Vec<usize>,
+        rows: usize,
+    ) -> Result<Batches, String> {
+        let Range { start, end } = self.chunks[chunk].0;
+        let bytes =
+            reader.get_bytes(start, (end - start) as usize).map_err(|cause| cause.to_string())?;
+        // The decoder keeps room for every field of a batch, read or not.
+        let rows = rows.min(CHUNK_BYTES as usize / 16 / self.schema.fields().len().max(1)).max(1);
+        let batches = arrow_csv::ReaderBuilder::new(Arc::clone(&self.schema))
+            .with_delimiter(self.delimiter)
+            .with_projection(columns)
+            .with_batch_size(rows)
+            .build_buffered(Cursor::new(bytes));
+        Ok(Box::new(batches.map_err(|cause| cause.to_string())?))
+    }
+
+    fn damaged(&self, place: &dyn Display, cause: &str) -> Error {
+        malformed(place, cause)
+    }
+}
+
+/// Whether this is the one way to write some int64: no plus sign, spaces or leading zeros.
+fn is_plain_integer(field: &[u8]) -> bool {
+    let digits = field.strip_prefix(b"-").unwrap_or(field);
+    let is_plain = field == b"0" || matches!(digits.first(), Some(b'1'..=b'9'));
+    is_plain && str::from_utf8(field).is_ok_and(|text| text.parse::<i64>().is_ok())
+}
+
+fn is_boolean(field: &[u8]) -> bool {
+    field.eq_ignore_ascii_case(b"true") || field.eq_ignore_ascii_case(b"false")
+}
+
+fn malformed(place: &dyn Display, cause: &str) -> Error {
+    let remedy = "Write it in UTF-8, with a header and as many fields in every line";
+    Error::input(place, format!("the file is not valid CSV ({cause})"), remedy)
+}

@@ -1,0 +1,28 @@
+//! What a table needs from each kind of file.
+
+use std::fmt::Display;
+
+use arrow_array::RecordBatch;
+use arrow_schema::{ArrowError, SchemaRef};
+
+use super::files::Reader;
+use crate::Error;
+
+pub(super) type Batches = Box<dyn Iterator<Item = Result<RecordBatch, ArrowError>>>;
+
+/// A file that has been opened, and divided into chunks that can be read independently.
+pub(super) trait Format: Send + Sync {
+    fn schema(&self) -> &SchemaRef;
+    /// How many rows each chunk has.
+    fn chunk_rows(&self) -> Vec<u64>;
+    /// Decodes some columns of a chunk, so many `rows` at a time.
+    fn batches(
+        &self,
+        reader: Reader,
+        chunk: usize,
+        columns: Vec<usize>,
+        rows: usize,
+    ) -> Result<Batches, String>;
+    /// The error for a file that cannot be decoded.
+    fn damaged(&self, place: &dyn Display, cause: &str) -> Error;
+}

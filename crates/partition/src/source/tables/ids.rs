@@ -1,0 +1,75 @@
+//! Ids, out of the forms in which pyarrow, pandas and Spark write them.
+
+use std::borrow::Cow;
+use std::hash::{BuildHasher, Hash};
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::Int64Type;
+use arrow_array::{Array, ArrayRef};
+use arrow_schema::DataType;
+use foldhash::HashSet;
+use foldhash::quality::FixedState;
+use parking_lot::Mutex;
+
+use super::{RUN_BYTES, Table};
+use crate::source::Place;
+use crate::{Error, Result, workers};
+
+/// A column of integers of any width, as `i64`.
+pub(super) fn integers<'a>(
+    column: &'a ArrayRef,
+    name: &str,
+    place: Place<'_>,
+) -> Result<Cow<'a, [i64]>> {
+    if let Some(at) = first_null(column) {
+        let remedy = "Fill it in, or drop the row";
+        return Err(Error::input(place.after(at), format!("{name} is null"), remedy));
+    }
+    if let Some(ids) = column.as_primitive_opt::<Int64Type>() {
+        return Ok(Cow::Borrowed(ids.values()));
+    }
+    let kind = column.data_type();
+    let widened = arrow_cast::cast(column, &DataType::Int64).ok().filter(|_| kind.is_integer());
+    let widened = widened.ok_or_else(|| {
+        Error::input(
+            place.file,
+            format!("the column {name} is of type {kind}"),
+            "Write it as int64",
+        )
+    })?;
+    match first_null(&widened) {
+        None => Ok(Cow::Owned(widened.as_primitive::<Int64Type>().values().to_vec())),
+        Some(at) => Err(Error::input(
+            place.after(at),
+            format!("{name} does not fit int64"),
+            "Use ids below 2^63",
+        )),
+    }
+}
+
+pub(super) fn first_null(column: &dyn Array) -> Option<usize> {
+    column.nulls().filter(|nulls| nulls.null_count() > 0)?.iter().position(|valid| !valid)
+}
+
+/// The distinct values of a table's columns, in no order. `values` reads them from one column.
+pub(super) fn distinct<T: Hash + Eq + Send>(
+    table: &Table,
+    columns: usize,
+    values: impl Fn(&ArrayRef, usize, Place<'_>) -> Result<Vec<T>> + Sync,
+) -> Result<Vec<T>> {
+    const SHARDS: usize = 1024;
+    let shards: Vec<Mutex<HashSet<T>>> = (0..SHARDS).map(|_| Mutex::default()).collect();
+    let read_chunk = |(): &mut (), chunk| {
+        table.read(chunk, RUN_BYTES / 64, |place, read| {
+            for (at, column) in read[..columns].iter().enumerate() {
+                for value in values(column, at, place)? {
+                    let shard = FixedState::default().hash_one(&value) as usize % SHARDS;
+                    shards[shard].lock().insert(value);
+                }
+            }
+            Ok(())
+        })
+    };
+    workers::run(rayon::current_num_threads(), table.chunks(), || (), read_chunk)?;
+    Ok(shards.into_iter().flat_map(Mutex::into_inner).collect())
+}

@@ -1,0 +1,235 @@
+//! Nodes and edges in Parquet or CSV files, here or on an object store.
+//!
+//! `files` finds and fetches the files, `parquet` and `csv` decode one each, and `table` reads a set
+//! of them as one table. `columns` says which columns mean what. `ids`, `numbers` and `times` take
+//! values out of the many forms in which writers leave them.
+
+mod columns;
+mod csv;
+mod files;
+mod format;
+mod ids;
+mod numbers;
+mod parquet;
+mod table;
+mod times;
+
+use shoal_graph::EdgeData;
+use shoal_types::{Dtype, Time, TimeUnit, mix};
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::numbers::Numbers;
+use super::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
+use crate::{Error, Result};
+
+pub use columns::Columns;
+pub use numbers::{Casts, push_rounded};
+pub(crate) use table::Table;
+
+/// About how much is decoded at a time.
+const RUN_BYTES: usize = 1 << 20;
+/// How many nodes make a chunk, where the nodes were found among the edges.
+const IMPLIED_CHUNK_NODES: usize = 1 << 16;
+
+/// A table of nodes and a table of edges.
+pub struct Tables {
+    /// Its columns are read in this order: the id, the time if rows have one, and the features.
+    nodes: Table,
+    /// Its columns are read in this order: both ends, the time, the id, and the attributes.
+    edges: Table,
+    columns: Columns,
+    rows_have_times: bool,
+    features: Numbers,
+    attributes: Numbers,
+    /// The ends of the edges, ascending, if they stand in for a table of nodes.
+    implied_nodes: Vec<i64>,
+}
+
+impl Tables {
+    /// Each is a file or a folder, as a path or as a URL such as `s3://bucket/nodes`.
+    pub fn open(nodes: &str, edges: &str) -> Result<Self> {
+        Self::open_any(Some(nodes), Some(edges), Columns::default())
+    }
+
+    /// As [`Tables::open`], with a choice of columns. A table that is left out is empty.
+    pub fn open_any(
+        nodes: Option<&str>,
+        edges: Option<&str>,
+        mut columns: Columns,
+    ) -> Result<Self> {
+        let open = |at: Option<&str>| at.map_or_else(|| Ok(Table::default()), Table::open);
+        let (mut nodes, mut edges) = (open(nodes)?, open(edges)?);
+        let mut rows_have_times = false;
+
+        nodes.require(&columns.id, "Name the column of ids with --id")?;
+        edges.require(&columns.src, "Name the columns of the edges' ends with --src and --dst")?;
+        edges.require(&columns.dst, "Name the columns of the edges' ends with --src and --dst")?;
+        if let Some(time) = &columns.time {
+            edges.require(time, "Check the name given to --time")?;
+            rows_have_times = nodes.types_of(time).next().is_some();
+            if rows_have_times {
+                nodes.require(time, "Give all of the nodes' files that column, or none")?;
+            }
+            columns.time_unit = columns.time_unit.or(time_unit(time, [&edges, &nodes])?);
+        }
+        if let Some(edge_id) = &columns.edge_id {
+            edges.require(edge_id, "Check the name given to --edge-id")?;
+        }
+        if columns.features.is_empty() && nodes.types_of("x").next().is_some() {
+            columns.features.push("x".into());
+        }
+        let numbers = |table: &mut Table, names, dtype, remedy| -> Result<_> {
+            let names = columns::expand(names, table.unread());
+            names.iter().try_for_each(|name| table.require(name, remedy))?;
+            let first = table.first_row()?;
+            let first = &first[first.len().saturating_sub(names.len())..];
+            Ok(Numbers::new(&names, first, dtype, columns.casts))
+        };
+        let features = numbers(
+            &mut nodes,
+            &columns.features,
+            columns.dtype,
+            "Check the names given to --features",
+        )?;
+        let attributes = numbers(
+            &mut edges,
+            &columns.edge_attr,
+            Some(Dtype::Float32),
+            "Check the names given to --edge-attr",
+        )?;
+        Ok(Self {
+            nodes,
+            edges,
+            columns,
+            rows_have_times,
+            features,
+            attributes,
+            implied_nodes: Vec::new(),
+        })
+    }
+
+    /// A graph with no table of nodes. Its nodes are the ends of its edges, and have no features.
+    /// This reads the edges once.
+    pub fn open_edges(edges: &str, columns: Columns) -> Result<Self> {
+        if !columns.features.is_empty() {
+            return Err(Error::input(
+                "--features",
+                "there is no table of nodes",
+                "Give one with --nodes",
+            ));
+        }
+        let mut tables = Self::open_any(None, Some(edges), columns)?;
+        let ends = [&tables.columns.src, &tables.columns.dst];
+        tables.implied_nodes = ids::distinct(&tables.edges, 2, |column, end, place| {
+            Ok(ids::integers(column, ends[end], place)?.into_owned())
+        })?;
+        tables.implied_nodes.sort_unstable();
+        Ok(tables)
+    }
+
+    /// The columns of the nodes that are not being read.
+    pub fn unread_node_columns(&self) -> Vec<&str> {
+        self.nodes.unread().collect()
+    }
+
+    /// The columns of the edges that are not being read.
+    pub fn unread_edge_columns(&self) -> Vec<&str> {
+        self.edges.unread().collect()
+    }
+
+    /// For each chunk of nodes, the name of its file and the number of rows in the chunk.
+    pub fn node_chunks(&self) -> impl Iterator<Item = (&str, u64)> {
+        (0..self.nodes.chunks()).map(|chunk| self.nodes.describe(chunk))
+    }
+
+    /// For each chunk of edges, the name of its file and the number of rows in the chunk.
+    pub fn edge_chunks(&self) -> impl Iterator<Item = (&str, u64)> {
+        (0..self.edges.chunks()).map(|chunk| self.edges.describe(chunk))
+    }
+}
+
+/// The unit of a column of timestamps, which both tables must have if either does.
+fn time_unit(name: &str, tables: [&Table; 2]) -> Result<Option<TimeUnit>> {
+    let types = tables.into_iter().filter_map(|table| table.types_of(name).next());
+    let units: Vec<_> = types.map(times::unit_for).collect();
+    if units.iter().any(|unit| unit.is_some() != units[0].is_some()) {
+        let problem = "one of the nodes and the edges has timestamps, and the other integers";
+        return Err(Error::input(
+            format!("the column {name}"),
+            problem,
+            "Write both in the same way",
+        ));
+    }
+    Ok(units.first().copied().flatten())
+}
+
+impl Source for Tables {
+    fn shape(&self) -> Shape {
+        Shape {
+            nodes: self.nodes.rows() + self.implied_nodes.len() as u64,
+            edges: self.edges.rows(),
+            node_chunks: self.nodes.chunks()
+                + self.implied_nodes.len().div_ceil(IMPLIED_CHUNK_NODES),
+            edge_chunks: self.edges.chunks(),
+            dim: self.features.dim(),
+            dtype: self.features.dtype,
+            edge_data: EdgeColumns {
+                time: self.columns.time.is_some(),
+                time_unit: self.columns.time_unit,
+                attr_dim: self.attributes.dim(),
+                ids: self.columns.edge_id.is_some(),
+            },
+        }
+    }
+
+    fn identity(&self) -> Option<u64> {
+        let columns = xxh3_64(format!("{:?}", self.columns).as_bytes());
+        Some(mix(mix(self.nodes.identity()) ^ self.edges.identity()) ^ columns)
+    }
+
+    fn read_nodes(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        if let Some(ids) = self.implied_nodes.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
+            let place =
+                Place { file: "the ends of the edges", row: (chunk * IMPLIED_CHUNK_NODES) as u64 };
+            return each(NodeRun { place, ids, x: &[], time: &[] });
+        }
+        let run_rows = RUN_BYTES.div_ceil(self.shape().row_bytes() + 8);
+        self.nodes.read(chunk, run_rows, |place, read| {
+            let ids = ids::integers(&read[0], &self.columns.id, place)?;
+            let time = match self.columns.time.as_ref().filter(|_| self.rows_have_times) {
+                Some(name) => times::times(&read[1], name, self.columns.time_unit, place)?,
+                None => Vec::new(),
+            };
+            let x = self.features.read(&read[1 + usize::from(self.rows_have_times)..], place)?;
+            each(NodeRun { place, ids: &ids, x: &x, time: &time })
+        })
+    }
+
+    fn read_edges(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        self.edges.read(chunk, RUN_BYTES / 64, |place, read| {
+            let src = ids::integers(&read[0], &self.columns.src, place)?;
+            let dst = ids::integers(&read[1], &self.columns.dst, place)?;
+            let (mut data, mut rest) = (EdgeData::default(), read[2..].iter());
+            for (name, time) in self.columns.time.iter().zip(&mut rest) {
+                data.times = times::times(time, name, self.columns.time_unit, place)?;
+                if let Some(at) = data.times.iter().position(|&time| time == Time::MIN) {
+                    let remedy = "Give every edge a time, or drop the edge";
+                    return Err(Error::input(place.after(at), format!("{name} is null"), remedy));
+                }
+            }
+            for (name, edge_ids) in self.columns.edge_id.iter().zip(&mut rest) {
+                data.ids = ids::integers(edge_ids, name, place)?.into_owned();
+            }
+            data.attrs = self.attributes.read(rest.as_slice(), place)?.into();
+            each(EdgeRun { place, src: &src, dst: &dst, data: &data })
+        })
+    }
+}

@@ -1,0 +1,205 @@
+//! Rows of floats from columns of numbers, for node features and edge attributes.
+//!
+//! A value is changed only if the user has asked for that. Otherwise a value that the graph's type
+//! cannot hold exactly, or a null, stops the import.
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::Float64Type;
+use arrow_array::{Array, ArrayRef};
+use arrow_schema::DataType;
+use bytes::Bytes;
+use half::{bf16, f16};
+use shoal_types::Dtype;
+
+use super::ids::first_null;
+use crate::source::Place;
+use crate::{Error, Result};
+
+/// An integer of this size or more may be changed by the cast to float64 already.
+const INEXACT_INTEGERS: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
+/// The changes to values that the user has asked for.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Casts {
+    /// Whether a value may be rounded to the nearest that its type holds.
+    pub round: bool,
+    /// The value that takes the place of a null.
+    pub fill_nulls: Option<f64>,
+}
+
+/// Columns of numbers, or of lists of numbers, which side by side make a row.
+#[derive(Debug)]
+pub(super) struct Numbers {
+    /// Each column's name, and how many values it gives a row.
+    columns: Vec<(String, usize)>,
+    pub dtype: Dtype,
+    casts: Casts,
+}
+
+impl Numbers {
+    /// A plain list's type does not give its length, so the `first` row sets it for all. Without
+    /// a `dtype`, rows are float32 unless every column already has one of the narrow types.
+    pub fn new(names: &[String], first: &[ArrayRef], dtype: Option<Dtype>, casts: Casts) -> Self {
+        let width = |at: usize| {
+            let lists = first.get(at).and_then(|column| column.as_list_opt::<i32>());
+            lists.map_or(1, |lists| lists.value_length(0) as usize)
+        };
+        let columns = names.iter().enumerate().map(|(at, name)| (name.clone(), width(at)));
+        let own = first.first().and_then(own_dtype);
+        let shared = own.filter(|_| first.iter().all(|column| own_dtype(column) == own));
+        Self {
+            columns: columns.collect(),
+            dtype: dtype.or(shared).unwrap_or(Dtype::Float32),
+            casts,
+        }
+    }
+
+    pub fn dim(&self) -> u32 {
+        self.columns.iter().map(|&(_, width)| width as u32).sum()
+    }
+
+    /// The rows of `columns`, one after another.
+    pub fn read(&self, columns: &[ArrayRef], place: Place<'_>) -> Result<Bytes> {
+        let read =
+            |(column, (name, width)): (_, &(String, _))| self.read_one(column, name, *width, place);
+        let mut read = columns.iter().zip(&self.columns).map(read).collect::<Result<Vec<_>>>()?;
+        if read.len() <= 1 {
+            return Ok(read.pop().unwrap_or_default());
+        }
+        let mut rows = Vec::with_capacity(read.iter().map(Bytes::len).sum());
+        for row in 0..columns[0].len() {
+            for (values, (_, width)) in read.iter().zip(&self.columns) {
+                let bytes = width * self.dtype.bytes();
+                rows.extend_from_slice(&values[row * bytes..][..bytes]);
+            }
+        }
+        Ok(rows.into())
+    }
+
+    fn read_one(
+        &self,
+        column: &ArrayRef,
+        name: &str,
+        width: usize,
+        place: Place<'_>,
+    ) -> Result<Bytes> {
+        let values = flatten(column, name, width, place)?;
+        let own = own_dtype(column);
+        if own == Some(self.dtype) && first_null(&values).is_none() {
+            let (data, size) = (values.to_data(), self.dtype.bytes());
+            return Ok(data.buffers()[0]
+                .slice_with_length(data.offset() * size, data.len() * size)
+                .into());
+        }
+        let kind = values.data_type();
+        let is_readable = kind.is_numeric()
+            || matches!(kind, DataType::Boolean | DataType::Utf8 | DataType::Null);
+        let wide = arrow_cast::cast(&values, &DataType::Float64).ok().filter(|_| is_readable);
+        let wide = wide.ok_or_else(|| {
+            let problem = format!("the column {name} holds {kind}");
+            Error::input(
+                place.file,
+                problem,
+                "Write it as numbers or as lists of them, or leave it out",
+            )
+        })?;
+        let mut bytes = Vec::with_capacity(values.len() * self.dtype.bytes());
+        for (at, value) in wide.as_primitive::<Float64Type>().iter().enumerate() {
+            let refuse = |problem: String, remedy| {
+                let which =
+                    if width == 1 { String::new() } else { format!("value {} of ", at % width) };
+                Err(Error::input(
+                    place.after(at / width),
+                    format!("{which}{name} is {problem}"),
+                    remedy,
+                ))
+            };
+            let value = match (value, self.casts.fill_nulls) {
+                (Some(bits), _) if own == Some(Dtype::Bfloat16) => {
+                    bf16::from_bits(bits as u16).to_f64()
+                }
+                (Some(value), _) => value,
+                (None, _) if *kind == DataType::Utf8 && values.is_valid(at) => {
+                    let text = values.as_string::<i32>().value(at);
+                    return refuse(
+                        format!("{text:?}"),
+                        "Encode it as numbers, or leave the column out",
+                    );
+                }
+                (None, Some(fill)) => fill,
+                (None, None) => {
+                    return refuse("null".into(), "Give a value for nulls with --fill-nulls");
+                }
+            };
+            let stored = push_rounded(value, self.dtype, &mut bytes);
+            let dtype = || format!("{:?}", self.dtype).to_lowercase();
+            if stored.is_infinite() && value.is_finite() {
+                return refuse(
+                    format!("{value:e}, which is too large for {}", dtype()),
+                    "Scale or clip it",
+                );
+            }
+            let is_exact = (stored == value || value.is_nan())
+                && !(kind.is_integer() && value.abs() >= INEXACT_INTEGERS);
+            if !is_exact && !self.casts.round {
+                return refuse(
+                    format!("{value}, which {} cannot hold exactly", dtype()),
+                    "Allow rounding with --round",
+                );
+            }
+        }
+        Ok(bytes.into())
+    }
+}
+
+/// Appends the value of `dtype` that is nearest to `value`, and returns it.
+pub fn push_rounded(value: f64, dtype: Dtype, bytes: &mut Vec<u8>) -> f64 {
+    match dtype {
+        Dtype::Float32 => {
+            bytes.extend((value as f32).to_le_bytes());
+            f64::from(value as f32)
+        }
+        Dtype::Float16 => {
+            bytes.extend(f16::from_f64(value).to_le_bytes());
+            f16::from_f64(value).to_f64()
+        }
+        Dtype::Bfloat16 => {
+            bytes.extend(bf16::from_f64(value).to_le_bytes());
+            bf16::from_f64(value).to_f64()
+        }
+    }
+}
+
+/// The type of a column's values, if a graph can have it. Parquet has no bfloat16, so a list of
+/// uint16 holds its bits.
+fn own_dtype(column: &ArrayRef) -> Option<Dtype> {
+    let lists = column.as_list_opt::<i32>();
+    match lists.map_or(column, |lists| lists.values()).data_type() {
+        DataType::Float32 => Some(Dtype::Float32),
+        DataType::Float16 => Some(Dtype::Float16),
+        DataType::UInt16 if lists.is_some() => Some(Dtype::Bfloat16),
+        _ => None,
+    }
+}
+
+/// The values of a column, which must have `width` of them in every row.
+fn flatten(column: &ArrayRef, name: &str, width: usize, place: Place<'_>) -> Result<ArrayRef> {
+    // A file's Arrow schema is ignored, so every kind of list arrives as this one.
+    let lists = column.as_list_opt::<i32>();
+    if let Some(at) = lists.and_then(|lists| first_null(lists)) {
+        return Err(Error::input(
+            place.after(at),
+            format!("{name} is null"),
+            "Give every row a list",
+        ));
+    }
+    let width_at = |at| lists.map_or(1, |lists| lists.value_length(at) as usize);
+    if let Some(at) = (0..column.len()).find(|&at| width_at(at) != width) {
+        let problem = format!("{name} has {} values, and the first row has {width}", width_at(at));
+        return Err(Error::input(place.after(at), problem, "Pad or cut the rows to one length"));
+    }
+    Ok(match lists {
+        Some(lists) => lists.values().slice(lists.value_offsets()[0] as usize, lists.len() * width),
+        None => column.clone(),
+    })
+}

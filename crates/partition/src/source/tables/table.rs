@@ -1,0 +1,188 @@
+//! Some columns of a set of files, read as one table.
+
+use std::sync::Arc;
+
+use arrow_array::ArrayRef;
+use arrow_schema::DataType;
+use rayon::prelude::*;
+use xxhash_rust::xxh3::Xxh3;
+
+use super::csv::Csv;
+use super::files::{self, InputFile};
+use super::format::Format;
+use super::parquet::Parquet;
+use super::{RUN_BYTES, ids};
+use crate::source::Place;
+use crate::{Error, Result};
+
+/// A table whose chunks are those of its files, but for the empty ones.
+#[derive(Default)]
+pub(crate) struct Table {
+    /// The columns that are read.
+    names: Vec<String>,
+    files: Vec<TableFile>,
+    chunks: Vec<Chunk>,
+}
+
+struct TableFile {
+    file: Arc<InputFile>,
+    format: Box<dyn Format>,
+}
+
+struct Chunk {
+    file: usize,
+    /// Which of the file's chunks it is.
+    number: usize,
+    first_row: u64,
+    rows: u64,
+}
+
+impl Table {
+    /// Opens the files at `location`. No column is read until it is [required](Self::require).
+    pub fn open(location: &str) -> Result<Self> {
+        let files = files::find(location)?.into_par_iter();
+        let files: Vec<_> = files.map(TableFile::open).collect();
+        let files = files.into_iter().collect::<Result<Vec<_>>>()?;
+        let mut chunks = Vec::new();
+        for (file, TableFile { format, .. }) in files.iter().enumerate() {
+            let mut first_row = 0u64;
+            for (number, rows) in format.chunk_rows().into_iter().enumerate() {
+                chunks.extend((rows > 0).then_some(Chunk { file, number, first_row, rows }));
+                first_row = first_row.saturating_add(rows);
+            }
+        }
+        Ok(Self { names: Vec::new(), files, chunks })
+    }
+
+    /// Reads one more column from now on. If a file lacks it, the error ends with `remedy`.
+    pub fn require(&mut self, name: &str, remedy: &'static str) -> Result<()> {
+        for TableFile { file, format } in &self.files {
+            let has: Vec<_> =
+                format.schema().fields().iter().map(|it| it.name().as_str()).collect();
+            let problem = match has.iter().filter(|&&other| other == name).count() {
+                0 => format!("there is no column {name}, only {}", has.join(", ")),
+                1 => continue,
+                _ => format!("several columns are called {name}"),
+            };
+            return Err(Error::input(&file.name, problem, remedy));
+        }
+        self.names.push(name.to_owned());
+        Ok(())
+    }
+
+    /// The type of a column in each file that has it.
+    pub fn types_of(&self, name: &str) -> impl Iterator<Item = &DataType> {
+        let fields = self
+            .files
+            .iter()
+            .filter_map(move |file| file.format.schema().field_with_name(name).ok());
+        fields.map(|field| field.data_type())
+    }
+
+    /// The names of the first file's columns.
+    pub fn columns(&self) -> impl Iterator<Item = &str> {
+        let fields = self.files.first().into_iter().flat_map(|file| file.format.schema().fields());
+        fields.map(|field| field.name().as_str())
+    }
+
+    /// The first file's columns that are not being read.
+    pub fn unread(&self) -> impl Iterator<Item = &str> {
+        self.columns().filter(|&name| !self.names.iter().any(|read| read == name))
+    }
+
+    pub fn chunks(&self) -> usize {
+        self.chunks.len()
+    }
+
+    /// The name of the file that holds a chunk, and the number of rows in the chunk.
+    pub fn describe(&self, chunk: usize) -> (&str, u64) {
+        let Chunk { file, rows, .. } = self.chunks[chunk];
+        (&self.files[file].file.name, rows)
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.chunks.iter().fold(0, |sum, chunk| sum.saturating_add(chunk.rows))
+    }
+
+    /// Changes whenever a file does.
+    pub fn identity(&self) -> u64 {
+        let mut digest = Xxh3::new();
+        self.files.iter().for_each(|file| digest.update(file.file.version.as_bytes()));
+        digest.update(self.names.join(",").as_bytes());
+        digest.digest()
+    }
+
+    /// The columns of the first row, or none if the table is empty.
+    pub fn first_row(&self) -> Result<Vec<ArrayRef>> {
+        let Some(chunk) = self.chunks.first() else { return Ok(Vec::new()) };
+        Ok(self.runs(chunk, 1)?.next().transpose()?.map_or_else(Vec::new, |(_, columns)| columns))
+    }
+
+    /// Hands over a chunk's columns, in the order that they were required, `run_rows` rows at a time.
+    pub fn read(
+        &self,
+        chunk: usize,
+        run_rows: usize,
+        mut each: impl FnMut(Place<'_>, Vec<ArrayRef>) -> Result<()>,
+    ) -> Result<()> {
+        let (chunk, mut rows) = (&self.chunks[chunk], 0);
+        for run in self.runs(chunk, run_rows)? {
+            let (place, columns) = run?;
+            rows += columns[0].len() as u64;
+            each(place, columns)?;
+        }
+        if rows != chunk.rows {
+            let TableFile { file, format } = &self.files[chunk.file];
+            return Err(format.damaged(&file.name, "it holds other rows than it was counted to"));
+        }
+        Ok(())
+    }
+
+    /// As [`Table::read`], for a table of two columns of integers.
+    pub fn read_integers(
+        &self,
+        chunk: usize,
+        mut each: impl FnMut(Place<'_>, &[i64], &[i64]) -> Result<()>,
+    ) -> Result<()> {
+        self.read(chunk, RUN_BYTES / 64, |place, both| {
+            let left = ids::integers(&both[0], &self.names[0], place)?;
+            each(place, &left, &ids::integers(&both[1], &self.names[1], place)?)
+        })
+    }
+
+    fn runs(
+        &self,
+        chunk: &Chunk,
+        run_rows: usize,
+    ) -> Result<impl Iterator<Item = Result<(Place<'_>, Vec<ArrayRef>)>>> {
+        let TableFile { file, format } = &self.files[chunk.file];
+        let (reader, mut place) = (file.open(), Place { file: &file.name, row: chunk.first_row });
+        let fields = format.schema().fields().iter().enumerate();
+        let wanted =
+            fields.filter(|(_, field)| self.names.contains(field.name())).map(|(at, _)| at);
+        let mut batches = reader.decode(
+            |cause| format.damaged(&place, cause),
+            || format.batches(reader.clone(), chunk.number, wanted.collect(), run_rows),
+        )?;
+        Ok(std::iter::from_fn(move || {
+            let first = place;
+            let batch =
+                reader.decode(|cause| format.damaged(&first, cause), || batches.next().transpose());
+            Some(batch.transpose()?.map(|batch| {
+                place = first.after(batch.num_rows());
+                (first, self.names.iter().map(|name| Arc::clone(&batch[name.as_str()])).collect())
+            }))
+        }))
+    }
+}
+
+impl TableFile {
+    fn open(file: InputFile) -> Result<Self> {
+        let file = Arc::new(file);
+        let format: Box<dyn Format> = match Csv::delimiter(&file.name) {
+            Some(delimiter) => Box::new(Csv::open(&file.name, &file.open(), delimiter)?),
+            None => Box::new(Parquet::open(&file.name, &file.open())?),
+        };
+        Ok(Self { file, format })
+    }
+}

@@ -1,0 +1,26 @@
+"""Finds the `shoal` command, which is installed with this package."""
+
+import os
+import shutil
+import sys
+import sysconfig
+from pathlib import Path
+
+from .errors import Error
+
+
+def program() -> str:
+    """The path of the command. The one beside this Python comes first, even if not on `PATH`."""
+    folders = [sysconfig.get_path("scripts"), str(Path(sys.executable).parent)]
+    found = shutil.which("shoal", path=os.pathsep.join([*folders, os.environ.get("PATH", "")]))
+    if found is None:
+        raise Error(
+            "the `shoal` command was not found: install the package again, or add it to PATH"
+        )
+    return found
+
+
+def error_message(stderr: str) -> str:
+    """What a command that failed gave as the reason."""
+    _, found, message = ("\n" + stderr).rpartition("\nerror: ")
+    return (message.split("\n\nUsage:")[0] if found else stderr).strip()

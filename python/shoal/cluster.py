@@ -1,0 +1,107 @@
+"""A cluster of real servers on this machine, for a notebook or a test."""
+
+import json
+import os
+import secrets
+import socket
+import subprocess
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+from . import _checks, _command
+from .errors import Unavailable
+
+# The kernel gives outgoing connections ports above these.
+PORTS = range(10_000, 30_000)
+ATTEMPTS = 3
+
+# This script outlives Python. When its input ends, however Python went, it stops the servers.
+WATCHER = 'read -r _; "$0" down --dir "$1"; [ "$2" = keep ] || rm -rf "$1"'
+
+
+def local(servers: int = 3, *, dir: str | os.PathLike[str] | None = None) -> "LocalCluster":
+    """Starts servers on loopback, and returns when they are ready.
+
+    They stop at the end of a `with` block, on `close()`, or when this process ends.
+
+    Args:
+        servers: How many servers to run. It takes three to survive the loss of one.
+        dir: Where to keep the data, so that a later call finds it again. By default the data is in
+            a temporary folder, and is deleted when the servers stop.
+    """
+    return LocalCluster(_checks.integer("servers", servers, 1, 256), dir)
+
+
+class LocalCluster:
+    """Running servers, started by `shoal.local`."""
+
+    address: str
+    """What to pass to `shoal.connect` and `shoal.import_graph`."""
+    dir: Path
+    """The folder with the servers' data and logs."""
+
+    def __init__(self, servers: int, dir: str | os.PathLike[str] | None) -> None:
+        program = _command.program()
+        self.dir = Path(tempfile.mkdtemp(prefix="shoal-") if dir is None else dir).absolute()
+        self._up(program, servers, is_temporary=dir is None)
+        self.address = json.loads((self.dir / "cluster.json").read_text())["address"]
+        _running.add(self)
+
+    def _up(self, program: str, servers: int, is_temporary: bool) -> None:
+        layout = self.dir / "cluster.json"
+        is_new = not layout.exists()
+        self._watcher = subprocess.Popen(
+            ["sh", "-c", WATCHER, program, self.dir, "delete" if is_temporary else "keep"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            start_new_session=True,
+        )
+        try:
+            for _ in range(ATTEMPTS):
+                command = [program, "up", "--dir", str(self.dir), "--servers", str(servers)]
+                command += ["--port", str(_free_ports(servers))] if is_new else []
+                done = subprocess.run(command, capture_output=True, text=True)
+                if done.returncode == 0:
+                    return
+                # Without a layout, `up` has stopped early because another program took a port.
+                if layout.exists():
+                    break
+            raise Unavailable(_command.error_message(done.stderr))
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        """Stops the servers."""
+        _running.discard(self)
+        if self._watcher.returncode is None:
+            self._watcher.communicate(b"\n")
+
+    def __enter__(self) -> "LocalCluster":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"LocalCluster({self.address!r}, dir={str(self.dir)!r})"
+
+
+# These references keep the servers running after `address = shoal.local().address`.
+_running: set[LocalCluster] = set()
+
+
+def _free_ports(count: int) -> int:
+    """The first of `count` consecutive ports that nothing listens on."""
+    for _ in range(100):
+        first = secrets.choice(PORTS)
+        try:
+            with ExitStack() as held:
+                for port in range(first, first + count):
+                    held.enter_context(socket.create_server(("127.0.0.1", port)))
+        except OSError:
+            continue
+        return first
+    raise Unavailable(f"there are no {count} free ports in a row: ask for fewer servers")

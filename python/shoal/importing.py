@@ -1,0 +1,145 @@
+"""`shoal import` from Python. Tables in memory go through temporary Parquet files."""
+
+import json
+import logging
+import os
+import re
+import subprocess
+import tempfile
+from collections.abc import Mapping, Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from . import _checks, _command
+from .errors import Error, InvalidArgument, Unauthorized, Unavailable
+from .graph import Graph, connect, warn
+
+# Row groups are read in parallel, so a large table needs many.
+ROW_GROUP_BYTES = 16 << 20
+ERRORS: dict[str, type[Error]] = {"unavailable": Unavailable, "unauthorized": Unauthorized}
+
+log = logging.getLogger("shoal")
+
+
+def import_graph(
+    addresses: str | Sequence[str],
+    nodes: Any = None,
+    edges: Any = None,
+    *,
+    id: str = "id",
+    features: str | Sequence[str] | None = None,
+    src: str = "src",
+    dst: str = "dst",
+    round: bool = False,
+    fill_nulls: float | None = None,
+    directed: bool = False,
+    token: str | None = None,
+    tls_ca: str | os.PathLike[str] | None = None,
+    **options: Any,
+) -> Graph:
+    """Imports a graph into a cluster, and connects to it.
+
+    A table is the path or URL of Parquet or CSV files, a pandas or Polars `DataFrame`, an Arrow
+    table or stream, or a dict of arrays. All but paths need the `pyarrow` package.
+
+    Args:
+        addresses: Any of the cluster's servers, as for `connect`.
+        nodes: The table of nodes. Without it, the nodes are the edges' ends, and have no features.
+        edges: The table of edges.
+        id, src, dst: The columns of the nodes' ids and of the edges' ends.
+        features: The columns of numbers, or of lists of numbers, that make a node's row. A name
+            that ends in `*` stands for all that begin so. By default `x`, if there is one.
+        round: Allows values to be rounded to the graph's type, as most float64 values must be.
+        fill_nulls: Takes the place of a null feature. By default nulls are refused. A NaN in a
+            pandas frame is a null.
+        directed: Lists each edge at `dst` alone, rather than at both ends.
+        token, tls_ca: As for `connect`.
+        **options: Any other option of `shoal import`, such as `dtype="bfloat16"`,
+            `repeats="merge"` or `partitions=8`.
+    """
+    if edges is None:
+        raise InvalidArgument("edges is required: pass a table with the columns src and dst")
+    if isinstance(addresses, list | tuple):
+        addresses = ",".join(addresses)
+    options |= {"cluster": _checks.text("addresses", addresses), "json": True}
+    options |= {"id": id, "features": features, "src": src, "dst": dst}
+    options |= {"round": round, "fill_nulls": fill_nulls, "directed": directed}
+    access = {"SHOAL_TOKEN": token, "SHOAL_TLS_CA": tls_ca}
+    environment = os.environ | {name: os.fspath(it) for name, it in access.items() if it}
+    with tempfile.TemporaryDirectory(prefix="shoal-", dir=options.get("scratch")) as folder:
+        for table, given in [("nodes", nodes), ("edges", edges)]:
+            is_path = given is None or isinstance(given, str | os.PathLike)
+            options[table] = given if is_path else _write(table, given, Path(folder, table))
+        command = [_command.program(), "import", *_flags(options)]
+        done = subprocess.run(command, capture_output=True, text=True, env=environment)
+    said = _in_python_terms(done.stderr.replace(folder + os.sep, ""))
+    if done.returncode not in (0, 1, 2):
+        raise Error(f"`shoal import` ended with status {done.returncode}: {said}")
+    if done.returncode != 0:
+        kind = json.loads(done.stdout or "{}").get("error")
+        raise ERRORS.get(kind, InvalidArgument)(_command.error_message(said))
+    for line in said.splitlines():
+        if line.startswith("note: "):
+            log.warning(line.removeprefix("note: "))
+        elif line.startswith("warning: "):
+            warn(UserWarning(line.removeprefix("warning: ")))
+    return connect(addresses, token=token, tls_ca=tls_ca)
+
+
+def _flags(options: Mapping[str, Any]) -> list[str]:
+    flags = []
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        if value is True:
+            flags.append(flag)
+        elif isinstance(value, timedelta):
+            flags.append(f"{flag}={value // timedelta(microseconds=1)}us")
+        elif not isinstance(value, str) and hasattr(value, "__iter__"):
+            flags += [f"{flag}={each}" for each in value]
+        elif value is not None and value is not False:
+            flags.append(f"{flag}={value}")
+    return flags
+
+
+def _in_python_terms(message: str) -> str:
+    """Turns `--fill-nulls` into `fill_nulls=`."""
+    message = re.sub(r"(?<= )--(round|directed)\b", r"\1=True", message)
+    message = message.replace("--repeats merge", 'repeats="merge"')
+    return re.sub(r"(?<=[ '])--([a-z][a-z-]*)", lambda it: it[1].replace("-", "_") + "=", message)
+
+
+def _write(name: str, table: Any, path: Path) -> Path:
+    try:
+        import pyarrow as pa
+        import pyarrow.parquet as pq
+    except ImportError:
+        raise ImportError("importing a table in memory needs Arrow: pip install pyarrow") from None
+    try:
+        if hasattr(table, "reset_index"):  # A pandas frame may keep its ids in a named index.
+            unnamed = all(level is None or level in table.columns for level in table.index.names)
+            table = pa.Table.from_pandas(table.reset_index(drop=unnamed), preserve_index=False)
+        elif isinstance(table, Mapping):
+            table = pa.table({key: _column(pa, value) for key, value in table.items()})
+        batches = pa.RecordBatchReader.from_stream(table)
+        with pq.ParquetWriter(path, batches.schema, compression="none") as writer:
+            for batch in batches:
+                rows = max(1, len(batch) * ROW_GROUP_BYTES // max(1, batch.nbytes))
+                writer.write_batch(batch, row_group_size=rows)
+    except (TypeError, ValueError, NotImplementedError) as error:
+        raise InvalidArgument(
+            f"{name} must be a path, a DataFrame, an Arrow table or a dict of arrays: {error}"
+        ) from None
+    return path
+
+
+def _column(pa: Any, value: Any) -> Any:
+    """An Arrow array, in which a matrix becomes a list for each row."""
+    if not hasattr(value, "ndim"):
+        return value
+    values = _checks.array("a column", value)
+    if values.ndim != 2:
+        return values
+    return pa.FixedSizeListArray.from_arrays(np.ravel(values), values.shape[1])
