@@ -62,6 +62,13 @@ class InvalidArgument(Error, ValueError):
     """A wrong shape or type, a repeated id, an unsupported option, or a request over a limit."""
 
 
+class OtherHistory(InvalidArgument):
+    """The client, the snapshot or `history=` is of a graph that was restored, dropped or replaced.
+
+    Its epochs no longer mean the same, so trying again cannot help. Connect again.
+    """
+
+
 class Unauthorized(Error):
     """A missing or wrong token, or one without the right to do this."""
 

@@ -30,6 +30,7 @@ def connect(
     cache_bytes: float | None = None,
     share_cache: bool = True,
     min_epoch: int | None = None,
+    history: str | None = None,
     max_lag: float | None = None,
     token: str | None = None,
     tls_ca: str | os.PathLike[str] | None = None,
@@ -44,6 +45,8 @@ def connect(
         share_cache: Whether this user's clients on this host with the same `cache_bytes` use one
             cache between them.
         min_epoch: Never read an older epoch: pass the newest seen before a restart.
+        history: The `history` that `min_epoch` came from. If the graph has since been restored or
+            imported again, this raises `OtherHistory`.
         max_lag: Raise `Unavailable` rather than return a result whose `lag` is over this.
         token: The access token, if the cluster asks for one. By default `SHOAL_TOKEN`.
         tls_ca: The PEM file of the servers' authority. By default `SHOAL_TLS_CA`.
@@ -58,6 +61,8 @@ def connect(
         "timeout": _checks.seconds("timeout", timeout),
         "cache_bytes": None if cache_bytes is None else _checks.size("cache_bytes", cache_bytes),
         "share_cache": _checks.flag("share_cache", share_cache),
+        "history": None if history is None else _checks.text("history", history),
+        "mark": None,
         "max_lag": _checks.seconds("max_lag", max_lag, zero=True),
         "token": None if token is None else _checks.text("token", token),
         "tls_ca": None if tls_ca is None else _checks.text("tls_ca", tls_ca),
@@ -77,6 +82,8 @@ class Reader:
     """The number of float32 attributes on each edge, which is 0 if there are none."""
     time_unit: str | None
     """`"ms"`, `"us"` or `"ns"` if the graph's times are timestamps. Results hold such counts."""
+    history: str
+    """Names the history that all its epochs belong to. A restore or another import changes it."""
 
     _source: _native.Source
 
@@ -119,6 +126,7 @@ class Reader:
 
     def _hand_over(self, fields: dict[str, Any]) -> dict[str, Any]:
         """Lays arrays over a result's buffers, without copying them."""
+        fields["history"] = self.history
         if "n_id" in fields:
             fields["n_id"] = _view(fields["n_id"], np.int64)
             fields["edge_index"] = _view(fields["edge_index"], np.int64).reshape(2, -1)
@@ -147,7 +155,7 @@ class Graph(Reader):
         self._client = _native.Client(settings, min_epoch)
         self._source = self._client.source()
         schema = self._client.schema()
-        self._id: int = schema["graph"]
+        self.history = schema["history"]
         self.dim, self.dtype = schema["dim"], schema["dtype"]
         self.edge_dim, self.time_unit = schema["edge_dim"], schema["time_unit"]
         self.num_partitions, self.directed = schema["partitions"], schema["directed"]
@@ -206,7 +214,7 @@ class Graph(Reader):
             None if key is None else _checks.text("key", key),
             _checks.seconds("timeout", timeout),
         )
-        return Ack(*ack)
+        return Ack(*ack, history=self.history)
 
     def owner(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The partition of each id."""
@@ -219,8 +227,19 @@ class Graph(Reader):
         """Yields the ids of all nodes at the newest epoch, in arrays, in no particular order."""
         return self.snapshot(timeout=timeout).ids(timeout=timeout)
 
-    def snapshot(self, at: int | str | None = None, *, timeout: float | None = None) -> "Snapshot":
-        """The graph as it was at an epoch, or at a pin's epoch, or by default at the newest."""
+    def snapshot(
+        self,
+        at: int | str | None = None,
+        *,
+        history: str | None = None,
+        timeout: float | None = None,
+    ) -> "Snapshot":
+        """The graph as it was at an epoch, or at a pin's epoch, or by default at the newest.
+
+        With a saved epoch, pass its `history` too. It raises `OtherHistory` if that has changed.
+        """
+        if history is not None:
+            self._client.check_history(_checks.text("history", history))
         if at is not None:
             at = _checks.text("a pin", at) if isinstance(at, str) else _checks.integer("epoch", at)
         return Snapshot(self, self._client.snapshot(at, _checks.seconds("timeout", timeout)))
@@ -240,7 +259,7 @@ class Graph(Reader):
         return super()._hand_over(fields)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Graph, (self._settings, self._client.seen())
+        return Graph, (self._settings | {"mark": self._client.mark()}, self._client.seen())
 
     def __repr__(self) -> str:
         return f"Graph({self._settings['addresses']!r}, dim={self.dim}, dtype={self.dtype!r})"
@@ -261,7 +280,7 @@ class Snapshot(Reader):
         self._snapshot = snapshot
         self._source = snapshot.source()
         self.epoch, self.graph = snapshot.epoch(), graph
-        self.dim, self.dtype = graph.dim, graph.dtype
+        self.dim, self.dtype, self.history = graph.dim, graph.dtype, graph.history
         self.edge_dim, self.time_unit = graph.edge_dim, graph.time_unit
 
     def ids(self, *, timeout: float | None = None) -> Iterator[NDArray[np.int64]]:

@@ -166,7 +166,7 @@ class Loader:
             "pass": self._place[0],
             "batch": self._place[1],
             "seed": self.seed,
-            "graph": self._live._id,
+            "graph": self._live.history,
             "epoch": self._floor,
             "deal": self._describe_deal(),
         }
@@ -183,7 +183,7 @@ class Loader:
                 )
         self.seed = state["seed"]
         self._next = self._place = (state["pass"], state["batch"])
-        if state["graph"] == self._live._id:
+        if state["graph"] == self._live.history:
             self._floor = max(self._floor, state["epoch"])
 
     def _begin_pass(self) -> "_Pass":

@@ -4,7 +4,7 @@ A result's arrays are the very memory that the client received into. They are yo
 to change: the memory is used again only when the last array or tensor over it is gone.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -27,6 +27,8 @@ class Batch:
     """The number of edges drawn at each hop."""
     epoch: int
     """Every neighbor and every byte of `x` is what this epoch held."""
+    history: str
+    """The history that `epoch` belongs to. Save it with the epoch."""
     seed: int
     """With the epoch, the seeds and the fanouts, all that is needed to replay this batch."""
     lag: float
@@ -49,6 +51,8 @@ class Rows:
     """`[len(ids), dim]`, in the order asked for."""
     epoch: int
     """Every byte of `x` is what this epoch held."""
+    history: str
+    """The history that `epoch` belongs to. Save it with the epoch."""
     lag: float
     """No write acknowledged more than this many seconds before hand-over is missing."""
 
@@ -63,3 +67,5 @@ class Ack:
     """Its place in the order of all writes."""
     clock: int | None = None
     """The graph's clock just before this write, if it has one. Anything earlier got this time."""
+    history: str = field(kw_only=True)
+    """The history that `epoch` belongs to. Save it with the epoch."""

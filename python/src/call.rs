@@ -11,6 +11,7 @@ use shoal_client::{Call, Error};
 import_exception!(shoal.errors, EpochExpired);
 import_exception!(shoal.errors, InvalidArgument);
 import_exception!(shoal.errors, TimeExpired);
+import_exception!(shoal.errors, OtherHistory);
 import_exception!(shoal.errors, Unauthorized);
 import_exception!(shoal.errors, Unavailable);
 import_exception!(shoal.errors, UnknownNode);
@@ -63,6 +64,7 @@ pub fn exception(error: Error) -> PyErr {
         Error::EpochExpired(_) => EpochExpired::new_err(message),
         Error::TimeExpired(_) => TimeExpired::new_err(message),
         Error::InvalidArgument(_) => InvalidArgument::new_err(message),
+        Error::OtherHistory(_) => OtherHistory::new_err(message),
         Error::Unauthorized(_) => Unauthorized::new_err(message),
         Error::Interrupted => PyKeyboardInterrupt::new_err(message),
     }

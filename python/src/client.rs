@@ -1,6 +1,7 @@
 //! The client and its snapshots. `shoal/_native.pyi` has the signatures as Python sees them.
 
 use std::path::PathBuf;
+use std::str::FromStr;
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -15,11 +16,17 @@ struct Settings {
     addresses: String,
     timeout: Option<f64>,
     cache_bytes: Option<usize>,
+    history: Option<String>,
+    mark: Option<String>,
     max_lag: Option<f64>,
     token: Option<String>,
     tls_ca: Option<PathBuf>,
     same_host: bool,
     share_cache: bool,
+}
+
+fn parse<T: FromStr<Err = shoal_client::Error>>(text: &str) -> PyResult<T> {
+    text.parse().map_err(call::exception)
 }
 
 #[derive(FromPyObject)]
@@ -39,6 +46,8 @@ impl Client {
             timeout: settings.timeout.map_or(Ok(Options::default().timeout), duration)?,
             cache_bytes: settings.cache_bytes,
             min_epoch: Some(Epoch(min_epoch)),
+            history: settings.history.as_deref().map(parse).transpose()?,
+            mark: settings.mark.as_deref().map(parse).transpose()?,
             max_lag: settings.max_lag.map(duration).transpose()?,
             token: settings.token,
             tls_ca: settings.tls_ca,
@@ -63,7 +72,7 @@ impl Client {
             Dtype::Float16 => "float16",
             Dtype::Bfloat16 => "bfloat16",
         };
-        fields.set_item("graph", schema.graph.0)?;
+        fields.set_item("history", self.0.history().to_string())?;
         fields.set_item("partitions", schema.partitions)?;
         fields.set_item("dim", schema.dim)?;
         fields.set_item("dtype", dtype)?;
@@ -74,6 +83,14 @@ impl Client {
             .set_item("time_unit", schema.timed.and_then(|timed| Some(timed.unit?.to_string())))?;
         fields.set_item("window", schema.timed.and_then(|timed| timed.window))?;
         Ok(fields)
+    }
+
+    fn mark(&self) -> String {
+        self.0.mark().to_string()
+    }
+
+    fn check_history(&self, history: &str) -> PyResult<()> {
+        self.0.check_history(parse(history)?).map_err(call::exception)
     }
 
     fn seen(&self) -> u64 {

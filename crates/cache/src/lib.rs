@@ -91,9 +91,10 @@ struct Words<'a> {
 }
 
 impl Cache {
-    /// A cache that takes no more than `bytes` in all, or `None` if no row fits in that. If `shared`,
-    /// it is the same one that this user's other processes get for this graph and size.
-    pub fn open(schema: &Schema, bytes: usize, shared: bool) -> io::Result<Option<Self>> {
+    /// A cache that takes no more than `bytes` in all, or `None` if no row fits in that. This user's
+    /// processes share one cache if they give the same graph, size and `shared_as`. That number must
+    /// differ between any two histories that give an epoch different contents.
+    pub fn open(schema: &Schema, bytes: usize, shared_as: Option<u64>) -> io::Result<Option<Self>> {
         let (partitions, row_bytes) = (schema.partitions as usize, schema.row_bytes());
         let fixed_words = 2 * partitions + Heat::words(partitions);
         let set_bytes = size_of::<u64>() * (SET_WORDS + WAYS) + WAYS * row_bytes;
@@ -105,8 +106,8 @@ impl Cache {
         let mut counts = (1..=fit.min(u32::MAX as usize / WAYS)).rev();
         let Some(sets) = counts.find(|&sets| coprime(sets, partitions)) else { return Ok(None) };
         let (words, rows) = (sets * (SET_WORDS + WAYS) + fixed_words, sets * WAYS * row_bytes);
-        let segment = if shared {
-            let name = mix(mix(schema.graph.0 ^ LAYOUT_VERSION) ^ sets as u64) | 1;
+        let segment = if let Some(history) = shared_as {
+            let name = mix(mix(mix(schema.graph.0 ^ LAYOUT_VERSION) ^ history) ^ sets as u64) | 1;
             Segment::named(name, words, rows)?
         } else {
             Segment::private(words, rows)?

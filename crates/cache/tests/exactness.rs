@@ -14,7 +14,9 @@ const WRITTEN: u32 = 1 << 31;
 fn open(graph: u64, bytes: usize, shared: bool) -> Cache {
     let (graph, dtype, repeats) = (GraphId(graph), Dtype::Float32, Repeats::Keep);
     let schema = Schema { repeats, ..Schema::plain(graph, 1, 16, dtype) };
-    Cache::open(&schema, bytes, shared).expect("shared memory").expect("room for a row")
+    Cache::open(&schema, bytes, shared.then_some(0))
+        .expect("shared memory")
+        .expect("room for a row")
 }
 
 /// A graph in which node `n` is rewritten at every multiple of `n + 1`.

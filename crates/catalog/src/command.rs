@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
+use shoal_protocol::history::Mark;
 use shoal_types::{Epoch, GraphId, PartitionId, Position, Schema};
 
 use crate::{
@@ -21,6 +22,9 @@ pub struct Entry {
     pub elapsed: Duration,
     /// How long a replaced epoch stays readable: the leader's setting.
     pub retention: Duration,
+    /// A random number that the leader drew for its term. It tells this term from any other, even
+    /// from one with the same Raft term after the disks were put back.
+    pub leader: u64,
     /// Each is accepted or refused by itself.
     pub commands: Vec<Command>,
 }
@@ -34,6 +38,13 @@ pub enum Command {
         cluster: ClusterId,
         /// The founding list.
         addresses: Vec<String>,
+    },
+    /// Starts a new history, because epochs may have been lost.
+    Restore {
+        /// Chosen at random by the sender, and the same in every copy of the command.
+        nonce: u64,
+        /// The cluster's new identity, if the catalog's Raft group was founded again.
+        cluster: Option<ClusterId>,
     },
     /// Puts an address on the roster, or lets a drained or removed one serve again. Gives
     /// [`Outcome::Added`].
@@ -212,6 +223,8 @@ pub struct Ack {
     pub epoch: Epoch,
     /// Its place in the order of all writes.
     pub position: Position,
+    /// Which history the epoch belongs to.
+    pub mark: Mark,
     /// The graph's clock just before that, if it has one. Whatever was earlier got this time.
     pub clock: Option<shoal_types::Time>,
 }

@@ -19,6 +19,8 @@ const MAX_WRITES: usize = 5_000;
 pub struct Cursor {
     /// Its [`State::revision`].
     pub revision: u64,
+    /// The [`Layout::leader`] that made that revision.
+    pub leader: u64,
     /// The end of its log.
     pub newest: Epoch,
     layout: u64,
@@ -47,7 +49,8 @@ impl Update {
         let newest =
             self.records.last().map_or(before.newest.max(self.base), |record| record.epoch);
         let layout = self.layout.as_ref().map_or(before.layout, |layout| layout.version);
-        Cursor { revision: self.revision, newest, layout, base: self.base }
+        let leader = self.layout.as_ref().map_or(before.leader, |layout| layout.leader());
+        Cursor { revision: self.revision, leader, newest, layout, base: self.base }
     }
 }
 
@@ -56,13 +59,15 @@ impl State {
     pub fn cursor(&self) -> Cursor {
         Cursor {
             revision: self.revision,
+            leader: self.layout.leader(),
             layout: self.layout.version,
             base: self.log.base,
             newest: self.newest(),
         }
     }
 
-    /// What a mirror at `cursor` lacks, or the first part of that. None if the mirror is ahead.
+    /// What a mirror at `cursor` lacks, or the first part of that. None if the mirror is ahead,
+    /// or follows another history.
     pub fn update_for(&self, cursor: Cursor) -> Option<Update> {
         let mut writes = 0;
         let fits = |record: &&Arc<EpochRecord>| {
@@ -70,7 +75,9 @@ impl State {
             writes += record.writes.len();
             room
         };
-        (cursor.revision <= self.revision).then(|| Update {
+        let follows =
+            cursor.revision <= self.revision && !self.has_diverged(cursor.revision, cursor.leader);
+        follows.then(|| Update {
             revision: self.revision,
             now: self.now,
             fence: self.fence,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
+use shoal_protocol::history::Lineage;
 use shoal_types::{Epoch, PartitionId, Schema};
 
 use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Standing, Time};
@@ -15,6 +16,14 @@ pub struct Layout {
     pub version: u64,
     /// None until the cluster is founded.
     pub cluster: Option<ClusterId>,
+    /// The identities that the cluster had before each restore, oldest first.
+    pub predecessors: Vec<ClusterId>,
+    /// The latest leaders, oldest first: the first revision of each, and its [`Entry::leader`].
+    ///
+    /// [`Entry::leader`]: crate::Entry::leader
+    pub leaders: Vec<(u64, u64)>,
+    /// Which history the graph's epochs belong to.
+    pub lineage: Lineage,
     /// The roster. No server ever leaves it, so no id is used for two addresses.
     pub servers: BTreeMap<ServerId, Server>,
     /// The graph, from the moment that its import is begun.
@@ -61,6 +70,11 @@ impl Server {
 }
 
 impl Layout {
+    /// The [`Entry::leader`](crate::Entry::leader) of the latest entry.
+    pub fn leader(&self) -> u64 {
+        self.leaders.last().map_or(0, |&(_, leader)| leader)
+    }
+
     /// Where a server is reached.
     pub fn address(&self, server: ServerId) -> Option<&str> {
         self.servers.get(&server).map(|server| server.address.as_str())

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use shoal_protocol::history::Mark;
 use shoal_types::{Epoch, PartitionId, Schema};
 
 use crate::{Layout, Log, Placement, Time};
@@ -35,6 +36,18 @@ impl State {
     /// The newest epoch, which is zero until the import is committed.
     pub fn newest(&self) -> Epoch {
         self.log.newest()
+    }
+
+    /// The mark of the newest epoch.
+    pub fn mark(&self) -> Mark {
+        self.layout.lineage.mark(self.newest())
+    }
+
+    /// Whether this state has passed `revision`, and another leader than `leader` made that entry.
+    /// The two then come from different histories.
+    pub fn has_diverged(&self, revision: u64, leader: u64) -> bool {
+        let own = self.layout.leaders.iter().rfind(|&&(first, _)| first <= revision);
+        revision <= self.revision && own.is_some_and(|&(_, own)| own != leader)
     }
 
     /// The graph's schema, from the moment that its import is begun.

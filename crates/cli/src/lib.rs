@@ -18,6 +18,7 @@ mod ingest;
 mod keys;
 pub mod logging;
 mod plan;
+mod restore;
 mod serve;
 mod server;
 mod status;
@@ -66,6 +67,8 @@ enum Command {
     Status(status::Args),
     /// Add, drain, replace or remove a server.
     Server(server::Args),
+    /// Start a new history after a majority of the catalog's disks were lost or put back.
+    Restore(restore::Args),
     /// Inflict faults under load, and check each promise against what clients saw.
     #[command(disable_help_flag = true)]
     Check(companion::Args),
@@ -86,6 +89,7 @@ impl Command {
             Self::Plan(args) => plan::run(args),
             Self::Status(args) => status::run(args),
             Self::Server(args) => server::run(args),
+            Self::Restore(args) => restore::run(args),
             Self::Check(args) => companion::run("check", args),
         }
     }

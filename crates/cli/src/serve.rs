@@ -1,10 +1,13 @@
 //! `shoal serve`: one server, in the foreground.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Resource, getrlimit, setrlimit};
+use shoal_server::StartError;
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -29,6 +32,10 @@ pub struct Args {
     /// A file with the same list, one address a line. `#` starts a comment.
     #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
     cluster_file: Option<PathBuf>,
+    /// A name for the cluster, the same on every machine. With one, a server whose folder is empty
+    /// never joins another cluster that once used its address.
+    #[arg(long, value_name = "NAME")]
+    cluster_name: Option<String>,
     /// How long an epoch stays readable after a newer one replaced it.
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     retention: Duration,
@@ -51,6 +58,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         zone,
         cluster,
         cluster_file,
+        cluster_name,
         retention,
         replace_after,
         keys,
@@ -67,6 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         data,
         zone,
         cluster: addresses(&list),
+        cluster_name: cluster_name.unwrap_or_default(),
         retention,
         replace_after,
         keys,
@@ -96,7 +105,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     });
     // Whatever is still being written was never acknowledged.
     runtime.shutdown_timeout(Duration::from_secs(1));
-    ending
+    match ending.as_ref().map_err(anyhow::Error::downcast_ref) {
+        Err(Some(restart @ StartError::Restart(_))) => {
+            tracing::warn!("{restart}");
+            Err(start_again()).context("cannot start the server again")
+        }
+        _ => ending,
+    }
+}
+
+/// Replaces this process with a new run of the same command, under the same process id.
+fn start_again() -> std::io::Error {
+    let mut words = std::env::args_os();
+    Command::new(words.next().unwrap_or_default()).args(words).exec()
 }
 
 /// Reads and disks have threads of their own, so a few are enough, and more only wake each other.

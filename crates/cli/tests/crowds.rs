@@ -43,6 +43,7 @@ fn readers_that_freeze_in_the_middle_of_an_answer_hold_no_thread() {
     let request = Request::Read(reads::Read {
         graph: client.schema().graph,
         map_version: u64::MAX,
+        claim: claim_of(&client),
         epoch: client.features(&service.graph.ids[..1], &CALL).unwrap().epoch,
         patience: PATIENCE,
         work: Work::Rows,

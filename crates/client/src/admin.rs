@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
+pub use shoal_protocol::proto::PlanRestoreReply as RestorePlan;
 use shoal_protocol::proto::admin_client::AdminClient;
 use shoal_protocol::proto::change_request::Change;
-use shoal_protocol::proto::{ChangeRequest, StatusRequest};
+use shoal_protocol::proto::{ChangeRequest, PlanRestoreRequest, RestoreRequest, StatusRequest};
 pub use shoal_protocol::status::*;
 use shoal_protocol::{Channel, Dialer, Error, ServerId};
 use shoal_scheduler::Attempts;
@@ -73,6 +74,22 @@ impl Admin {
     /// Takes a server that holds nothing off the roster. If it runs, it stops.
     pub fn remove(&self, server: ServerId) -> Result<(), Error> {
         self.change(&Change::Remove(server.0)).map(drop)
+    }
+
+    /// Finds the server from which a restore should start. It changes nothing.
+    pub fn plan_restore(&self) -> Result<RestorePlan, Error> {
+        let ask = async |mut server: AdminClient<Channel>| {
+            Ok(server.plan_restore(timed(PlanRestoreRequest {})).await?.into_inner())
+        };
+        self.ask(ask, |_| true)
+    }
+
+    /// Starts a new history as planned. The servers may then take some seconds to start again.
+    pub fn restore(plan: &RestorePlan, dialer: &Dialer) -> Result<(), Error> {
+        let ask = async |mut server: AdminClient<Channel>| {
+            server.restore(timed(RestoreRequest { majority: plan.majority })).await.map(drop)
+        };
+        Self::new(&plan.server, dialer)?.ask(ask, |()| true)
     }
 
     fn change(&self, change: &Change) -> Result<ServerId, Error> {

@@ -1,13 +1,18 @@
 //! When the cache is used: it is opened by the first request that could gain from it, and mostly
 //! passed by while it is not gaining anything.
+//!
+//! A cache holds the rows of one lineage. When a new leader of the catalog begins a branch, the client
+//! moves to a new cache, since the old one could hold epochs that a restore has lost.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use shoal_cache::Cache;
+use shoal_protocol::ClusterMap;
 use shoal_types::Schema;
 
 use crate::options::Options;
+use crate::process::lock;
 
 const DEFAULT_BYTES: usize = 256 << 20;
 /// A request of this many rows says something about the cache's worth, and justifies its memory.
@@ -17,17 +22,26 @@ const USELESS: u32 = 40;
 /// A useless cache still sees one large request in this many, in case things change.
 const TRIED_ONCE_IN: u32 = 16;
 
+/// The cache of one lineage.
+struct Opened {
+    /// The lineage's fingerprint.
+    lineage: u64,
+    /// Where the system gives no shared memory, reads go on without a cache.
+    cache: Option<Arc<Cache>>,
+    /// Whether its memory has been committed.
+    committed: bool,
+}
+
 /// One process's way to the cache.
 pub struct Caching {
-    cache: OnceLock<Option<Arc<Cache>>>,
-    committed: AtomicBool,
+    opened: Mutex<Option<Opened>>,
     /// A moving average of large requests' share of hits, in thousandths. It starts hopeful.
     hit_share: AtomicU32,
 }
 
 impl Default for Caching {
     fn default() -> Self {
-        Self { cache: OnceLock::new(), committed: false.into(), hit_share: 1000.into() }
+        Self { opened: Mutex::default(), hit_share: 1000.into() }
     }
 }
 
@@ -37,29 +51,36 @@ impl Caching {
         &self,
         schema: &Schema,
         options: &Options,
+        map: &ClusterMap,
         lookups: usize,
-    ) -> Option<&Cache> {
+    ) -> Option<Arc<Cache>> {
         let large = lookups >= LARGE_REQUEST;
         let useless = large && self.hit_share.load(Relaxed) < USELESS;
         if lookups == 0 || (useless && fastrand::u32(..TRIED_ONCE_IN) > 0) {
             return None;
         }
-        // Where the system gives no shared memory, reads go on without a cache.
-        let cache = self.cache.get_or_init(|| {
+        let lineage = map.lineage.fingerprint();
+        let mut opened = lock(&self.opened);
+        opened.take_if(|opened| opened.lineage != lineage);
+        let opened = opened.get_or_insert_with(|| {
             let bytes = options.cache_bytes.unwrap_or(DEFAULT_BYTES);
-            Some(Arc::new(Cache::open(schema, bytes, options.share_cache).ok()??))
+            let shared_as = options.share_cache.then_some(lineage);
+            let cache = Cache::open(schema, bytes, shared_as).ok().flatten();
+            Opened { lineage, cache: cache.map(Arc::new), committed: false }
         });
-        let cache = cache.as_ref()?;
-        if large && !self.committed.swap(true, Relaxed) {
-            let cache = Arc::clone(cache);
+        let cache = opened.cache.clone()?;
+        if large && !std::mem::replace(&mut opened.committed, true) {
+            let cache = Arc::clone(&cache);
             std::thread::Builder::new().spawn(move || cache.use_huge_pages()).ok();
         }
         Some(cache)
     }
 
     /// The cache, if it is open and the next request is likely to look in it.
-    pub fn in_use(&self) -> Option<&Cache> {
-        self.cache.get()?.as_deref().filter(|_| self.hit_share.load(Relaxed) >= USELESS)
+    pub fn in_use(&self, map: &ClusterMap) -> Option<Arc<Cache>> {
+        let (opened, lineage) = (lock(&self.opened), map.lineage.fingerprint());
+        let cache = opened.as_ref().filter(|opened| opened.lineage == lineage)?.cache.clone();
+        cache.filter(|_| self.hit_share.load(Relaxed) >= USELESS)
     }
 
     pub fn observe(&self, lookups: usize, hits: usize) {

@@ -10,7 +10,7 @@ use shoal_types::{Epoch, PartitionId, Schema};
 use crate::cluster::Cluster;
 use crate::options::Deadline;
 use crate::read::{Reader, Wanted, Workspaces};
-use crate::{Batch, Call, Lag, Options, Rows, Sample};
+use crate::{Batch, Call, HistoryId, Lag, Mark, Options, Rows, Sample, history};
 
 /// How long a read may spend on making sure that a node is unknown.
 const SECOND_LOOK: Duration = Duration::from_millis(500);
@@ -50,6 +50,21 @@ impl Client {
     /// The shape of the graph.
     pub fn schema(&self) -> Schema {
         self.cluster.schema
+    }
+
+    /// The history that all of this client's epochs belong to.
+    pub fn history(&self) -> HistoryId {
+        self.mark().history
+    }
+
+    /// Fails unless `history` is this client's. Call it before using an epoch that was saved.
+    pub fn check_history(&self, history: HistoryId) -> Result<(), Error> {
+        history::check(history, self.history())
+    }
+
+    /// The newest epoch that this connection has seen, for another client's [`Options::mark`].
+    pub fn mark(&self) -> Mark {
+        self.cluster.seen.mark()
     }
 
     /// The servers in the roster, when this client last heard.

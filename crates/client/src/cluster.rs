@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use shoal_protocol::history::{Claim, Mark};
 use shoal_protocol::reads::{Read, Report, Request, Work};
 use shoal_protocol::{ClusterMap, Dialer, Error};
 use shoal_scheduler::{Health, Location};
@@ -14,6 +15,7 @@ use crate::buffer::Pool;
 use crate::caching::Caching;
 use crate::channels::Channels;
 use crate::convoy::Convoy;
+use crate::history::Seen;
 use crate::net::{self, Connections};
 use crate::options::{Deadline, Options};
 use crate::process::{PerProcess, lock};
@@ -24,6 +26,7 @@ pub struct Cluster {
     pub schema: Schema,
     pub dialer: Dialer,
     pub map: ArcSwap<ClusterMap>,
+    pub seen: Seen,
     pub process: PerProcess<Process>,
 }
 
@@ -46,8 +49,8 @@ impl Cluster {
         let per_process = PerProcess::<Process>::default();
         let process = per_process.get();
         let (schema, map) = net::discover(addresses, &process.connections, &dialer, deadline)?;
-        let map = ArcSwap::from_pointee(map);
-        let cluster = Self { options, schema, dialer, map, process: per_process };
+        let (seen, map) = (Seen::new(&map, &options)?, ArcSwap::from_pointee(map));
+        let cluster = Self { options, schema, dialer, map, seen, process: per_process };
 
         let (map, deadline) = (cluster.map.load_full(), deadline.within(deadline.left() / 2));
         let work = Work::Locate { or_newer: true };
@@ -62,6 +65,7 @@ impl Cluster {
         Read {
             graph: self.schema.graph,
             map_version: map.version,
+            claim: map.lineage.claim(self.seen.mark(), epoch),
             epoch,
             patience,
             work,
@@ -79,12 +83,28 @@ impl Cluster {
         lock(&process.health).locate(report.server, location);
     }
 
-    /// Takes a map, if it is a newer one of the same graph.
+    /// Takes a map, if it is a newer one of the same history.
     pub fn offer_map(&self, offered: ClusterMap) {
-        if offered.schema == Some(self.schema) {
+        if offered.schema == Some(self.schema) && !offered.lineage.contradicts(self.seen.mark()) {
+            let age = |map: &ClusterMap| (map.lineage.last().number, map.version);
             let offered = Arc::new(offered);
-            self.map
-                .rcu(|map| Arc::clone(if offered.version > map.version { &offered } else { map }));
+            self.map.rcu(|map| Arc::clone(if age(&offered) > age(map) { &offered } else { map }));
         }
+    }
+
+    /// Runs a read of `epoch`, and remembers that the epoch has been seen.
+    pub fn reading<T, E: From<Error>>(
+        &self,
+        epoch: Epoch,
+        read: impl FnOnce() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let Claim { seen, branch, .. } = self.map.load().lineage.claim(self.seen.mark(), epoch);
+        let (mark, result) = (Mark { branch, epoch, ..seen }, read()?);
+        if self.map.load().lineage.contradicts(mark) {
+            let problem = "the graph was restored during this read: try again";
+            return Err(Error::unavailable(problem).into());
+        }
+        self.seen.note(mark);
+        Ok(result)
     }
 }

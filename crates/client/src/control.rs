@@ -3,12 +3,13 @@
 //! Every one of these calls is safe to repeat. So a server that fails is followed by another, and
 //! one that stays silent is joined by another, until the first real answer or the deadline.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_protocol::proto::graph_client::GraphClient;
-use shoal_protocol::{Channel, Error, GRAPH_HEADER, ServerId, proto};
+use shoal_protocol::{Channel, Error, GRAPH_HEADER, MARK_HEADER, ServerId, majority, proto};
 use shoal_scheduler::Attempts;
 use shoal_types::Epoch;
 use tonic::{Request, Response, Status};
@@ -82,6 +83,9 @@ impl Cluster {
             let mut request = Request::new(request.clone());
             request.set_timeout(deadline.left() - deadline.left() / REPLY_SHARE);
             request.metadata_mut().insert(GRAPH_HEADER, self.schema.graph.0.into());
+            if let Ok(mark) = self.seen.mark().to_string().parse() {
+                request.metadata_mut().insert(MARK_HEADER, mark);
+            }
             match process.channels.graph(&self.dialer, &map.servers[&server]) {
                 Ok(graph) => (server, send(graph, request).await),
                 Err(error) => (server, Err(error.into())),
@@ -120,7 +124,9 @@ impl Cluster {
                 if Error::from_status(&status).is_none() {
                     lock(&process.health).strike(server, now);
                 }
-                if !failures.note(&map.servers[&server], &status) {
+                if !failures.note(&map.servers[&server], &status)
+                    || failures.foreign.len() >= majority(map.servers.len())
+                {
                     break;
                 }
             }
@@ -136,6 +142,8 @@ struct Failures {
     refusal: Option<Error>,
     /// The last failure on the way to or from a server.
     transport: Option<String>,
+    /// The addresses at which another graph or history answers. One may merely have been reused.
+    foreign: BTreeSet<String>,
     in_doubt: bool,
 }
 
@@ -154,6 +162,10 @@ impl Failures {
             Some(Error::WriteInDoubt { cause, .. }) => {
                 self.in_doubt = true;
                 self.transport = Some(format!("{address}: {cause}"));
+            }
+            Some(error @ Error::OtherHistory(_)) => {
+                self.foreign.insert(address.to_owned());
+                self.refusal.get_or_insert(error);
             }
             Some(Error::Unavailable { partitions, .. })
                 if partitions.is_empty() && self.refusal.is_some() => {}

@@ -23,6 +23,7 @@
 //! | fetching ahead | `loader` |
 //! | writes, and the server that they go through | `write`, `convoy`, `route`, `control` |
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
+//! | what happens after a restore or another import | `history` |
 //! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
 
 pub mod admin;
@@ -35,6 +36,7 @@ mod client;
 mod cluster;
 mod control;
 mod convoy;
+mod history;
 mod loader;
 mod net;
 mod options;
@@ -51,6 +53,7 @@ pub use client::Client;
 pub use loader::{Loader, Recipe, Source};
 pub use options::{Call, Options};
 pub use scan::{EdgePage, NodePage};
+pub use shoal_protocol::history::{HistoryId, Mark};
 pub use shoal_protocol::{Error, ServerId};
 pub use shoal_scheduler::Lag;
 pub use shoal_types::{Dtype, Epoch, PartitionId, Position, Schema, Time, TimeUnit, Timed};

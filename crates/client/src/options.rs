@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
+use shoal_protocol::history::{HistoryId, Mark};
 use shoal_types::Epoch;
 
 /// How a client behaves.
@@ -17,6 +18,10 @@ pub struct Options {
     pub share_cache: bool,
     /// No read is older than this: what an earlier run of the same program had seen.
     pub min_epoch: Option<Epoch>,
+    /// Connecting fails unless the graph has this history: the one that `min_epoch` came from.
+    pub history: Option<HistoryId>,
+    /// Another client's [`mark`](crate::Client::mark). Calls fail if its epoch has been lost.
+    pub mark: Option<Mark>,
     /// A read of the newest epoch fails rather than lag by more.
     pub max_lag: Option<Duration>,
     /// The secret that gives this client its rights, if not `SHOAL_TOKEN`.
@@ -37,6 +42,8 @@ impl Default for Options {
             cache_bytes: None,
             share_cache: true,
             min_epoch: None,
+            history: None,
+            mark: None,
             max_lag: None,
             token: None,
             tls_ca: None,

@@ -12,7 +12,7 @@ use crate::control::{Failed, Hedging};
 use crate::convoy::Trip;
 use crate::process::lock;
 use crate::snapshot::checked_name;
-use crate::{Call, Client};
+use crate::{Call, Client, Mark};
 
 thread_local! {
     /// A thread that writes again before this spends most of its time waiting for acknowledgements, so
@@ -161,6 +161,9 @@ impl Client {
         BUSY_UNTIL.set(Some(Instant::now() + trip.wait));
         lock(&process.convoy).note(trip, Instant::now());
         let reply = reply.into_inner();
+        let mark: Mark = reply.mark.parse()?;
+        self.check_history(mark.history)?;
+        self.cluster.seen.note(mark);
         self.advance_to(Epoch(reply.epoch));
         Ok(Ack {
             epoch: Epoch(reply.epoch),

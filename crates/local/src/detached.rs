@@ -1,5 +1,6 @@
 //! `shoal up` and `shoal down`: servers that keep running after the command has returned.
 
+use std::hash::{BuildHasher, RandomState};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use crate::{Error, Layout, Server, ports, process, ready};
 
 const DEFAULT_SERVERS: usize = 5;
 const DEFAULT_PORT: u16 = 7400;
+const NAME_FLAG: &str = "--cluster-name";
 
 /// How long servers get to stop cleanly, and then how long they get to die.
 const GRACE: Duration = Duration::from_secs(15);
@@ -111,6 +113,10 @@ fn lay_out(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
         }
         settings.extend(value.into_iter().flat_map(|value| [flag, value]).map(String::from));
     }
+    // The name keeps a new cluster from joining another one that has a server down at one of its ports.
+    let name = first.and_then(|server| server.setting(NAME_FLAG)).map(String::from);
+    let name = name.unwrap_or_else(|| format!("{:016x}", RandomState::new().hash_one(dir)));
+    settings.extend([NAME_FLAG.to_owned(), name]);
     let mut layout = Layout::new(program, dir, &addresses, &addresses, &settings);
     layout.deal_into_zones(zones);
     Ok(layout)

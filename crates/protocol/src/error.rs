@@ -50,6 +50,10 @@ pub enum Error {
     /// The request is wrong in itself, and will be wrong again.
     #[error("{0}")]
     InvalidArgument(String),
+    /// The client, or the history that it was given, belongs to a graph that has since been
+    /// restored, dropped or replaced.
+    #[error("{0}")]
+    OtherHistory(String),
     /// The token is missing, wrong, or lacks the right.
     #[error("{0}")]
     Unauthorized(String),
@@ -87,6 +91,16 @@ impl Error {
         ))
     }
 
+    /// [`Error::OtherHistory`] for a client that the cluster has left behind.
+    pub fn other_history() -> Self {
+        Self::OtherHistory(
+            "the graph that this client connected to has been restored from a copy, dropped or \
+             imported again, so its epochs no longer mean the same: connect again, and do not reuse \
+             its epochs or snapshots"
+                .into(),
+        )
+    }
+
     /// The error that a server chose to send, or `None` if the call failed on the way.
     pub fn from_status(status: &Status) -> Option<Self> {
         let failure = Failure::decode(status.details()).ok()?;
@@ -103,6 +117,7 @@ impl Error {
             Kind::EpochExpired => Self::EpochExpired(message),
             Kind::TimeExpired => Self::TimeExpired(message),
             Kind::InvalidArgument => Self::InvalidArgument(message),
+            Kind::OtherHistory => Self::OtherHistory(message),
             Kind::Unauthorized => Self::Unauthorized(message),
         })
     }
@@ -127,6 +142,7 @@ impl From<Error> for Status {
             Error::EpochExpired(_) => (Code::OutOfRange, Kind::EpochExpired),
             Error::TimeExpired(_) => (Code::OutOfRange, Kind::TimeExpired),
             Error::InvalidArgument(_) => (Code::InvalidArgument, Kind::InvalidArgument),
+            Error::OtherHistory(_) => (Code::FailedPrecondition, Kind::OtherHistory),
             Error::Unauthorized(_) => (Code::Unauthenticated, Kind::Unauthorized),
             Error::Interrupted => (Code::Cancelled, Kind::Unspecified),
         };

@@ -8,6 +8,7 @@ mod dial;
 mod error;
 pub mod frames;
 pub mod handles;
+pub mod history;
 pub mod limits;
 mod map;
 mod names;
@@ -22,6 +23,8 @@ pub use names::Names;
 
 /// The gRPC header in which a caller may name the graph that it means, as a decimal number.
 pub const GRAPH_HEADER: &str = "shoal-graph";
+/// The gRPC header in which a caller may give the [`history::Mark`] of the newest epoch it has seen.
+pub const MARK_HEADER: &str = "shoal-mark";
 
 /// The messages and services of `proto/`.
 #[allow(missing_docs, clippy::all, clippy::unwrap_used)]

@@ -6,6 +6,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use shoal_types::{PartitionId, Schema};
 
+use crate::history::Lineage;
+
 /// A server's name in the roster.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -26,6 +28,8 @@ pub struct ClusterMap {
     pub version: u64,
     /// `None` until an import has committed.
     pub schema: Option<Schema>,
+    /// Which history the graph's epochs belong to.
+    pub lineage: Lineage,
     /// The address of each server.
     pub servers: BTreeMap<ServerId, String>,
     /// For each partition, the replicas that count towards its majority: not those still being built.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
 
 use crate::frames::Malformed;
+use crate::history::Claim;
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 use crate::{ClusterMap, ServerId, handles};
 
@@ -43,6 +44,8 @@ pub struct Read {
     pub graph: GraphId,
     /// The version of the client's map. A server with a newer one sends it first.
     pub map_version: u64,
+    /// The history that the client believes it is reading.
+    pub claim: Claim,
     /// The epoch to read.
     pub epoch: Epoch,
     /// How long the client will go on waiting. The server drops the call after that.
@@ -139,8 +142,8 @@ pub enum Refusal {
     /// Another replica may do better, or this one later.
     #[error("is overloaded")]
     Overloaded,
-    /// The cluster at this address is not the one that the client connected to.
-    #[error("holds another graph")]
+    /// The server does not have the client's graph, or has another history of it.
+    #[error("holds another graph or history than this client connected to")]
     OtherGraph,
     /// No replica will do better.
     #[error("no longer holds the epoch")]

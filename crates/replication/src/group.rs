@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use openraft::ReadPolicy;
+use openraft::{EntryPayload, ReadPolicy};
 use tokio::sync::{mpsc, watch};
 
 use crate::error::decide;
@@ -113,7 +113,25 @@ impl Group {
         self.member.status.borrow().clone()
     }
 
-    /// The same, as it changes.
+    /// The term and index of the last entry in this server's log, unless it has none but the first.
+    /// Of two logs, the one with the greater pair holds more.
+    pub fn last_entry(&self) -> Option<(u64, LogIndex)> {
+        let last = self.member.store.contents().last_log_id().filter(|last| last.index > 0)?;
+        Some((last.leader_id.term, LogIndex(last.index)))
+    }
+
+    /// Whether every member has started on a copy of its disk, and no command has been proposed
+    /// since. The copies may lack committed commands, so the leader's next command should say so.
+    pub fn was_put_back(&self) -> bool {
+        let floor = self.member.memory.lock().put_back_to;
+        let contents = self.member.store.contents();
+        let mut since = contents.entries.values().rev().take_while(|it| Some(it.log_id) > floor);
+        floor.is_some()
+            && contents.purged <= floor
+            && !since.any(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
+    }
+
+    /// This server's view of the group, as it changes.
     pub fn watch(&self) -> watch::Receiver<Status> {
         self.member.status.subscribe()
     }

@@ -10,6 +10,7 @@
 //!   decides when it has heard enough, and [`seal`] keeps its earlier answers from being counted.
 //! - `lifecycle` takes a server through these steps, and `peers` and `answer` are the two ends of
 //!   the messages in `wire`.
+//! - `restore` goes on after a majority of the disks has been lost.
 //! - `handover` passes the lead on before a planned stop.
 //!
 //! The user supplies a [`StateMachine`], a [`Transport`] and a [`Disk`], and holds a [`Group`].
@@ -29,6 +30,7 @@ mod peers;
 mod ports;
 mod rejoin;
 mod report;
+mod restore;
 pub mod seal;
 mod seats;
 mod status;
@@ -42,4 +44,5 @@ pub use disk::{Disk, Folder};
 pub use error::Error;
 pub use group::{Applied, Config, Group};
 pub use ports::{LogIndex, MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, StateMachine, Transport};
+pub use restore::refound;
 pub use status::{Seat, Standing, Status, Waiting};

@@ -43,6 +43,8 @@ pub struct Memory {
     pub loaded: bool,
     /// The best log that this member may once have held. `None` until it has found out.
     pub floor: Option<LogId>,
+    /// The floor, if every voter was running on a copy of its disk when this member started.
+    pub put_back_to: Option<LogId>,
     /// Its state machine has reached the floor.
     pub caught_up: bool,
     pub raft: Option<Raft>,

@@ -9,9 +9,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use openraft::BasicNode;
 use tokio::time::sleep;
 
-use crate::Waiting;
 use crate::member::Member;
 use crate::report::wait_because;
 use crate::store::Record;
@@ -19,6 +19,7 @@ use crate::timing::{RETRY, SLOW_RETRY};
 use crate::types::{LogId, MemberId};
 use crate::wire::{Request, Response, Testimony};
 use crate::witness::{Word, heard_enough};
+use crate::{Waiting, restore};
 
 /// Each answer may name members that have not been asked. This bounds the chase.
 const MAX_HOPS: usize = 4;
@@ -31,7 +32,13 @@ pub async fn rejoin(member: &Member) {
                 let votes = survey.witnesses().filter_map(|witness| witness.vote);
                 let highest = votes.max_by_key(|vote| (vote.leader_id, vote.committed));
                 member.store.note(highest.map(Record::Vote));
-                member.memory.lock().floor = survey.floor();
+                if survey.has_lost_partner() {
+                    tracing::warn!("the only other member has lost its disk, and is replaced");
+                    restore::stand_alone(&member.store, survey.own.member, &survey.own_address);
+                }
+                let mut memory = member.memory.lock();
+                memory.floor = survey.floor();
+                memory.put_back_to = survey.floor().filter(|_| survey.all_are_copies());
                 return;
             }
             Err(why) => {
@@ -45,7 +52,7 @@ pub async fn rejoin(member: &Member) {
 
 /// Asks again, for a member that sees no leader. The only holder of its floor may have died with
 /// entries that were never committed, or its own seat may have been taken away unannounced.
-/// Returns whether it still has a seat.
+/// Returns false if it has no seat any more, or must go on without its only partner.
 pub async fn reconsider(member: &Member) -> bool {
     let Some(mut survey) = Survey::new(member) else { return true };
     survey.explore(member).await;
@@ -55,7 +62,7 @@ pub async fn reconsider(member: &Member) -> bool {
     {
         member.memory.lock().floor = floor.min(survey.floor());
     }
-    survey.judge() != Err(Waiting::NoSeat)
+    survey.judge() != Err(Waiting::NoSeat) && !survey.has_lost_partner()
 }
 
 async fn take_testimony(member: &Member) -> Result<Survey, Waiting> {
@@ -149,8 +156,38 @@ impl Survey {
                     silent: silent.map(|(a, _)| a.clone()).collect(),
                 });
             }
+            let forgetful = words.iter().filter(|word| **word == Word::Forgetful).count()
+                + usize::from(self.own.doubtful && voters.contains(&own));
+            // While the group is being founded, the others have not heard of it yet.
+            let has_begun = self.best().last_log_id.is_some_and(|last| last.index > 0);
+            if 2 * forgetful > voters.len() && has_begun && !self.all_are_copies() {
+                return Err(Waiting::Restore);
+            }
         }
         Ok(())
+    }
+
+    /// Whether every voter runs on a copy of its disk: the whole group was moved or put back.
+    fn all_are_copies(&self) -> bool {
+        let copies = self.voters().filter(|voter| voter.doubtful);
+        copies.count() == self.best().membership.voter_ids().count()
+    }
+
+    /// Whether this member is one of two voters, and somebody else answers at the other's address.
+    fn has_lost_partner(&self) -> bool {
+        let membership = self.own.membership.membership();
+        let [voters] = membership.get_joint_config().as_slice() else { return false };
+        let is_gone = |(id, node): (&MemberId, &BasicNode)| match self.answers.get(&node.addr) {
+            Some(Response::Stranger) => true,
+            Some(Response::Founder { member, .. }) => member != id,
+            Some(Response::Member(other)) => other.member != *id,
+            _ => false,
+        };
+        voters.len() == 2
+            && voters.contains(&self.own.member)
+            && !self.own.doubtful
+            && self.best().last_log_id == self.own.last_log_id
+            && membership.nodes().filter(|(id, _)| voters.contains(id)).any(is_gone)
     }
 
     fn word(&self, voter: MemberId, address: &str) -> Word {

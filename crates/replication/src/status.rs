@@ -75,10 +75,16 @@ pub enum Waiting {
         /// The members whose word is missing.
         silent: Vec<String>,
     },
+    /// A majority of the members have lost their disks, or run on copies of them.
+    #[error(
+        "a majority of the catalog's members have lost their disks or run on copies, so \
+         acknowledged writes may be lost: start every server, then run `shoal restore`"
+    )]
+    Restore,
     /// Its disk was empty or unreadable, so it is a new member and only a leader can seat it.
     #[error(
         "this server lost its disk and waits for a leader to seat it again, which needs a majority \
-         of the members with their disks"
+         of the members with their disks; if those are gone for good, run `shoal restore`"
     )]
     Reseating,
     /// It is reading its disk or copying what it missed.

@@ -20,6 +20,8 @@ pub struct Config {
     pub zone: Option<String>,
     /// The founding list. A server that is not in it joins the cluster of those that are.
     pub cluster: Vec<String>,
+    /// If not empty, a new server joins only a cluster whose servers have the same name.
+    pub cluster_name: String,
     /// How long an epoch stays readable after a newer one replaced it.
     pub retention: Duration,
     /// How long a server may be silent before what it holds is rebuilt elsewhere.

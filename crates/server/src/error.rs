@@ -44,6 +44,9 @@ pub enum StartError {
     Refused(#[from] Refusal),
     #[error("another process has started as the server at {0}; run only one for each address")]
     Superseded(String),
+    /// Not a failure: the caller should replace the process with a new run of the same command.
+    #[error("the server must start again, because {0}")]
+    Restart(&'static str),
     #[error("a part of this server has failed: {0}; start it again")]
     Failed(String),
 }

@@ -1,7 +1,7 @@
 //! The data folder: one server's whole state, used by one process at a time.
 //!
-//! The file `identity` says whose folder it is. It is written once, when the server learns that. It
-//! only guards against an operator's mistake, so a damaged one is treated as missing and made again.
+//! The file `identity` says whose folder it is. It is written when the server learns that, and at a
+//! restore. It guards against an operator's mistake, so a damaged one is treated as missing and made again.
 //! The file `roster` says whom to ask for the catalog, once the founding servers have been replaced.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -25,18 +25,37 @@ const IDENTITY: &str = "identity";
 const ROSTER: &str = "roster";
 const DISK_RETRY: Duration = Duration::from_secs(1);
 
-/// What never changes about a cluster.
+/// Which cluster a server belongs to. Only a restore changes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Charter {
     pub cluster: ClusterId,
     /// The founding list.
     pub founders: Vec<String>,
+    /// The identities that the cluster had before each restore.
+    pub predecessors: Vec<ClusterId>,
+}
+
+impl Charter {
+    /// Whether this cluster came from the other by one restore or more.
+    pub fn succeeds(&self, other: &Self) -> bool {
+        self.predecessors.contains(&other.cluster)
+    }
+}
+
+/// What the next start must do to the files of the catalog, to complete a restore.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Pending {
+    /// Make them those of a new Raft group, with this server as its only member.
+    Refound,
+    /// Delete them, since they belong to the old history.
+    Discard,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
     address: String,
     charter: Charter,
+    pending: Option<Pending>,
 }
 
 #[derive(Deserialize)]
@@ -98,8 +117,8 @@ impl DataFolder {
             return Err(StartError::FolderVersion { path, found, known: VERSION });
         }
         match serde_json::from_str(json) {
-            Ok(Identity { address: owner, charter }) if owner == address => Ok(Some(charter)),
-            Ok(Identity { address: owner, charter }) => {
+            Ok(Identity { address: owner, charter, .. }) if owner == address => Ok(Some(charter)),
+            Ok(Identity { address: owner, charter, .. }) => {
                 Err(StartError::FolderOfAnotherServer { path, owner, cluster: charter.cluster })
             }
             Err(_) => {
@@ -110,8 +129,27 @@ impl DataFolder {
     }
 
     /// Durably makes the folder that of the server at `address`.
-    pub fn claim(&self, address: &str, charter: &Charter) -> io::Result<()> {
-        self.write(IDENTITY, json!({ "version": VERSION, "address": address, "charter": charter }))
+    pub fn claim(
+        &self,
+        address: &str,
+        charter: &Charter,
+        pending: Option<Pending>,
+    ) -> io::Result<()> {
+        let identity = json!({
+            "version": VERSION, "address": address, "charter": charter, "pending": pending,
+        });
+        self.write(IDENTITY, identity)
+    }
+
+    /// What was left to do when the folder was last claimed.
+    pub fn pending(&self) -> Option<Pending> {
+        let contents = fs::read(self.path.join(IDENTITY)).ok()?;
+        serde_json::from_str::<Identity>(unseal(&contents)?).ok()?.pending
+    }
+
+    /// Where the catalog's member keeps its files.
+    pub fn catalog(&self) -> PathBuf {
+        self.path.join("catalog")
     }
 
     /// The servers' addresses as last remembered, or none.

@@ -13,15 +13,14 @@ use shoal_catalog::{Command, Outcome, Receipt, Refusal, Standing};
 use shoal_replication::Waiting;
 use shoal_types::Epoch;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::StartError;
-use crate::catalog::wire::{Greeting, Request};
+use crate::catalog::wire::Greeting;
 use crate::catalog::{Peers, ProposeError};
 use crate::folder::{Charter, DataFolder, once_disk_works};
 use crate::server::Server;
 
-const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 const ATTEMPT: Duration = Duration::from_secs(5);
 
 /// Asks the listed servers which cluster they are. A folder that belongs to none takes theirs, and one
@@ -35,19 +34,17 @@ pub(crate) async fn greet(
     own: &str,
     list: &[String],
 ) -> Result<(), StartError> {
-    let greet = async |peer| {
-        (peer, timeout(GREETING_TIMEOUT, peers.ask::<Greeting>(peer, &Request::Hello)).await)
-    };
+    let greet = async |peer| (peer, peers.greet(peer).await);
     let others = list.iter().map(String::as_str).filter(|&peer| peer != own);
     let mut greetings: FuturesUnordered<_> = others.map(greet).collect();
     let mut verdict = Ok(());
     while let Some((peer, greeting)) = greetings.next().await {
-        let Ok(Ok(Greeting { charter: Some(charter), started: true })) = greeting else { continue };
-        let other = charter.cluster;
-        let own = peers.adopt(charter).cluster;
-        if own == other {
+        let Some(Greeting { charter: Some(other), started: true }) = greeting else { continue };
+        let own = peers.adopt(other.clone());
+        if own.cluster == other.cluster || own.succeeds(&other) || other.succeeds(own) {
             return Ok(());
         }
+        let (own, other) = (own.cluster, other.cluster);
         verdict = Err(StartError::FolderOfAnotherCluster {
             path: folder.path().to_owned(),
             own,
@@ -94,9 +91,10 @@ impl Server {
             sleep(Duration::from_millis(50)).await;
             return Ok(None);
         };
-        let charter = self.peers.adopt(Charter { cluster, founders: founders.to_vec() });
+        let (founders, predecessors) = (founders.to_vec(), state.layout.predecessors.clone());
+        let charter = self.peers.adopt(Charter { cluster, founders, predecessors });
         if self.folder.charter(&self.address)?.is_none() {
-            let claim = || async { self.folder.claim(&self.address, charter) };
+            let claim = || async { self.folder.claim(&self.address, charter, None) };
             once_disk_works(self.folder.path(), claim).await?;
         }
         let server = state.layout.server_at(&self.address);

@@ -10,6 +10,7 @@
 //! | how replicas follow the log of epochs, are copied and compact | [`replicas`] |
 //! | how a batch's calls are answered | [`reads`] |
 //! | Raft, the mirror, and what the leader does unasked | `catalog` |
+//! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
 //! | who is let in | [`keys`], `routes`, `caller` |
 //! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring` |
 //! | the data folder, the settings, and who gets the cores | `folder`, `ballast`, `config`, `priority` |
@@ -31,6 +32,7 @@ mod monitoring;
 mod priority;
 pub mod reads;
 pub mod replicas;
+mod restore;
 mod routes;
 mod server;
 mod serving;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_catalog::repair::SEATS;
 use shoal_replication::Folder;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::catalog::steward::Steward;
@@ -13,7 +14,7 @@ use crate::catalog::{Feeder, Member, Mirror, Peers, Proposer};
 use crate::folder::{DataFolder, once_disk_works};
 use crate::monitoring::Vitals;
 use crate::serving::{Context, Serving};
-use crate::{Config, StartError, joining, listener};
+use crate::{Config, StartError, joining, listener, restore};
 
 /// How long a stop waits for the parts of a server. Nothing is lost if they take longer.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -29,6 +30,10 @@ pub(crate) struct Server {
     pub mirror: Mirror,
     pub proposer: Proposer,
     pub vitals: Mutex<Vitals>,
+    /// The cluster's list, and the roster as the folder remembered it.
+    pub contacts: Vec<String>,
+    /// Notified once `shoal restore` has chosen this server.
+    pub restoring: Notify,
     /// Set once the catalog has let this process start.
     pub serving: OnceLock<Serving>,
 }
@@ -40,15 +45,17 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let port = listener::bind(&config.listen).await.map_err(no_port)?;
     let keys = config.load_keys(port.local_addr().map_err(no_port)?)?;
     let folder = DataFolder::open(&config.data)?;
-    let peers = Peers::new(keys.dialer());
+    let peers = Peers::new(keys.dialer(), config.cluster_name.clone());
     if let Some(charter) = folder.charter(&address)? {
+        let restored = || restore::complete(&folder, &address, &charter, config.retention);
+        once_disk_works(folder.path(), restored).await?;
         peers.adopt(charter);
     }
     // Before listening, so that a folder of another cluster is refused with nothing changed.
     joining::greet(&peers, &folder, &address, &config.cluster).await?;
     let founders = peers.charter().map_or(&config.cluster, |charter| &charter.founders).clone();
 
-    let catalog = folder.path().join("catalog");
+    let catalog = folder.catalog();
     let mut stop = std::pin::pin!(stop);
     let disk = tokio::select! {
         disk = once_disk_works(&catalog, || async { Folder::open(&catalog) }) => disk?,
@@ -56,7 +63,10 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     };
     let listening = port.listen(listener::BACKLOG).map_err(no_port)?;
     let mut tasks = JoinSet::new();
-    let server = Server::start(&config, address, folder, disk, peers, &founders, &mut tasks);
+    let (server, feeder) =
+        Server::start(&config, address, folder, disk, peers, &founders, &mut tasks);
+    let feeding = tokio::spawn(feeder.run());
+    let stop_feeding = feeding.abort_handle();
     tasks.spawn(listener::serve(listening, server.clone(), keys.clone()));
     tracing::info!(listen = config.listen, address = server.address, "listening");
 
@@ -80,6 +90,11 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let ending = tokio::select! {
         ending = life => ending,
         () = stop => Ok(()),
+        change = server.change_of_history() => Err(change),
+        fed = feeding => Err(match fed {
+            Ok(()) => StartError::Restart("the catalog has lost entries that it had seen"),
+            Err(panic) => StartError::Failed(panic.to_string()),
+        }),
         Some(task) = tasks.join_next() => {
             Err(StartError::Failed(task.err().map_or("a task ended".into(), |panic| panic.to_string())))
         }
@@ -87,12 +102,13 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
 
     tracing::info!("stopping");
     tokio::time::timeout(STOP_TIMEOUT, server.member.group().shutdown()).await.ok();
+    stop_feeding.abort();
     tasks.shutdown().await;
     ending
 }
 
 impl Server {
-    /// Starts this server's part in the catalog, as `tasks` that never end.
+    /// Starts this server's part in the catalog, as `tasks` that never end. The caller runs the feeder.
     fn start(
         config: &Config,
         address: String,
@@ -101,23 +117,31 @@ impl Server {
         peers: Peers,
         founders: &[String],
         tasks: &mut JoinSet<()>,
-    ) -> Arc<Self> {
+    ) -> (Arc<Self>, Feeder) {
         let seats: Vec<String> = founders.iter().take(SEATS).cloned().collect();
-        let group = shoal_replication::Config::new(&address, seats.clone());
+        // After a restore the founders must never found a group again.
+        let restored = peers.charter().is_some_and(|charter| !charter.predecessors.is_empty());
+        let first_members = if restored { Vec::new() } else { seats.clone() };
+        let group = shoal_replication::Config::new(&address, first_members);
         let (member, working) = Member::start(group, disk, config.retention, &peers);
         tasks.spawn(working);
 
         let mirror = Mirror::new(seats);
         let contacts = [config.cluster.clone(), folder.roster()].concat();
         let own = address.clone();
-        tasks.spawn(Feeder { mirror: mirror.clone(), peers: peers.clone(), own, contacts }.run());
+        let feeder = Feeder {
+            mirror: mirror.clone(),
+            peers: peers.clone(),
+            own,
+            contacts: contacts.clone(),
+        };
         let (founders, replace_after) = (founders.to_vec(), config.replace_after);
         let steward =
             Steward { member: member.clone(), peers: peers.clone(), founders, replace_after };
         tasks.spawn(steward.run());
 
         let proposer = Proposer::new(mirror.clone(), peers.clone(), member.clone(), &address);
-        let (vitals, serving) = Default::default();
+        let (vitals, restoring, serving) = Default::default();
         let server = Arc::new(Self {
             address,
             zone: config.zone.clone(),
@@ -127,10 +151,12 @@ impl Server {
             mirror,
             proposer,
             vitals,
+            contacts,
+            restoring,
             serving,
         });
         tasks.spawn(server.clone().remember_roster());
         tasks.spawn(server.clone().take_vitals());
-        server
+        (server, feeder)
     }
 }

@@ -85,7 +85,14 @@ impl Serving {
 
     pub async fn write(&self, write: WriteRequest, deadline: Instant) -> Result<WriteReply, Error> {
         let ack = self.gateway.write(write, deadline).await?;
-        Ok(WriteReply { epoch: ack.epoch.0, position: ack.position.0, clock: ack.clock })
+        let (history, mark) = (ack.mark.history.to_string(), ack.mark.to_string());
+        Ok(WriteReply {
+            history,
+            mark,
+            epoch: ack.epoch.0,
+            position: ack.position.0,
+            clock: ack.clock,
+        })
     }
 
     /// Where writers should send their small writes, unless this server is too busy to advise that.

@@ -335,7 +335,10 @@ impl From<shoal_protocol::Error> for Failure {
             Error::UnknownNode { ids } => Kind::UnknownNode(ids),
             Error::EpochExpired(_) => Kind::EpochExpired,
             Error::InvalidArgument(_) => Kind::InvalidArgument,
-            Error::TimeExpired(_) | Error::Unauthorized(_) | Error::Interrupted => Kind::Other,
+            Error::TimeExpired(_)
+            | Error::OtherHistory(_)
+            | Error::Unauthorized(_)
+            | Error::Interrupted => Kind::Other,
         };
         Self { kind, message }
     }

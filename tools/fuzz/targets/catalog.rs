@@ -19,7 +19,7 @@ static IMPORTED: LazyLock<Catalog> = LazyLock::new(|| {
         Command::CommitImport { graph: GraphId(0), partitions: vec![partition; 2], edges: 0 },
     ];
     let mut catalog = Catalog::default();
-    let entry = Entry { elapsed: Duration::ZERO, retention: Duration::MAX, commands };
+    let entry = Entry { elapsed: Duration::ZERO, retention: Duration::MAX, leader: 0, commands };
     assert!(catalog.apply(&entry).iter().all(Result::is_ok));
     catalog
 });

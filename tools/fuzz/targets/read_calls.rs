@@ -60,6 +60,7 @@ static DOOR: LazyLock<SocketAddr> = LazyLock::new(|| {
     futures::executor::block_on(reads.serve(listener.accept().unwrap().0)).unwrap();
     let (graph, epoch, patience) = (GraphId(0), Epoch(1), Duration::ZERO);
     let read = Read {
+        claim: Default::default(),
         graph,
         map_version: 1,
         epoch,

@@ -81,6 +81,7 @@ impl Catalog {
         self.state.nodes =
             partitions.iter().fold(0, |nodes, partition| partition.nodes.saturating_add(nodes));
         self.state.edges = edges;
+        self.begin_history(id);
         self.clock = self.state.schema().and_then(|schema| Some(schema.timed?.first_clock));
         self.state.log.base = Epoch::IMPORT;
         self.state.horizon = Epoch::IMPORT;

@@ -4,6 +4,7 @@
 //! Its other commands follow, and its commits come last, so that they meet every restart and move that
 //! the same entry brings. The commits that are accepted are the next epoch; if none is, there is none.
 
+mod history;
 mod import;
 mod moves;
 mod pins;
@@ -21,8 +22,8 @@ use crate::bookmarks::Bookmarks;
 use crate::keys::Keys;
 use crate::retention::{Ages, Checkpoints};
 use crate::{
-    Ack, Command, Commit, Entry, EpochRecord, Layout, Outcome, Receipt, Refusal, State, Verdict,
-    WriteRecord,
+    Ack, Command, Commit, Digest, Entry, EpochRecord, Layout, Outcome, Receipt, Refusal, State,
+    Verdict, WriteRecord,
 };
 
 /// How long a write may take from its first stored part to its commit.
@@ -55,6 +56,7 @@ impl Catalog {
     /// Applies the next entry, and answers its commands in their order.
     pub fn apply(&mut self, entry: &Entry) -> Vec<Verdict> {
         self.state.revision += 1;
+        self.note_leader(entry.leader);
         self.state.now = self.state.now.after(entry.elapsed.min(MAX_STEP));
         self.state.fence = self.state.now.before(COMMIT_WINDOW);
         self.ages.advance(&mut self.state, entry.retention);
@@ -78,6 +80,7 @@ impl Catalog {
             }
         }
         if !record.writes.is_empty() || record.new_clock.is_some() {
+            self.extend_history(record.epoch);
             self.state.log.records.push_back(Arc::new(record));
         }
         self.checkpoints.cut(&mut self.state);
@@ -88,6 +91,9 @@ impl Catalog {
     fn execute(&mut self, command: &Command) -> Verdict {
         match command {
             Command::Found { cluster, addresses } => self.found(*cluster, addresses),
+            Command::Restore { nonce, cluster } => {
+                self.once(*nonce, |this| this.restore(*nonce, *cluster))
+            }
             Command::Add { address } => self.add(address),
             Command::Start { server, after, zone } => self.start(*server, *after, zone.as_deref()),
             Command::SetSilent { server, silent } => self.set_silent(*server, *silent),
@@ -109,7 +115,7 @@ impl Catalog {
                 self.finish_move(*by, *partition, *durable)
             }
             Command::Recall { key, contents } => {
-                Ok(self.keys.recall(*key, *contents)?.map_or(Outcome::Done, Outcome::Committed))
+                Ok(self.recall(*key, *contents)?.map_or(Outcome::Done, Outcome::Committed))
             }
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
             Command::Commit(_) | Command::MoveClock(_) => Ok(Outcome::Done),
@@ -118,7 +124,7 @@ impl Catalog {
 
     fn commit(&mut self, commit: &Commit, record: &mut EpochRecord) -> Result<Ack, Refusal> {
         self.require_graph()?;
-        if let Some(ack) = self.keys.recall(commit.key, commit.contents)? {
+        if let Some(ack) = self.recall(commit.key, commit.contents)? {
             return Ok(ack);
         }
         if commit.write.begun < self.state.fence {
@@ -143,7 +149,9 @@ impl Catalog {
         }
 
         self.position.0 += 1;
-        let ack = Ack { epoch: record.epoch, position: self.position, clock: self.clock };
+        self.extend_history(record.epoch);
+        let mark = self.state.layout.lineage.mark(record.epoch);
+        let ack = Ack { epoch: record.epoch, position: self.position, clock: self.clock, mark };
         self.keys.remember(commit.key, commit.contents, ack, self.state.now);
         self.state.nodes = self.state.nodes.saturating_add(commit.nodes);
         self.state.edges = self.state.edges.saturating_add(commit.edges);
@@ -173,6 +181,12 @@ impl Catalog {
         if self.clock.is_some_and(|clock| clock < to) {
             (self.clock, record.new_clock) = (Some(to), Some(to));
         }
+    }
+
+    /// The first acknowledgement of a write that has been committed before, in the present history.
+    fn recall(&self, key: Digest, contents: Digest) -> Result<Option<Ack>, Refusal> {
+        let ack = self.keys.recall(key, contents)?;
+        Ok(ack.map(|ack| Ack { mark: self.state.layout.lineage.mark(ack.epoch), ..ack }))
     }
 
     /// The layout, to be changed. Call it only once the command is known to be accepted.

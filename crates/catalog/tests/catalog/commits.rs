@@ -8,7 +8,8 @@ use shoal_types::{Epoch, PartitionId, Position};
 use crate::rig::Rig;
 
 fn ack(epoch: u64, position: u64) -> Ack {
-    Ack { epoch: Epoch(epoch), position: Position(position), clock: None }
+    let mark = Rig::imported(3, 3).state().layout.lineage.mark(Epoch(epoch));
+    Ack { epoch: Epoch(epoch), position: Position(position), clock: None, mark }
 }
 
 #[test]

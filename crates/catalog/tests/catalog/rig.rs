@@ -57,7 +57,7 @@ impl Rig {
     }
 
     pub fn entry(&mut self, elapsed: Duration, commands: Vec<Command>) -> Vec<Verdict> {
-        self.catalog.apply(&Entry { elapsed, retention: RETENTION, commands })
+        self.catalog.apply(&Entry { elapsed, retention: RETENTION, leader: 0, commands })
     }
 
     pub fn send(&mut self, command: Command) -> Verdict {

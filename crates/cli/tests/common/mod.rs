@@ -211,3 +211,9 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 pub fn shoal(args: &[&str]) -> Output {
     Command::new(SHOAL).args(args).output().unwrap()
 }
+
+/// What a hand-made read must claim, on a cluster that has had one leader.
+pub fn claim_of(client: &Client) -> shoal_protocol::history::Claim {
+    let seen = client.mark();
+    shoal_protocol::history::Claim { seen, branch: seen.branch, last: seen.branch }
+}

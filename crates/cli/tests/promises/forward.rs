@@ -84,7 +84,7 @@ fn a_new_graph_at_the_same_address_is_not_taken_for_the_old() {
     service.cluster.restart_all().unwrap();
     service.import(1);
 
-    let refused = |error| assert!(matches!(error, Error::Unavailable { .. }), "{error}");
+    let refused = |error| assert!(matches!(error, Error::OtherHistory(_)), "{error}");
     refused(old.features(&service.graph.ids[..1], &BRIEFLY).unwrap_err());
     refused(send(&old, &service.nth_write(0), "stray", &BRIEFLY).unwrap_err());
     refused(old.unpin("theirs", &BRIEFLY).unwrap_err());

@@ -11,17 +11,18 @@ use shoal_protocol::access::Right;
 use shoal_protocol::reads::{self, Request, Work};
 use shoal_protocol::{frames, handles};
 use shoal_types::Owners;
-use shoal_types::{Epoch, GraphId, Handle, PartitionId};
+use shoal_types::{Epoch, Handle, PartitionId};
 
 use crate::common::*;
 use crate::locked::{Keys, Locked};
 
 /// How a reader, a gRPC client, a browser, a TLS client and a reader with TLS begin.
-fn openings(graph: GraphId, keys: &Keys) -> [Vec<u8>; 5] {
+fn openings(client: &shoal_client::Client, keys: &Keys) -> [Vec<u8>; 5] {
     let mut reader = frames::greeting(None);
     let (epoch, pieces) = (Epoch(1), vec![(PartitionId(0), 2)]);
     let read = reads::Read {
-        graph,
+        claim: claim_of(client),
+        graph: client.schema().graph,
         map_version: 0,
         epoch,
         patience: PATIENCE,
@@ -103,7 +104,7 @@ fn assert_unharmed(cluster: &mut Cluster) {
 fn a_cluster_with_keys_serves_through_hostile_input() {
     let mut locked = Locked::start();
     let client = locked.client(Right::Read, false);
-    let openings = openings(client.schema().graph, &locked.keys);
+    let openings = openings(&client, &locked.keys);
     drip(locked.first(), &openings, || {
         batter(locked.first(), &openings);
         locked.assert_serves(&locked.client(Right::Read, false));
@@ -116,7 +117,7 @@ fn a_cluster_with_keys_serves_through_hostile_input() {
 #[test]
 fn a_cluster_without_keys_serves_through_hostile_input() {
     let (mut service, dir) = (Service::start(3), tempfile::TempDir::new().unwrap());
-    let openings = openings(service.client().schema().graph, &Keys::make(&dir.path().join("keys")));
+    let openings = openings(&service.client(), &Keys::make(&dir.path().join("keys")));
     let address = &service.cluster.servers()[0].address;
     drip(address, &openings, || {
         batter(address, &openings);

@@ -132,6 +132,7 @@ fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
     let mut bytes = frames::greeting(token.map(|token| token.parse().unwrap()).as_ref());
     let (graph, epoch, patience, pieces) = (GraphId(0), Epoch(1), PATIENCE, vec![]);
     let read = reads::Read {
+        claim: Default::default(),
         graph,
         map_version: u64::MAX,
         epoch,
@@ -145,8 +146,10 @@ fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
     let mut inbox = Inbox::new(0);
     loop {
         inbox.fill(&mut stream).unwrap();
-        if let Some((reply, _)) = inbox.take().unwrap() {
-            return reply;
+        while let Some((reply, _)) = inbox.take().unwrap() {
+            if !matches!(reply, Reply::Map(_)) {
+                return reply;
+            }
         }
     }
 }

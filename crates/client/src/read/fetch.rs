@@ -55,7 +55,9 @@ impl Fetcher {
 
         let (matrix, file) = x.fill(row_bytes);
         let lookups = self.count(&remote);
-        let cache = process.caching.for_request(&schema, &session.cluster.options, lookups);
+        let (options, map) = (&session.cluster.options, session.cluster.map.load_full());
+        let cache = process.caching.for_request(&schema, options, &map, lookups);
+        let cache = cache.as_deref();
         if let Some(cache) = cache {
             catch_up(&News { cache, partitions: &remote }, session)?;
             cache.begin(&mut self.visit, session.epoch, lookups);

@@ -92,7 +92,10 @@ impl<'a> Reader<'a> {
                     }
                     // An earlier result's memory serves for the new one.
                     drop(fetched.take());
-                    fetch(&mut steps).map(|result| fetched = Some(result))
+                    let epoch = steps.session.epoch;
+                    self.cluster
+                        .reading(epoch, || fetch(&mut steps))
+                        .map(|result| fetched = Some(result))
                 }
                 Next::Finish(outcome) => {
                     break outcome.map(|()| fetched.expect("a read ends well only after a fetch"));

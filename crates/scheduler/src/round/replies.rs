@@ -91,6 +91,15 @@ impl Round {
                     cx.health.strike(server, cx.now);
                 }
                 self.set_back(partition, server, why.to_string(), cx.now);
+                // One such server may only have a reused address, but a majority settles it.
+                let replicas = cx.map.replicas(partition);
+                let foreign = replicas.iter().filter(|&&replica| {
+                    let setback = self.setbacks.get(&(partition, replica));
+                    setback.is_some_and(|setback| setback.why == Refusal::OtherGraph.to_string())
+                });
+                if foreign.count() >= shoal_protocol::majority(replicas.len()) {
+                    self.fail(Error::other_history());
+                }
             }
         }
         Ok(())

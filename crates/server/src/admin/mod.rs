@@ -11,7 +11,10 @@ pub(crate) use report::{ReplicaReport, Report};
 use shoal_catalog::{Command, Outcome, Standing};
 use shoal_protocol::proto::admin_server::Admin;
 use shoal_protocol::proto::change_request::Change;
-use shoal_protocol::proto::{ChangeReply, ChangeRequest, StatusReply, StatusRequest};
+use shoal_protocol::proto::{
+    ChangeReply, ChangeRequest, PlanRestoreReply, PlanRestoreRequest, RestoreReply, RestoreRequest,
+    StatusReply, StatusRequest,
+};
 use shoal_protocol::{Error, ServerId};
 use tokio::time::Instant;
 use tonic::{Request, Response, Status};
@@ -48,6 +51,21 @@ impl Admin for Server {
             None => Err(Error::InvalidArgument("name a change to make".into())),
         };
         Ok(Response::new(ChangeReply { server: server?.0 }))
+    }
+
+    async fn plan_restore(
+        &self,
+        _: Request<PlanRestoreRequest>,
+    ) -> Result<Response<PlanRestoreReply>, Status> {
+        Ok(Response::new(Server::plan_restore(self).await?))
+    }
+
+    async fn restore(
+        &self,
+        request: Request<RestoreRequest>,
+    ) -> Result<Response<RestoreReply>, Status> {
+        Server::restore(self, request.get_ref().majority, deadline(&request)).await?;
+        Ok(Response::new(RestoreReply {}))
     }
 }
 

@@ -60,6 +60,7 @@ impl Committer {
 async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waiting>) {
     // The term and the moment of this leader's last entry.
     let mut previous: Option<(u64, Instant)> = None;
+    let mut leader = 0;
     while let Some(batch) = gather(&mut queue).await {
         let (status, now) = (group.status(), Instant::now());
         if batch.is_empty() && status.standing != Standing::Leader {
@@ -69,10 +70,18 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
         let elapsed = since.map_or(Duration::ZERO, |(_, at)| now - at);
         let is_urgent = |one: &Waiting| matches!(&one.command, Command::Commit(it) if it.urgent);
         let spacing = if batch.iter().any(is_urgent) { URGENT_SPACING } else { SPACING };
-        let (commands, answers): (Vec<_>, Vec<_>) =
+        if since.is_none() {
+            leader = rand::random();
+        }
+        let (mut commands, answers): (Vec<_>, Vec<_>) =
             batch.into_iter().map(|one| (one.command, one.answer)).unzip();
+        if group.was_put_back() {
+            tracing::warn!("every member's folder is a copy, so a new history begins");
+            commands.push(Command::Restore { nonce: leader, cluster: None });
+        }
 
-        let applied = group.propose(wire::encode(&Entry { elapsed, retention, commands })).await;
+        let entry = Entry { elapsed, retention, leader, commands };
+        let applied = group.propose(wire::encode(&entry)).await;
         let mut verdicts = applied.map(|applied| {
             wire::decode::<Vec<Verdict>>(&applied.reply).unwrap_or_default().into_iter()
         });

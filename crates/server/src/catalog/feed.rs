@@ -48,13 +48,18 @@ struct Source {
 type Last = Option<(String, bool)>;
 
 impl Feeder {
-    /// Feeds the mirror for ever.
+    /// Feeds the mirror. It returns only if the catalog has lost entries that the mirror has seen.
     pub async fn run(self) {
-        let (mut state, mut last) = (State::default(), None);
+        let (mut state, mut last, mut changed) = (State::default(), None, Instant::now());
         loop {
-            match self.connect(self.candidates(last.take()), &state).await {
+            match self.connect(self.candidates(last.take()), &state, changed).await {
+                Some(source) if source.first.update.is_none() => return,
                 Some(source) => {
-                    last = Some((source.address.clone(), self.drink(source, &mut state).await))
+                    let (address, revision) = (source.address.clone(), state.revision);
+                    last = Some((address, self.drink(source, &mut state).await));
+                    if state.revision != revision {
+                        changed = Instant::now();
+                    }
                 }
                 None => sleep(BEAT).await,
             }
@@ -108,11 +113,17 @@ impl Feeder {
         members
     }
 
-    /// The first stream that brings an update.
-    async fn connect(&self, candidates: Vec<String>, state: &State) -> Option<Source> {
+    /// The first stream that brings an update, or proof that the catalog has lost part of `state`,
+    /// which has been as it is since `changed`.
+    async fn connect(
+        &self,
+        candidates: Vec<String>,
+        state: &State,
+        changed: Instant,
+    ) -> Option<Source> {
         let mut calls = FuturesUnordered::new();
         for address in candidates {
-            calls.push(self.open(address, state));
+            calls.push(self.open(address, state, changed));
             if let Ok(Some(Some(source))) = timeout(LATE, calls.next()).await {
                 return Some(source);
             }
@@ -121,13 +132,16 @@ impl Feeder {
         timeout(GRACE, std::pin::pin!(late).next()).await.ok()?
     }
 
-    async fn open(&self, address: String, state: &State) -> Option<Source> {
+    async fn open(&self, address: String, state: &State, changed: Instant) -> Option<Source> {
         let sent = Instant::now();
         let stream = self.peers.feed(&address, state.cursor()).await;
         let mut rest =
             stream.inspect_err(|error| tracing::debug!(address, %error, "no feed")).ok()?;
         let first = rest.next().await?;
-        if first.update.is_none() {
+        let went_back = first.confirmed.is_some_and(|confirmed| {
+            confirmed.newest.revision < state.revision && confirmed.asked(sent) > Some(changed)
+        });
+        if first.update.is_none() && !(is_fresh(&first) && (first.diverged || went_back)) {
             self.mirror.hear_of(first.seats, false);
             return None;
         }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::Peers;
 use super::committer::Committer;
 use super::machine::Machine;
-use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats};
+use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
 const ROUND: Duration = Duration::from_millis(100);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +34,8 @@ pub(crate) struct Member {
     committer: Committer,
     /// The latest round whose result this member holds, and when its question was asked.
     round: watch::Sender<Option<(Newest, Instant)>>,
+    /// Whether this member has applied entries that the leader has lost.
+    diverged: watch::Sender<bool>,
 }
 
 impl Member {
@@ -47,7 +49,8 @@ impl Member {
         let (machine, state) = Machine::new();
         let group = Group::start(config, disk, peers.apart(), machine);
         let (committer, committing) = Committer::new(group.clone(), retention);
-        let member = Self { group, state, committer, round: watch::Sender::default() };
+        let (round, diverged) = Default::default();
+        let member = Self { group, state, committer, round, diverged };
         let confirming = member.clone().keep_confirming(peers.clone());
         (member, async {
             tokio::join!(committing, confirming);
@@ -63,8 +66,22 @@ impl Member {
         self.state.borrow().clone()
     }
 
+    /// Returns if this member finds that it has applied entries which the leader has lost.
+    pub async fn divergence(&self) {
+        drop(self.diverged.subscribe().wait_for(|&diverged| diverged).await);
+    }
+
+    /// Whether the graph is replicated but the catalog is on one disk, as it is just after a restore.
+    fn is_unreplicated(&self) -> bool {
+        let voters = self.group.watch().borrow().seats.iter().filter(|seat| seat.voter).count();
+        voters == 1 && self.state().layout.placements().iter().any(|it| it.replicas.len() > 1)
+    }
+
     /// Only the leader can.
     pub async fn propose(&self, command: Command) -> Led<Verdict> {
+        if matches!(command, Command::Commit(_)) && self.is_unreplicated() {
+            return Err(Undecided::Declined("it is waiting for a second member".into()));
+        }
         self.committer.propose(command).await
     }
 
@@ -72,7 +89,11 @@ impl Member {
     pub async fn confirm(&self) -> Led<Newest> {
         self.group.read_index().await?;
         let state = self.state();
-        Ok(Newest { revision: state.revision, epoch: state.newest() })
+        Ok(Newest {
+            revision: state.revision,
+            leader: state.layout.leader(),
+            epoch: state.newest(),
+        })
     }
 
     /// The result of the next round, or of the last if the next is late.
@@ -105,8 +126,10 @@ impl Member {
         let members = status.seats.into_iter().map(|seat| seat.address).collect();
         let seats = Seats { term: status.term, leader: status.leader, members };
         let confirmed = self.round.borrow().map(|round| Confirmed::new(round, arrived));
-        let update = self.state().update_for(cursor).filter(|_| status.standing.is_serving());
-        Feed { seats, update, confirmed }
+        let state = self.state();
+        let update = state.update_for(cursor).filter(|_| status.standing.is_serving());
+        let diverged = state.has_diverged(cursor.revision, cursor.leader);
+        Feed { seats, update, diverged, confirmed }
     }
 
     async fn keep_confirming(self, peers: Peers) {
@@ -139,6 +162,10 @@ impl Member {
         // A member that falls behind must look stale, so that mirrors leave it.
         let holds = |state: &Arc<State>| state.revision >= confirmed.newest.revision;
         self.state.clone().wait_for(holds).await.ok()?;
+        if self.state().has_diverged(confirmed.newest.revision, confirmed.newest.leader) {
+            self.diverged.send_replace(true);
+            return None;
+        }
         Some((confirmed.newest, confirmed.asked(sent)?))
     }
 }

@@ -123,6 +123,7 @@ fn map_of(state: &State) -> ClusterMap {
     ClusterMap {
         version: layout.version,
         schema,
+        lineage: layout.lineage.clone(),
         servers: layout.roster().map(|(id, server)| (id, server.address.clone())).collect(),
         placement: placements.map(|placement| placement.replicas.clone()).collect(),
     }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::error::Error;
 use std::io;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -15,16 +16,24 @@ use shoal_catalog::{ClusterId, Cursor};
 use shoal_protocol::proto::Envelope;
 use shoal_protocol::proto::catalog_client::CatalogClient;
 use shoal_protocol::{Channel, Dialer};
+use tokio::sync::watch;
+use tokio::time::timeout;
 use tonic::Status;
 
-use super::wire::{self, Feed, Request};
+use super::wire::{self, Feed, Greeting, Request};
 use crate::folder::Charter;
+
+const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Connections to other servers, apart from those that carry graph data. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Peers {
     dialer: Dialer,
+    /// The `--cluster-name`, or nothing.
+    name: String,
     charter: Arc<OnceLock<Charter>>,
+    /// The cluster that has replaced this one by a restore, once one of its servers has been met.
+    successor: watch::Sender<Option<Charter>>,
     channels: Arc<Mutex<HashMap<String, Channel>>>,
 }
 
@@ -39,8 +48,9 @@ pub(crate) struct Unanswered {
 }
 
 impl Peers {
-    pub fn new(dialer: Dialer) -> Self {
-        Self { dialer, charter: Arc::default(), channels: Arc::default() }
+    pub fn new(dialer: Dialer, name: String) -> Self {
+        let (charter, successor, channels) = Default::default();
+        Self { dialer, name, charter, successor, channels }
     }
 
     /// The same peers, over connections of their own.
@@ -56,6 +66,25 @@ impl Peers {
     /// Makes this the server's cluster, unless it has one.
     pub fn adopt(&self, charter: Charter) -> &Charter {
         self.charter.get_or_init(|| charter)
+    }
+
+    /// Asks a server who it is. `None` if it does not answer in a second.
+    pub async fn greet(&self, address: &str) -> Option<Greeting> {
+        let greeting = timeout(GREETING_TIMEOUT, self.ask::<Greeting>(address, &Request::Hello));
+        let greeting = greeting.await.ok()?.ok()?;
+        if let (Some(theirs), Some(own)) = (&greeting.charter, self.charter())
+            && theirs.succeeds(own)
+        {
+            self.successor.send_replace(Some(theirs.clone()));
+        }
+        Some(greeting)
+    }
+
+    /// Waits until a greeting has shown that this cluster was restored, and gives the new charter.
+    pub async fn successor(&self) -> Charter {
+        let mut successors = self.successor.subscribe();
+        let successor = successors.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+        successor.expect("the sender is part of `self`")
     }
 
     /// Makes one call, for as long as the caller will wait. `T` is the answer that [`Request`] names.
@@ -102,12 +131,13 @@ impl Peers {
             version: wire::VERSION,
             cluster: self.charter().map(|charter| charter.cluster.0),
             body,
+            name: self.name.clone(),
         }
     }
 
     /// The body, unless it is of another version, or from another cluster and not a `greeting`.
     pub fn unseal(&self, envelope: Envelope, greeting: bool) -> Result<Bytes, Status> {
-        let Envelope { version, cluster, body } = envelope;
+        let Envelope { version, cluster, body, name } = envelope;
         if version != wire::VERSION {
             let message = format!(
                 "version {version} met version {}; run the same Shoal everywhere",
@@ -120,6 +150,12 @@ impl Peers {
                 Err(Status::failed_precondition(format!(
                     "a server of cluster {theirs} met one of cluster {}; check their lists and data folders",
                     own.cluster
+                )))
+            }
+            (_, None) if !self.name.is_empty() && name != self.name => {
+                Err(Status::failed_precondition(format!(
+                    "a server of the cluster named {name:?} met a new one of {:?}",
+                    self.name
                 )))
             }
             _ => Ok(body),

@@ -164,7 +164,8 @@ impl Proposer {
         }
     }
 
-    fn has_majority(&self) -> bool {
+    /// Whether a majority of the catalog has been heard from lately.
+    pub fn has_majority(&self) -> bool {
         self.mirror.confirmed(Epoch(u64::MAX)).is_some_and(|asked| asked.elapsed() < LEADERLESS)
     }
 }

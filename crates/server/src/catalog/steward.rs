@@ -12,13 +12,12 @@ use futures::future::join_all;
 use shoal_catalog::{ClusterId, Command, Layout, State, repair};
 use shoal_protocol::ServerId;
 use shoal_replication::{Error, Seat, Standing};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::wire::{Greeting, Request};
+use super::wire::Greeting;
 use super::{Member, Peers};
 
 const ROUND: Duration = Duration::from_secs(1);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A server is silent once it has missed this many probes in a row. Counting probes and not seconds
 /// keeps a leader that was itself paused from blaming everyone else.
 const MISSES: u32 = 3;
@@ -77,7 +76,7 @@ impl Steward {
 
     async fn found(&self) {
         if let Some(charter) = self.peers.charter() {
-            let remedy = "restore a majority of the members' folders, or empty every folder and import again";
+            let remedy = "put back a copy of a member's folder and run `shoal restore`, or empty every folder and import again";
             return tracing::error!(cluster = %charter.cluster, "the catalog of this cluster is lost; {remedy}");
         }
         let addresses = self.founders.clone();
@@ -87,20 +86,12 @@ impl Steward {
     /// Greets every server, and gives the commands that tell the catalog what has changed.
     async fn probe(&self, layout: &Layout, misses: &mut BTreeMap<ServerId, u32>) -> Vec<Command> {
         let greetings = layout.roster().map(async |(id, server)| {
-            let greeting = timeout(
-                PROBE_TIMEOUT,
-                self.peers.ask::<Greeting>(&server.address, &Request::Hello),
-            )
-            .await;
+            let greeting = self.peers.greet(&server.address).await;
             let ours = |greeting: Greeting| {
                 greeting.started
                     && greeting.charter.map(|charter| charter.cluster) == layout.cluster
             };
-            (
-                id,
-                server.silent_since.is_some(),
-                greeting.is_ok_and(|greeting| greeting.is_ok_and(ours)),
-            )
+            (id, server.silent_since.is_some(), greeting.is_some_and(ours))
         });
         let mut commands = Vec::new();
         for (server, was_silent, heard) in join_all(greetings).await {

@@ -33,6 +33,8 @@ pub(crate) enum Request {
     /// Any server answers with a [`Report`](crate::admin::Report), after waiting a moment for its
     /// replicas to reach the epoch.
     Report(Epoch),
+    /// Any server answers with `Option<(u64, u64)>`: the term and index at which its Raft log ends.
+    LogEnd,
 }
 
 /// Who a server is.
@@ -59,6 +61,8 @@ pub(crate) struct Feed {
     pub seats: Seats,
     /// None from a server that is no member, or has less than the mirror. The stream then ends.
     pub update: Option<Update>,
+    /// The mirror has seen entries that are not in this member's history.
+    pub diverged: bool,
     pub confirmed: Option<Confirmed>,
 }
 
@@ -93,6 +97,8 @@ impl Confirmed {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Newest {
     pub revision: u64,
+    /// The [`Entry::leader`](shoal_catalog::Entry::leader) that made that revision.
+    pub leader: u64,
     pub epoch: Epoch,
 }
 

@@ -291,7 +291,11 @@ impl Gateway {
         let me = self.ports().me;
         let run = u64::from(me.server.0) << 20 | me.incarnation.0 & 0xf_ffff;
         let attempt = self.attempts.fetch_add(1, Ordering::Relaxed);
-        WriteId { begun: state.now, nonce: run << 32 | u64::from(attempt) }
+        // A restore repeats incarnations and catalog times, but never a leader.
+        WriteId {
+            begun: state.now,
+            nonce: (run << 32 | u64::from(attempt)) ^ state.layout.leader(),
+        }
     }
 }
 

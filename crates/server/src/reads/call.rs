@@ -68,10 +68,12 @@ impl<'a> Call<'a> {
             self.stream.take_file().map(|file| shared.destinations.get(&file)).transpose()?;
 
         let map = shared.holdings.map();
-        if map.version > read.map_version {
+        if map.version > read.map_version || map.lineage.last() != read.claim.last {
             frames::put(&mut buffers.out, &Reply::Map((*map).clone()), |_| ());
         }
-        let schema = map.schema.filter(|schema| schema.graph == read.graph);
+        let schema = map.schema.filter(|schema| {
+            schema.graph == read.graph && !map.lineage.contradicts(read.claim.seen)
+        });
         let mut rest = &body[..body_bytes.min(body.len())];
         for &(partition, count) in &read.pieces {
             let refusal = match (&admitted, schema) {
@@ -97,6 +99,11 @@ impl<'a> Call<'a> {
             }
         }
         let report = self.report(schema.is_some(), counted.others);
+        // A client must know the branch of every epoch that a report names.
+        let newer = shared.holdings.map();
+        if newer.lineage.last() != map.lineage.last() {
+            frames::put(&mut buffers.out, &Reply::Map((*newer).clone()), |_| ());
+        }
         frames::put(&mut buffers.out, &Reply::Done(report), |_| ());
         METERS.read(self.began.elapsed());
         self.flush(&mut buffers.out).await?;
@@ -145,6 +152,9 @@ impl<'a> Call<'a> {
             Ok(view) => view,
             Err(refusal) => return Ok(Err(refusal)),
         };
+        if holdings.map().lineage.mark(epoch).branch != self.read.claim.branch {
+            return Ok(Err(Refusal::Behind));
+        }
         let array = array.as_deref().map(|array| (array, row_bytes));
         let array_rows = array.map_or(0, |(array, _)| array.matrix(row_bytes).rows());
         if places.iter().copied().max().is_some_and(|place| place as usize >= array_rows) {

@@ -6,9 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::Serialize;
 use shoal_catalog::Digest;
+use shoal_graph::Epoch;
 use shoal_graph::{Manifest, Replica};
 use shoal_protocol::ServerId;
+use shoal_protocol::history::Mark;
 use shoal_types::{GraphId, NodeId, PartitionId};
 
 use super::Replicas;
@@ -42,7 +45,22 @@ impl Replicas {
             drop(question);
             self.ports.peers.call(to, Q::LANE, message).await
         };
-        answer.and_then(|bytes| decode(&bytes)).map_err(|why| format!("server {to}: {why}"))
+        let answer = answer.and_then(|bytes| decode::<(Mark, Q::Answer)>(&bytes));
+        match answer.map_err(|why| format!("server {to}: {why}"))? {
+            (mark, _) if self.is_foreign(mark) => Err(format!("server {to} has another history")),
+            (_, answer) => Ok(answer),
+        }
+    }
+
+    /// Whether a server whose newest epoch has this mark is known to follow another history.
+    fn is_foreign(&self, mark: Mark) -> bool {
+        let state = self.ports.state();
+        mark.epoch.min(state.newest()) >= Epoch::IMPORT && state.layout.lineage.contradicts(mark)
+    }
+
+    /// Encodes an answer, with the mark of the newest epoch that it can depend on.
+    fn reply(&self, answer: &impl Serialize) -> Bytes {
+        encode(&(self.ports.state().mark(), answer))
     }
 
     /// Answers a message that another server gave to [`Peers::call`](super::Peers::call).
@@ -60,12 +78,12 @@ impl Replicas {
             return Err("it has not heard of this graph".to_owned());
         }
         Ok(match request {
-            Request::Locate(question) => encode(&self.locate(question).await),
-            Request::Store(question) => encode(&self.store(question).await?),
-            Request::Fetch(question) => encode(&self.fetch(question).await),
-            Request::Lend(question) => encode(&self.lend(&question)?),
-            Request::ReadFile(question) => encode(&self.read_file(question).await?),
-            Request::Survey(_) => encode(&self.survey(graph).await),
+            Request::Locate(question) => self.reply(&self.locate(question).await),
+            Request::Store(question) => self.reply(&self.store(question).await?),
+            Request::Fetch(question) => self.reply(&self.fetch(question).await),
+            Request::Lend(question) => self.reply(&self.lend(&question)?),
+            Request::ReadFile(question) => self.reply(&self.read_file(question).await?),
+            Request::Survey(_) => self.reply(&self.survey(graph).await),
         })
     }
 

@@ -121,6 +121,8 @@ impl Copier<'_> {
         tracing::info!(%partition, %peer, %epoch, bytes, "copying a replica");
         let (replicas, slot) = (self.replicas, self.slot);
         Transfer { replicas, slot, staging: &staging, sources: &sources }.run().await?;
+        let ports = &self.replicas.ports;
+        self.replicas.lineage.record(&ports.state(), &*ports.disk).await?;
         self.install(staging).await?;
         self.failed.clear();
         Ok(())
@@ -151,7 +153,9 @@ impl Copier<'_> {
         let (mut offers, mut deadline) = (Vec::new(), Instant::now() + LEND_TIMEOUT);
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             offers.extend(answer.filter(|(_, manifest)| {
-                manifest.epoch >= at_least && state.log.covers(partition, manifest.epoch)
+                // Only up to the newest epoch here is the peer known to have the same history.
+                (at_least..=state.newest()).contains(&manifest.epoch)
+                    && state.log.covers(partition, manifest.epoch)
             }));
             if !offers.is_empty() {
                 deadline = deadline.min(Instant::now() + LEND_GRACE);

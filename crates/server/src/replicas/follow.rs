@@ -88,6 +88,13 @@ impl<'a> Follower<'a> {
 
     /// Applies what it can of the next step, or else finds what that needs.
     async fn advance(&mut self, state: &State) -> Option<Epoch> {
+        if let Err(problem) = self.replicas.lineage.record(state, &*self.replicas.ports.disk).await
+        {
+            self.was_stuck = true;
+            self.slot.note(Some(problem));
+            sleep(RETRY).await;
+            return None;
+        }
         let step = self.next_step(state);
         let (next, writes) = step.first()?;
         if !self.await_parts(writes).await {

@@ -17,6 +17,7 @@ mod follow;
 pub(crate) mod holdings;
 pub(crate) mod import;
 pub(crate) mod line;
+mod lineage;
 pub(crate) mod live;
 pub(crate) mod messages;
 mod parts;
@@ -41,6 +42,7 @@ use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::task::{AbortHandle, JoinSet};
 
 use self::folder::Home;
+use self::lineage::LineageFile;
 pub use self::live::Threads;
 pub use self::parts::{Appender, PartName, PartStore, SealedPart};
 pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
@@ -56,6 +58,7 @@ pub struct Replicas {
     /// The newest epoch when this run began.
     floor: Epoch,
     root: PathBuf,
+    lineage: LineageFile,
     parts: Arc<PartStore>,
     slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
     pub(crate) headroom: Headroom,
@@ -76,7 +79,10 @@ impl Replicas {
         let job = move || folder::create(&root).and_then(|()| Ok((root, PartStore::open(parts)?)));
         let (root, (parts, appender)) = ports.disk.run(job).await?;
         let headroom = Headroom::new(ports.disk.space(&root).await);
+        let (file, folders, state) = (data.join("lineage"), root.clone(), ports.state());
+        let lineage = ports.disk.run(move || LineageFile::open(file, &folders, &state)).await?;
         let replicas = Arc::new(Self {
+            lineage,
             ports,
             floor,
             root,

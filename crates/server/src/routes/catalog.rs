@@ -26,7 +26,7 @@ impl Catalog for Server {
         let cursor = wire::decode(&self.peers.unseal(request.into_inner(), false)?)?;
         let messages = self.member.feed(cursor).map(StreamExt::boxed).unwrap_or_else(|| {
             let seats = self.mirror.seats().borrow().clone();
-            stream::iter([Feed { seats, update: None, confirmed: None }]).boxed()
+            stream::iter([Feed { seats, update: None, diverged: false, confirmed: None }]).boxed()
         });
         let peers = self.peers.clone();
         Ok(Response::new(messages.map(move |feed| Ok(peers.seal(wire::encode(&feed)))).boxed()))
@@ -41,6 +41,7 @@ impl Catalog for Server {
             Request::NextRound => wire::encode(&self.member.next_round().await),
             Request::Propose(command) => wire::encode(&self.member.propose(*command).await),
             Request::Confirm => wire::encode(&self.member.confirm().await),
+            Request::LogEnd => wire::encode(&self.log_end()),
             Request::Report(epoch) => wire::encode(&self.report_at(epoch).await),
         };
         Ok(Response::new(self.peers.seal(reply)))

@@ -1,25 +1,32 @@
 //! The public calls: writes, which go to the gateway, and pins and bookmarks, which go to the catalog.
 
-use shoal_catalog::{Command, Outcome, Refusal};
+use std::time::Duration;
+
+use shoal_catalog::{Command, Outcome, Refusal, State};
+use shoal_protocol::history::Mark;
 use shoal_protocol::limits::{GATEWAY_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
     MoveClockReply, MoveClockRequest, PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest,
     ResolveReply, ResolveRequest, UnpinReply, UnpinRequest, WriteReply, WriteRequest,
 };
-use shoal_protocol::{Error, GRAPH_HEADER};
+use shoal_protocol::{Error, GRAPH_HEADER, MARK_HEADER};
 use shoal_types::Epoch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
+use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status};
 
 use super::deadline;
 use crate::monitoring::METERS;
 use crate::server::Server;
 
+/// How long a call waits for the mirror to reach what its client has seen, before asking the leader.
+const MIRROR_DELAY: Duration = Duration::from_millis(100);
+
 #[tonic::async_trait]
 impl Graph for Server {
     async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
-        self.check_graph(&request)?;
+        self.check_history(request.metadata(), deadline(&request)).await?;
         let (began, deadline, write) = (Instant::now(), deadline(&request), request.into_inner());
         let edges = write.src.len();
         let serving = self.started()?;
@@ -36,7 +43,7 @@ impl Graph for Server {
         &self,
         request: Request<ReadBookmarkRequest>,
     ) -> Result<Response<ReadBookmarkReply>, Status> {
-        self.check_graph(&request)?;
+        self.check_history(request.metadata(), deadline(&request)).await?;
         let (deadline, name) = (deadline(&request), checked(request.into_inner().name)?);
         let outcome = self.proposer.propose(Command::ReadBookmark(name), deadline).await;
         match outcome.map_err(Error::from)? {
@@ -51,7 +58,7 @@ impl Graph for Server {
         &self,
         request: Request<MoveClockRequest>,
     ) -> Result<Response<MoveClockReply>, Status> {
-        self.check_graph(&request)?;
+        self.check_history(request.metadata(), deadline(&request)).await?;
         let (deadline, MoveClockRequest { to }) = (deadline(&request), request.into_inner());
         if !shoal_types::Timed::is_valid(to) {
             return Err(Error::InvalidArgument(format!("{to} is not a time")).into());
@@ -63,7 +70,7 @@ impl Graph for Server {
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
-        self.check_graph(&request)?;
+        self.check_history(request.metadata(), deadline(&request)).await?;
         let (deadline, PinRequest { name, epoch, nonce }) =
             (deadline(&request), request.into_inner());
         let nonce = nonce.unwrap_or_else(rand::random);
@@ -73,7 +80,7 @@ impl Graph for Server {
     }
 
     async fn unpin(&self, request: Request<UnpinRequest>) -> Result<Response<UnpinReply>, Status> {
-        self.check_graph(&request)?;
+        self.check_history(request.metadata(), deadline(&request)).await?;
         let (deadline, UnpinRequest { name, nonce }) = (deadline(&request), request.into_inner());
         let command =
             Command::Unpin { name: checked(name)?, nonce: nonce.unwrap_or_else(rand::random) };
@@ -85,7 +92,7 @@ impl Graph for Server {
         &self,
         request: Request<ResolveRequest>,
     ) -> Result<Response<ResolveReply>, Status> {
-        self.check_graph(&request)?;
+        self.check_history(request.metadata(), deadline(&request)).await?;
         let (deadline, ResolveRequest { pin }) = (deadline(&request), request.into_inner());
         let epoch = match pin.map(checked).transpose()? {
             None => self.proposer.newest_epoch(deadline).await?,
@@ -113,15 +120,24 @@ impl Graph for Server {
 }
 
 impl Server {
-    /// Refuses a client of another graph, such as one that was once served at this address.
-    fn check_graph<T>(&self, request: &Request<T>) -> Result<(), Error> {
-        let Some(meant) = request.metadata().get(GRAPH_HEADER) else { return Ok(()) };
-        let problem = match self.mirror.state().schema() {
-            Some(schema) if *meant == schema.graph.0.to_string() => return Ok(()),
-            Some(_) => "holds another graph than this client connected to: connect again",
-            None => "knows of no graph yet: try another server",
+    /// Refuses a client of another graph or history, such as one that was once served at this address.
+    async fn check_history(&self, headers: &MetadataMap, deadline: Instant) -> Result<(), Error> {
+        let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+        let (graph, mark) = (header(GRAPH_HEADER), header(MARK_HEADER));
+        let mark = mark.map(str::parse::<Mark>).transpose()?;
+        let is_known = |state: &State| {
+            graph.is_none_or(|graph| state.schema().is_some_and(|it| it.graph.to_string() == graph))
+                && mark.is_none_or(|mark| {
+                    mark.epoch <= state.newest() && !state.layout.lineage.contradicts(mark)
+                })
         };
-        Err(Error::unavailable(format!("{} {problem}", self.address)))
+        // The mirror is often a moment behind the client, so only the catalog can say no.
+        if timeout(MIRROR_DELAY, self.mirror.wait_for(is_known)).await.is_ok()
+            || is_known(&*self.proposer.newest_state(deadline).await?)
+        {
+            return Ok(());
+        }
+        Err(Error::other_history())
     }
 }
 

@@ -19,6 +19,7 @@ fn needed(path: &str) -> Option<Right> {
         "/shoal.v1.Graph/Write" | "/shoal.v1.Graph/Pin" | "/shoal.v1.Graph/Unpin" => Right::Write,
         "/shoal.v1.Graph/ReadBookmark" => Right::Write,
         "/shoal.v1.Admin/Change" | "/shoal.v1.Graph/MoveClock" => Right::Admin,
+        "/shoal.v1.Admin/PlanRestore" | "/shoal.v1.Admin/Restore" => Right::Admin,
         _ if path.starts_with("/shoal.v1.Import/") => Right::Admin,
         _ => Right::Server,
     })

@@ -74,7 +74,8 @@ impl World {
             let holds = consensus.holds.lock().unwrap_or(|_| false);
             let (commands, answers): (Vec<_>, Vec<_>) =
                 consensus.queue.lock().extract_if(.., |(command, _)| !holds(command)).unzip();
-            let entry = Entry { elapsed: previous.elapsed(), retention: RETENTION, commands };
+            let entry =
+                Entry { elapsed: previous.elapsed(), retention: RETENTION, leader: 0, commands };
             let verdicts = consensus.catalog.lock().apply(&entry);
             for ((command, verdict), answer) in entry.commands.iter().zip(verdicts).zip(answers) {
                 self.witness(command, &verdict);

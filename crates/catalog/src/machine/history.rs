@@ -1,0 +1,54 @@
+//! Keeping track of which history the catalog is in. See [`shoal_protocol::history`].
+
+use shoal_protocol::history::{HistoryId, Lineage};
+use shoal_types::{Epoch, GraphId, mix};
+
+use super::Catalog;
+use crate::{ClusterId, Outcome, Verdict};
+
+/// A mirror that has missed more elections than this is not checked for divergence.
+const MAX_LEADERS: usize = 64;
+
+impl Catalog {
+    /// Notes who made the entry that is being applied.
+    pub(super) fn note_leader(&mut self, leader: u64) {
+        if self.state.layout.leader() != leader {
+            let revision = self.state.revision;
+            let leaders = &mut self.edit().leaders;
+            leaders.push((revision, leader));
+            if leaders.len() > MAX_LEADERS {
+                leaders.remove(0);
+            }
+        }
+    }
+
+    /// Begins the history of a graph whose import is being committed.
+    pub(super) fn begin_history(&mut self, graph: GraphId) {
+        let leader = self.state.layout.leader();
+        self.edit().lineage = Lineage::imported(history_id(graph, leader), leader);
+    }
+
+    /// Puts an epoch that is being committed on the present leader's branch.
+    pub(super) fn extend_history(&mut self, epoch: Epoch) {
+        let leader = self.state.layout.leader();
+        if self.state.layout.lineage.last().nonce != leader {
+            self.edit().lineage.branch(epoch, leader);
+        }
+    }
+
+    pub(super) fn restore(&mut self, nonce: u64, cluster: Option<ClusterId>) -> Verdict {
+        let graph = self.state.schema().map(|schema| schema.graph);
+        let layout = self.edit();
+        if cluster.is_some() && cluster != layout.cluster {
+            layout.predecessors.extend(std::mem::replace(&mut layout.cluster, cluster));
+        }
+        if let Some(graph) = graph {
+            layout.lineage.restore(history_id(graph, nonce));
+        }
+        Ok(Outcome::Done)
+    }
+}
+
+fn history_id(graph: GraphId, nonce: u64) -> HistoryId {
+    HistoryId(mix(graph.0 ^ mix(nonce)))
+}

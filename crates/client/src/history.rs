@@ -1,0 +1,48 @@
+//! Keeping a client within the one history that it connected to.
+//!
+//! The client remembers a mark of the newest epoch that it has seen, and sends it with every call.
+//! A server whose lineage contradicts the mark refuses the call, and the client ignores that
+//! server's map. See [`shoal_protocol::history`] for what marks and lineages are.
+
+use arc_swap::ArcSwap;
+use shoal_protocol::history::{HistoryId, Mark};
+use shoal_protocol::{ClusterMap, Error};
+use shoal_types::Epoch;
+
+use crate::options::Options;
+
+/// The newest epoch that a connection has seen.
+pub struct Seen(ArcSwap<Mark>);
+
+impl Seen {
+    /// What a new connection starts from, unless its options name another history than the map's.
+    pub fn new(map: &ClusterMap, options: &Options) -> Result<Self, Error> {
+        options.history.map_or(Ok(()), |history| check(history, map.lineage.history()))?;
+        match options.mark.unwrap_or(map.lineage.mark(Epoch::IMPORT)) {
+            mark if map.lineage.contradicts(mark) => Err(Error::other_history()),
+            mark => Ok(Self(ArcSwap::from_pointee(mark))),
+        }
+    }
+
+    pub fn mark(&self) -> Mark {
+        **self.0.load()
+    }
+
+    /// Remembers the mark, if it is the newest so far.
+    pub fn note(&self, mark: Mark) {
+        if mark.epoch > self.mark().epoch {
+            self.0.rcu(|seen| if mark.epoch > seen.epoch { mark } else { **seen });
+        }
+    }
+}
+
+/// Fails unless the history that the user has `given` is the `present` one.
+pub fn check(given: HistoryId, present: HistoryId) -> Result<(), Error> {
+    if given == present {
+        return Ok(());
+    }
+    Err(Error::OtherHistory(format!(
+        "history {given} was asked for, but this graph's is {present}: it is another graph, or was \
+         restored from a copy or imported again, so epochs of {given} mean nothing in it"
+    )))
+}

@@ -1,0 +1,218 @@
+//! Which history an epoch belongs to, so that an epoch number never stands for two contents.
+//!
+//! When disks are put back to an earlier copy, the catalog forgets epochs and then uses their numbers
+//! again. Two identifiers keep the old epochs and the new ones apart:
+//!
+//! - A [`HistoryId`] is what users see. It changes at an import and at a restore, and at no other time.
+//! - A [`BranchId`] covers the restores that nobody can detect, such as images of whole disks. Each
+//!   leader of the catalog draws a random number, and the epochs that it commits form one *branch*.
+//!   One leader never commits an epoch twice, so a branch and an epoch together name one content.
+//!
+//! A graph's [`Lineage`] lists its branches. Whoever has seen an epoch keeps a [`Mark`] of it, and
+//! checks that mark against every lineage that it meets later.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use shoal_types::{Epoch, mix};
+
+use crate::Error;
+
+/// A lineage forgets its oldest branch when it has more than this many.
+const MAX_BRANCHES: usize = 1_024;
+
+/// Names one history of one graph. It is written as 16 hexadecimal digits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HistoryId(pub u64);
+
+/// Names the epochs that one leader of the catalog committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchId {
+    /// The branch's place in its lineage, counted from zero.
+    pub number: u32,
+    /// The random number of the leader.
+    pub nonce: u64,
+}
+
+/// An epoch, with all that is needed to tell it from another epoch of the same number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The history in which the epoch was seen.
+    pub history: HistoryId,
+    /// The branch that holds the epoch.
+    pub branch: BranchId,
+    /// The epoch.
+    pub epoch: Epoch,
+}
+
+/// What a reader believes about the history. It goes with every call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The newest epoch that the reader has seen.
+    pub seen: Mark,
+    /// The branch that holds the epoch being read.
+    pub branch: BranchId,
+    /// The last branch in the reader's map. A server with another one sends its own map.
+    pub last: BranchId,
+}
+
+/// A graph's history, and the branches that it is made of.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    history: HistoryId,
+    restored: bool,
+    /// Each branch with its first epoch, oldest first. Empty until the import is committed.
+    branches: Vec<(Epoch, BranchId)>,
+}
+
+impl Lineage {
+    /// The lineage of a graph that the leader with this nonce has just imported.
+    pub fn imported(history: HistoryId, nonce: u64) -> Self {
+        let branches = vec![(Epoch::IMPORT, BranchId { number: 0, nonce })];
+        Self { history, restored: false, branches }
+    }
+
+    /// The history that users see.
+    pub fn history(&self) -> HistoryId {
+        self.history
+    }
+
+    /// Whether there has been a restore since the import.
+    pub fn is_restored(&self) -> bool {
+        self.restored
+    }
+
+    /// The branch that the newest epoch belongs to.
+    pub fn last(&self) -> BranchId {
+        self.branches.last().map(|&(_, branch)| branch).unwrap_or_default()
+    }
+
+    /// Begins a new history, which shares the epochs so far with the old one.
+    pub fn restore(&mut self, history: HistoryId) {
+        (self.history, self.restored) = (history, true);
+    }
+
+    /// Begins a new branch at the epoch `first`.
+    pub fn branch(&mut self, first: Epoch, nonce: u64) {
+        self.branches.push((first, BranchId { number: self.last().number + 1, nonce }));
+        if self.branches.len() > MAX_BRANCHES {
+            self.branches.remove(0);
+        }
+    }
+
+    /// The mark of an epoch. An epoch whose branch has been forgotten gets the default branch.
+    pub fn mark(&self, epoch: Epoch) -> Mark {
+        let branch = self.branches.iter().rfind(|&&(first, _)| first <= epoch);
+        Mark { history: self.history, branch: branch.map(|it| it.1).unwrap_or_default(), epoch }
+    }
+
+    /// Whether the mark is certainly not of this history.
+    ///
+    /// A mark beyond the end of the lineage is not contradicted, since the lineage may be out of date.
+    pub fn contradicts(&self, mark: Mark) -> bool {
+        mark.history != self.history || self.has_lost(mark)
+    }
+
+    /// Whether this lineage gives the mark's epoch another content, whatever the mark's history.
+    pub fn has_lost(&self, Mark { branch, epoch, .. }: Mark) -> bool {
+        let found = self.branches.iter().position(|(_, own)| own.number == branch.number);
+        match found {
+            Some(at) => {
+                self.branches[at].1 != branch
+                    || self.branches.get(at + 1).is_some_and(|&(next, _)| next <= epoch)
+            }
+            None => {
+                branch.number > self.last().number
+                    && self.branches.last().is_some_and(|&(first, _)| epoch <= first)
+            }
+        }
+    }
+
+    /// What a reader with this lineage, who has seen `seen`, claims when it reads `epoch`.
+    pub fn claim(&self, seen: Mark, epoch: Epoch) -> Claim {
+        // The acknowledgement of a write can name a branch before the reader's map has it.
+        let ahead = seen.branch.number > self.last().number && seen.epoch <= epoch;
+        let branch = if ahead { seen.branch } else { self.mark(epoch).branch };
+        Claim { seen, branch, last: self.last() }
+    }
+
+    /// A number that two lineages share only if they agree on every epoch that both hold.
+    pub fn fingerprint(&self) -> u64 {
+        mix(self.history.0 ^ mix(self.last().nonce))
+    }
+}
+
+impl fmt::Display for HistoryId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for HistoryId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        number.map(Self).ok_or_else(|| {
+            Error::InvalidArgument(format!(
+                "{text:?} is not a history: pass the `history` of a graph, a batch or an ack"
+            ))
+        })
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { history, branch: BranchId { number, nonce }, epoch } = self;
+        write!(f, "{history}.{number}.{nonce:x}.{epoch}")
+    }
+}
+
+impl FromStr for Mark {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parse = || {
+            let [history, number, nonce, epoch] = text.split('.').collect::<Vec<_>>()[..] else {
+                return None;
+            };
+            let (number, nonce) = (number.parse().ok()?, u64::from_str_radix(nonce, 16).ok()?);
+            let (history, epoch) = (history.parse().ok()?, Epoch(epoch.parse().ok()?));
+            Some(Self { history, branch: BranchId { number, nonce }, epoch })
+        };
+        parse().ok_or_else(|| Error::InvalidArgument(format!("{text:?} does not mark an epoch")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lineage(branches: &[(u64, u64)]) -> Lineage {
+        let mut lineage = Lineage::imported(HistoryId(1), 100);
+        branches.iter().for_each(|&(first, nonce)| lineage.branch(Epoch(first), nonce));
+        lineage
+    }
+
+    #[test]
+    fn a_mark_is_contradicted_only_by_a_lineage_that_gave_its_epoch_away() {
+        let before = lineage(&[(10, 101), (20, 102)]);
+        let rolled_back = lineage(&[(10, 101), (15, 103)]);
+        let contradicted = |by: &Lineage, epoch| by.contradicts(before.mark(Epoch(epoch)));
+        assert_eq!([9, 14].map(|epoch| contradicted(&rolled_back, epoch)), [false; 2]);
+        assert_eq!([15, 19, 25].map(|epoch| contradicted(&rolled_back, epoch)), [true; 3]);
+        for out_of_date in [lineage(&[]), lineage(&[(10, 101)])] {
+            assert!((1..30).all(|epoch| !contradicted(&out_of_date, epoch)));
+        }
+    }
+
+    #[test]
+    fn a_restore_contradicts_every_old_mark_but_keeps_the_shared_epochs() {
+        let mut restored = lineage(&[(10, 101)]);
+        let mark = restored.mark(Epoch(12));
+        restored.restore(HistoryId(2));
+        assert!(restored.contradicts(mark) && !restored.has_lost(mark));
+        assert_eq!(mark.to_string().parse(), Ok(mark));
+    }
+}

@@ -1,0 +1,43 @@
+# One history
+
+**The problem.** When disks were put back, the catalog used epoch numbers again. Servers, caches and snapshots that had seen the
+first epoch 2 then served it as the second.
+
+**The decision.** A graph has a *history id*, which users see, and a *lineage* of branches, one for each leader of the catalog that
+committed a write. Clients, caches, mirrors and replicas all check the lineage. `shoal restore` founds the catalog's Raft group again.
+
+**The result.** The five cases that an independent audit found are tests in `python/tests/test_history.py`. At aad1a64 four of them
+gave the wrong answer or the outage that was reported. The first, on seven servers, ended there with a partition that could not be read.
+
+## Why two identifiers
+
+Users want a string that stays the same through a restart. But a cluster whose disks were all put back from images is, bit for
+bit, a cluster that was restarted. No string can be stable in one case and change in the other. So there are two things:
+
+- The history id changes when Shoal *knows* of a restore: by the command, or because every member's folder has a new inode and birth time.
+- A branch id is a random number that each leader draws. One leader never commits an epoch twice, so (branch, epoch) names one content
+  whatever was done to the disks. Only programs see it.
+
+## What else was considered
+
+| option | why not |
+| --- | --- |
+| A hash chain over the epochs | Checking that epoch 90 precedes epoch 100 needs the hash of 90, so every old hash must be kept. A branch list has one entry for each election. |
+| A new history at every cold start | It is sound and simple, but a power cut would invalidate every saved epoch and every client. |
+| A branch only after a restart | A member that never restarted can lead a majority of old images, so no leader can tell when a branch is needed. |
+| Always demanding the command after folders are copied | `shoal up` on a copied folder would hang. When *all* members are copies, somebody did it on purpose, and there is no longer log to wait for. |
+| Resetting a server in place when its history is lost | The mirror, the Raft state machine, the replicas and open read connections all only move forward. Starting again with `exec` keeps that rule. |
+| Putting the branch in each replica's manifest | It is the tidier place, but the storage format would have to know about leaders. One file for the server, written before the first epoch of a branch is applied, does the same. |
+
+## Costs
+
+- The shared cache is named by the last branch, so it starts empty after an election that is followed by a write. A cache that kept a mark of its newest epoch
+  could survive that. Elections are rare, so this was left.
+- A read carries about 45 more bytes, and a write one more header.
+- A replica does not apply the first epoch of a branch until the lineage file is synced. With a full disk it falls behind at an election.
+
+## Two servers
+
+With two members, the survivor took part in every decision. So when its partner answers as a stranger, it makes itself the only member without a
+new history, and the partner is seated again. While the catalog has one voter and the graph has several replicas, commits are declined, so that
+no acknowledged write rests on one disk.
