@@ -84,10 +84,18 @@ def test_a_server_with_more_data_than_memory(start_cluster, files, reference):
     finally:
         resource.setrlimit(resource.RLIMIT_RSS, limits)
     seeds = reference.ids[:100]
-    reference.check(cluster.load(files).connect().sample(seeds, [5, 5], seed=1), seeds, [5, 5])
-    # The kernel shows "rr" for a file of which a miss reads one page.
-    mappings = Path(f"/proc/{cluster.servers[0]['pid']}/smaps").read_text()
-    assert " rr " in re.search(r"/rows\.1\.0$.*?^VmFlags:(.*?)$", mappings, re.M | re.S)[1]
+    graph = cluster.load(files).connect(cache_bytes=0)
+
+    def file_reads():
+        counts = Path(f"/proc/{cluster.servers[0]['pid']}/io").read_text()
+        return int(re.search(r"syscr: (\d+)", counts)[1])
+
+    # No row fits in memory, so each is read from its file every time.
+    for _ in range(2):
+        before = file_reads()
+        batch = graph.sample(seeds, [5, 5], seed=1)
+        reference.check(batch, seeds, [5, 5])
+        assert file_reads() - before >= len(batch.n_id)
 
 
 @pytest.fixture(scope="module")

@@ -8,17 +8,17 @@
 //!
 //! | module | holds |
 //! | --- | --- |
-//! | `replica` | opening, applying, checkpoints, folds and settling: everything that makes a new state |
+//! | `replica` | opening, applying, checkpoints, and folds: everything that makes a new state |
 //! | `view` | the read kernels |
 //! | `state` | what readers see: a base, a delta, and how to look back through them |
-//! | `settled` | each node's recent row at its slot |
+//! | `rows` | every version of the feature rows, in managed memory and on disk |
 //! | `delta` | in memory: what was written since the base, append-only and free of locks |
 //! | `disk` | immutable files, each checked on every read |
 //! | `machine` | checksums, prefetching and mappings: all of the `unsafe` |
 //!
 //! Four words are private to the crate. A *slot* is a node's number in its partition: imported nodes
-//! by row, then written nodes in order of creation. A *version* is one written row, numbered from 1;
-//! version 0 is the row as imported, or no row at all for a written node. A *tick* is an epoch's number
+//! by row, then written nodes in order of creation. A *version* is one of the rows that
+//! a node has had. A *tick* is an epoch's number
 //! among those that can still be read. A *fold* merges the delta into a new base.
 
 #[cfg(target_endian = "big")]
@@ -35,7 +35,7 @@ mod packed;
 mod part;
 mod replica;
 mod retention;
-mod settled;
+mod rows;
 mod state;
 mod view;
 
@@ -45,5 +45,6 @@ pub use error::{Damage, DecodeError, ReadError, StoreError, ViewError};
 pub use machine::Memory;
 pub use part::Part;
 pub use replica::{Checkpoint, Replica, Stats};
+pub use rows::RowMemory;
 pub use shoal_types::*;
 pub use view::{Rows, View};

@@ -39,6 +39,17 @@ impl Retention {
         self.horizon
     }
 
+    /// The kept epochs before the horizon.
+    pub fn pins(&self) -> &[Epoch] {
+        &self.pins
+    }
+
+    /// The first epoch in the set that is not before `epoch`.
+    pub fn first_from(&self, epoch: Epoch) -> Epoch {
+        let pin = self.pins.get(self.pins.partition_point(|&pin| pin < epoch));
+        pin.copied().unwrap_or(epoch.max(self.horizon))
+    }
+
     pub fn holds(&self, epoch: Epoch) -> bool {
         epoch >= self.horizon || self.pins.binary_search(&epoch).is_ok()
     }

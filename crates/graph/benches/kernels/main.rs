@@ -212,6 +212,7 @@ fn main() {
         .map(|(partition, dir)| Plain::new(import(dir, &schema, partition, random)))
         .collect();
     let replicas: Vec<_> = dirs.iter().map(|dir| Replica::open(dir).unwrap()).collect();
+    replicas.iter().for_each(|replica| replica.warm(u64::MAX).unwrap());
     let behind = |epochs| Epoch(replicas[0].applied().0 - epochs);
 
     read("as imported", &replicas, &plain, Epoch::IMPORT, random);

@@ -42,6 +42,7 @@ fn share_of_goal(replica: &Replica) -> f64 {
 
 pub fn run(dir: &Path, random: &mut Random) {
     let (replica, imported) = (Replica::open(dir).unwrap(), own("io", "wchar:"));
+    replica.warm(u64::MAX).unwrap();
     let (mut applying, mut compacting, mut pinned) = (0.0, 0.0, 0);
     let (mut shares, mut worst, mut reading) = (Vec::new(), 0.0_f64, Vec::new());
     println!(
@@ -56,11 +57,8 @@ pub fn run(dir: &Path, random: &mut Random) {
             let mut watch = |_| worst = worst.max(share_of_goal(&replica));
             compacting += nanoseconds(|| replica.compact(&mut watch).unwrap());
         }
-        if replica.wants_settling(Memory::AMPLE) {
-            let mut watch = |_| worst = worst.max(share_of_goal(&replica));
-            let floor = Epoch(epoch.0.saturating_sub(60));
-            compacting +=
-                nanoseconds(|| replica.settle(floor, &|| Memory::AMPLE, &mut watch).unwrap());
+        if epoch.0 % 16 == 0 {
+            compacting += nanoseconds(|| replica.evict(Epoch(epoch.0.saturating_sub(60))));
         }
         if epoch == PIN {
             pinned = batch(&replica, PIN, &mut Random(0)).0;

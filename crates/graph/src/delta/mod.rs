@@ -6,7 +6,6 @@
 
 pub(crate) mod lists;
 pub(crate) mod pile;
-pub(crate) mod rows;
 
 use std::collections::HashSet;
 use std::hash::BuildHasher;
@@ -15,13 +14,12 @@ use std::sync::Arc;
 use foldhash::fast::RandomState;
 
 use self::lists::{Tails, TailsUsed};
-use self::rows::{Current, RowIndex};
-use crate::disk::base::{Base, Newest};
+use crate::disk::base::Base;
 use crate::disk::changes::Changes;
 use crate::disk::manifest::Tally;
 use crate::machine::Words;
 use crate::retention::Tick;
-use crate::{Damage, Handle, NodeId, Repeats};
+use crate::{Handle, NodeId, Repeats};
 
 /// How many items ahead of an append its memory is asked for.
 const AHEAD: usize = 16;
@@ -34,9 +32,6 @@ const SEEN_SHARDS: usize = 256;
 
 pub(crate) struct Delta {
     pub tails: Tails,
-    pub rows: RowIndex,
-    /// How many of the base's versions were current at its epoch.
-    pub current_in_base: u32,
     /// The slots of the nodes created since the base.
     slots: papaya::HashMap<NodeId, u32, RandomState>,
     /// Their ids, in order of creation.
@@ -69,34 +64,18 @@ pub(crate) struct Appender {
 
 impl Appender {
     /// Starts an empty delta above `base`.
-    pub fn new(base: &Base) -> Result<Self, Damage> {
+    pub fn new(base: &Base) -> Self {
         let tally = base.layout.tally;
-        let (rows, mut current_in_base) = (RowIndex::new(tally.versions), 0);
-        for index in 0..base.newest.capacity() {
-            let Newest { slot, tick, version } = base.newest.get(index)?;
-            if (1..=tally.versions).contains(&version) && slot < tally.nodes {
-                rows.restore(slot, Current { tick, version });
-                current_in_base += 1;
-            }
-        }
-        base.newest.release();
         let (tails, slots, ids) = Default::default();
         let shards = if base.schema.repeats == Repeats::Merge { SEEN_SHARDS } else { 0 };
-        Ok(Self {
-            delta: Arc::new(Delta {
-                tails,
-                rows,
-                current_in_base,
-                slots,
-                ids,
-                first_slot: tally.nodes,
-            }),
+        Self {
+            delta: Arc::new(Delta { tails, slots, ids, first_slot: tally.nodes }),
             tally,
             base: tally,
             used: TailsUsed::default(),
             seen: vec![HashSet::default(); shards],
             shard_hasher: RandomState::default(),
-        })
+        }
     }
 
     /// Whether an entry belongs in the delta, where it must then be put: false for a repeat to merge.
@@ -123,11 +102,6 @@ impl Appender {
             delta.slots.pin().insert(id, tally.nodes);
             tally.nodes += 1;
         }
-        changes.rows.iter().for_each(|&slot| delta.rows.prefetch(slot));
-        for &slot in &changes.rows {
-            tally.versions += 1;
-            delta.rows.push(slot, Current { tick, version: tally.versions });
-        }
         let lists = &changes.lists;
         lists.iter().take(2 * AHEAD).for_each(|&slot| delta.tails.prefetch(slot));
         for (at, (&slot, &neighbor)) in lists.iter().zip(&changes.neighbors).enumerate() {
@@ -149,6 +123,5 @@ impl Appender {
         self.used.bytes()
             + seen as u64 * 20
             + u64::from(self.tally.nodes - self.base.nodes) * CREATED_BYTES
-            + u64::from(self.tally.versions - self.base.versions) * RowIndex::VERSION_BYTES
     }
 }

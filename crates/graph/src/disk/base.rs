@@ -10,7 +10,6 @@ use super::folder::{Folder, Kind};
 use super::history::History;
 use super::lists::{Lists, middle};
 use super::manifest::{Layout, Manifest};
-use super::rows::{Cells, RowFile, Version};
 use super::table::Table;
 use crate::retention::Tick;
 use crate::{Damage, Handle, NodeId, Owners, PartitionId, Schema, StoreError};
@@ -37,40 +36,28 @@ impl Node {
     }
 }
 
-/// The row of a node that has ever had one written.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-pub(crate) struct Newest {
-    pub slot: u32,
-    pub tick: Tick,
-    pub version: Version,
-}
-
 /// The files that only the import writes.
 pub(crate) struct Imported {
-    pub rows: Arc<RowFile>,
     pub directory: Directory,
 }
 
 impl Imported {
     pub fn open(folder: &Folder, manifest: &Manifest) -> Result<Self, StoreError> {
         let map = |kind| folder.map(manifest.files_of(kind).next());
-        let rows = Arc::new(RowFile::new(map(Kind::Rows)?, &manifest.schema));
-        Ok(Self { rows, directory: Directory::new(map(Kind::Directory)?) })
+        Ok(Self { directory: Directory::new(map(Kind::Directory)?) })
     }
 }
 
 pub(crate) struct Base {
     pub schema: Schema,
     pub owners: Owners,
-    pub cells: Cells,
     pub partition: PartitionId,
     pub layout: Layout,
     /// The tick of the base's own epoch.
     pub tick: Tick,
     /// The size of the files that a fold replaces, and so the cost of one.
     pub bytes: u64,
-    /// The size of those that reads of recent epochs touch, written rows aside.
+    /// The size of those that reads of recent epochs touch, rows aside.
     pub hot_bytes: u64,
     pub imported: Arc<Imported>,
     /// By slot.
@@ -81,8 +68,6 @@ pub(crate) struct Base {
     /// The slots of written nodes.
     pub written: Directory,
     pub history: History,
-    /// By ascending slot. Read once, into the delta.
-    pub newest: Table<Newest>,
 }
 
 impl Base {
@@ -99,13 +84,11 @@ impl Base {
         let map = |kind| folder.map(manifest.files_of(kind).next());
         let own =
             manifest.files.iter().filter(|file| Kind::of(&file.name).is_some_and(Self::is_made_of));
-        let hot =
-            [Kind::Rows, Kind::Directory, Kind::Nodes, Kind::Lists, Kind::ListsWide, Kind::Written];
+        let hot = [Kind::Directory, Kind::Nodes, Kind::Lists, Kind::ListsWide, Kind::Written];
         let hot = hot.into_iter().flat_map(|kind| manifest.files_of(kind));
         Ok(Self {
             schema: manifest.schema,
             owners: manifest.schema.owners(),
-            cells: Cells::of(&manifest.schema),
             partition: manifest.partition,
             layout: manifest.layout.clone(),
             tick: manifest.layout.kept.tick(manifest.layout.epoch),
@@ -117,7 +100,6 @@ impl Base {
             members: Lists::new(map(Kind::Members)?, map(Kind::MembersWide)?),
             written: Directory::new(map(Kind::Written)?),
             history: History::new(map(Kind::Past)?, map(Kind::Marks)?),
-            newest: Table::new(map(Kind::Newest)?),
         })
     }
 

@@ -1,7 +1,7 @@
 //! What one epoch changed in a partition, after its parts were checked and their repeats dropped.
 //!
-//! A checkpoint writes these end to end, and opening a replica replays them into the delta. The bytes
-//! of the rows are not here: they are the next versions in the files of versions.
+//! A checkpoint writes these end to end, and opening a replica replays them into the delta. Rows are
+//! not here: the row store has files of its own.
 
 use std::path::Path;
 
@@ -17,9 +17,6 @@ pub(crate) struct Changes {
     /// The nodes that take the next slots.
     #[serde(with = "packed::numbers")]
     pub created: Vec<NodeId>,
-    /// The slots that take the next versions.
-    #[serde(with = "packed::numbers")]
-    pub rows: Vec<u32>,
     /// The slot of each new entry's list.
     #[serde(with = "packed::numbers")]
     pub lists: Vec<u32>,
@@ -32,20 +29,20 @@ pub(crate) struct Changes {
 
 impl Changes {
     pub fn is_empty(&self) -> bool {
-        self.rows.is_empty() && self.lists.is_empty()
+        self.created.is_empty() && self.lists.is_empty()
     }
 
     /// Whether it can follow what `tally` counts: every slot exists, and no count overflows.
     pub fn fits(&self, tally: Tally) -> bool {
         let nodes = tally.nodes as usize + self.created.len();
-        nodes.max(tally.versions as usize + self.rows.len()) <= MAX_COUNT as usize
+        nodes <= MAX_COUNT as usize
             && self.lists.len() == self.neighbors.len()
-            && self.rows.iter().chain(&self.lists).all(|&slot| (slot as usize) < nodes)
+            && self.lists.iter().all(|&slot| (slot as usize) < nodes)
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
-        let items = self.created.len() * 8 + self.rows.len() * 4 + self.lists.len() * 12;
+        let items = self.created.len() * 8 + self.lists.len() * 12;
         (size_of::<Self>() + items) as u64
     }
 

@@ -30,12 +30,11 @@ pub(crate) enum Kind {
     Written,
     Past,
     Marks,
-    Newest,
     Versions,
     Changes,
 }
 
-const KINDS: [(Kind, &str); 13] = [
+const KINDS: [(Kind, &str); 12] = [
     (Kind::Rows, "rows"),
     (Kind::Directory, "directory"),
     (Kind::Nodes, "nodes"),
@@ -46,7 +45,6 @@ const KINDS: [(Kind, &str); 13] = [
     (Kind::Written, "written"),
     (Kind::Past, "past"),
     (Kind::Marks, "marks"),
-    (Kind::Newest, "newest"),
     (Kind::Versions, "versions"),
     (Kind::Changes, "changes"),
 ];
@@ -146,7 +144,7 @@ impl Folder {
         Self { dir: dir.to_owned(), identity: mix(schema.graph.0) ^ u64::from(partition.0) }
     }
 
-    fn salt(&self, name: &str) -> Salt {
+    pub fn salt(&self, name: &str) -> Salt {
         Salt(xxh3_64_with_seed(name.as_bytes(), self.identity) as u32)
     }
 
@@ -189,11 +187,6 @@ pub(crate) struct MappedFile {
 }
 
 impl MappedFile {
-    /// Memory that stands in for this file.
-    pub fn with(&self, mapping: Mapping) -> Self {
-        Self { mapping, salt: self.salt, path: self.path.clone() }
-    }
-
     #[cold]
     #[inline(never)]
     pub fn damage_at(&self, offset: usize) -> Damage {
@@ -202,6 +195,7 @@ impl MappedFile {
 }
 
 /// The files that one import, checkpoint or fold makes.
+#[derive(Clone)]
 pub(crate) struct FileSet {
     pub folder: Folder,
     pub epoch: Epoch,

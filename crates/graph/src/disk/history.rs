@@ -1,7 +1,7 @@
-//! How to look back from a base: what each node's degree and row were before they changed.
+//! How to look back from a base: what each node's degree was before it changed.
 //!
-//! Lists only grow, so an old list is a prefix and its degree says everything. An old row is a version.
-//! Both are kept as *marks*, "before this tick the value was that", only for ticks that can be read.
+//! Lists only grow, so an old list is a prefix and its degree says everything.
+//! Degrees are kept as *marks*, "before this tick the value was that", only for ticks that can be read.
 //! Reads of recent epochs never touch these files, so they take disk but no memory.
 
 use std::ops::Range;
@@ -16,38 +16,21 @@ use crate::{Damage, StoreError};
 /// A pass over the history keeps about this many marks in memory.
 const RELEASE_MARKS: u64 = 1 << 19;
 
-/// A change to a degree or a row.
+/// A change to a degree.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Mark {
     pub tick: Tick,
-    /// The degree, or the version, at the tick before.
+    /// The degree at the tick before.
     pub before: u32,
 }
 
-/// Which of a node's two histories.
-#[derive(Clone, Copy)]
-pub(crate) enum Of {
-    Degree,
-    Row,
-}
-
-impl Of {
-    fn choose<T>(self, [degree, row]: [T; 2]) -> T {
-        match self {
-            Self::Degree => degree,
-            Self::Row => row,
-        }
-    }
-}
-
-/// Where one node's marks are: those of its degree, then those of its row, each by ascending tick.
+/// Where one node's marks are: by ascending tick.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Past {
     start: u64,
-    degree_marks: u32,
-    row_marks: u32,
+    marks: u64,
 }
 
 pub(crate) struct History {
@@ -67,15 +50,15 @@ impl History {
     }
 
     /// Prefetches the first marks, which serve the oldest epochs. Damage is left for the read to find.
-    pub fn prefetch_marks(&self, slot: u32, of: Of) {
-        if let Ok(marks) = self.range(slot, of) {
+    pub fn prefetch_marks(&self, slot: u32) {
+        if let Ok(marks) = self.range(slot) {
             self.marks.prefetch(marks.start);
         }
     }
 
     /// The value at `tick`, unless it is still the same at the base's epoch.
-    pub fn at(&self, slot: u32, of: Of, tick: Tick) -> Result<Option<u32>, Damage> {
-        let (mut marks, mut value) = (self.range(slot, of)?, None);
+    pub fn at(&self, slot: u32, tick: Tick) -> Result<Option<u32>, Damage> {
+        let (mut marks, mut value) = (self.range(slot)?, None);
         // A pin's mark is among the first, so look there before halving.
         let mut probe = marks.start;
         while !marks.is_empty() {
@@ -90,29 +73,24 @@ impl History {
         Ok(value)
     }
 
-    /// Appends all of a node's marks of one kind. It is for a pass over all the nodes, which would bring
+    /// Appends all of a node's marks. It is for a pass over all the nodes, which would bring
     /// the whole history into memory, so now and then it lets go of what lies behind.
-    pub fn read(&self, slot: u32, of: Of, out: &mut Vec<Mark>) -> Result<(), Damage> {
-        let [degree, row] = self.ranges(slot)?;
-        if degree.start / RELEASE_MARKS != row.end / RELEASE_MARKS {
+    pub fn read(&self, slot: u32, out: &mut Vec<Mark>) -> Result<(), Damage> {
+        let marks = self.range(slot)?;
+        if marks.start / RELEASE_MARKS != marks.end / RELEASE_MARKS {
             self.past.release();
             self.marks.release();
         }
-        self.marks.read(of.choose([degree, row]), out)
-    }
-
-    fn range(&self, slot: u32, of: Of) -> Result<Range<u64>, Damage> {
-        Ok(of.choose(self.ranges(slot)?))
+        self.marks.read(marks, out)
     }
 
     #[inline(always)]
-    fn ranges(&self, slot: u32) -> Result<[Range<u64>; 2], Damage> {
+    fn range(&self, slot: u32) -> Result<Range<u64>, Damage> {
         if u64::from(slot) >= self.past.capacity() {
-            return Ok([0..0, 0..0]);
+            return Ok(0..0);
         }
         let past = self.past.get(slot.into())?;
-        let middle = past.start.saturating_add(past.degree_marks.into());
-        Ok([past.start..middle, middle..middle.saturating_add(past.row_marks.into())])
+        Ok(past.start..past.start.saturating_add(past.marks))
     }
 }
 
@@ -128,11 +106,9 @@ impl HistoryWriter {
     }
 
     /// Adds the next slot's marks.
-    pub fn push(&mut self, degree: &[Mark], row: &[Mark]) -> Result<(), StoreError> {
-        let (degree_marks, row_marks) = (degree.len() as u32, row.len() as u32);
-        self.past.push(Past { start: self.marks.count(), degree_marks, row_marks })?;
-        self.marks.extend(degree)?;
-        self.marks.extend(row)
+    pub fn push(&mut self, marks: &[Mark]) -> Result<(), StoreError> {
+        self.past.push(Past { start: self.marks.count(), marks: marks.len() as u64 })?;
+        self.marks.extend(marks)
     }
 
     pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<(), StoreError> {

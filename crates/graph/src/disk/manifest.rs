@@ -11,14 +11,13 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::folder::{FileEntry, Kind};
-use super::rows::{Cells, Version};
 use crate::envelope::Envelope;
 use crate::machine::{Mapping, memory_bytes};
 use crate::retention::{Retention, TICK_LIMIT};
 use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
 
 /// Its version stands for the format of every file that it names.
-const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 2 };
+const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 3 };
 
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
@@ -26,15 +25,13 @@ const MAX_BYTES: u64 = 16 << 20;
 const MAX_FILE_BYTES: u64 = (1 << 40) - (1 << 16);
 const MAX_ROW_BYTES: usize = 64 << 20;
 
-/// The most nodes, or versions, in a partition. It leaves room to count past them in 32 bits.
+/// The most nodes in a partition. It leaves room to count past them in 32 bits.
 pub(crate) const MAX_COUNT: u32 = u32::MAX - (1 << 16);
 
 /// How much a partition holds at some epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tally {
     pub nodes: u32,
-    /// The last version.
-    pub versions: Version,
     pub entries: u64,
     pub self_loops: u64,
 }
@@ -68,6 +65,8 @@ pub struct Manifest {
     /// Every file but the manifest itself.
     pub files: Vec<FileEntry>,
     pub(crate) layout: Layout,
+    /// The epochs that the files of rows can answer for.
+    pub(crate) rows_kept: Retention,
     /// No file's serial is greater.
     pub(crate) serial: u64,
 }
@@ -110,7 +109,11 @@ impl Manifest {
             entry.verify(dir)?;
             let file = entry.open(dir)?;
             file.sync_all().map_err(StoreError::at(&dir.join(&entry.name)))?;
-            if fits_in_memory && let Ok(mapping) = Mapping::new(&file, entry.bytes as usize) {
+            let is_mapped = !entry.is(Kind::Rows) && !entry.is(Kind::Versions);
+            if is_mapped
+                && fits_in_memory
+                && let Ok(mapping) = Mapping::new(&file, entry.bytes as usize)
+            {
                 mapping.gather();
             }
         }
@@ -156,8 +159,6 @@ impl Manifest {
         let is_plain = |file: &FileEntry| {
             Kind::of(&file.name).is_some() && (1..=MAX_FILE_BYTES).contains(&file.bytes)
         };
-        let cell_bytes = Cells::of(schema).bytes as u64;
-        let cells = |kind| self.files_of(kind).map(|file| file.bytes / cell_bytes).sum::<u64>();
         (1..=Schema::MAX_PARTITIONS).contains(&schema.partitions)
             && self.partition.0 < schema.partitions
             && schema.row_bytes() <= MAX_ROW_BYTES
@@ -167,8 +168,8 @@ impl Manifest {
             && (layout.kept.horizon()..=self.epoch).contains(&layout.epoch)
             && layout.kept.tick(self.epoch) < TICK_LIMIT
             && (layout.imported..=MAX_COUNT).contains(&layout.tally.nodes)
-            && cells(Kind::Rows) == u64::from(layout.imported)
-            && (layout.tally.versions.into()..=MAX_COUNT.into()).contains(&cells(Kind::Versions))
+            && self.rows_kept.is_sound()
+            && self.rows_kept.horizon() <= self.epoch
             && layout.tally.entries.max(layout.tally.self_loops).max(self.serial) < 1 << 60
     }
 }

@@ -9,11 +9,11 @@ use super::directory::{Directory, MEAN_IDS};
 use super::folder::{FileEntry, FileSet, Folder, Kind};
 use super::lists::{LINE_ENTRIES, ListsWriter};
 use super::manifest::{Layout, MAX_COUNT, Manifest, Tally};
-use super::rows::{Cells, RowWriter};
 use super::table::{Record, TableWriter};
 use crate::machine::LINE_BYTES;
 use crate::retention::Retention;
-use crate::{Epoch, Handle, NodeId, PartitionId, Repeats, Schema};
+use crate::rows::RowsWriter;
+use crate::{Epoch, Handle, NodeId, PartitionId, Repeats, Schema, Time};
 
 /// Writes the files of one partition of an import.
 ///
@@ -23,7 +23,7 @@ pub struct SegmentWriter {
     partition: PartitionId,
     set: FileSet,
     files: Vec<FileEntry>,
-    rows: RowWriter,
+    rows: RowsWriter,
     lists: ListsWriter,
     members: ListsWriter,
     sorted: Vec<u32>,
@@ -40,7 +40,7 @@ impl SegmentWriter {
         let lines = nodes.div_ceil(Node::PER_LINE)
             + nodes.div_ceil(MEAN_IDS as u64)
             + copies * entries.div_ceil(LINE_ENTRIES as u64);
-        nodes * Cells::of(schema).bytes as u64 + lines * LINE_BYTES as u64
+        nodes * RowsWriter::node_bytes(schema) + lines * LINE_BYTES as u64
     }
 
     /// Starts a partition in `dir`, which is made if need be.
@@ -52,7 +52,7 @@ impl SegmentWriter {
             schema: *schema,
             partition,
             files: Vec::new(),
-            rows: RowWriter::new(set.create(Kind::Rows)),
+            rows: RowsWriter::new(schema, set.clone()),
             lists: ListsWriter::new(set.create(Kind::Lists), set.create(Kind::ListsWide)),
             members: ListsWriter::new(set.create(Kind::Members), set.create(Kind::MembersWide)),
             sorted: Vec::new(),
@@ -63,14 +63,19 @@ impl SegmentWriter {
         })
     }
 
-    /// Adds the next node.
+    /// Adds the next node, with a row that is older than every edge.
     pub fn push_node(&mut self, id: NodeId, row: &[u8]) -> io::Result<()> {
+        self.push_node_versions(id, [(Time::MIN, row)])
+    }
+
+    /// Adds the next node, with each version of its row and that version's time, oldest first.
+    pub fn push_node_versions<'a>(
+        &mut self,
+        id: NodeId,
+        versions: impl IntoIterator<Item = (Time, &'a [u8])>,
+    ) -> io::Result<()> {
         require(id.0 >= 0, "a node's id is negative")?;
-        require(row.len() == self.schema.row_bytes(), "a row is not of the schema's width")?;
-        self.rows.push(|cell| {
-            Cells::of(&self.schema).append(id, row, cell);
-            Ok(())
-        })?;
+        self.rows.push(id, versions)?;
         self.ids.push(id.0 as u64)
     }
 
@@ -113,12 +118,20 @@ impl SegmentWriter {
         nodes.finish(&mut files)?;
         self.lists.finish(&mut files)?;
         self.members.finish(&mut files)?;
-        self.rows.finish(&mut files)?;
+        let serial = self.rows.finish(&mut files)?;
 
         let epoch = Epoch::IMPORT;
-        let tally = Tally { nodes: imported, versions: 0, entries, self_loops };
+        let tally = Tally { nodes: imported, entries, self_loops };
         let layout = Layout { epoch, kept: Retention::new(epoch, []), imported, tally };
-        let manifest = Manifest { schema, partition, epoch, files, layout, serial: 0 };
+        let manifest = Manifest {
+            schema,
+            partition,
+            epoch,
+            files,
+            rows_kept: layout.kept.clone(),
+            layout,
+            serial,
+        };
         require(
             manifest.is_sound(),
             "the schema is over a limit, or the directory was written twice",

@@ -12,7 +12,7 @@ use memmap2::{MmapOptions, MmapRaw};
 use zerocopy::FromBytes;
 
 use super::registry::Registration;
-use super::{Cell, HUGE_PAGE_BYTES, LINE_BYTES, crc, prefetch, read_ahead};
+use super::{LINE_BYTES, crc, prefetch, read_ahead};
 
 /// The default is an empty file.
 #[derive(Default)]
@@ -22,8 +22,6 @@ pub(crate) struct Mapping {
     bytes: usize,
     /// In this order, so that the registration ends first.
     _file: Option<(Registration, MmapRaw)>,
-    /// Or else memory of its own.
-    copy: Option<MmapRaw>,
 }
 
 impl Mapping {
@@ -37,40 +35,7 @@ impl Mapping {
             start: memory.as_ptr().expose_provenance(),
             bytes,
             _file: Some((registration, memory)),
-            copy: None,
         })
-    }
-
-    /// A copy of up to `bytes`, damage and all, with zeros after it up to `room`. `pace` is told each
-    /// amount copied, and says whether to go on.
-    pub fn copy(
-        &self,
-        bytes: usize,
-        room: usize,
-        mut pace: impl FnMut(usize) -> bool,
-    ) -> io::Result<Self> {
-        let memory = MmapRaw::from(MmapOptions::new().len(room).no_reserve_swap().map_anon()?);
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise(memmap2::Advice::HugePage);
-        let bytes = bytes.min(room).min(self.bytes);
-        for offset in (0..bytes).step_by(HUGE_PAGE_BYTES) {
-            let length = HUGE_PAGE_BYTES.min(bytes - offset);
-            // SAFETY: the stretch is inside both mappings, and nobody else has the new one.
-            unsafe { self.address(offset).copy_to(memory.as_mut_ptr().add(offset), length) };
-            if !pace(length) {
-                return Err(io::ErrorKind::OutOfMemory.into());
-            }
-        }
-        let start = memory.as_ptr().expose_provenance();
-        Ok(Self { start, bytes: room, _file: None, copy: Some(memory) })
-    }
-
-    /// Changes a copy. Whoever reads these bytes meanwhile gets what fails its check, or the wrong cell.
-    pub fn overwrite(&self, offset: usize, bytes: &[u8]) {
-        let copy = self.copy.as_ref().expect("files are never changed");
-        assert!(offset.checked_add(bytes.len()).is_some_and(|end| end <= self.bytes));
-        // SAFETY: the stretch is inside writable memory, into which no reference is ever made.
-        unsafe { bytes.as_ptr().copy_to(copy.as_mut_ptr().add(offset), bytes.len()) };
     }
 
     /// Asks the kernel to gather the file's cached pages into huge ones, as it has already if the file
@@ -87,7 +52,6 @@ impl Mapping {
     /// Tells the kernel that the pages read so far will not be wanted soon, so that they are the first
     /// that it takes back. They can still be read.
     pub fn release(&self) {
-        assert!(self.copy.is_none(), "a copy has no file to come back from");
         // SAFETY: the range is this mapping, which is shared, so its bytes come back from the file.
         unsafe {
             libc::madvise(self.address(0).cast_mut().cast(), self.bytes, libc::MADV_DONTNEED)
@@ -118,16 +82,6 @@ impl Mapping {
         // SAFETY: the word is inside the line, and so the mapping, which is page-aligned.
         let word = |at: usize| unsafe { start.cast::<u64>().add(at % 8).read_volatile() };
         (crc::line(seed, word) == (word(7) >> 32) as u32).then_some(value)
-    }
-
-    /// The cell of so many `bytes` at `offset`. One that passes the end fails its check.
-    #[inline(always)]
-    pub fn cell(&self, offset: usize, bytes: usize, seed: u32) -> Cell<'_> {
-        if offset.checked_add(bytes).is_none_or(|end| end > self.bytes) {
-            return Cell::missing();
-        }
-        // SAFETY: it is inside the mapping, which is borrowed.
-        unsafe { Cell::new(self.address(offset), bytes, seed) }
     }
 
     #[inline(always)]

@@ -2,17 +2,17 @@
 //!
 //! A read is a few hundred thousand cache misses, so it is quick only if many are in flight at once
 //! (prefetching), few of them also miss the TLB (huge pages), and checking a line costs less than
-//! fetching it (CRC instructions). All of the crate's `unsafe` is here.
+//! fetching it (CRC instructions). The crate's `unsafe` is here, but for two calls in `rows::lease`.
 #![allow(unsafe_code)]
 
-mod cell;
 pub(crate) mod crc;
+mod frames;
 mod mapping;
 mod memory;
 mod registry;
 mod words;
 
-pub(crate) use cell::Cell;
+pub(crate) use frames::{Frame, Frames, Vacant};
 pub(crate) use mapping::Mapping;
 pub use memory::Memory;
 pub(crate) use memory::memory_bytes;

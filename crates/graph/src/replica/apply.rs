@@ -10,8 +10,9 @@ use super::Replica;
 use crate::disk::changes::Changes;
 use crate::disk::manifest::MAX_COUNT;
 use crate::retention::TICK_LIMIT;
+use crate::rows::NewRow;
 use crate::state::State;
-use crate::{Epoch, Handle, NodeId, Part, Repeats, StoreError};
+use crate::{Epoch, Handle, NodeId, Part, Repeats, StoreError, Time};
 
 /// How many writings of rows are remembered for [`View::changed_since`](crate::View::changed_since).
 const RECENT_ROWS: usize = 1 << 18;
@@ -42,7 +43,10 @@ impl Replica {
             draft.add_rows(part)?;
             draft.add_entries(part)?;
         }
-        let Draft { mut changes, cells, recent, entries, self_loops, .. } = draft;
+        draft.require(self.rows.has_room(epoch, draft.rows.len()), || {
+            "the partition has no room for more row versions".into()
+        })?;
+        let Draft { mut changes, rows, recent, entries, self_loops, .. } = draft;
         let repeats = match self.schema.repeats {
             Repeats::Merge => state.base.holds(&entries)?,
             Repeats::Keep => vec![false; entries.len()],
@@ -59,16 +63,14 @@ impl Replica {
                 changes.self_loops += u32::from(is_loop);
             }
         }
+        self.rows.append(epoch, &rows);
         if !changes.is_empty() {
             applier.appender.append(&changes, tick);
-            state.settled.stale.add(&changes.rows, epoch);
-            state.settled.waiting += changes.rows.len() as u64;
             state.tally = applier.appender.tally;
             state.delta_bytes = applier.appender.bytes();
             state.unsaved_bytes += changes.bytes();
             applier.unsaved.push(Arc::new(changes));
         }
-        state.fresh.push(&cells);
         state.recent.push(&recent);
         if let Some(last_forgotten) = state.recent.len().checked_sub(RECENT_ROWS + 1) {
             state.recent_since = state.recent.from(last_forgotten)[0].1;
@@ -81,12 +83,12 @@ impl Replica {
 }
 
 /// An epoch's changes, while they are being checked.
-struct Draft<'a> {
+struct Draft<'a, 'p> {
     state: &'a State,
     /// All but the entries.
     changes: Changes,
     created: HashMap<Handle, u32>,
-    cells: Vec<u8>,
+    rows: Vec<NewRow<'p>>,
     recent: Vec<(Handle, Epoch)>,
     /// `(slot, neighbor)`, repeats included.
     entries: Vec<(u32, Handle)>,
@@ -94,37 +96,40 @@ struct Draft<'a> {
     self_loops: Vec<bool>,
 }
 
-impl<'a> Draft<'a> {
+impl<'a, 'p> Draft<'a, 'p> {
     fn new(state: &'a State, epoch: Epoch) -> Self {
-        let (created, cells, recent, entries, self_loops) = Default::default();
+        let (created, rows, recent, entries, self_loops) = Default::default();
         Self {
             state,
             changes: Changes { epoch, ..Changes::default() },
             created,
-            cells,
+            rows,
             recent,
             entries,
             self_loops,
         }
     }
 
-    fn add_rows(&mut self, part: &Part) -> Result<(), StoreError> {
+    fn add_rows(&mut self, part: &'p Part) -> Result<(), StoreError> {
         let (state, schema) = (self.state, &self.state.base.schema);
         let width = schema.row_bytes();
         self.require(part.rows.len() == part.nodes.len() * width, || {
             "its rows are of another width".into()
         })?;
-        let most = state.tally.versions.max(state.tally.nodes) as usize
-            + self.changes.rows.len()
-            + part.nodes.len();
+        let times = if schema.timed.is_some() { part.nodes.len() } else { 0 };
+        self.require(part.row_times.len() == times, || {
+            "its rows and their times do not agree".into()
+        })?;
+        let most = state.tally.nodes as usize + self.changes.created.len() + part.nodes.len();
         self.require(most <= MAX_COUNT as usize, || "the partition is full".into())?;
-        self.cells.reserve(part.nodes.len() * state.base.cells.bytes);
+        self.rows.reserve(part.nodes.len());
         part.nodes.iter().take(AHEAD).for_each(|&node| self.prefetch(node));
         for (at, &node) in part.nodes.iter().enumerate() {
             if let Some(&later) = part.nodes.get(at + AHEAD) {
                 self.prefetch(later);
             }
-            let (slot, id) = match (self.slot_of(node)?, node.written_id()) {
+            let known = self.slot_of(node)?;
+            let (slot, id) = match (known, node.written_id()) {
                 (Some(slot), Some(id)) => (slot, id),
                 (Some(slot), None) => (slot, state.node(slot)?.id),
                 (None, Some(id)) if state.base.owners.shard_of(id) == state.base.partition => {
@@ -132,8 +137,9 @@ impl<'a> Draft<'a> {
                 }
                 (None, _) => return Err(self.unknown(node)),
             };
-            state.base.cells.append(id, &part.rows[at * width..][..width], &mut self.cells);
-            self.changes.rows.push(slot);
+            let time = part.row_times.get(at).copied().unwrap_or(Time::MIN);
+            let bytes = &part.rows[at * width..][..width];
+            self.rows.push(NewRow { slot, id, creates: known.is_none(), time, bytes });
             self.recent.push((node, self.changes.epoch));
         }
         Ok(())

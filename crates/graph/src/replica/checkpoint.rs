@@ -1,7 +1,7 @@
 //! Making applied epochs durable, at a cost that follows what they changed.
 //!
-//! A checkpoint adds one file of changes and one of row versions, and from then on those rows are read
-//! from the file and take no memory of ours. If nothing changed, it only replaces the manifest. So that
+//! A checkpoint adds one file of changes and one of row versions.
+//! If nothing changed, it only replaces the manifest. So that
 //! frequent checkpoints do not pile up files, a new file takes in the small ones just before it.
 
 use std::sync::Arc;
@@ -10,7 +10,6 @@ use super::Replica;
 use super::compact::{Compactor, Pacer, SMALL_FILE_BYTES};
 use crate::disk::changes::Changes;
 use crate::disk::folder::{FileSet, Kind};
-use crate::disk::rows::RowWriter;
 use crate::state::State;
 use crate::{FileEntry, Manifest, StoreError};
 
@@ -21,7 +20,7 @@ impl Replica {
         compactor: &mut Compactor,
         pacer: &mut Pacer,
     ) -> Result<State, StoreError> {
-        let (mut state, unsaved) = {
+        let (state, unsaved) = {
             let applier = self.applier.lock();
             (State::clone(&self.state.load()), applier.unsaved.clone())
         };
@@ -32,26 +31,15 @@ impl Replica {
         let set = self.next_files(compactor, state.applied);
         (manifest.epoch, manifest.serial) = (set.epoch, set.serial);
         save_changes(&unsaved, &set, &mut manifest.files, pacer)?;
-        save_rows(&state, &set, &mut manifest.files, pacer)?;
-        let saved = Arc::new(state.saved.reopened(
-            &self.folder,
-            &self.schema,
-            manifest.files_of(Kind::Versions),
-        )?);
+        let rows = self.rows.save(&set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
         self.commit(compactor, manifest)?;
+        self.rows.adopt(rows);
 
         let mut applier = self.applier.lock();
         let mut newest = State::clone(&self.state.load());
         applier.unsaved.drain(..unsaved.len());
         newest.unsaved_bytes -= state.unsaved_bytes;
-        newest.fresh.skip(state.fresh.len());
-        newest.saved = saved.clone();
         self.state.store(Arc::new(newest));
-        drop(applier);
-
-        self.leave(state.saved);
-        state.saved = saved;
-        state.fresh.skip(state.fresh.len());
         Ok(state)
     }
 }
@@ -73,23 +61,6 @@ fn save_changes(
         let record = changes.encode();
         file.write(&record)?;
         pacer.add(record.len());
-    }
-    file.finish(files)
-}
-
-fn save_rows(
-    state: &State,
-    set: &FileSet,
-    files: &mut Vec<FileEntry>,
-    pacer: &mut Pacer,
-) -> Result<(), StoreError> {
-    let (mut file, cell_bytes) =
-        (RowWriter::new(set.create(Kind::Versions)), state.base.cells.bytes);
-    let small = take_small(files, Kind::Versions, state.fresh.len() as u64);
-    let again = (small.iter().map(|file| file.bytes).sum::<u64>() / cell_bytes as u64) as u32;
-    for version in state.saved.last() - again + 1..=state.tally.versions {
-        file.push(|cell| state.place_of_written(version).append(cell))?;
-        pacer.add(cell_bytes);
     }
     file.finish(files)
 }

@@ -9,7 +9,6 @@ use std::sync::{Arc, Weak};
 
 use super::Replica;
 use crate::disk::folder::FileSet;
-use crate::state::State;
 use crate::{Epoch, Manifest, StoreError};
 
 /// A checkpoint is wanted once this much is in memory only.
@@ -69,7 +68,8 @@ impl Replica {
     pub fn wants_compaction(&self) -> bool {
         let state = self.state.load();
         let leftovers = self.leftovers.lock();
-        state.unsaved_bytes + state.fresh.len() as u64 >= UNSAVED_BYTES
+        state.unsaved_bytes + self.rows.memory().unsaved_bytes >= UNSAVED_BYTES
+            || self.rows.wants_compaction(&|epoch| self.horizon_at(epoch))
             || self.is_fold_due(&state)
             || leftovers.memory.iter().any(|memory| Arc::strong_count(memory) == 1)
             || leftovers.manifests.iter().any(|manifest| manifest.strong_count() == 0)
@@ -80,23 +80,24 @@ impl Replica {
     ///
     /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
     pub fn compact(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        self.compact_if(pace, |state| self.is_fold_due(state))
+        self.compact_with(false, pace)
     }
 
-    /// Compacts with a fold, due or not, which leaves nothing of expired epochs in the lists.
+    /// Compacts with a fold, due or not, which leaves nothing of expired epochs on disk but imported rows.
     pub fn compact_fully(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        self.compact_if(pace, |_| true)
+        self.compact_with(true, pace)
     }
 
-    fn compact_if(
-        &self,
-        pace: &mut dyn FnMut(u64),
-        folds: impl Fn(&State) -> bool,
-    ) -> Result<(), StoreError> {
+    fn compact_with(&self, is_thorough: bool, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
         let (mut compactor, mut pacer) = (self.compactor.lock(), Pacer::new(pace));
         self.free_unused_memory();
         let compacted = self.save(&mut compactor, &mut pacer).and_then(|saved| {
-            if folds(&saved) { self.fold(&mut compactor, &saved, &mut pacer) } else { Ok(()) }
+            self.compact_rows(&mut compactor, is_thorough, &mut pacer)?;
+            if is_thorough || self.is_fold_due(&saved) {
+                self.fold(&mut compactor, &saved, &mut pacer)
+            } else {
+                Ok(())
+            }
         });
         let swept = self.sweep(&compactor);
         compacted.and(swept)

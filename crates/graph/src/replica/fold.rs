@@ -8,16 +8,13 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::compact::{Compactor, Pacer};
-use super::versions::{Need, Renumbering};
 use crate::delta::Appender;
-use crate::delta::rows::Current;
-use crate::disk::base::{Base, Newest, Node};
+use crate::disk::base::{Base, Node};
 use crate::disk::directory::Directory;
 use crate::disk::folder::{FileSet, Kind};
-use crate::disk::history::{HistoryWriter, Mark, Of};
+use crate::disk::history::{HistoryWriter, Mark};
 use crate::disk::lists::ListsWriter;
-use crate::disk::manifest::{Layout, Tally};
-use crate::disk::rows::SavedRows;
+use crate::disk::manifest::Layout;
 use crate::disk::table::TableWriter;
 use crate::retention::{Retention, Tick};
 use crate::state::State;
@@ -45,40 +42,27 @@ impl Replica {
         let fold = Fold { state, tick: old.kept.tick(state.applied), kept: &kept };
 
         let mut manifest = Manifest::clone(&self.manifest.load());
-        manifest.files.retain(|file| file.is(Kind::Rows) || file.is(Kind::Directory));
-        let second_set = self.next_files(compactor, state.applied);
-        let numbers = Renumbering::new(
-            state,
-            &fold.needs()?,
-            [&set, &second_set],
-            &mut manifest.files,
-            pacer,
-        )?;
-        fold.write_base(&numbers, &set, &mut manifest.files, pacer)?;
-        let tally = Tally { versions: numbers.last, ..state.tally };
+        manifest.files.retain(|file| {
+            !Kind::of(&file.name).is_some_and(Base::is_made_of) && !file.is(Kind::Changes)
+        });
+        fold.write_base(&set, &mut manifest.files, pacer)?;
+        let tally = state.tally;
         manifest.layout = Layout { epoch: state.applied, kept, imported: old.imported, tally };
-        manifest.serial = second_set.serial;
+        manifest.serial = set.serial;
 
         let base = Base::open(&self.folder, &manifest, state.base.imported.clone())?;
-        // Files that stay are mapped afresh too, which lets go of the pages that are no longer read.
-        let saved = SavedRows::default().reopened(
-            &self.folder,
-            &self.schema,
-            manifest.files_of(Kind::Versions),
-        )?;
-        let appender = Appender::new(&base)?;
+        let appender = Appender::new(&base);
         // Or the applier would clear a huge page for nearly every entry of its next epochs.
         appender.delta.tails.reserve(tally.nodes);
         self.commit(compactor, manifest)?;
-        self.switch_to(base, saved, appender);
+        self.switch_to(base, appender);
         self.leave(state.base.clone());
         self.leave(state.delta.clone());
-        self.leave(state.saved.clone());
         Ok(())
     }
 
     /// Brings an empty delta up to the last epoch applied, and publishes it with its base.
-    fn switch_to(&self, base: Base, saved: SavedRows, mut appender: Appender) {
+    fn switch_to(&self, base: Base, mut appender: Appender) {
         let (mut applier, mut replayed) = (self.applier.lock(), 0);
         for round in 0..=CATCH_UP_ROUNDS {
             let behind = applier.unsaved[replayed..].to_vec();
@@ -96,7 +80,6 @@ impl Replica {
             tally: appender.tally,
             base: Arc::new(base),
             delta: appender.delta.clone(),
-            saved: Arc::new(saved),
             delta_bytes: appender.bytes(),
             ..State::clone(&self.state.load())
         }));
@@ -116,35 +99,20 @@ struct Fold<'a> {
 }
 
 impl Fold<'_> {
-    /// Who needs each version.
-    fn needs(&self) -> Result<Vec<Need>, Damage> {
-        let (mut needs, mut marks) =
-            (vec![Need::None; self.state.tally.versions as usize + 1], Vec::new());
-        for slot in 0..self.state.tally.nodes {
-            let is_stale = self.state.settled.stale.contains(slot);
-            needs[self.row(slot, &mut marks)?.version as usize] =
-                if is_stale { Need::Current } else { Need::Past };
-            marks.iter().for_each(|mark| needs[mark.before as usize] = Need::Past);
-        }
-        Ok(needs)
-    }
-
     fn write_base(
         &self,
-        numbers: &Renumbering,
         set: &FileSet,
         files: &mut Vec<FileEntry>,
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
         let (state, base) = (self.state, &*self.state.base);
         let mut nodes = TableWriter::new(set.create(Kind::Nodes));
-        let mut newest = TableWriter::new(set.create(Kind::Newest));
         let mut lists = ListsWriter::new(set.create(Kind::Lists), set.create(Kind::ListsWide));
         let mut members =
             ListsWriter::new(set.create(Kind::Members), set.create(Kind::MembersWide));
         let mut history = HistoryWriter::new(set);
         let (mut tail, mut scratch, mut written) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut degree_marks, mut row_marks) = (Vec::new(), Vec::new());
+        let mut degree_marks = Vec::new();
         for slot in 0..state.tally.nodes {
             state.delta.tails.of(slot + AHEAD).prefetch_blocks();
             let node = state.node(slot)?;
@@ -161,20 +129,14 @@ impl Fold<'_> {
                 self.merge_members(node, &mut tail, &mut scratch, &mut members)?;
             }
 
-            let Current { tick, version } = self.row(slot, &mut row_marks)?;
-            if version != 0 {
-                newest.push(Newest { slot, tick, version: numbers.of(version) })?;
-            }
-            row_marks.iter_mut().for_each(|mark| mark.before = numbers.of(mark.before));
-            history.push(&degree_marks, &row_marks)?;
+            history.push(&degree_marks)?;
             if slot >= base.layout.imported {
                 written.push((node.id, slot));
             }
-            pacer.add(40 + 4 * tail.len() + 8 * (degree_marks.len() + row_marks.len()));
+            pacer.add(40 + 4 * tail.len() + 8 * degree_marks.len());
         }
         Directory::write(&written, set.create(Kind::Written), files)?;
         nodes.finish(files)?;
-        newest.finish(files)?;
         lists.finish(files)?;
         members.finish(files)?;
         history.finish(files)
@@ -192,7 +154,7 @@ impl Fold<'_> {
         let tail = tails.of(slot);
         entries.clear();
         marks.clear();
-        self.state.base.history.read(slot, Of::Degree, marks)?;
+        self.state.base.history.read(slot, marks)?;
         let count = tail.count_at(self.tick);
         let degree = node.degree.checked_add(count).expect("a list has fewer than 2^32 entries");
         for position in 0..count {
@@ -205,22 +167,6 @@ impl Fold<'_> {
         }
         self.thin(marks);
         Ok(degree)
-    }
-
-    /// Reads the marks of a node's row, and returns the row. Ticks are new, versions still old.
-    fn row(&self, slot: u32, marks: &mut Vec<Mark>) -> Result<Current, Damage> {
-        let (base, rows) = (&*self.state.base, &self.state.delta.rows);
-        marks.clear();
-        let version = rows.back_to(rows.current(slot).version, self.tick);
-        if version != 0 {
-            base.history.read(slot, Of::Row, marks)?;
-            marks.retain(|mark| mark.before <= base.layout.tally.versions);
-            let of_base = marks.len();
-            marks.extend(std::iter::successors(rows.mark(version), |mark| rows.mark(mark.before)));
-            marks[of_base..].reverse();
-            self.thin(marks);
-        }
-        Ok(Current { tick: marks.last().map_or(0, |mark| mark.tick), version })
     }
 
     /// Gives marks their new ticks. Of those that no kept epoch separates, only the first matters, and

@@ -12,8 +12,7 @@ mod checkpoint;
 mod compact;
 mod fold;
 mod footprint;
-mod settle;
-mod versions;
+mod rows;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -23,16 +22,13 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 use self::compact::{Compactor, Leftovers};
-use self::footprint::Footprint;
-use self::settle::Leases;
 use crate::delta::Appender;
 use crate::delta::pile::Pile;
 use crate::disk::base::{Base, Imported};
 use crate::disk::changes::Changes;
 use crate::disk::folder::{Folder, Kind};
-use crate::disk::rows::SavedRows;
 use crate::retention::Retention;
-use crate::settled::Settled;
+use crate::rows::RowStore;
 use crate::state::State;
 use crate::{Damage, Epoch, FileEntry, Manifest, PartitionId, Schema, StoreError, View, ViewError};
 
@@ -51,8 +47,7 @@ pub struct Replica {
     /// Taken before `applier`.
     compactor: Mutex<Compactor>,
     leftovers: Mutex<Leftovers>,
-    /// Changed only by whoever holds `compactor`.
-    leases: Mutex<Leases>,
+    rows: Arc<RowStore>,
 }
 
 struct Applier {
@@ -70,7 +65,7 @@ pub struct Stats {
     pub entries: u64,
     /// Twice its share of the edges: the sum over all partitions, halved, is the graph's edges.
     pub edge_ends: u64,
-    /// An estimate of the memory that reads of recent epochs use: the delta, and the files they touch.
+    /// An estimate of the memory that reads of recent epochs use: the rows, the delta, and the files they touch.
     pub memory_bytes: u64,
     /// In the files of its checkpoint.
     pub disk_bytes: u64,
@@ -107,20 +102,13 @@ impl Replica {
         let Manifest { schema, partition, epoch, .. } = *manifest;
         let folder = Folder::new(dir, &schema, partition);
         let base = Base::open(&folder, &manifest, Arc::new(Imported::open(&folder, &manifest)?))?;
-        let saved =
-            SavedRows::default().reopened(&folder, &schema, manifest.files_of(Kind::Versions))?;
         let appender = Self::replay(dir, &manifest, &base)?;
-        if appender.tally.versions != saved.last() {
-            return Err(Damage::new(dir, "its changes and its rows do not agree").into());
-        }
+        let rows = Arc::new(RowStore::open(&folder, &manifest, appender.tally.nodes)?);
         let state = State {
             applied: epoch,
             tally: appender.tally,
-            settled: Settled::imported(&base, &appender),
             base: Arc::new(base),
             delta: appender.delta.clone(),
-            saved: Arc::new(saved),
-            fresh: Pile::default(),
             recent: Pile::default(),
             recent_since: epoch,
             delta_bytes: appender.bytes(),
@@ -135,7 +123,7 @@ impl Replica {
             applier: Mutex::new(Applier { appender, unsaved: Vec::new() }),
             compactor: Mutex::new(Compactor::new(&manifest)),
             leftovers: Mutex::default(),
-            leases: Mutex::default(),
+            rows,
             manifest: ArcSwap::new(manifest),
         };
         replica.sweep(&replica.compactor.lock())?;
@@ -144,7 +132,7 @@ impl Replica {
 
     /// Rebuilds the delta from the checkpoints since the base.
     fn replay(dir: &Path, manifest: &Manifest, base: &Base) -> Result<Appender, StoreError> {
-        let (mut appender, mut last) = (Appender::new(base)?, base.layout.epoch);
+        let (mut appender, mut last) = (Appender::new(base), base.layout.epoch);
         for file in manifest.files_of(Kind::Changes) {
             Changes::replay(dir, file, |changes| {
                 let fits = last < changes.epoch
@@ -183,11 +171,15 @@ impl Replica {
     /// How much it holds.
     pub fn stats(&self) -> Stats {
         let (state, manifest) = (self.state.load(), self.manifest.load());
+        let rows = self.rows.memory();
         Stats {
             nodes: state.tally.nodes.into(),
             entries: state.tally.entries,
             edge_ends: state.tally.edge_ends(&self.schema),
-            memory_bytes: Footprint::of(&state).bytes() + state.unsaved_bytes,
+            memory_bytes: footprint::list_bytes(&state)
+                + state.unsaved_bytes
+                + rows.wanted_bytes
+                + rows.index_bytes,
             disk_bytes: manifest.bytes(),
         }
     }
@@ -204,7 +196,8 @@ impl Replica {
         if epoch > state.applied {
             Err(ViewError::NotYet)
         } else if self.wanted.load().holds(epoch) && state.base.layout.kept.holds(epoch) {
-            Ok(View::new(state, epoch))
+            let lease = self.rows.lease(epoch).ok_or(ViewError::Expired)?;
+            Ok(View::new(state, epoch, lease))
         } else {
             Err(ViewError::Expired)
         }

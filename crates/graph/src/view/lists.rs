@@ -7,7 +7,6 @@
 use super::picks::{CAPACITY, Picks};
 use super::{View, prefetching};
 use crate::disk::base::Node;
-use crate::disk::history::Of;
 use crate::{Damage, Fanout, Handle, ReadError, draw};
 
 impl View {
@@ -29,7 +28,7 @@ impl View {
             if looks_back { base.history.prefetch(slot) } else { tails.prefetch(slot) }
         };
         let near = |slot| match looks_back {
-            true => base.history.prefetch_marks(slot, Of::Degree),
+            true => base.history.prefetch_marks(slot),
             false => tails.of(slot).prefetch_index(self.tick),
         };
         let (mut picks, mut room) = (Picks::new(&self.state, neighbors), limit);
@@ -79,7 +78,7 @@ impl View {
         let (state, base) = (&*self.state, &*self.state.base);
         let node = state.node(slot)?;
         if self.tick < base.tick {
-            let degree = base.history.at(slot, Of::Degree, self.tick)?.unwrap_or(node.degree);
+            let degree = base.history.at(slot, self.tick)?.unwrap_or(node.degree);
             return Ok((node, degree.min(node.degree).into()));
         }
         Ok((

@@ -16,6 +16,7 @@ use std::sync::Arc;
 pub use self::rows::Rows;
 use crate::machine::prefetch;
 use crate::retention::Tick;
+use crate::rows::Lease;
 use crate::state::State;
 use crate::{Epoch, Handle, NodeId, ReadError};
 
@@ -44,11 +45,12 @@ pub struct View {
     state: Arc<State>,
     epoch: Epoch,
     tick: Tick,
+    lease: Lease,
 }
 
 impl View {
-    pub(crate) fn new(state: Arc<State>, epoch: Epoch) -> Self {
-        Self { tick: state.base.layout.kept.tick(epoch), state, epoch }
+    pub(crate) fn new(state: Arc<State>, epoch: Epoch, lease: Lease) -> Self {
+        Self { tick: state.base.layout.kept.tick(epoch), state, epoch, lease }
     }
 
     /// The epoch that this view shows.
@@ -92,7 +94,7 @@ impl View {
     pub fn scan(&self, from: u64, limit: usize, nodes: &mut Vec<Handle>) -> Result<(), ReadError> {
         let (state, base) = (&*self.state, &*self.state.base);
         for slot in (from..state.tally.nodes.into()).take(limit).map(|slot| slot as u32) {
-            if !state.exists(slot, self.tick)? {
+            if !self.exists(slot) {
                 break;
             }
             let index =
@@ -105,10 +107,16 @@ impl View {
         Ok(())
     }
 
+    /// Whether the node in a slot had been created by this epoch.
+    #[inline(always)]
+    fn exists(&self, slot: u32) -> bool {
+        slot < self.state.base.layout.imported || self.lease.exists(slot)
+    }
+
     /// The slot of a node that this partition holds at this epoch.
     fn slot_of(&self, node: Handle) -> Result<Option<u32>, ReadError> {
         match self.state.slot_of(node)? {
-            Some(slot) if self.state.exists(slot, self.tick)? => Ok(Some(slot)),
+            Some(slot) if self.exists(slot) => Ok(Some(slot)),
             _ => Ok(None),
         }
     }
@@ -144,10 +152,10 @@ impl View {
         // Slots are given out in order of creation, so if the greatest exists then they all do.
         if any_written
             && let Some(&greatest) = slots.iter().max()
-            && !state.exists(greatest, self.tick)?
+            && !self.exists(greatest)
         {
             for (at, &slot) in slots.iter().enumerate() {
-                if !state.exists(slot, self.tick)? {
+                if !self.exists(slot) {
                     return Err(ReadError::Unknown(at));
                 }
             }

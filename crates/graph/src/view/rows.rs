@@ -1,159 +1,124 @@
-//! Reading feature rows, and telling which have changed.
-//!
-//! It takes two passes. The first finds where each node's version lies, and the second copies each cell to
-//! the caller's buffer and checks it there. Kept apart, each loop is short enough that the processor has
-//! many misses in flight.
+//! Reading feature rows, now or as of a time, and telling which have changed.
 
-use std::ops::Range;
+use std::ops::RangeInclusive;
 
-use super::{View, prefetching};
-use crate::disk::history::Of;
-use crate::machine::Cell;
-use crate::settled::Settled;
-use crate::state::Place;
-use crate::{Epoch, Handle, ReadError};
-
-/// How many rows are found at a time. Copying rows pushes the tables that find them out of the cache,
-/// and this many share the cost of fetching those again.
-const STRETCH: usize = 8192;
-/// How many rows are on their way from memory while one is copied.
-const ROWS_AHEAD: usize = 16;
-/// How many rows are asked for, and then copied, at a time.
-const ROWS_TOGETHER: usize = 2;
+use super::View;
+use crate::rows::Gathered;
+use crate::{Epoch, Handle, NodeId, ReadError, Time};
 
 /// The rows of some nodes, to be read in order, as few at a time as suits the reader.
 pub struct Rows<'a> {
     view: &'a View,
     nodes: &'a [Handle],
-    /// The cells of the nodes from `first` on, as far as they have been found.
-    cells: Vec<Cell<'a>>,
-    first: usize,
-    /// The first node that has not been read.
-    next: usize,
+    as_of: Option<&'a [Time]>,
+    /// The rows of the nodes just before `found`.
+    gathered: Gathered<'a>,
+    /// How many of the nodes have been looked up.
+    found: usize,
 }
 
 impl Rows<'_> {
-    /// Appends the next `count` nodes, or all that are left: each one's id, as 8 little-endian bytes,
-    /// and its row. A node that is unknown may be reported before its turn.
-    pub fn append(&mut self, count: usize, out: &mut Vec<u8>) -> Result<(), ReadError> {
-        let end = self.next + count.min(self.nodes.len() - self.next);
-        while self.next < end {
-            if self.next == self.first + self.cells.len() {
+    /// Lends the next `count` rows, or all that are left, each with its node's id. A row in memory is
+    /// not copied. One that is not is read from disk, which blocks.
+    ///
+    /// A node that is unknown may be reported before its turn.
+    #[inline(always)]
+    pub fn for_each(
+        &mut self,
+        count: usize,
+        mut each: impl FnMut(NodeId, &[u8]),
+    ) -> Result<(), ReadError> {
+        let mut left = count.min(self.nodes.len() - self.found + self.gathered.left());
+        while left > 0 {
+            if self.gathered.left() == 0 {
                 self.find_more()?;
             }
-            let cells = self.next - self.first..self.cells.len().min(end - self.first);
-            self.next += cells.len();
-            self.copy(cells, out)?;
+            let count = left.min(self.gathered.left());
+            self.gathered.for_each(count, &mut each);
+            left -= count;
         }
         Ok(())
+    }
+
+    /// Appends the next `count` nodes, or all that are left: each one's id, as 8 little-endian bytes,
+    /// and its row.
+    pub fn append(&mut self, count: usize, out: &mut Vec<u8>) -> Result<(), ReadError> {
+        self.for_each(count, |id, row| {
+            out.extend_from_slice(&id.0.to_le_bytes());
+            out.extend_from_slice(row);
+        })
     }
 
     fn find_more(&mut self) -> Result<(), ReadError> {
-        let Self { view, nodes, cells, first, next } = self;
-        *first = *next;
-        cells.clear();
-        let stretch = &nodes[*first..nodes.len().min(*first + STRETCH)];
-        match view.with_slots(stretch, |slots| view.find_cells(slots, cells)) {
-            Ok(()) => cells.iter().take(ROWS_AHEAD).for_each(|cell| cell.prefetch()),
-            Err(error) => {
-                cells.clear();
-                return Err(error.after(*first));
-            }
-        }
-        Ok(())
-    }
-
-    fn copy(&self, cells: Range<usize>, out: &mut Vec<u8>) -> Result<(), ReadError> {
-        let content_bytes = self.view.state.base.cells.content_bytes;
-        for at in cells {
-            let later = self.cells.get(at + ROWS_AHEAD..).unwrap_or_default().iter();
-            if at.is_multiple_of(ROWS_AHEAD) {
-                // One line of each, so that their misses in the TLB are served side by side.
-                later.clone().take(ROWS_AHEAD).for_each(|cell| cell.prefetch_start());
-            }
-            if at.is_multiple_of(ROWS_TOGETHER) {
-                later.take(ROWS_TOGETHER).for_each(|cell| cell.prefetch());
-            }
-            let end = out.len() + content_bytes;
-            if !self.cells[at].append(out) {
-                return Err(self.view.damage_of(self.nodes[self.first + at]));
-            }
-            out.truncate(end);
-        }
+        let (view, first) = (self.view, self.found);
+        let end = self.nodes.len().min(first + view.lease.rows_at_a_time());
+        let as_of = self.as_of.map(|times| &times[first..end]);
+        let find = |slots: &[u32]| self.gathered.find(&view.lease, slots, as_of);
+        view.with_slots(&self.nodes[first..end], find).map_err(|error| error.after(first))?;
+        self.found = end;
         Ok(())
     }
 }
 
 impl View {
-    /// The rows of these nodes. None is read yet.
+    /// The newest rows of these nodes at this epoch. None is read yet.
     pub fn rows<'a>(&'a self, nodes: &'a [Handle]) -> Rows<'a> {
-        Rows { view: self, nodes, cells: Vec::new(), first: 0, next: 0 }
+        Rows { view: self, nodes, as_of: None, gathered: Gathered::default(), found: 0 }
+    }
+
+    /// The row of each node as of its time: its last version at or before the start of that time's step,
+    /// or else its first. The caller must refuse times below the horizon.
+    ///
+    /// A node that was created after its time gives its first row too. [`View::row_ranges`] tells that.
+    ///
+    /// # Panics
+    /// If there are not as many times as nodes.
+    pub fn rows_as_of<'a>(&'a self, nodes: &'a [Handle], times: &'a [Time]) -> Rows<'a> {
+        assert_eq!(nodes.len(), times.len());
+        Rows { as_of: Some(times), ..self.rows(nodes) }
+    }
+
+    /// For each node, the range of times for which [`View::rows_as_of`] gives the same version as for its
+    /// time. The range ends at `Time::MAX` if this epoch has no later version.
+    ///
+    /// The start of a range is the same on every replica, and names the version for all times below the
+    /// clock. It is after the node's time only if the node had not been created by then.
+    ///
+    /// # Panics
+    /// If there are not as many times as nodes.
+    pub fn row_ranges(
+        &self,
+        nodes: &[Handle],
+        times: &[Time],
+        ranges: &mut Vec<RangeInclusive<Time>>,
+    ) -> Result<(), ReadError> {
+        assert_eq!(nodes.len(), times.len());
+        self.with_slots(nodes, |slots| self.lease.ranges(slots, |at| times[at], ranges))
+    }
+
+    /// The time at which each node was created, or `Time::MIN` if its first row had none. For a node that
+    /// was created before the horizon, it may be any time up to the horizon.
+    pub fn created(&self, nodes: &[Handle], times: &mut Vec<Time>) -> Result<(), ReadError> {
+        let mut ranges = Vec::with_capacity(nodes.len());
+        self.with_slots(nodes, |slots| self.lease.ranges(slots, |_| Time::MIN, &mut ranges))?;
+        times.extend(ranges.iter().map(RangeInclusive::start));
+        Ok(())
+    }
+
+    /// Lends every version of a node's row that a read as of `horizon` or later can return, oldest first,
+    /// each with its time. The horizon must not be before this epoch's.
+    pub fn row_versions(
+        &self,
+        node: Handle,
+        horizon: Time,
+        each: impl FnMut(Time, &[u8]),
+    ) -> Result<(), ReadError> {
+        self.with_slots(&[node], |slots| Ok(self.lease.versions(slots[0], horizon, each)?))
     }
 
     /// Appends all of [`View::rows`] at once.
     pub fn append_rows(&self, nodes: &[Handle], out: &mut Vec<u8>) -> Result<(), ReadError> {
         self.rows(nodes).append(nodes.len(), out)
-    }
-
-    /// Finds the file of a row that failed its check.
-    #[cold]
-    fn damage_of(&self, node: Handle) -> ReadError {
-        let state = &*self.state;
-        let blame = |slots: &[u32]| {
-            // If it is now found in memory, it was read from its slot, which has gone stale since.
-            let place = match state.place_of(slots[0], self.epoch, self.tick)? {
-                Place::Memory(_) => Place::File(&state.settled.rows, slots[0]),
-                place => place,
-            };
-            Err(place.damage().into())
-        };
-        self.with_slots(&[node], blame).expect_err("it always blames something")
-    }
-
-    /// Whether a slot is stale is as good as random, so those that are get set aside without a
-    /// branch, and only they are looked up.
-    #[inline(never)]
-    fn find_cells<'a>(&'a self, slots: &[u32], cells: &mut Vec<Cell<'a>>) -> Result<(), ReadError> {
-        let (state, base) = (&*self.state, &*self.state.base);
-        let (rows, looks_back) = (&state.delta.rows, self.tick < base.tick);
-        let Settled { rows: settled, stale, floor, .. } = &state.settled;
-        let is_old = self.epoch < *floor;
-        cells.extend(slots.iter().map(|&slot| {
-            stale.prefetch(slot);
-            settled.cell(slot)
-        }));
-        let mut written = Vec::with_capacity(slots.len());
-        for (first, slots) in
-            (0..).step_by(u64::BITS as usize).zip(slots.chunks(u64::BITS as usize))
-        {
-            let is_unsure = |slot| u64::from(is_old | stale.contains(slot));
-            let mut mask = slots.iter().rfold(0, |mask, &slot| mask << 1 | is_unsure(slot));
-            while mask != 0 {
-                written.push(first + mask.trailing_zeros() as usize);
-                mask &= mask - 1;
-            }
-        }
-        let far = |at: usize| {
-            rows.prefetch(slots[at]);
-            if looks_back {
-                base.history.prefetch(slots[at]);
-            }
-        };
-        let near = |at: usize| {
-            let current = rows.current(slots[at]);
-            if current.tick > self.tick {
-                rows.prefetch_links(current.version);
-                if looks_back {
-                    base.history.prefetch_marks(slots[at], Of::Row);
-                }
-            }
-        };
-        prefetching(&written, far, near, |group| {
-            for &at in group {
-                cells[at] = state.place_of(slots[at], self.epoch, self.tick)?.cell();
-            }
-            Ok(())
-        })
     }
 
     /// Every writing of a row after `since` and up to this epoch, oldest first: the node, and when.

@@ -22,7 +22,10 @@ pub fn with_every_file() -> Pair {
     let manifest = pair.replica.checkpoint().manifest().clone();
     let kinds: std::collections::HashSet<_> =
         manifest.files.iter().map(|it| it.name.split('.').next()).collect();
-    assert_eq!(kinds.len(), 13);
+    assert_eq!(kinds.len(), 12);
+    // Rows in memory are safe from damage to their files, so keep none there.
+    pair.replica.limit_row_memory(0);
+    pair.replica.evict(Epoch::IMPORT);
     pair
 }
 
@@ -104,6 +107,7 @@ fn a_file_that_is_cut_zeroed_shifted_or_missing_is_never_served() {
 fn readers_survive_a_file_being_cut_beneath_them() {
     for kind in ["rows", "lists", "nodes"] {
         let pair = Pair::new(schema(64, Repeats::Keep), &[20; 2000], 8);
+        pair.replica.limit_row_memory(0);
         let passes = AtomicUsize::new(0);
         std::thread::scope(|scope| {
             let read = || loop {
@@ -133,7 +137,7 @@ fn another_graphs_file_is_damage() {
 
 #[test]
 fn compaction_and_applying_never_make_damage_look_sound() {
-    for kind in ["nodes.", "lists.", "lists-wide.", "members.", "marks.", "past.", "versions."] {
+    for kind in ["nodes.", "lists.", "lists-wide.", "members.", "marks.", "past."] {
         let mut pair = with_every_file();
         let path = files(pair.dir.path())
             .into_iter()

@@ -47,7 +47,7 @@ fn a_part_that_is_changed_cut_or_of_another_version_is_refused() {
 #[test]
 fn a_part_whose_arrays_do_not_add_up_is_refused() {
     let part = |narrow: &[u8], wide: &[u8]| {
-        let body = [&[narrow.len() as u8], narrow, &[wide.len() as u8], wide, &[0; 3]].concat();
+        let body = [&[narrow.len() as u8], narrow, &[wide.len() as u8], wide, &[0; 7]].concat();
         Part::decode(&forged(Part::default().encode(), |bytes| drop(bytes.splice(5.., body))))
     };
     let entries =

@@ -7,5 +7,6 @@ mod drawing;
 mod hostile;
 mod model;
 mod random_histories;
-mod settling;
+mod row_memory;
+mod row_times;
 mod upkeep;

@@ -4,7 +4,6 @@ use proptest::prelude::*;
 use shoal_graph::*;
 
 use crate::model::{Pair, copy, schema};
-use crate::settling::SHORT;
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -18,9 +17,11 @@ enum Step {
     },
     Checkpoint,
     Fold,
-    /// Steps towards settling the rows of so many epochs ago.
-    Settle(u64),
-    RunShortOfMemory,
+    /// Evicts the rows that were replaced so many epochs ago.
+    Evict(u64),
+    /// Gives the rows memory for so many.
+    LimitMemory(u64),
+    Warm,
     /// Moves the horizon on. It may pass what has been applied, as when a replica is behind.
     Expire(u64),
     Pin(u64),
@@ -40,8 +41,9 @@ fn step() -> impl Strategy<Value = Step> {
         ),
         2 => Just(Step::Checkpoint),
         3 => Just(Step::Fold),
-        8 => (0..4_u64).prop_map(Step::Settle),
-        1 => Just(Step::RunShortOfMemory),
+        8 => (0..4_u64).prop_map(Step::Evict),
+        2 => (0..200_u64).prop_map(Step::LimitMemory),
+        1 => Just(Step::Warm),
         1 => Just(Step::DropViews),
         2 => (0..8_u64).prop_map(Step::Expire),
         2 => (0..6_u64).prop_map(Step::Pin),
@@ -79,11 +81,11 @@ impl Run {
             }
             Step::Checkpoint => replica.compact(&mut |_| ()).unwrap(),
             Step::Fold => replica.compact_fully(&mut |_| ()).unwrap(),
-            Step::Settle(ago) => {
-                let epoch = Epoch(applied.0.saturating_sub(ago));
-                replica.settle(epoch, &|| Memory::AMPLE, &mut |_| ()).unwrap();
+            Step::Evict(ago) => replica.evict(Epoch(applied.0.saturating_sub(ago))),
+            Step::LimitMemory(rows) => {
+                replica.limit_row_memory(rows * model.schema.row_bytes() as u64)
             }
-            Step::RunShortOfMemory => replica.settle(applied, &|| SHORT, &mut |_| ()).unwrap(),
+            Step::Warm => replica.warm(u64::MAX).unwrap(),
             Step::DropViews => self.held.clear(),
             Step::Expire(epochs) => self.horizon.0 = (self.horizon.0 + epochs).min(applied.0 + 2),
             Step::Pin(after) => self.pins.push(Epoch(self.horizon.0 + after)),
@@ -146,13 +148,14 @@ proptest! {
         let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
         let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };
         for step in steps {
-            let checks = matches!(step, Step::Fold | Step::Settle(_) | Step::Restart | Step::Copy);
+            let checks = matches!(step, Step::Fold | Step::Evict(_) | Step::Restart | Step::Copy);
             run.take(step);
             if checks {
                 run.check();
             }
         }
         run.check();
+        run.pair.replica.scrub_memory(&mut |_| ()).unwrap();
         run.pair.replica.scrub(&mut |_| ()).unwrap();
     }
 }

@@ -117,26 +117,22 @@ fn a_fold_leaves_files_of_living_rows_where_they_are() {
 }
 
 #[test]
-fn current_rows_leave_a_file_that_is_mostly_past_and_the_rest_follow_when_it_expires() {
-    let mut pair = Pair::new(schema(2048, Repeats::Keep), &[], 11);
+fn a_file_of_rows_is_rewritten_once_most_of_it_has_expired() {
+    let mut pair = Pair::new(schema(4096, Repeats::Keep), &[], 11);
     let nodes = pair.write(1100, 0, 0).nodes;
     pair.replica.compact(&mut |_| ()).unwrap();
     let first = pair.replica.checkpoint().manifest().files.last().cloned().unwrap();
     for (rewritten, horizon, stays) in
-        [(0..700, 1, true), (700..800, 1, true), (800..810, 3, false)]
+        [(0..400, 3, true), (400..800, 3, true), (800..810, 5, false)]
     {
-        let rows = pair.random.bytes(rewritten.len() * 4096);
+        let rows = pair.random.bytes(rewritten.len() * 8192);
         pair.apply(&Part { nodes: nodes[rewritten].to_vec(), rows, ..Part::default() });
         pair.replica.retain(Epoch(horizon), &[]);
-        pair.replica.compact_fully(&mut |_| ()).unwrap();
+        pair.replica.compact(&mut |_| ()).unwrap();
         assert_eq!(pair.replica.checkpoint().manifest().files.contains(&first), stays);
         pair.check_all();
-        if stays {
-            let copied = copy(&pair.replica.checkpoint());
-            let replica = Replica::open(copied.path()).unwrap();
-            fs::File::create(copied.path().join(&first.name)).unwrap();
-            pair.model.check(&replica.view(replica.applied()).unwrap()).unwrap();
-        }
+        check_all(&pair.model, &Replica::open(copy(&pair.replica.checkpoint()).path()).unwrap())
+            .unwrap();
     }
 }
 
@@ -249,18 +245,13 @@ fn a_crash_at_any_step_leaves_the_old_replica_or_the_new() {
 #[cfg(target_os = "linux")]
 fn a_full_disk_fails_a_compaction_and_nothing_else() {
     let checkpoint = ["changes.3.2", "versions.3.2", "manifest.new"].map(String::from);
-    let fold = [
-        "versions",
-        "nodes",
-        "lists",
-        "lists-wide",
-        "members",
-        "written",
-        "past",
-        "marks",
-        "newest",
-    ];
-    for name in checkpoint.iter().cloned().chain(fold.map(|kind| format!("{kind}.3.3"))) {
+    let fold = ["nodes", "lists", "lists-wide", "members", "written", "past", "marks"];
+    for name in checkpoint
+        .iter()
+        .cloned()
+        .chain(fold.map(|kind| format!("{kind}.3.4")))
+        .chain(["versions.3.3".into()])
+    {
         let mut pair = Pair::new(schema(3, Repeats::Merge), &[60, 9, 9], 10);
         pair.write(2, 4, 60);
         pair.replica.compact(&mut |_| ()).unwrap();

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Replicas;
 use super::follow::Follower;
+use super::memory::WARM_UP;
 use super::messages::Lend;
 use super::slot::Slot;
 use super::staging::Staging;
@@ -96,10 +97,13 @@ impl Copier<'_> {
             // A peer's checkpoint may hold epochs that have expired since.
             let replica = Replica::open(&dir)?;
             replica.retain(horizon, &pinned);
-            slot.fill(replica, floor);
-            Ok(dir)
+            Ok((Arc::new(replica), dir))
         };
-        let (home, dir) = (self.slot.home.clone(), ports.disk.run(job).await?);
+        let warm_until = Instant::now() + WARM_UP;
+        let (replica, dir) = ports.disk.run(job).await?;
+        self.replicas.warm(&replica, warm_until).await?;
+        let (slot, home) = (self.slot.clone(), self.slot.home.clone());
+        ports.disk.run(move || slot.fill(replica, floor)).await;
         ports.disk.run(move || home.keep_only(&dir)).await;
         Ok(())
     }

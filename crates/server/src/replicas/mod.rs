@@ -6,7 +6,8 @@
 //! log. A restart, an old disk, an empty disk and damage are therefore one case, being behind, and a
 //! replica answers nothing until it holds the epoch that was newest when it was opened.
 //!
-//! [`upkeep`] compacts and scrubs, and [`space`] keeps the disk from filling. [`answer`] serves other servers' [`messages`], [`holdings`]
+//! [`upkeep`] compacts and scrubs, [`space`] keeps the disk from filling, and [`memory`] decides how
+//! many rows are in memory. [`answer`] serves other servers' [`messages`], [`holdings`]
 //! serves reads, and [`import`] takes uploads. Only [`line`](mod@line) and [`live`] know of sockets and
 //! threads: the rest goes through [`ports`].
 
@@ -19,6 +20,7 @@ pub(crate) mod import;
 pub(crate) mod line;
 mod lineage;
 pub(crate) mod live;
+mod memory;
 pub(crate) mod messages;
 mod parts;
 mod ports;
@@ -31,10 +33,10 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use shoal_catalog::State;
 use shoal_graph::Replica;
 use shoal_protocol::ServerId;
@@ -61,6 +63,8 @@ pub struct Replicas {
     lineage: LineageFile,
     parts: Arc<PartStore>,
     slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
+    /// The replicas that share this server's memory.
+    open: Mutex<Vec<Weak<Replica>>>,
     pub(crate) headroom: Headroom,
     copies_made: AtomicU64,
 }
@@ -88,6 +92,7 @@ impl Replicas {
             root,
             parts,
             slots: RwLock::default(),
+            open: Mutex::default(),
             headroom,
             copies_made: AtomicU64::new(0),
         });
@@ -144,6 +149,8 @@ impl Replicas {
         tasks.spawn(self.clone().reclaim());
         tasks.spawn(self.clone().scrub());
         tasks.spawn(self.clone().tend_space());
+        tasks.spawn(self.clone().manage_memory());
+        tasks.spawn(self.clone().scrub_memory());
         tasks.spawn(self.clone().report());
         let mut keepers = BTreeMap::new();
         loop {

@@ -101,8 +101,8 @@ impl Slot {
         }
     }
 
-    pub fn fill(&self, replica: Replica, floor: Epoch) {
-        let former = self.tenant.lock().replace(Tenant { replica: Arc::new(replica), floor });
+    pub fn fill(&self, replica: Arc<Replica>, floor: Epoch) {
+        let former = self.tenant.lock().replace(Tenant { replica, floor });
         self.wake_readers();
         self.note(None);
         drop(former);

@@ -22,8 +22,6 @@ const TICK: Duration = Duration::from_millis(500);
 const CHECKPOINT_AGE: Duration = Duration::from_secs(60);
 const COMPACTION_BYTES_PER_S: u64 = 128 << 20;
 const COMPACTION_RETRY: Duration = Duration::from_secs(2);
-/// Few reads are of an epoch that was replaced longer ago, unless it is pinned.
-const IN_USE: Duration = Duration::from_secs(2);
 const SCRUB_BYTES_PER_S: u64 = 8 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 /// On a disk that is short of space, a replica is checkpointed this soon after a write.
@@ -40,19 +38,12 @@ impl Replicas {
             sleep(TICK).await;
             for slot in self.slots() {
                 let Some(replica) = slot.replica() else { continue };
-                let (state, memory) = (self.ports.state(), self.ports.disk.memory());
-                let compacts = self.needs_compaction(&state, &slot, &replica);
-                let settles = replica.wants_settling(memory).then(|| oldest_in_use(&state));
-                if !compacts && settles.is_none() {
+                if !self.needs_compaction(&self.ports.state(), &slot, &replica) {
                     continue;
                 }
-                let (kept, disk) = (replica.clone(), self.ports.disk.clone());
-                let job = move |pace: &mut dyn FnMut(u64)| {
-                    settles.map_or(Ok(()), |epoch| kept.settle(epoch, &|| disk.memory(), pace))?;
-                    if compacts { kept.compact(pace) } else { Ok(()) }
-                };
+                let kept = replica.clone();
+                let job = move |pace: &mut dyn FnMut(u64)| kept.compact(pace);
                 match self.ports.disk.paced(Some(COMPACTION_BYTES_PER_S), job).await {
-                    Ok(()) if !compacts => {}
                     Ok(()) => slot.note(None),
                     Err(StoreError::Damaged(damage)) => slot.condemn(&replica, &damage),
                     Err(error) => {
@@ -171,9 +162,4 @@ impl Replicas {
             }
         }
     }
-}
-
-fn oldest_in_use(state: &State) -> Epoch {
-    let old = state.log.after(Epoch(0)).take_while(|record| state.now.since(record.at) >= IN_USE);
-    old.last().map_or(state.log.base(), |record| record.epoch)
 }

@@ -1,0 +1,169 @@
+//! Memory for feature rows: equal pieces, called frames, in anonymous huge pages.
+//!
+//! A frame is filled once, by the thread that took it, and then only read until it is freed. So readers
+//! borrow plain slices. The arena grows by mappings that double in size, and never moves a frame.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
+use std::sync::OnceLock;
+
+use memmap2::{MmapOptions, MmapRaw, UncheckedAdvice};
+use parking_lot::Mutex;
+
+use super::HUGE_PAGE_BYTES;
+
+/// The first mapping is at most this large, so that a small graph takes no huge page.
+const FIRST_BYTES: usize = 1 << 20;
+
+/// The number of a frame that has been filled, counted from one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Frame(pub NonZeroU32);
+
+impl Frame {
+    /// Every frame's number fits in this many bits.
+    pub const BITS: u32 = 29;
+    pub const MAX: u32 = (1 << Self::BITS) - 1;
+
+    #[inline(always)]
+    pub fn number(self) -> u32 {
+        self.0.get()
+    }
+}
+
+pub(crate) struct Frames {
+    row_bytes: usize,
+    /// How many frames the first mapping holds. It is a power of two.
+    first: u64,
+    /// The mapping at `k` holds `2^k` frames.
+    mappings: [OnceLock<MmapRaw>; 32],
+    vacancies: Mutex<Vacancies>,
+}
+
+#[derive(Default)]
+struct Vacancies {
+    /// The greatest number in use.
+    last: u32,
+    /// The greatest number whose memory has been touched and not given back.
+    touched: u32,
+    /// The free numbers below `last`.
+    free: BTreeSet<u32>,
+}
+
+/// A frame that one thread has taken, and must fill.
+pub(crate) struct Vacant<'a> {
+    frame: Frame,
+    frames: &'a Frames,
+}
+
+impl Vacant<'_> {
+    pub fn fill(self, row: &[u8]) -> Frame {
+        assert_eq!(row.len(), self.frames.row_bytes);
+        let start = self.frames.address(self.frame.number());
+        // SAFETY: the frame is mapped and a row long. It was free, so nobody else has a reference to it.
+        unsafe { start.copy_from_nonoverlapping(row.as_ptr(), row.len()) };
+        self.frame
+    }
+}
+
+impl Frames {
+    pub fn new(row_bytes: usize) -> Self {
+        let first = 1 << (FIRST_BYTES / row_bytes.max(1)).max(1).ilog2();
+        Self { row_bytes, first, mappings: Default::default(), vacancies: Mutex::default() }
+    }
+
+    /// Takes up to `count` frames, the lowest first, and none with a number over `limit`.
+    pub fn take(&self, count: usize, limit: u32) -> Vec<Vacant<'_>> {
+        let (mut vacancies, mut taken) = (self.vacancies.lock(), Vec::with_capacity(count));
+        while taken.len() < count {
+            let number = vacancies.free.first().copied().unwrap_or(vacancies.last + 1);
+            if number > limit.min(Frame::MAX) {
+                break;
+            }
+            if vacancies.free.pop_first().is_none() {
+                (vacancies.last, vacancies.touched) = (number, vacancies.touched.max(number));
+                let (size, _) = self.place(number);
+                self.mappings[size].get_or_init(|| self.map(size));
+            }
+            let frame = Frame(NonZeroU32::new(number).expect("numbers start at one"));
+            taken.push(Vacant { frame, frames: self });
+        }
+        taken
+    }
+
+    /// The row in a frame.
+    ///
+    /// # Safety
+    /// The frame must be one of this arena's, and must not be freed while the slice is in use.
+    #[inline(always)]
+    pub unsafe fn get(&self, frame: Frame) -> &[u8] {
+        // SAFETY: the frame is mapped, and is not written again until it has been freed.
+        unsafe { std::slice::from_raw_parts(self.address(frame.number()), self.row_bytes) }
+    }
+
+    /// Makes frames available again. Whole huge pages above the last one in use go back to the kernel.
+    ///
+    /// # Safety
+    /// Each frame must be in use in this arena, and nobody may read it any more.
+    pub unsafe fn free(&self, frames: &[Frame]) {
+        let vacancies = &mut *self.vacancies.lock();
+        vacancies.free.extend(frames.iter().map(|frame| frame.number()));
+        while vacancies.free.last() == Some(&vacancies.last) {
+            vacancies.free.pop_last();
+            vacancies.last -= 1;
+        }
+        if (vacancies.touched - vacancies.last) as usize * self.row_bytes < 2 * HUGE_PAGE_BYTES {
+            return;
+        }
+        let (first_size, offset) = self.place(vacancies.last + 1);
+        for (size, mapping) in self.mappings.iter().enumerate().skip(first_size) {
+            let start =
+                if size == first_size { offset.next_multiple_of(HUGE_PAGE_BYTES) } else { 0 };
+            if let Some(mapping) = mapping.get().filter(|mapping| start < mapping.len()) {
+                let (advice, length) = (UncheckedAdvice::DontNeed, mapping.len() - start);
+                // SAFETY: every frame in this range is free, and none can be taken while we hold the lock.
+                let _ = unsafe { mapping.unchecked_advise_range(advice, start, length) };
+            }
+        }
+        vacancies.touched = vacancies.last;
+    }
+
+    /// How many frames are in use.
+    pub fn used(&self) -> u32 {
+        let vacancies = self.vacancies.lock();
+        vacancies.last - vacancies.free.len() as u32
+    }
+
+    /// The greatest number in use. The arena takes the memory of this many frames.
+    pub fn last(&self) -> u32 {
+        self.vacancies.lock().last
+    }
+
+    /// Which mapping holds a frame, and at what offset.
+    #[inline(always)]
+    fn place(&self, number: u32) -> (usize, usize) {
+        let shifted = u64::from(number) - 1 + self.first;
+        let size = shifted.ilog2();
+        (size as usize % 32, (shifted - (1 << size)) as usize * self.row_bytes)
+    }
+
+    #[inline(always)]
+    fn address(&self, number: u32) -> *mut u8 {
+        let (size, offset) = self.place(number);
+        self.mappings[size].get().expect("the frame was taken").as_mut_ptr().wrapping_add(offset)
+    }
+
+    #[cold]
+    fn map(&self, size: usize) -> MmapRaw {
+        let mut bytes = self.row_bytes.max(1) << size;
+        if bytes > FIRST_BYTES {
+            // Linux aligns a mapping to huge pages only if its length is a multiple of them.
+            bytes = bytes.next_multiple_of(HUGE_PAGE_BYTES);
+        }
+        let memory = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
+        let memory = memory.expect("the process is out of address space");
+        // This is only advice: small pages are slower, but work as well.
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise(memmap2::Advice::HugePage);
+        memory.into()
+    }
+}

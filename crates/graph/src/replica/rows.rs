@@ -1,0 +1,66 @@
+//! The upkeep of a replica's feature rows: their memory, and the files of their versions.
+
+use super::Replica;
+use super::compact::{Compactor, Pacer};
+use crate::{Damage, Epoch, Manifest, RowMemory, StoreError, Time};
+
+impl Replica {
+    /// The memory that the feature rows use, and what they would like to.
+    pub fn row_memory(&self) -> RowMemory {
+        self.rows.memory()
+    }
+
+    /// Sets how much memory the feature rows may take. Rows that do not fit are read from disk. Until
+    /// this is called there is no limit. A lower limit takes effect through [`Replica::evict`].
+    pub fn limit_row_memory(&self, bytes: u64) {
+        self.rows.limit(bytes);
+    }
+
+    /// Gives back the memory of rows that were replaced by the epoch `in_use`, and of the least read rows
+    /// if the limit is near. Most reads should be of that epoch or a later one. Call it about twice a second.
+    pub fn evict(&self, in_use: Epoch) {
+        let wanted = self.wanted.load();
+        self.rows.expire(&wanted);
+        self.rows.evict(in_use, &wanted);
+    }
+
+    /// Whether [`Replica::warm`] has rows to load, and room for them.
+    pub fn is_cold(&self) -> bool {
+        self.rows.is_cold()
+    }
+
+    /// Loads rows into memory, so that reads need not fetch them one by one. It stops when the replica is
+    /// warm, or after reading about `bytes`. Several threads may call it at once.
+    pub fn warm(&self, bytes: u64) -> Result<(), Damage> {
+        self.rows.warm(bytes)
+    }
+
+    /// Checks the rows in memory for damage. `pace` is told each amount checked, and may sleep.
+    pub fn scrub_memory(&self, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
+        self.rows.scrub(pace)
+    }
+
+    /// Drops the row versions that have expired, and rewrites the files that this leaves sparse.
+    pub(super) fn compact_rows(
+        &self,
+        compactor: &mut Compactor,
+        is_thorough: bool,
+        pacer: &mut Pacer,
+    ) -> Result<(), StoreError> {
+        let pace = &mut |bytes| pacer.add(bytes);
+        self.rows.expire(&self.wanted.load());
+        self.rows.prune(is_thorough, &|epoch| self.horizon_at(epoch), pace);
+        let mut manifest = Manifest::clone(&self.manifest.load());
+        let set = || self.next_files(compactor, self.checkpointed());
+        if let Some(file) = self.rows.rewrite(is_thorough, set, &mut manifest, pace)? {
+            self.commit(compactor, manifest)?;
+            self.rows.adopt(file);
+        }
+        Ok(())
+    }
+
+    /// A time that is not after the start of the window at `epoch`.
+    pub(super) fn horizon_at(&self, _epoch: Epoch) -> Time {
+        Time::MIN
+    }
+}

@@ -1,0 +1,270 @@
+//! Saving written rows, and giving back the space of those that have expired.
+//!
+//! A checkpoint appends the rows written since the last one, as one new file. *Pruning* drops from the
+//! index the versions that no readable epoch needs. A file that is then under half alive is *rewritten*:
+//! its live versions move to a new file, which costs less than its dead ones cost to write. So the work
+//! follows what was written, and the imported file, which is most of the bytes, is never rewritten.
+//!
+//! Pruning is not durable, and need not be: a version that comes back after a restart is pruned again.
+//! But a rewrite deletes versions, so its manifest records which epochs can still be read.
+//!
+//! Only one thread at a time may save, prune or rewrite, up to adopting the new file.
+
+use std::sync::Arc;
+
+use super::file::{Key, RowFile, RowFileWriter};
+use super::index::History;
+use super::residency::GROUP;
+use super::store::{FileUse, Ledger, Pruning, RowStore};
+use super::version::{HorizonAt, Version, is_needed};
+use crate::disk::folder::{FileSet, Kind};
+use crate::retention::Retention;
+use crate::{Epoch, Manifest, StoreError};
+
+/// Pruning is due when it may drop one old version in this many.
+const PRUNING_SHARE: u64 = 8;
+/// A rewrite copies about this much at most, so that the next checkpoint does not wait long.
+const STEP_BYTES: u64 = 256 << 20;
+/// A rewrite is not worth its fsyncs for less space than this.
+const LEAST_GAIN_BYTES: u64 = 4 << 20;
+/// Files of about the same size are joined this many at a time...
+const JOINED_FILES: usize = 4;
+/// ...when they are smaller than this, or else when there are more than `MANY_FILES`.
+const SMALL_FILE_BYTES: u64 = 4 << 20;
+const MANY_FILES: usize = 64;
+
+/// A change to the row files that has been written, and takes effect once its manifest is committed.
+#[must_use]
+pub(crate) struct NewFile {
+    /// The new file, unless it would be empty, and the version in each of its cells.
+    file: Option<Arc<RowFile>>,
+    keys: Vec<Key>,
+    replaces: Vec<Arc<RowFile>>,
+    /// The manifest's epoch.
+    epoch: Epoch,
+}
+
+impl RowStore {
+    /// Writes the rows up to the epoch of `manifest` that are only in memory, and adds their file to it.
+    pub fn save(
+        self: &Arc<Self>,
+        set: &FileSet,
+        manifest: &mut Manifest,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<NewFile, StoreError> {
+        let is_due = |key: &Key| key.stamp.epoch() <= manifest.epoch;
+        let keys: Vec<_> = self.ledger.lock().unsaved.iter().copied().take_while(is_due).collect();
+        let mut writer = RowFileWriter::new(set.create(Kind::Versions), self.shape);
+        for keys in keys.chunks(self.own_lease().rows_at_a_time() / 8 + 1) {
+            let lease = self.own_lease();
+            keys.iter().for_each(|key| self.index.prefetch_history(key.slot));
+            for &key in keys {
+                let history = self.index.history(key.slot);
+                let (_, version) = history.find(key.stamp).expect("unsaved rows are not pruned");
+                writer
+                    .push(key, lease.checked(key.slot, version)?.expect("nor are they evicted"))?;
+            }
+            drop(lease);
+            pace(keys.len() * self.shape.cell_bytes);
+        }
+        self.finish(writer, keys, Vec::new(), manifest)
+    }
+
+    /// Copies the live versions out of the files that are worth it, and changes `manifest` to match.
+    /// With `is_thorough`, that is every file of versions of which a sixteenth is dead.
+    pub fn rewrite(
+        self: &Arc<Self>,
+        is_thorough: bool,
+        set: impl FnOnce() -> FileSet,
+        manifest: &mut Manifest,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<Option<NewFile>, StoreError> {
+        let (sources, kept) = {
+            let ledger = self.ledger.lock();
+            (self.files_to_rewrite(&ledger, is_thorough), ledger.readable.clone())
+        };
+        if sources.is_empty() {
+            return Ok(None);
+        }
+        let (set, mut moved, mut buffer) = (set(), Vec::new(), Vec::new());
+        let mut writer = RowFileWriter::new(set.create(Kind::Versions), self.shape);
+        for (file, block) in sources.iter().flat_map(|it| it.blocks().map(move |block| (it, block)))
+        {
+            let (keys, lease) = (file.keys(block.clone())?, self.own_lease());
+            let is_live = |key: &Key| self.index.history(key.slot).find(key.stamp).is_some();
+            let live: Vec<_> = keys.iter().map(is_live).collect();
+            drop(lease);
+            if live.contains(&true) {
+                let versions = keys.into_iter().zip(file.cells(block, &mut buffer)?).zip(live);
+                for ((key, cell), _) in versions.filter(|(_, is_live)| *is_live) {
+                    writer.push(key, cell)?;
+                    moved.push(key);
+                }
+                pace(buffer.len());
+            }
+        }
+        manifest.files.retain(|entry| !sources.iter().any(|file| file.entry == *entry));
+        (manifest.rows_kept, manifest.serial) = (kept, set.serial);
+        self.finish(writer, moved, sources, manifest).map(Some)
+    }
+
+    fn finish(
+        &self,
+        writer: RowFileWriter,
+        keys: Vec<Key>,
+        replaces: Vec<Arc<RowFile>>,
+        manifest: &mut Manifest,
+    ) -> Result<NewFile, StoreError> {
+        let entry = writer.finish()?;
+        let file = entry.as_ref().map(|entry| self.open_file(entry, self.shape)).transpose()?;
+        manifest.files.extend(entry);
+        Ok(NewFile { file, keys, replaces, epoch: manifest.epoch })
+    }
+
+    /// Starts to use a file whose manifest has been committed.
+    pub fn adopt(&self, NewFile { file, keys, replaces, epoch }: NewFile) {
+        if let Some(file) = file {
+            let start = file.locations.start;
+            let newest = keys.iter().map(|key| key.stamp.epoch()).max().unwrap_or_default();
+            self.publish_file(&mut self.ledger.lock(), FileUse { file, live: 0, newest });
+            for (first, keys) in (start..).step_by(GROUP).zip(keys.chunks(GROUP)) {
+                keys.iter().for_each(|key| self.index.prefetch_history(key.slot));
+                let mut ledger = self.ledger.lock();
+                for (location, key) in (first..).zip(keys) {
+                    let history = self.index.history(key.slot);
+                    // It is gone only if a new node has taken its slot since the file was written.
+                    let Some((at, version)) = history.find(key.stamp) else { continue };
+                    self.index.update(
+                        key.slot,
+                        at,
+                        Version { location: Some(location), ..version },
+                    );
+                    ledger.files.get_mut(&start).expect("it was just added").live += 1;
+                }
+            }
+        }
+        let ledger = &mut *self.ledger.lock();
+        let saved = ledger.unsaved.partition_point(|key| key.stamp.epoch() <= epoch);
+        ledger.unsaved.drain(..saved);
+        ledger.saved = epoch;
+        replaces.iter().for_each(|file| drop(ledger.files.remove(&file.locations.start)));
+        ledger.garbage.files.extend(replaces);
+        self.recycle(ledger);
+    }
+
+    /// Whether pruning or rewriting would give back a useful amount of space.
+    pub fn wants_compaction(&self, horizon_at: HorizonAt) -> bool {
+        let ledger = self.ledger.lock();
+        self.is_pruning_due(&ledger, horizon_at)
+            || !self.files_to_rewrite(&ledger, false).is_empty()
+    }
+
+    /// A file's versions can all replace earlier ones for good once its newest epoch is the oldest kept.
+    fn is_pruning_due(&self, ledger: &Ledger, horizon_at: HorizonAt) -> bool {
+        let (kept, last) = (&ledger.readable, &ledger.last_pruning);
+        let old = ledger.versions.saturating_sub(ledger.nodes.into());
+        let has_ripened = |it: &&FileUse| {
+            it.newest > Epoch::IMPORT
+                && last.kept.horizon() < it.newest
+                && it.newest <= kept.horizon()
+        };
+        let ripe: u64 =
+            ledger.files.values().filter(has_ripened).map(|it| u64::from(it.live)).sum();
+        let [horizon, newest_horizon] = [kept.horizon(), ledger.saved].map(horizon_at);
+        let has_moved = self.step.zip(self.window).is_some_and(|(step, window)| {
+            let distance = (window / PRUNING_SHARE as i64).max(1);
+            step.floor(horizon) > step.floor(last.horizon)
+                && (horizon.saturating_sub(last.horizon) >= distance || horizon == newest_horizon)
+        });
+        let has_lost_pin = last.kept.pins().iter().any(|&pin| !kept.holds(pin));
+        old > 0 && ((ripe > 0 && ripe * PRUNING_SHARE >= old) || has_moved || has_lost_pin)
+    }
+
+    /// Drops the versions that no lease can ask for, if that is due or `is_thorough`.
+    pub fn prune(
+        self: &Arc<Self>,
+        is_thorough: bool,
+        horizon_at: HorizonAt,
+        pace: &mut dyn FnMut(usize),
+    ) {
+        let (nodes, kept) = {
+            let ledger = self.ledger.lock();
+            if !is_thorough && !self.is_pruning_due(&ledger, horizon_at) {
+                return;
+            }
+            (ledger.nodes, ledger.readable.clone())
+        };
+        while self.evict_replaced(kept.horizon(), &kept) {}
+        let mut slots = (0..nodes).filter(|&slot| self.index.has_old_versions(slot)).peekable();
+        while slots.peek().is_some() {
+            let (mut group, lease): (Vec<_>, _) =
+                (slots.by_ref().take(GROUP).collect(), self.own_lease());
+            group.iter().for_each(|&slot| self.index.history(slot).prefetch());
+            group.retain(|&slot| {
+                self.needs(self.index.history(slot), &kept, horizon_at).any(|stays| !stays)
+            });
+            drop(lease);
+            let mut ledger = self.ledger.lock();
+            group
+                .into_iter()
+                .for_each(|slot| self.prune_node(&mut ledger, slot, &kept, horizon_at));
+            drop(ledger);
+            pace(GROUP * 16);
+        }
+        let ledger = &mut *self.ledger.lock();
+        ledger.last_pruning = Pruning { horizon: horizon_at(kept.horizon()), kept };
+        self.recycle(ledger);
+    }
+
+    fn prune_node(&self, ledger: &mut Ledger, slot: u32, kept: &Retention, horizon_at: HorizonAt) {
+        let stays: Vec<_> = self.needs(self.index.history(slot), kept, horizon_at).collect();
+        self.keep_only(ledger, slot, |at| stays[at]);
+    }
+
+    /// Whether each of a node's versions must stay. One that is replaced by an unsaved version
+    /// must, as a restart may find the replica without that version.
+    fn needs<'a>(
+        &'a self,
+        history: History<'a>,
+        kept: &'a Retention,
+        horizon_at: HorizonAt<'a>,
+    ) -> impl Iterator<Item = bool> {
+        (0..history.len()).map(move |at| {
+            let (version, next) =
+                (history.get(at), (at + 1 < history.len()).then(|| history.get(at + 1)));
+            let next = next.filter(|next| next.location.is_some());
+            next.is_none_or(|next| is_needed([&version, &next], kept, self.step, horizon_at))
+        })
+    }
+
+    /// The files that the next rewrite should take: sparse ones, and small ones if there are several.
+    fn files_to_rewrite(&self, ledger: &Ledger, is_thorough: bool) -> Vec<Arc<RowFile>> {
+        let bytes = |cells: u32| u64::from(cells) * self.shape.version_bytes();
+        let dead = |usage: &FileUse| usage.file.locations.len() as u32 - usage.live;
+        let mut files: Vec<_> =
+            ledger.files.values().filter(|usage| usage.file.entry.is(Kind::Versions)).collect();
+        files.sort_by_key(|usage| usage.live);
+        let tier = |usage: &&FileUse| usage.live.max(1).ilog(JOINED_FILES as u32);
+        let small = if files.len() > MANY_FILES { STEP_BYTES / 4 } else { SMALL_FILE_BYTES };
+        let joined = (JOINED_FILES..=files.len()).map(|end| end - JOINED_FILES..end).find(|run| {
+            let (first, last) = (&files[run.start], &files[run.end - 1]);
+            tier(first) == tier(last) && bytes(last.live) < small
+        });
+        let joined = joined.unwrap_or_default();
+
+        let (mut chosen, mut copied_bytes, mut gained_bytes) = (Vec::new(), 0, 0);
+        for (at, usage) in files.into_iter().enumerate() {
+            let is_sparse = dead(usage) > if is_thorough { usage.live / 16 } else { usage.live };
+            if joined.contains(&at) || (is_sparse && (is_thorough || copied_bytes < STEP_BYTES)) {
+                chosen.push(usage.file.clone());
+                copied_bytes += bytes(usage.live);
+                gained_bytes += bytes(dead(usage));
+            }
+        }
+        if is_thorough || !joined.is_empty() || gained_bytes >= LEAST_GAIN_BYTES {
+            chosen
+        } else {
+            Vec::new()
+        }
+    }
+}

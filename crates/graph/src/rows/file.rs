@@ -1,0 +1,257 @@
+//! Feature rows on disk.
+//!
+//! A file is a series of blocks of about 2 MiB. A block holds *cells*, and then a *key* for each of them.
+//! A cell is a node's id, one row and a checksum. A key says which version of which slot the cell is, so
+//! opening a replica reads only the keys. The imported file of a graph without times needs no keys,
+//! since its cells are in the order of their slots.
+//!
+//! These files are never mapped. Bytes are read into a buffer and checked there, once.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use xxhash_rust::xxh3::xxh3_64;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::version::{Location, Stamp};
+use crate::disk::folder::{FileEntry, FileWriter, Folder, Salt};
+use crate::machine::HUGE_PAGE_BYTES;
+use crate::mix;
+use crate::{Damage, Epoch, NodeId, StoreError};
+
+const MAX_BLOCK_CELLS: usize = 4096;
+
+/// What a cell holds.
+#[derive(Clone, Copy)]
+pub(super) struct Cell<'a> {
+    pub id: NodeId,
+    pub row: &'a [u8],
+    /// A hash of the other two, from which the checksums on disk and in memory are both made.
+    pub digest: u64,
+}
+
+impl<'a> Cell<'a> {
+    pub fn new(id: NodeId, row: &'a [u8]) -> Self {
+        Self { id, row, digest: xxh3_64(row) ^ mix(id.0 as u64) }
+    }
+}
+
+/// Which version a cell is.
+#[derive(Clone, Copy)]
+pub(super) struct Key {
+    pub slot: u32,
+    pub stamp: Stamp,
+    pub time: i64,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct StoredKey {
+    stamp: u64,
+    time: i64,
+    slot: u32,
+    checksum: u32,
+}
+
+/// A checksum covers the graph, the partition, the file and the place in it, so a misplaced page fails too.
+fn checksum(digest: u64, salt: Salt, index: u32) -> u64 {
+    mix(digest ^ (u64::from(salt.seed(0)) << 32 | u64::from(index)))
+}
+
+impl StoredKey {
+    fn new(Key { slot, stamp, time }: Key, salt: Salt, index: u32) -> Self {
+        let digest = mix(mix(stamp.0) ^ time as u64).wrapping_add(mix(slot.into()));
+        Self { stamp: stamp.0, time, slot, checksum: checksum(digest, salt, index) as u32 }
+    }
+}
+
+/// The sizes of things in one file.
+#[derive(Clone, Copy)]
+pub(super) struct Shape {
+    pub cell_bytes: usize,
+    key_bytes: usize,
+    block_cells: u32,
+}
+
+impl Shape {
+    pub fn new(row_bytes: usize, has_keys: bool) -> Self {
+        let cell_bytes = row_bytes + 16;
+        let block_cells = (HUGE_PAGE_BYTES / cell_bytes).clamp(1, MAX_BLOCK_CELLS) as u32;
+        let key_bytes = if has_keys { size_of::<StoredKey>() } else { 0 };
+        Self { cell_bytes, key_bytes, block_cells }
+    }
+
+    /// The room that one version takes in a file.
+    pub fn version_bytes(self) -> u64 {
+        (self.cell_bytes + self.key_bytes) as u64
+    }
+
+    fn offset(self, index: u32) -> u64 {
+        let within = index % self.block_cells;
+        u64::from(index - within) * self.version_bytes()
+            + u64::from(within) * self.cell_bytes as u64
+    }
+}
+
+pub(super) struct RowFile {
+    pub entry: FileEntry,
+    /// The locations of its cells.
+    pub locations: Range<Location>,
+    shape: Shape,
+    file: File,
+    salt: Salt,
+    path: PathBuf,
+}
+
+impl RowFile {
+    pub fn open(
+        folder: &Folder,
+        entry: &FileEntry,
+        shape: Shape,
+        locations: Range<Location>,
+    ) -> Result<Self, StoreError> {
+        let (file, path) = (entry.open(&folder.dir)?, folder.dir.join(&entry.name));
+        if locations.len() as u64 * shape.version_bytes() != entry.bytes {
+            return Err(Damage::new(&path, "its length does not fit the width of the rows").into());
+        }
+        // Reading ahead would fetch a hundred rows for each one that is wanted.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        let (entry, salt) = (entry.clone(), folder.salt(&entry.name));
+        Ok(Self { entry, locations, shape, file, salt, path })
+    }
+
+    /// The locations in each block.
+    pub fn blocks(&self) -> impl Iterator<Item = Range<Location>> + use<> {
+        let (end, cells) = (self.locations.end, self.shape.block_cells);
+        let starts = self.locations.clone().step_by(cells as usize);
+        starts.map(move |start| start..end.min(start.saturating_add(cells)))
+    }
+
+    /// The keys of a block, checked.
+    pub fn keys(&self, block: Range<Location>) -> Result<Vec<Key>, Damage> {
+        let indices = block.start - self.locations.start..block.end - self.locations.start;
+        if self.shape.key_bytes == 0 {
+            let stamp = Stamp::new(Epoch::IMPORT, 0);
+            return Ok(indices.map(|slot| Key { slot, stamp, time: i64::MIN }).collect());
+        }
+        let mut bytes = vec![0; block.len() * self.shape.key_bytes];
+        self.read_at(&mut bytes, self.offset(block.start) + self.cells_bytes(&block) as u64)?;
+        let key = |(index, bytes): (u32, &[u8])| {
+            let stored = StoredKey::read_from_bytes(bytes).expect("it has a key's size");
+            let key = Key { slot: stored.slot, stamp: Stamp(stored.stamp), time: stored.time };
+            let is_intact = StoredKey::new(key, self.salt, index).checksum == stored.checksum;
+            is_intact.then_some(key).ok_or_else(|| self.damage(format!("key {index} is wrong")))
+        };
+        indices.zip(bytes.chunks_exact(self.shape.key_bytes)).map(key).collect()
+    }
+
+    /// Reads the cells of a block into `buffer`, and checks them.
+    pub fn cells<'a>(
+        &self,
+        block: Range<Location>,
+        buffer: &'a mut Vec<u8>,
+    ) -> Result<Vec<Cell<'a>>, Damage> {
+        buffer.resize(self.cells_bytes(&block), 0);
+        self.read(block.start, buffer)?;
+        let cells = block.zip(buffer.chunks_exact(self.shape.cell_bytes));
+        cells.map(|(location, bytes)| self.check(location, bytes)).collect()
+    }
+
+    /// Reads a cell if the kernel has it cached. Otherwise it has the disk start on it, and returns false.
+    pub fn read_or_request(&self, location: Location, cell: &mut [u8]) -> bool {
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::io::{ReadWriteFlags, preadv2};
+            let (offset, bytes) = (self.offset(location), cell.len());
+            let buffers = &mut [std::io::IoSliceMut::new(cell)];
+            if preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(bytes) {
+                return true;
+            }
+            let bytes = std::num::NonZeroU64::new(bytes as u64);
+            let _ = rustix::fs::fadvise(&self.file, offset, bytes, rustix::fs::Advice::WillNeed);
+        }
+        let _ = (location, cell);
+        false
+    }
+
+    /// Reads cells of one block, without checking them.
+    pub fn read(&self, location: Location, cells: &mut [u8]) -> Result<(), Damage> {
+        self.read_at(cells, self.offset(location))
+    }
+
+    /// What the bytes of a cell hold, if they are the ones that were written at this location.
+    pub fn check<'a>(&self, location: Location, bytes: &'a [u8]) -> Result<Cell<'a>, Damage> {
+        let (id, rest) = bytes.split_first_chunk().expect("a cell has an id");
+        let (row, stored) = rest.split_last_chunk().expect("a cell has a checksum");
+        let cell = Cell::new(NodeId(i64::from_le_bytes(*id)), row);
+        let expected = checksum(cell.digest, self.salt, location - self.locations.start);
+        if expected != u64::from_le_bytes(*stored) {
+            return Err(
+                self.damage(format!("the checksum fails at byte {}", self.offset(location)))
+            );
+        }
+        Ok(cell)
+    }
+
+    pub fn damage(&self, problem: impl ToString) -> Damage {
+        Damage::new(&self.path, problem)
+    }
+
+    fn offset(&self, location: Location) -> u64 {
+        self.shape.offset(location - self.locations.start)
+    }
+
+    fn cells_bytes(&self, block: &Range<Location>) -> usize {
+        block.len() * self.shape.cell_bytes
+    }
+
+    fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<(), Damage> {
+        self.file.read_exact_at(bytes, offset).map_err(|error| self.damage(error))
+    }
+}
+
+pub(super) struct RowFileWriter {
+    file: FileWriter,
+    shape: Shape,
+    count: u32,
+    /// The keys of the block that is being written.
+    keys: Vec<StoredKey>,
+}
+
+impl RowFileWriter {
+    pub fn new(file: FileWriter, shape: Shape) -> Self {
+        Self { file, shape, count: 0, keys: Vec::new() }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        u64::from(self.count) * self.shape.version_bytes()
+    }
+
+    pub fn push(&mut self, key: Key, cell: Cell) -> Result<(), StoreError> {
+        self.file.write(&cell.id.0.to_le_bytes())?;
+        self.file.write(cell.row)?;
+        self.file.write(&checksum(cell.digest, self.file.salt, self.count).to_le_bytes())?;
+        if self.shape.key_bytes > 0 {
+            self.keys.push(StoredKey::new(key, self.file.salt, self.count));
+        }
+        self.count += 1;
+        if self.count.is_multiple_of(self.shape.block_cells) { self.end_block() } else { Ok(()) }
+    }
+
+    /// Completes the file, unless it is empty.
+    pub fn finish(mut self) -> Result<Option<FileEntry>, StoreError> {
+        let mut files = Vec::new();
+        self.end_block()?;
+        self.file.finish(&mut files)?;
+        Ok(files.pop())
+    }
+
+    fn end_block(&mut self) -> Result<(), StoreError> {
+        self.file.write(self.keys.as_bytes())?;
+        self.keys.clear();
+        Ok(())
+    }
+}

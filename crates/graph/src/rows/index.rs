@@ -1,0 +1,284 @@
+//! Where each version of each node's row is.
+//!
+//! A node's *head* holds its id and the frame of its newest row, so most reads cost one cache line here.
+//! Its *history* is an array of all its versions, oldest first, for binary search. An imported node that
+//! was never rewritten has no array: its one version lies at its slot in the imported file.
+//!
+//! One thread at a time changes the index, and any number read it without a lock. An array that must
+//! grow or shrink is copied, and the old one is reused only when no reader can still be in it.
+
+use std::num::NonZeroU32;
+use std::sync::atomic::Ordering::Acquire;
+
+use super::version::{Stamp, Version};
+use crate::machine::{Frame, Words};
+use crate::{Epoch, NodeId};
+
+/// A head has room for epochs below this. A row that is written later is found through its history.
+const HEAD_EPOCHS: u64 = (1 << (64 - Frame::BITS)) - 1;
+
+const NO_LOCATION: u32 = u32::MAX;
+
+pub(super) struct Index {
+    /// The slots below this one hold imported nodes.
+    imported: u32,
+    is_timed: bool,
+    /// For each slot: the id, then `epoch << Frame::BITS | frame`. The id is set when a frame first is.
+    heads: Words,
+    /// For each slot: `start << 32 | length` of its array.
+    arrays: Words,
+    /// For each record of an array: the stamp, then `location << 32 | frame`.
+    records: Words,
+    /// For each record, if the graph has times.
+    times: Words,
+}
+
+/// A range of records. It has room for the next power of two.
+#[derive(Clone, Copy)]
+pub(super) struct Array {
+    start: u32,
+    length: u32,
+}
+
+/// Which records are free.
+#[derive(Default)]
+pub(super) struct Heap {
+    end: u32,
+    /// At `k`, the starts of free arrays of `2^k` records.
+    free: [Vec<u32>; 32],
+}
+
+impl Heap {
+    fn allocate(&mut self, length: u32) -> Array {
+        let room = length.next_power_of_two();
+        let start = self.free[room.ilog2() as usize].pop().unwrap_or_else(|| {
+            self.end = self.end.checked_add(room).expect("writes are refused before this");
+            self.end - room
+        });
+        Array { start, length }
+    }
+
+    pub fn free(&mut self, array: Array) {
+        self.free[array.length.next_power_of_two().ilog2() as usize].push(array.start);
+    }
+
+    /// How many records have ever been in use at once.
+    pub fn records(&self) -> u32 {
+        self.end
+    }
+}
+
+/// One node's versions, oldest first.
+#[derive(Clone, Copy)]
+pub(super) struct History<'a> {
+    index: &'a Index,
+    slot: u32,
+    /// It was read before `array`. So if there is no array, this is the imported row's.
+    head: u64,
+    array: Array,
+}
+
+#[inline(always)]
+fn frame_of(word: u64) -> Option<Frame> {
+    NonZeroU32::new(word as u32 & Frame::MAX).map(Frame)
+}
+
+impl History<'_> {
+    #[inline(always)]
+    pub fn len(&self) -> u32 {
+        self.array.length.max((self.slot < self.index.imported).into())
+    }
+
+    #[inline(always)]
+    pub fn get(&self, at: u32) -> Version {
+        if self.array.length == 0 {
+            let (stamp, frame) = (Stamp::new(Epoch::IMPORT, 0), frame_of(self.head));
+            return Version { stamp, time: i64::MIN, location: Some(self.slot), frame };
+        }
+        let record = u64::from(self.array.start + at);
+        let [stamp, place] = self.index.records.group(record).expect("it has been written");
+        let place = place.load(Acquire);
+        Version {
+            stamp: Stamp(stamp.load(Acquire)),
+            time: if self.index.is_timed { self.index.times.get(record) as i64 } else { i64::MIN },
+            location: Some((place >> 32) as u32).filter(|&location| location != NO_LOCATION),
+            frame: frame_of(place),
+        }
+    }
+
+    pub fn versions(self) -> impl Iterator<Item = Version> {
+        (0..self.len()).map(move |at| self.get(at))
+    }
+
+    pub fn newest(&self) -> Option<Version> {
+        self.len().checked_sub(1).map(|last| self.get(last))
+    }
+
+    /// How many versions had been written by `epoch`.
+    #[inline(always)]
+    pub fn count_at(&self, epoch: Epoch) -> u32 {
+        count_while(self.len(), |at| self.get(at).stamp.epoch() <= epoch)
+    }
+
+    /// How many of the first `count` versions have a time up to `time`.
+    #[inline(always)]
+    pub fn count_until(&self, count: u32, time: i64) -> u32 {
+        if self.array.length == 0 {
+            return count;
+        }
+        count_while(count, |at| self.index.times.get((self.array.start + at).into()) as i64 <= time)
+    }
+
+    /// The place and the state of a version, unless it has been dropped.
+    pub fn find(&self, stamp: Stamp) -> Option<(u32, Version)> {
+        let at = count_while(self.len(), |at| self.get(at).stamp <= stamp).checked_sub(1)?;
+        Some((at, self.get(at))).filter(|(_, version)| version.stamp == stamp)
+    }
+
+    /// Starts to fetch the newest records, where every search begins.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        let last = u64::from(self.array.start + self.array.length.saturating_sub(1));
+        self.index.records.prefetch(2 * last);
+        if self.index.is_timed {
+            let middle = u64::from(self.array.start + self.array.length / 2);
+            self.index.records.prefetch(2 * middle);
+            self.index.times.prefetch(middle);
+            self.index.times.prefetch(last);
+        }
+    }
+}
+
+/// The length of the prefix of `0..count` that passes `test`. Most often it is all of them.
+#[inline(always)]
+fn count_while(count: u32, test: impl Fn(u32) -> bool) -> u32 {
+    if count == 0 || test(count - 1) {
+        return count;
+    }
+    let (mut low, mut high) = (0, count - 1);
+    while low < high {
+        let middle = low.midpoint(high);
+        (low, high) = if test(middle) { (middle + 1, high) } else { (low, middle) };
+    }
+    low
+}
+
+impl Index {
+    pub const NODE_BYTES: u64 = 24;
+
+    pub fn new(imported: u32, is_timed: bool) -> Self {
+        let (heads, arrays, records, times) = Default::default();
+        Self { imported, is_timed, heads, arrays, records, times }
+    }
+
+    pub fn record_bytes(&self) -> u64 {
+        if self.is_timed { 24 } else { 16 }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_head(&self, slot: u32) {
+        self.heads.prefetch(2 * u64::from(slot));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_history(&self, slot: u32) {
+        self.arrays.prefetch(slot.into());
+    }
+
+    /// A node's id and its newest row, if that is in memory and was written by `epoch`.
+    #[inline(always)]
+    pub fn newest_at(&self, slot: u32, epoch: Epoch) -> Option<(NodeId, Frame)> {
+        let [id, head] = self.heads.group(slot.into())?;
+        let head = head.load(Acquire);
+        let frame =
+            frame_of(head).filter(|_| head >> Frame::BITS <= epoch.0.min(HEAD_EPOCHS - 1))?;
+        Some((NodeId(id.load(Acquire) as i64), frame))
+    }
+
+    /// The id of a node that has had a row in memory.
+    #[inline(always)]
+    pub fn id(&self, slot: u32) -> NodeId {
+        NodeId(self.heads.get(2 * u64::from(slot)) as i64)
+    }
+
+    #[inline(always)]
+    pub fn history(&self, slot: u32) -> History<'_> {
+        let head = self.heads.get(2 * u64::from(slot) + 1);
+        let array = self.arrays.get(slot.into());
+        let array = Array { start: (array >> 32) as u32, length: array as u32 };
+        History { index: self, slot, head, array }
+    }
+
+    /// Whether a node has more than one version. This does not touch its head.
+    pub fn has_old_versions(&self, slot: u32) -> bool {
+        self.arrays.get(slot.into()) as u32 > 1
+    }
+
+    pub fn set_id(&self, slot: u32, id: NodeId) {
+        self.heads.set(2 * u64::from(slot), id.0 as u64);
+    }
+
+    /// Changes where the version at a place in a node's history lies.
+    pub fn update(&self, slot: u32, at: u32, version: Version) {
+        let history = self.history(slot);
+        if history.array.length > 0 {
+            self.write(history.array.start + at, version);
+        }
+        if at + 1 == history.len() {
+            self.set_head(slot, version);
+        }
+    }
+
+    /// Adds a node's newest version, and returns the array that readers must leave.
+    pub fn push(&self, heap: &mut Heap, slot: u32, version: Version) -> Option<Array> {
+        let history = self.history(slot);
+        let Array { start, length } = history.array;
+        if length == 0 || length.is_power_of_two() {
+            let versions: Vec<_> = history.versions().chain([version]).collect();
+            return self.replace(heap, slot, &versions);
+        }
+        self.write(start + length, version);
+        self.set_array(slot, Array { start, length: length + 1 });
+        self.set_head(slot, version);
+        None
+    }
+
+    /// Replaces a node's history, and returns the array that readers must leave.
+    pub fn replace(&self, heap: &mut Heap, slot: u32, versions: &[Version]) -> Option<Array> {
+        let old = self.history(slot).array;
+        if let Some(&newest) = versions.last() {
+            let new = heap.allocate(versions.len() as u32);
+            (new.start..).zip(versions).for_each(|(record, &version)| self.write(record, version));
+            self.set_array(slot, new);
+            self.set_head(slot, newest);
+        } else {
+            assert!(
+                slot >= self.imported,
+                "without an array, it would have its imported row again"
+            );
+            self.set_array(slot, Array { start: 0, length: 0 });
+            self.heads.set(2 * u64::from(slot) + 1, 0);
+        }
+        Some(old).filter(|old| old.length > 0)
+    }
+
+    fn write(&self, record: u32, version: Version) {
+        let (record, location) = (u64::from(record), version.location.unwrap_or(NO_LOCATION));
+        let frame = version.frame.map_or(0, Frame::number);
+        self.records.set(2 * record, version.stamp.0);
+        self.records.set(2 * record + 1, u64::from(location) << 32 | u64::from(frame));
+        if self.is_timed {
+            self.times.set(record, version.time as u64);
+        }
+    }
+
+    fn set_array(&self, slot: u32, array: Array) {
+        self.arrays.set(slot.into(), u64::from(array.start) << 32 | u64::from(array.length));
+    }
+
+    fn set_head(&self, slot: u32, version: Version) {
+        let epoch = version.stamp.epoch().0.min(HEAD_EPOCHS);
+        let frame = version.frame.map_or(0, Frame::number);
+        self.heads.set(2 * u64::from(slot) + 1, epoch << Frame::BITS | u64::from(frame));
+    }
+}

@@ -1,0 +1,107 @@
+//! One version of a node's row, and the rules for which version answers a read.
+
+use std::ops::RangeInclusive;
+
+use crate::Epoch;
+use crate::machine::Frame;
+use crate::retention::Retention;
+
+/// A cell's number among those of all the row files. It is given out anew each time a replica is opened.
+pub(super) type Location = u32;
+
+/// Names a version among those of its node, and orders them: its epoch, then its place in that epoch.
+/// Place zero is kept for the version that created the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Stamp(pub u64);
+
+impl Stamp {
+    const PLACE_BITS: u32 = 24;
+    /// The most versions that one node can get in one epoch, or in an import.
+    pub const MAX_PLACE: u32 = (1 << Self::PLACE_BITS) - 1;
+    /// A thousand epochs a second would reach this after 34 years.
+    pub const MAX_EPOCH: Epoch = Epoch(u64::MAX >> Self::PLACE_BITS);
+
+    pub fn new(epoch: Epoch, place: u32) -> Self {
+        Self(epoch.0 << Self::PLACE_BITS | u64::from(place))
+    }
+
+    /// The stamp of the version that is written in `epoch`, after this one.
+    pub fn next(self, epoch: Epoch) -> Self {
+        Self::new(epoch, 1).max(Self(self.0 + 1))
+    }
+
+    #[inline(always)]
+    pub fn epoch(self) -> Epoch {
+        Epoch(self.0 >> Self::PLACE_BITS)
+    }
+
+    pub fn is_creation(self) -> bool {
+        self.0 & u64::from(Self::MAX_PLACE) == 0
+    }
+}
+
+/// A version is in a file, in memory, or both.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Version {
+    pub stamp: Stamp,
+    /// It is `i64::MIN` for a row without a time. A node's times never decrease.
+    pub time: i64,
+    pub location: Option<Location>,
+    pub frame: Option<Frame>,
+}
+
+/// A graph's `--row-step`. A read as of a time sees the rows as they were at the start of that time's step.
+#[derive(Clone, Copy)]
+pub(super) struct Step(pub i64);
+
+impl Step {
+    /// The start of the step that holds `time`.
+    #[inline(always)]
+    pub fn floor(self, time: i64) -> i64 {
+        time.saturating_sub(time.rem_euclid(self.0))
+    }
+
+    /// The first start of a step at or after `time`.
+    #[inline(always)]
+    fn ceiling(self, time: i64) -> i64 {
+        match time.rem_euclid(self.0) {
+            0 => time,
+            past => time.saturating_add(self.0 - past),
+        }
+    }
+
+    /// The times for which `version` is the answer, given the one after it. The range may be empty.
+    #[inline]
+    pub fn range(self, version: &Version, next: Option<&Version>) -> RangeInclusive<i64> {
+        let is_at_once = version.stamp.is_creation() || version.time == i64::MIN;
+        let from = if is_at_once { version.time } else { self.ceiling(version.time) };
+        from..=next.map_or(i64::MAX, |next| self.ceiling(next.time).saturating_sub(1))
+    }
+
+    /// Whether a read as of `horizon` or later can return a version that `next` has replaced.
+    ///
+    /// A node's first row counts even if it was replaced at once, as the ends of a labelled edge may ask for it.
+    pub fn shows(self, version: &Version, next: &Version, horizon: i64) -> bool {
+        let range = self.range(version, Some(next));
+        if version.stamp.is_creation() {
+            horizon <= range.end().saturating_add(1)
+        } else {
+            !range.is_empty() && horizon <= *range.end()
+        }
+    }
+}
+
+/// Gives the start of the graph's window at a readable epoch, or `i64::MIN` if it has no window.
+pub(crate) type HorizonAt<'a> = &'a dyn Fn(Epoch) -> i64;
+
+/// Whether a read of any epoch in `kept` can return a version that `next` has replaced.
+pub(super) fn is_needed(
+    [version, next]: [&Version; 2],
+    kept: &Retention,
+    step: Option<Step>,
+    horizon_at: HorizonAt,
+) -> bool {
+    let oldest_reader = kept.first_from(version.stamp.epoch());
+    oldest_reader < next.stamp.epoch()
+        || step.is_some_and(|step| step.shows(version, next, horizon_at(oldest_reader)))
+}

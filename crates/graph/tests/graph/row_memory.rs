@@ -1,0 +1,204 @@
+//! Rows move between memory and disk while readers of any epoch go on.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use shoal_graph::*;
+
+use crate::concurrency::SetOnDrop;
+use crate::model::{Pair, Random, check_all, schema};
+
+/// Empties every file of rows, so that a read that needs the disk fails.
+fn destroy_row_files(replica: &Replica) {
+    let checkpoint = replica.checkpoint();
+    for file in &checkpoint.manifest().files {
+        if file.name.starts_with("rows.") || file.name.starts_with("versions.") {
+            File::create(checkpoint.path(file)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_warm_replica_reads_recent_epochs_without_its_disk() {
+    let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 5000], 1);
+    for created in [10, 300] {
+        pair.write(created, 60, 10);
+        pair.replica.compact(&mut |_| ()).unwrap();
+    }
+    pair.replica = Replica::open(pair.dir.path()).unwrap();
+    assert!(pair.replica.is_cold());
+    pair.replica.warm(u64::MAX).unwrap();
+    assert!(!pair.replica.is_cold());
+    assert_eq!(pair.replica.row_memory().used_bytes, 5310 * 32);
+
+    (0..3).for_each(|_| drop(pair.write(2, 60, 10)));
+    destroy_row_files(&pair.replica);
+    (3..=6).for_each(|epoch| pair.check(Epoch(epoch)));
+    let old = pair.model.check(&pair.replica.view(Epoch(2)).unwrap());
+    assert!(matches!(old, Err(ReadError::Damaged(_))));
+}
+
+#[test]
+fn replaced_rows_leave_memory_unless_a_pin_reads_them() {
+    let mut pair = Pair::new(schema(16, Repeats::Keep), &[0; 100], 2);
+    pair.replica.warm(u64::MAX).unwrap();
+    let nodes = pair.model.handles.clone();
+    for epoch in 2..=20 {
+        let rows = pair.random.bytes(100 * 32);
+        pair.apply(&Part { nodes: nodes.clone(), rows, ..Part::default() });
+        pair.replica.retain(Epoch(epoch.min(5)), &[Epoch(2)]);
+        pair.replica.compact(&mut |_| ()).unwrap();
+        pair.replica.evict(Epoch(epoch));
+    }
+    assert!(pair.replica.row_memory().used_bytes <= 300 * 32);
+    pair.check(Epoch(9));
+    destroy_row_files(&pair.replica);
+    pair.check(Epoch(2));
+}
+
+#[test]
+fn no_frame_is_reused_under_a_view() {
+    let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 20], 2);
+    pair.replica.warm(u64::MAX).unwrap();
+    let (view, nodes) = (pair.replica.view(Epoch::IMPORT).unwrap(), pair.model.handles.clone());
+    let (mut expected, mut read, mut rows) = (Vec::new(), Vec::new(), view.rows(&nodes));
+    view.append_rows(&nodes, &mut expected).unwrap();
+    rows.append(1, &mut read).unwrap();
+    pair.replica.limit_row_memory(0);
+    for _ in 0..3 {
+        pair.write(1, 20, 0);
+        pair.replica.retain(pair.replica.applied(), &[]);
+        pair.replica.compact_fully(&mut |_| ()).unwrap();
+        pair.replica.evict(pair.replica.applied());
+    }
+    rows.append(usize::MAX, &mut read).unwrap();
+    assert_eq!(read, expected);
+    pair.model.check(&view).unwrap();
+
+    drop(view);
+    (0..2).for_each(|_| pair.replica.evict(pair.replica.applied()));
+    assert_eq!(pair.replica.row_memory().used_bytes, 0);
+    pair.check_all();
+}
+
+#[test]
+fn with_room_for_a_quarter_the_rows_that_are_read_most_stay() {
+    let mut pair = Pair::new(schema(16, Repeats::Keep), &[0; 4000], 3);
+    pair.replica.warm(u64::MAX).unwrap();
+    pair.replica.limit_row_memory(1000 * 32);
+    let (nodes, hot) = (&pair.model.handles, &pair.model.handles[3400..]);
+    for _ in 0..60 {
+        pair.replica.evict(Epoch::IMPORT);
+        assert!(pair.replica.row_memory().used_bytes <= 1000 * 32);
+        let cold: Vec<_> = (0..600).map(|_| nodes[pair.random.below(3400)]).collect();
+        let view = pair.replica.view(Epoch::IMPORT).unwrap();
+        view.append_rows(&[&cold, hot].concat(), &mut Vec::new()).unwrap();
+    }
+    pair.check_all();
+    destroy_row_files(&pair.replica);
+    pair.replica.view(Epoch::IMPORT).unwrap().append_rows(hot, &mut Vec::new()).unwrap();
+}
+
+#[test]
+fn damage_on_disk_is_not_made_good_by_loading_or_rewriting() {
+    for kind in ["rows.", "versions."] {
+        let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 100], 5);
+        pair.write(0, 30, 0);
+        pair.replica.compact(&mut |_| ()).unwrap();
+        let replica = Replica::open(pair.dir.path()).unwrap();
+        let checkpoint = replica.checkpoint();
+        let file = checkpoint.manifest().files.iter().find(|file| file.name.starts_with(kind));
+        let file = File::options().write(true).open(checkpoint.path(file.unwrap())).unwrap();
+        (0..30).for_each(|cell| file.write_all_at(&[0xa5; 2], cell * 48 + 20).unwrap());
+
+        assert!(replica.warm(u64::MAX).is_err());
+        replica.retain(replica.applied(), &[]);
+        let compacted = replica.compact_fully(&mut |_| ());
+        assert_eq!(matches!(compacted, Err(StoreError::Damaged(_))), kind == "versions.");
+        let read = pair.model.check(&replica.view(replica.applied()).unwrap());
+        assert!(matches!(read, Err(ReadError::Damaged(_))));
+    }
+}
+
+/// The kernel's file of this process's memory stands in for a failing chip.
+#[test]
+#[cfg(target_os = "linux")]
+fn damage_in_memory_is_found_by_a_scrub_and_is_never_saved() {
+    let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 100], 6);
+    let node = pair.write(1, 0, 0).nodes;
+    pair.replica.scrub_memory(&mut |_| ()).unwrap();
+    let (view, mut byte) = (pair.replica.view(Epoch(2)).unwrap(), (0, 0));
+    view.rows(&node).for_each(1, |_, row| byte = (row.as_ptr().addr() as u64, row[0])).unwrap();
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    memory.write_all_at(&[byte.1 ^ 1], byte.0).unwrap();
+
+    assert!(pair.replica.scrub_memory(&mut |_| ()).is_err());
+    assert!(matches!(pair.replica.compact(&mut |_| ()), Err(StoreError::Damaged(_))));
+    assert_eq!(pair.replica.checkpointed(), Epoch::IMPORT);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_kernel_says_how_much_memory_is_available() {
+    let Memory { total_bytes, available_bytes } = Memory::now();
+    assert!(0 < available_bytes && available_bytes < total_bytes);
+}
+
+#[test]
+fn readers_see_exact_epochs_while_rows_are_written_evicted_and_compacted() {
+    let Pair { replica, mut model, mut random, dir: _dir } =
+        Pair::new(schema(64, Repeats::Keep), &[0; 70], 3);
+    let mut part = |epoch| {
+        let part = model.part(&mut random, usize::from(epoch % 20 == 0), 8, 0);
+        model.apply(Epoch(epoch), &part);
+        (Epoch(epoch), part)
+    };
+    let parts: Vec<_> = (2..2000).map(&mut part).collect();
+    let (done, progress) = (AtomicBool::new(false), [(); 3].map(|()| AtomicUsize::new(0)));
+    let (replica, model, done, [reads, evictions, compactions]) =
+        (&replica, &model, &done, &progress);
+    let repeat = |count: &AtomicUsize, seed, step: &dyn Fn(u64, &mut Random)| {
+        let (_end, mut random) = (SetOnDrop(done), Random(seed));
+        while !done.load(SeqCst) {
+            step(replica.applied().0, &mut random);
+            count.fetch_add(1, SeqCst);
+        }
+    };
+    let read = |newest: u64, random: &mut Random| {
+        let epoch = Epoch(newest - random.skewed(newest.min(30) as usize) as u64);
+        replica.view(epoch).into_iter().for_each(|view| model.check(&view).unwrap());
+    };
+    let evict = |newest: u64, random: &mut Random| {
+        replica.limit_row_memory(random.below(400) as u64 * 128);
+        replica.evict(Epoch(newest.saturating_sub(random.below(6) as u64)));
+        replica.scrub_memory(&mut |_| ()).unwrap();
+    };
+    let compact = |newest: u64, random: &mut Random| {
+        replica.retain(Epoch(newest.saturating_sub(20)), &[]);
+        match random.below(2) {
+            0 => replica.compact(&mut |_| ()).unwrap(),
+            _ => replica.compact_fully(&mut |_| ()).unwrap(),
+        }
+    };
+    std::thread::scope(|scope| {
+        for seed in 0..3 {
+            scope.spawn(move || repeat(reads, seed, &read));
+        }
+        scope.spawn(|| repeat(evictions, 4, &evict));
+        scope.spawn(|| repeat(compactions, 5, &compact));
+        let _end = SetOnDrop(done);
+        for (at, (epoch, part)) in parts.iter().enumerate() {
+            // The applier keeps in step with the others, however the threads are scheduled.
+            let is_ahead = || {
+                reads.load(SeqCst).min(evictions.load(SeqCst)) < at
+                    || compactions.load(SeqCst) < at / 40
+            };
+            while is_ahead() && !done.load(SeqCst) {
+                std::thread::yield_now();
+            }
+            replica.apply(*epoch, [part]).unwrap();
+        }
+    });
+    check_all(model, replica).unwrap();
+}

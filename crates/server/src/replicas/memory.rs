@@ -1,0 +1,133 @@
+//! Sharing this server's memory among the feature rows of its replicas.
+//!
+//! Rows may take what is available, less a reserve for everything else. That is worked out again twice a
+//! second, so when the neighbor lists grow, or another program does, rows give way and are read from disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use shoal_catalog::State;
+use shoal_graph::{Damage, Epoch, Memory, Replica};
+use tokio::time::{Instant, sleep};
+
+use super::Replicas;
+
+const TICK: Duration = Duration::from_millis(500);
+/// Few reads are of an epoch that was replaced longer ago, unless it is pinned.
+const IN_USE: Duration = Duration::from_secs(2);
+/// A replica that has just been opened loads rows for at most this long before it answers reads.
+pub(super) const WARM_UP: Duration = Duration::from_secs(8);
+/// Loading takes up to this many threads. Each reads this much before memory is looked at again.
+const WARMING_THREADS: u64 = 8;
+const WARMING_BYTES: u64 = 128 << 20;
+const SCRUB_BYTES_PER_S: u64 = 128 << 20;
+const SCRUB_REST: Duration = Duration::from_secs(30);
+
+/// The memory that rows leave for requests, compaction and the kernel's cache.
+fn reserve_bytes(memory: Memory) -> u64 {
+    (memory.total_bytes / 10).clamp(160 << 20, 8 << 30).min(memory.total_bytes / 2)
+}
+
+/// Divides `budget` in proportion to what each replica wants, and what is over equally.
+fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
+    let total: u64 = wanted.iter().sum();
+    let share = |&own: &u64| match budget.checked_sub(total) {
+        Some(spare) => own + spare / wanted.len() as u64,
+        None => (u128::from(budget) * u128::from(own) / u128::from(total)) as u64,
+    };
+    wanted.iter().map(share).collect()
+}
+
+/// Sets the limit of each replica's rows.
+fn divide(memory: Memory, replicas: &[Arc<Replica>]) {
+    let rows: Vec<_> = replicas.iter().map(|replica| replica.row_memory()).collect();
+    let used: u64 = rows.iter().map(|rows| rows.used_bytes).sum();
+    let budget = memory.available_bytes.saturating_add(used).saturating_sub(reserve_bytes(memory));
+    let wanted: Vec<_> = rows.iter().map(|rows| rows.wanted_bytes).collect();
+    for (replica, bytes) in replicas.iter().zip(shares(budget, &wanted)) {
+        replica.limit_row_memory(bytes);
+    }
+}
+
+impl Replicas {
+    /// Keeps the rows within the memory that there is, and loads those that there is room for.
+    pub(super) async fn manage_memory(self: Arc<Self>) {
+        loop {
+            sleep(TICK).await;
+            let (replicas, disk) = (self.open_replicas(), self.ports.disk.clone());
+            let in_use = oldest_in_use(&self.ports.state());
+            let job = move || {
+                divide(disk.memory(), &replicas);
+                replicas.iter().for_each(|replica| replica.evict(in_use));
+            };
+            self.ports.disk.run(job).await;
+            for slot in self.slots() {
+                if let Some(replica) = slot.replica()
+                    && let Err(damage) = self.warm(&replica, Instant::now() + TICK).await
+                {
+                    slot.condemn(&replica, &damage);
+                }
+            }
+        }
+    }
+
+    /// Loads a replica's rows until it is warm, its share of memory is full, or the time is up.
+    pub(super) async fn warm(&self, replica: &Arc<Replica>, until: Instant) -> Result<(), Damage> {
+        {
+            let mut open = self.open.lock();
+            if !open.iter().any(|known| known.as_ptr() == Arc::as_ptr(replica)) {
+                open.push(Arc::downgrade(replica));
+            }
+        }
+        while replica.is_cold() && Instant::now() < until {
+            divide(self.ports.disk.memory(), &self.open_replicas());
+            let threads =
+                (replica.row_memory().wanted_bytes / WARMING_BYTES).clamp(1, WARMING_THREADS);
+            let load = |_| {
+                let replica = replica.clone();
+                self.ports.disk.run(move || replica.warm(WARMING_BYTES))
+            };
+            try_join_all((0..threads).map(load)).await?;
+        }
+        Ok(())
+    }
+
+    /// Every replica that takes memory, including those that are warming and do not serve yet.
+    fn open_replicas(&self) -> Vec<Arc<Replica>> {
+        let mut replicas = Vec::new();
+        self.open.lock().retain(|known| known.upgrade().map(|it| replicas.push(it)).is_some());
+        replicas
+    }
+
+    /// Looks for rows that have changed in memory, and has their replicas repaired.
+    pub(super) async fn scrub_memory(self: Arc<Self>) {
+        loop {
+            sleep(SCRUB_REST).await;
+            for slot in self.slots() {
+                let Some(replica) = slot.replica() else { continue };
+                let scrubbed = replica.clone();
+                let job = move |pace: &mut dyn FnMut(u64)| scrubbed.scrub_memory(pace);
+                if let Err(damage) = self.ports.disk.paced(Some(SCRUB_BYTES_PER_S), job).await {
+                    slot.condemn(&replica, &damage);
+                }
+            }
+        }
+    }
+}
+
+fn oldest_in_use(state: &State) -> Epoch {
+    let old = state.log.after(Epoch(0)).take_while(|record| state.now.since(record.at) >= IN_USE);
+    old.last().map_or(state.log.base(), |record| record.epoch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shortage_is_shared_in_proportion_and_a_surplus_equally() {
+        assert_eq!(shares(50, &[80, 20, 0]), [40, 10, 0]);
+        assert_eq!(shares(130, &[80, 20, 0]), [90, 30, 10]);
+    }
+}
