@@ -4,6 +4,8 @@
 //! cargo run --release -p shoal-partition --example cut -- PARTITIONS DIR
 //! cargo run --release -p shoal-partition --example cut -- PARTITIONS payments NODES EDGES SEED
 //! ```
+//!
+//! With `--nodes-only` at the end, it balances nodes alone, as KaMinPar does.
 
 use std::cmp::Reverse;
 use std::time::Instant;
@@ -13,7 +15,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde_json::json;
 use shoal_partition::source::{Generated, Source, Tables};
-use shoal_partition::{Options, Plan, Progress, Step};
+use shoal_partition::{Balanced, Options, Plan, Progress, Step};
 use shoal_workload::{Graph, Node, Spec};
 
 /// Enough to give the planted cut to a hundredth of a percent.
@@ -31,7 +33,11 @@ impl Progress for Clock {
 }
 
 fn main() -> anyhow::Result<()> {
-    let args: Vec<String> = std::env::args().skip(1).collect();
+    let mut args: Vec<String> = std::env::args().skip(1).collect();
+    let balanced = match args.pop_if(|last| last == "--nodes-only") {
+        Some(_) => Balanced::Nodes,
+        None => Balanced::All,
+    };
     let (source, generated): (Box<dyn Source>, _) = match &args[..] {
         [_, dir] => {
             (Box::new(Tables::open(&format!("{dir}/nodes"), &format!("{dir}/edges"))?), None)
@@ -44,13 +50,14 @@ fn main() -> anyhow::Result<()> {
         _ => bail!("usage: cut PARTITIONS (DIR | GRAPH NODES EDGES SEED)"),
     };
     let (partitions, clock) = (args[0].parse()?, Clock::default());
-    let options = Options { memory_bytes: 16 << 30, ..Options::default() };
+    let options = Options { balanced, memory_bytes: 16 << 30, ..Options::default() };
     let plan = Plan::new(&*source, partitions, &options, &clock)?;
     let seconds = clock.0.lock().last().map(|(_, start)| start.elapsed().as_secs_f32());
     let report = plan.report();
     let line = json!({
         "graph": args[1..].join(" "),
         "partitions": partitions,
+        "balanced": format!("{balanced:?}").to_lowercase(),
         "cut": report.cut() as f32,
         "planted_cut": generated.and_then(|graph| planted_cut(&graph, partitions)),
         "nodes": report.spread(|load| load.nodes as f64).map(|ratio| ratio as f32),

@@ -1,16 +1,24 @@
-//! Each node's row in its partition, and so its handle.
+//! Each node's row number in its partition, and so its handle.
 //!
-//! Rows are numbered by descending degree, and by id among equals. The rows that batches read most
-//! are then next to each other, which is what keeps a partition fast when it does not fit in memory.
+//! A row number says two things about a node, at no cost in storage.
+//!
+//! - **Its community.** A partition's nodes are lined up so that neighbors are close, and the line
+//!   is cut into communities of equal size. The row number modulo their count is the community.
+//! - **How often it is read.** Within each community, rows are numbered by descending degree. So
+//!   the rows that batches read most come first in the partition, and a cache can tell from a
+//!   handle whether its row is worth keeping.
 
 use std::cmp::Reverse;
 
 use rayon::prelude::*;
-use shoal_types::{Owners, PartitionId};
+use shoal_types::{Owners, PartitionId, Schema, mix};
 
 use crate::adjacency::Adjacency;
-use crate::assign::Label;
+use crate::assign::Assignment;
 use crate::{Error, Result};
+
+/// A community has at least about this many nodes, which is the seeds of one usual batch.
+const MIN_COMMUNITY_NODES: usize = 1024;
 
 /// Where every node is.
 pub(crate) struct Layout {
@@ -18,16 +26,25 @@ pub(crate) struct Layout {
     pub members: Vec<Vec<u32>>,
     /// Each rank's handle.
     pub handles: Vec<u32>,
+    /// How many communities each partition has.
+    pub communities: u32,
 }
 
 impl Layout {
-    pub fn new(graph: &Adjacency, labels: &[Label], partitions: u32) -> Result<Self> {
+    pub fn new(graph: &Adjacency, assignment: &Assignment, partitions: u32) -> Result<Self> {
+        let Assignment { labels, closeness } = assignment;
         let mut counts = vec![0; partitions as usize];
         labels.iter().for_each(|&label| counts[usize::from(label)] += 1);
         let mut members: Vec<Vec<u32>> = counts.into_iter().map(Vec::with_capacity).collect();
         (0..).zip(labels).for_each(|(rank, &label)| members[usize::from(label)].push(rank));
+
+        let most = (closeness.len() / partitions as usize / MIN_COMMUNITY_NODES).max(1);
+        let communities = (1 << most.ilog2()).min(Schema::MAX_COMMUNITIES);
         members.par_iter_mut().for_each(|ranks| {
-            ranks.par_sort_unstable_by_key(|&rank| (Reverse(graph.degree(rank)), rank));
+            if communities > 1 {
+                ranks.par_sort_unstable_by_key(|&rank| (closeness[rank as usize], mix(rank.into())));
+            }
+            *ranks = interleave(graph, ranks, communities as usize);
         });
 
         let (owners, mut handles) = (Owners::new(partitions), vec![0; labels.len()]);
@@ -43,6 +60,19 @@ impl Layout {
                 })?;
             }
         }
-        Ok(Self { members, handles })
+        Ok(Self { members, handles, communities })
     }
+}
+
+/// Cuts `line` into communities, and takes one node from each in turn, the highest degrees first.
+fn interleave(graph: &Adjacency, mut line: &mut [u32], communities: usize) -> Vec<u32> {
+    let mut rows = vec![0; line.len()];
+    for community in 0..communities.min(rows.len()) {
+        let places = rows[community..].iter_mut().step_by(communities);
+        let ranks;
+        (ranks, line) = line.split_at_mut(places.len());
+        ranks.par_sort_unstable_by_key(|&rank| (Reverse(graph.degree(rank)), rank));
+        places.zip(ranks).for_each(|(place, rank)| *place = *rank);
+    }
+    rows
 }

@@ -34,7 +34,7 @@ mod spill;
 mod workers;
 
 pub use error::{Error, Result};
-pub use options::{Options, Partitioner};
+pub use options::{Balanced, Options, Partitioner};
 pub use plan::Plan;
 pub use progress::{Progress, Silent, Step};
 pub use report::{Hub, PartitionReport, Report};

@@ -19,6 +19,16 @@ pub enum Partitioner {
     Given(String),
 }
 
+/// What the partitioner keeps even between partitions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Balanced {
+    /// Nodes, entries and expected reads, so that every server has the same memory and work.
+    #[default]
+    All,
+    /// Nodes alone. Fewer edges are cut, but a dense core may end up in one partition.
+    Nodes,
+}
+
 /// The choices that shape a graph, and the limits within which it is built.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -28,6 +38,10 @@ pub struct Options {
     pub repeats: Repeats,
     /// How nodes are given their partitions.
     pub partitioner: Partitioner,
+    /// What the partitioner keeps even.
+    pub balanced: Balanced,
+    /// About how many edges a batch has, from which the partitioner estimates each node's reads.
+    pub batch_edges: u64,
     /// The most memory to use.
     pub memory_bytes: u64,
     /// The most disk that partitions may take while they wait to be built and sent. Less means more
@@ -37,12 +51,19 @@ pub struct Options {
     pub scratch: PathBuf,
 }
 
+impl Options {
+    /// About the edges in a batch of 1,024 seeds with fanouts of 15, 10 and 5.
+    pub const USUAL_BATCH_EDGES: u64 = 600_000;
+}
+
 impl Default for Options {
     fn default() -> Self {
         Self {
             directed: false,
             repeats: Repeats::Keep,
             partitioner: Partitioner::default(),
+            balanced: Balanced::All,
+            batch_edges: Self::USUAL_BATCH_EDGES,
             memory_bytes: 4 << 30,
             disk_bytes: None,
             scratch: std::env::temp_dir(),

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zerocopy::IntoBytes;
 
 use crate::adjacency::{self, Adjacency};
-use crate::assign::{self, Label};
+use crate::assign::{self, Assignment, Weights};
 use crate::layout::Layout;
 use crate::nodes::Nodes;
 use crate::options::Budget;
@@ -47,15 +47,18 @@ impl<'a> Plan<'a> {
         });
         let scratch = Scratch::open(&options.scratch, key)?;
         let (nodes, graph) = sort(source, options, budget, &scratch, progress)?;
-        let labels = match &options.partitioner {
-            Partitioner::Locality => partition(&graph, partitions, &scratch, progress)?,
-            Partitioner::Hash => assign::by_hash(&nodes.ids, partitions),
+        let weights = Weights::new(&graph, options, partitions);
+        let assignment = match &options.partitioner {
+            Partitioner::Locality => {
+                partition(&graph, &weights, options, partitions, &scratch, progress)?
+            }
+            Partitioner::Hash => assign::by_hash(&nodes.ids, partitions).into(),
             Partitioner::Given(name) => {
-                assign::given(name, &nodes.ids, partitions, budget.threads)?
+                assign::given(name, &nodes.ids, partitions, budget.threads)?.into()
             }
         };
-        let report = Report::new(&graph, &nodes.ids, &labels, partitions)?;
-        let layout = Layout::new(&graph, &labels, partitions)?;
+        let report = Report::new(&graph, &nodes.ids, &assignment.labels, &weights, partitions)?;
+        let layout = Layout::new(&graph, &assignment, partitions)?;
 
         let mut plan =
             Self { source, options, budget, nodes, graph, layout, scratch, report, fingerprint: 0 };
@@ -64,7 +67,7 @@ impl<'a> Plan<'a> {
         digest.update(env!("CARGO_PKG_VERSION").as_bytes());
         digest.update(format!("{:?}", plan.schema(GraphId::default())).as_bytes());
         digest.update(plan.nodes.ids.as_bytes());
-        digest.update(labels.as_bytes());
+        digest.update(plan.layout.handles.as_bytes());
         plan.graph.digest(&mut digest);
         plan.fingerprint = digest.digest();
         Ok(plan)
@@ -74,7 +77,7 @@ impl<'a> Plan<'a> {
     pub fn schema(&self, graph: GraphId) -> Schema {
         let (shape, &Options { directed, repeats, .. }) = (self.source.shape(), self.options);
         let partitions = self.layout.members.len() as u32;
-        Schema { directed, repeats, ..Schema::plain(graph, partitions, shape.dim, shape.dtype) }
+        Schema { directed, repeats, communities: self.layout.communities, ..Schema::plain(graph, partitions, shape.dim, shape.dtype) }
     }
 
     /// A digest of every id, row, edge and owner. Plans that agree on it build the same files.
@@ -140,17 +143,22 @@ fn sort(
     Ok((nodes, graph))
 }
 
+/// Runs the partitioner, unless an earlier run of the same import has left its result.
 fn partition(
     graph: &Adjacency,
+    weights: &Weights<'_>,
+    Options { balanced, batch_edges, .. }: &Options,
     partitions: u32,
     scratch: &Scratch,
     progress: &dyn Progress,
-) -> Result<Vec<Label>> {
-    let name = format!("labels-{partitions}");
-    if let Some(labels) = scratch.load(&name) {
-        return Ok(labels);
+) -> Result<Assignment> {
+    let name = |table| format!("{table}-{partitions}-{balanced:?}-{batch_edges}");
+    let saved = scratch.load(&name("labels")).zip(scratch.load(&name("closeness")));
+    if let Some((labels, closeness)) = saved {
+        return Ok(Assignment { labels, closeness });
     }
-    let labels = assign::by_locality(graph, partitions, progress)?;
-    scratch.save(&name, &labels)?;
-    Ok(labels)
+    let assignment = assign::by_locality(graph, weights, partitions, progress)?;
+    scratch.save(&name("labels"), &assignment.labels)?;
+    scratch.save(&name("closeness"), &assignment.closeness)?;
+    Ok(assignment)
 }

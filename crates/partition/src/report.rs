@@ -55,9 +55,9 @@ impl Report {
         graph: &Adjacency,
         ids: &[i64],
         labels: &[Label],
+        weights: &Weights<'_>,
         partitions: u32,
     ) -> Result<Self> {
-        let weights = Weights::new(graph, partitions);
         let mut loads = vec![PartitionReport::default(); partitions as usize];
         let mut hubs = Vec::<Hub>::new();
         for (rank, &label) in (0..).zip(labels) {

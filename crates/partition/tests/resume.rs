@@ -57,7 +57,7 @@ fn a_damaged_checkpoint_is_made_again() {
         ("ids", &ALL[..1]),
         ("degrees", &ALL[1..3]),
         ("neighbors/0", &ALL[1..3]),
-        ("labels-3", &ALL[3..]),
+        ("labels-3-All-600000", &ALL[3..]),
     ] {
         flip_a_bit(plan.suspend().unwrap().join(file));
         let steps;

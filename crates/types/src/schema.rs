@@ -43,6 +43,10 @@ pub struct Schema {
     pub graph: GraphId,
     /// From one to [`Schema::MAX_PARTITIONS`].
     pub partitions: u32,
+    /// How many communities each partition is divided into: a power of two, up to
+    /// [`Schema::MAX_COMMUNITIES`]. A node's community is its row number modulo this, and
+    /// communities with close numbers are close in the graph.
+    pub communities: u32,
     /// Features in a row.
     pub dim: u32,
     /// The type of each feature.
@@ -62,12 +66,15 @@ pub struct Schema {
 impl Schema {
     /// The most partitions that a graph may have.
     pub const MAX_PARTITIONS: u32 = 4096;
+    /// The most communities that a partition may have.
+    pub const MAX_COMMUNITIES: u32 = 256;
 
     /// An undirected graph that keeps repeated edges, and has no times or edge data.
     pub fn plain(graph: GraphId, partitions: u32, dim: u32, dtype: Dtype) -> Self {
         Self {
             graph,
             partitions,
+            communities: 1,
             dim,
             dtype,
             directed: false,

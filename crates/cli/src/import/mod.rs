@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use shoal_import::partition::{self, Partitioner};
+use shoal_import::partition::{self, Balanced, Partitioner};
 use shoal_import::source::{Columns, Generated, Source, Tables};
 use shoal_import::{Options, Share};
 use shoal_types::{Dtype, Repeats};
@@ -41,6 +41,13 @@ pub struct Args {
     /// How nodes are given their partitions.
     #[arg(long, default_value = "locality")]
     partitioner: PartitionerArg,
+    /// What to keep even between partitions.
+    #[arg(long, default_value = "all")]
+    balance: BalanceArg,
+    /// About how many edges your batches have. The partitioner uses it to balance reads.
+    #[arg(long, value_name = "N", default_value_t = partition::Options::USUAL_BATCH_EDGES)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    batch_edges: u64,
     /// Parquet with the columns id and partition, to use in place of a partitioner.
     #[arg(long, value_name = "PATH", conflicts_with = "partitioner")]
     assignment: Option<String>,
@@ -102,6 +109,14 @@ enum PartitionerArg {
     Hash,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum BalanceArg {
+    /// Nodes, neighbor lists and expected reads, so that all servers have the same load.
+    All,
+    /// Nodes alone. This cuts fewer edges, but may put a dense core on one server.
+    Nodes,
+}
+
 impl Args {
     fn source(&self) -> anyhow::Result<Box<dyn Source>> {
         let Some(shape) = self.generate else {
@@ -149,6 +164,11 @@ impl Args {
                 (None, PartitionerArg::Locality) => Partitioner::Locality,
                 (None, PartitionerArg::Hash) => Partitioner::Hash,
             },
+            balanced: match self.balance {
+                BalanceArg::All => Balanced::All,
+                BalanceArg::Nodes => Balanced::Nodes,
+            },
+            batch_edges: self.batch_edges,
             memory_bytes: self.memory.as_u64(),
             disk_bytes: self.disk.map(|size| size.as_u64()),
             scratch: self.scratch.clone().unwrap_or_else(std::env::temp_dir),

@@ -6,12 +6,11 @@
 //! steeply towards the tolerance. The nodes that gain least from their place then leave first.
 
 use crate::adjacency::Adjacency;
+use crate::{Balanced, Options};
 
 /// Nodes, entries and expected reads, in units of one partition's fair share.
 pub(super) type Load = [f64; 3];
 
-/// About how many entries a batch draws: 1,024 seeds with fanouts of 15, 10 and 5.
-const BATCH_DRAWS: f64 = 600_000.0;
 /// The distance from the mean at which an average node would give up all its edges to move.
 const TOLERANCES: Load = [0.035, 0.07, 0.05];
 /// Entries and reads cannot always be even (think of a star), so their prices stop rising, and they
@@ -25,16 +24,17 @@ pub(crate) struct Weights<'a> {
     draw_chance: f64,
     /// One over a partition's share of each load.
     scale: Load,
+    balanced: Balanced,
 }
 
 impl<'a> Weights<'a> {
-    pub fn new(graph: &'a Adjacency, partitions: u32) -> Self {
+    pub fn new(graph: &'a Adjacency, options: &Options, partitions: u32) -> Self {
         let ranks = || 0..graph.nodes() as u32;
         let entries: u64 = ranks().map(|rank| u64::from(graph.entries(rank))).sum();
         // On a small graph a real batch is smaller too, or it would hold every node.
-        let draws = BATCH_DRAWS.min(graph.nodes() as f64);
+        let draws = options.batch_edges.min(graph.nodes() as u64) as f64;
         let mut weights =
-            Self { graph, draw_chance: draws / entries.max(1) as f64, scale: [1.0; 3] };
+            Self { graph, draw_chance: draws / entries.max(1) as f64, scale: [1.0; 3], balanced: options.balanced };
         let reads: f64 = ranks().map(|rank| weights.reads(rank)).sum();
         let totals = [graph.nodes() as f64, entries as f64, reads];
         weights.scale = totals.map(|sum| if sum > 0.0 { f64::from(partitions) / sum } else { 0.0 });
@@ -51,6 +51,9 @@ impl<'a> Weights<'a> {
 
     #[inline]
     pub(super) fn of(&self, rank: u32) -> Load {
+        if self.balanced == Balanced::Nodes {
+            return [self.scale[0]; 3];
+        }
         let entries = f64::from(self.graph.entries(rank));
         [self.scale[0], self.scale[1] * entries, self.scale[2] * self.reads(rank)]
     }

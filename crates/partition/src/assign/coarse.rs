@@ -11,7 +11,7 @@ use shoal_types::mix;
 
 use super::balance::{self, Load};
 use super::cluster::Clusters;
-use super::{Label, Weights};
+use super::{Assignment, Label, Weights, order};
 use crate::adjacency::Adjacency;
 use crate::{Progress, Result};
 
@@ -43,15 +43,18 @@ pub(super) fn cut(
     weights: &Weights<'_>,
     partitions: u32,
     progress: &dyn Progress,
-) -> Result<Vec<Label>> {
-    let (vertex_of, vertices) = number(clusters, partitions);
+) -> Result<Assignment> {
+    let (mut vertex_of, vertices) = number(clusters, partitions);
     let mut loads = vec![Load::default(); vertices];
     for (rank, &vertex) in (0..).zip(&vertex_of) {
         balance::add(&mut loads[vertex as usize], &weights.of(rank), 1.0);
     }
     let coarse = Coarse::new(sample_edges(graph, &vertex_of, progress)?, vertices);
     let labels = coarse.cut(&loads, partitions);
-    Ok(vertex_of.par_iter().map(|&vertex| labels[vertex as usize]).collect())
+    let labels = vertex_of.par_iter().map(|&vertex| labels[vertex as usize]).collect();
+    let positions = coarse.into_order();
+    vertex_of.par_iter_mut().for_each(|vertex| *vertex = positions[*vertex as usize]);
+    Ok(Assignment { labels, closeness: vertex_of })
 }
 
 /// Each node's vertex, and how many there are.
@@ -75,7 +78,7 @@ fn number(Clusters { mut of, mut sizes }: Clusters, partitions: u32) -> (Vec<u32
     (of, vertices as usize)
 }
 
-/// Pairs of different vertices, each in both directions.
+/// The vertices at the ends of a sample of edges, each edge in both directions.
 fn sample_edges(
     graph: &Adjacency,
     vertex_of: &[u32],
@@ -90,9 +93,7 @@ fn sample_edges(
             let from = vertex_of[node.rank as usize];
             for &other in node.neighbors.iter().skip(first).step_by(stride as usize) {
                 let to = vertex_of[other as usize];
-                if from != to {
-                    found.extend([(from, to), (to, from)]);
-                }
+                found.extend([(from, to), (to, from)]);
             }
         }
         pairs.lock().extend(found);
@@ -107,19 +108,33 @@ struct Coarse {
     starts: Vec<Idx>,
     neighbors: Vec<Idx>,
     edges: Vec<Idx>,
+    /// The ends of edges at each vertex, including the edges that stay inside it.
+    volumes: Vec<u64>,
 }
 
 impl Coarse {
     fn new(mut pairs: Vec<(u32, u32)>, vertices: usize) -> Self {
         pairs.par_sort_unstable();
-        let mut coarse = Self { starts: vec![0; vertices + 1], neighbors: vec![], edges: vec![] };
+        let volumes = vec![0; vertices];
+        let mut coarse = Self { starts: vec![0; vertices + 1], neighbors: vec![], edges: vec![], volumes };
         for same in pairs.chunk_by(PartialEq::eq) {
+            coarse.volumes[same[0].0 as usize] += same.len() as u64;
+            if same[0].0 == same[0].1 {
+                continue;
+            }
             coarse.starts[same[0].0 as usize + 1] += 1;
             coarse.neighbors.push(same[0].1 as Idx);
             coarse.edges.push(same.len() as Idx);
         }
         (0..vertices).for_each(|vertex| coarse.starts[vertex + 1] += coarse.starts[vertex]);
         coarse
+    }
+
+    fn into_order(self) -> Vec<u32> {
+        order::positions(self.starts.windows(2).zip(&self.volumes).map(|(ends, &volume)| {
+            let neighbor = |at: Idx| (self.neighbors[at as usize] as u32, self.edges[at as usize] as u32);
+            (volume, (ends[0]..ends[1]).map(neighbor).collect())
+        }))
     }
 
     fn cut(&self, loads: &[Load], partitions: u32) -> Vec<Label> {
@@ -130,7 +145,7 @@ impl Coarse {
 
     /// Nothing, if there is nothing for it to decide, or it fails. Any start will do for refinement.
     fn by_metis(&self, loads: &[Load], partitions: u32) -> Option<Vec<Label>> {
-        if self.neighbors.is_empty() || loads.len() <= partitions as usize {
+        if partitions == 1 || self.neighbors.is_empty() || loads.len() <= partitions as usize {
             return None;
         }
         let unit = TOTAL_WEIGHT / f64::from(partitions);

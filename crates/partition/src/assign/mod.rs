@@ -4,16 +4,18 @@
 //!
 //! 1. `cluster` streams the lists a few times and lets each node join its neighbors' cluster.
 //! 2. `coarse` samples the edges between clusters into a graph of bounded size, which METIS cuts.
+//!    `order` lines the same clusters up, so that partitions can be divided into communities.
 //! 3. `refine` streams the lists again and moves single nodes, to cut fewer edges and to even out
 //!    the three loads of `balance`: nodes, entries and expected reads.
 //!
-//! Memory is eight bytes a node in the first step and two in the last. `sweep` makes the passes
+//! Memory is eight bytes a node in the first step and six in the last. `sweep` makes the passes
 //! parallel without making them depend on the threads.
 
 mod balance;
 mod cluster;
 mod coarse;
 mod given;
+mod order;
 mod refine;
 mod sweep;
 
@@ -33,6 +35,19 @@ const USUAL_PASSES: u64 = 10;
 /// A node's partition, as small as it can be kept.
 pub(crate) type Label = u16;
 
+/// What a partitioner says about each node, by rank.
+pub(crate) struct Assignment {
+    pub labels: Vec<Label>,
+    /// Nodes with close numbers are close in the graph. It is empty if the partitioner cannot tell.
+    pub closeness: Vec<u32>,
+}
+
+impl From<Vec<Label>> for Assignment {
+    fn from(labels: Vec<Label>) -> Self {
+        Self { labels, closeness: Vec::new() }
+    }
+}
+
 pub(crate) fn by_hash(ids: &[i64], partitions: u32) -> Vec<Label> {
     let owners = Owners::new(partitions);
     ids.par_iter().map(|&id| owners.shard_of(NodeId(id)).0 as Label).collect()
@@ -40,15 +55,14 @@ pub(crate) fn by_hash(ids: &[i64], partitions: u32) -> Vec<Label> {
 
 pub(crate) fn by_locality(
     graph: &Adjacency,
+    weights: &Weights<'_>,
     partitions: u32,
     progress: &dyn Progress,
-) -> Result<Vec<Label>> {
-    if partitions == 1 {
-        return Ok(vec![0; graph.nodes()]);
-    }
+) -> Result<Assignment> {
     progress.begin(Step::Partition, USUAL_PASSES * graph.work());
-    let weights = Weights::new(graph, partitions);
     let clusters = cluster::find(graph, partitions, progress)?;
-    let labels = coarse::cut(graph, clusters, &weights, partitions, progress)?;
-    refine::improve(graph, labels, &weights, partitions, progress)
+    let Assignment { labels, closeness } =
+        coarse::cut(graph, clusters, weights, partitions, progress)?;
+    let labels = refine::improve(graph, labels, weights, partitions, progress)?;
+    Ok(Assignment { labels, closeness })
 }
