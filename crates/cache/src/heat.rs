@@ -1,20 +1,28 @@
-//! How often a row can be expected to be read.
+//! How often each row can be expected to be read.
 //!
-//! A row at the margin of a cache is in one batch of twenty or thirty, so counting its reads would take
-//! hundreds of batches to tell it from one half as hot. But the importer numbers each partition's rows
-//! by descending degree, so rows that are close in one partition are alike, and a *class* of
-//! thousands of them is measured well by a single batch. A row starts with its class's rate. Its own
-//! record then takes over: hits while it is cached, and repeated misses while it is not.
+//! A row that only just deserves a place in the cache is in one batch of twenty or thirty, so
+//! counting its reads would take hundreds of batches. But a handle says a lot about its row. The
+//! importer numbers rows by descending degree, and the number also gives the row's community. So
+//! reads are counted for large groups of rows, which a single batch measures well:
 //!
-//! A read of a partition whose replicas are all crowded counts for several, by its [`Price`]. So when
-//! every trainer wants the same partition, their caches take the load that three servers could not.
+//! - for each *area*, which is some neighboring communities of one partition;
+//! - for each *degree class*, which is a range of row numbers in one partition.
+//!
+//! A row starts with the rate that its area and its class predict. After that its own record takes
+//! over: its hits while it is cached, and its repeated misses while it is not.
+//!
+//! When the seeds move to another part of the graph, the reads of the areas suddenly stop matching
+//! their history. The history is then replaced at once, and the rows of the old areas give way.
+//!
+//! A read of a partition whose replicas are all busy counts for several, by its [`Price`]. So when
+//! every trainer wants the same partition, their caches take load that three servers could not.
 //!
 //! Time is counted in look-ups, and a *period* is a fixed number of them for each row of capacity.
-//! So nothing here depends on the size of the cache or of a batch, or on how many share it.
+//! So nothing here depends on the size of the cache or of a batch, or on how many share the cache.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use shoal_types::PartitionId;
+use shoal_types::{PartitionId, Schema};
 
 use crate::set::WAYS;
 
@@ -24,6 +32,13 @@ const PERIOD: u64 = 16;
 const CLASSES: usize = 128;
 /// Added to a row's number, so that even the first classes have a few rows.
 const FIRST_ROW: u64 = 16;
+/// The most areas in one partition.
+const AREAS: usize = 16;
+/// Recent reads are compared with history once there is one for this many rows of capacity.
+const ROWS_PER_RECENT_READ: u64 = 8;
+/// The seeds have moved if recent reads are this many times further from history than they
+/// usually are.
+const MOVED: f32 = 2.5;
 
 /// How many times more than usual it costs to fetch a row of some partition.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,7 +77,12 @@ impl Score {
     const ONE_READ: u16 = 32;
     const MAX: u16 = (1 << 10) - 1;
 
-    /// Only by a margin, or rows that are as good as each other would take turns.
+    #[inline]
+    fn of(score: f32) -> Self {
+        Self((score as u16).min(Self::MAX))
+    }
+
+    /// Whether it is higher by a margin. Without one, equally good rows would evict each other.
     #[inline]
     pub fn beats(self, other: Self) -> bool {
         self.0 > other.0 + other.0 / 4 + 1
@@ -91,9 +111,9 @@ impl Score {
     }
 }
 
-/// The class of the row with this number.
+/// The degree class of the row with this number.
 #[inline]
-pub fn class(row: u32) -> usize {
+fn class(row: u32) -> usize {
     let rank = u64::from(row) + FIRST_ROW;
     4 * (rank.ilog2() - FIRST_ROW.ilog2()) as usize + (rank >> (rank.ilog2() - 2) & 3) as usize
 }
@@ -102,36 +122,118 @@ fn rows_in(class: usize) -> u64 {
     (FIRST_ROW / 4) << (class / 4)
 }
 
-/// The recent reads of every class. They are only hints, so races in updating them do no harm.
+/// Tells a row's area from its number.
+#[derive(Clone, Copy)]
+pub struct Areas {
+    count: usize,
+    community_mask: u32,
+    shift: u32,
+}
+
+impl Areas {
+    pub fn new(schema: &Schema) -> Self {
+        let communities = schema.communities.max(1);
+        let count = communities.min(AREAS as u32);
+        let shift = communities.ilog2() - count.ilog2();
+        Self { count: count as usize, community_mask: communities - 1, shift }
+    }
+
+    #[inline]
+    fn of(self, row: u32) -> usize {
+        ((row & self.community_mask) >> self.shift) as usize % AREAS
+    }
+}
+
+/// One request's reads of each area of one partition.
+pub type AreaReads = [u32; AREAS];
+
+/// The scores that one partition's rows start with.
+pub struct Forecast {
+    areas: Areas,
+    by_class: [f32; CLASSES],
+    by_area: [f32; AREAS],
+}
+
+impl Forecast {
+    #[inline]
+    pub fn of(&self, row: u32) -> Score {
+        Score::of(self.by_class[class(row)] * self.by_area[self.areas.of(row)])
+    }
+}
+
+/// By what factor the reads of each area changed when the seeds moved.
+pub struct Move {
+    areas: Areas,
+    factors: Vec<[f32; AREAS]>,
+}
+
+impl Move {
+    pub fn rescore(&self, partition: PartitionId, row: u32, score: Score) -> Score {
+        Score::of(f32::from(score.0) * self.factors[partition.index()][self.areas.of(row)])
+    }
+}
+
+/// The counters of one partition.
+struct Counters<'a> {
+    /// A moving average.
+    price: &'a AtomicU64,
+    /// The sum of `by_class`.
+    total: &'a AtomicU64,
+    by_area: &'a [AtomicU64],
+    /// Each area's reads since they were last compared with history.
+    recent: &'a [AtomicU64],
+    /// Only their proportions matter.
+    by_class: &'a [AtomicU64],
+}
+
+const HEAD_WORDS: usize = 4;
+const PARTITION_WORDS: usize = 2 + 2 * AREAS + CLASSES;
+
+impl<'a> Counters<'a> {
+    fn new(words: &'a [AtomicU64; PARTITION_WORDS]) -> Self {
+        let [price, total, rest @ ..] = words;
+        let (by_area, rest) = rest.split_at(AREAS);
+        let (recent, by_class) = rest.split_at(AREAS);
+        Self { price, total, by_area, recent, by_class }
+    }
+}
+
+/// The read counts of the whole graph. They are only hints, so races in updating them do no harm.
 pub struct Heat<'a> {
     /// Look-ups since the cache was made.
     clock: &'a AtomicU64,
-    /// The look-ups that `reads` are out of. Both are halved now and then, to follow change.
+    /// The look-ups that the counts are out of. Both are halved now and then, to follow change.
     window: &'a AtomicU64,
-    /// For each partition, a moving average.
-    prices: &'a [AtomicU64],
-    reads: &'a [[AtomicU64; CLASSES]],
+    /// Reads since the last comparison with history.
+    recent: &'a AtomicU64,
+    /// A moving average of how far recent reads were from history, as the bits of an `f32`.
+    usual_distance: &'a AtomicU64,
+    partitions: &'a [[AtomicU64; PARTITION_WORDS]],
+    areas: Areas,
     capacity: u64,
 }
 
 impl<'a> Heat<'a> {
     pub fn words(partitions: usize) -> usize {
-        2 + partitions * (1 + CLASSES)
+        HEAD_WORDS + partitions * PARTITION_WORDS
     }
 
-    pub fn new(words: &'a [AtomicU64], capacity: usize) -> Self {
-        let (prices, reads) = words[2..].split_at((words.len() - 2) / (1 + CLASSES));
-        let reads = reads.as_chunks().0;
-        Self { clock: &words[0], window: &words[1], prices, reads, capacity: capacity as u64 }
+    pub fn new(words: &'a [AtomicU64], areas: Areas, capacity: usize) -> Self {
+        let ([clock, window, recent, usual_distance], rest) =
+            words.split_first_chunk::<HEAD_WORDS>().expect("the cache allocated `words`");
+        let (partitions, capacity) = (rest.as_chunks().0, capacity as u64);
+        Self { clock, window, recent, usual_distance, partitions, areas, capacity }
     }
 
     /// Counts a request's look-ups, and returns the turns of the sets whose period they end.
     pub fn advance(&self, lookups: usize) -> std::ops::Range<u64> {
         let lookups = lookups as u64;
-        let halve = |window| (window > PERIOD / 2 * self.capacity).then_some(window / 2);
+        let halve = |window| (window > 2 * PERIOD * self.capacity).then_some(window / 2);
         if self.window.fetch_update(Relaxed, Relaxed, halve).is_ok() {
-            for reads in self.reads.as_flattened() {
-                reads.store(reads.load(Relaxed) / 2, Relaxed);
+            for Counters { total, by_area, by_class, .. } in self.all() {
+                for reads in [total].into_iter().chain(by_area).chain(by_class) {
+                    reads.store(reads.load(Relaxed) / 2, Relaxed);
+                }
             }
         }
         self.window.fetch_add(lookups, Relaxed);
@@ -140,37 +242,111 @@ impl<'a> Heat<'a> {
         turn(before)..turn(before + lookups.min(PERIOD * self.capacity))
     }
 
-    /// Counts reads of these rows of a partition, and returns what is now expected of each class.
+    /// Counts reads of these rows of a partition.
     pub fn observe(
         &self,
         partition: PartitionId,
         price: Price,
         rows: impl Iterator<Item = u32>,
-    ) -> [Score; CLASSES] {
-        let before = self.price(partition).0;
+    ) -> AreaReads {
+        let counters = self.counters(partition);
+        let before = Price::load(counters.price).0;
         let average = before + Price::GAIN * (price.0 - before);
-        self.prices[partition.index()].store(average.to_bits().into(), Relaxed);
+        counters.price.store(average.to_bits().into(), Relaxed);
 
-        let mut seen = [0; CLASSES];
-        rows.for_each(|row| seen[class(row)] += 1);
-        std::array::from_fn(|class| {
-            if seen[class] == 0 {
-                return Score::default();
-            }
-            self.reads[partition.index()][class].fetch_add(seen[class], Relaxed);
-            self.expected(partition, class)
-        })
+        let (mut by_class, mut by_area) = ([0; CLASSES], AreaReads::default());
+        for row in rows {
+            by_class[class(row)] += 1;
+            by_area[self.areas.of(row)] += 1;
+        }
+        add(counters.by_class, &by_class);
+        let reads = add(counters.by_area, &by_area);
+        counters.total.fetch_add(reads, Relaxed);
+        by_area
     }
 
     pub fn price(&self, partition: PartitionId) -> Price {
-        Price::load(&self.prices[partition.index()])
+        Price::load(self.counters(partition).price)
     }
 
-    /// What is expected of one row of a class.
-    pub fn expected(&self, partition: PartitionId, class: usize) -> Score {
-        let reads = self.reads[partition.index()][class].load(Relaxed) as f32;
-        let periods = self.window.load(Relaxed).max(1) as f32 / (PERIOD * self.capacity) as f32;
-        let score = reads / rows_in(class) as f32 / periods * f32::from(Score::ONE_READ);
-        Score(((score * self.price(partition).0) as u16).min(Score::MAX))
+    pub fn forecast(&self, partition: PartitionId) -> Forecast {
+        let Counters { price, total, by_area, by_class, .. } = self.counters(partition);
+        let count = |reads: &AtomicU64| reads.load(Relaxed) as f32;
+        let periods = count(self.window).max(1.0) / (PERIOD * self.capacity) as f32;
+        let one_read = f32::from(Score::ONE_READ) * Price::load(price).0 / periods;
+        let total = count(total).max(1.0);
+        Forecast {
+            areas: self.areas,
+            by_class: std::array::from_fn(|at| count(&by_class[at]) / total / rows_in(at) as f32),
+            by_area: std::array::from_fn(|at| {
+                count(&by_area[at]) * self.areas.count as f32 * one_read
+            }),
+        }
     }
+
+    /// Takes a whole request's reads, and says whether they show that the seeds have moved.
+    pub fn finish(&self, reads: &[(PartitionId, AreaReads)]) -> Option<Move> {
+        let added = reads.iter().map(|(partition, it)| add(self.counters(*partition).recent, it));
+        self.recent.fetch_add(added.sum(), Relaxed);
+        let enough = |reads| (reads > self.capacity / ROWS_PER_RECENT_READ).then_some(0);
+        let reads = self.recent.fetch_update(Relaxed, Relaxed, enough).ok()?;
+
+        // Each area's share of the reads: recently, and in the whole window.
+        let counted = self.all().flat_map(|it| it.by_area).map(|reads| reads.load(Relaxed));
+        let window = counted.sum::<u64>().max(1) as f32;
+        let shares = |counters: Counters| -> [(f32, f32); AREAS] {
+            std::array::from_fn(|area| {
+                let recent = counters.recent[area].swap(0, Relaxed) as f32 / reads as f32;
+                (recent, counters.by_area[area].load(Relaxed) as f32 / window)
+            })
+        };
+        let shares: Vec<_> = self.all().map(shares).collect();
+        let distance = shares.as_flattened().iter().map(|(new, old)| (new - old).abs()).sum();
+        self.is_unusual(distance).then(|| self.replace_history(&shares, reads))
+    }
+
+    /// Batches that each come from another community are always far from history, and so are those
+    /// of trainers that share a cache but not a partition. Neither is a move.
+    fn is_unusual(&self, distance: f32) -> bool {
+        let usual = f32::from_bits(self.usual_distance.load(Relaxed) as u32);
+        let average = if usual == 0.0 { distance } else { usual + (distance - usual) / 8.0 };
+        self.usual_distance.store(average.to_bits().into(), Relaxed);
+        usual > 0.0 && distance > MOVED * usual
+    }
+
+    /// Shrinks the window to the recent `reads`, and gives each area its recent share of them.
+    fn replace_history(&self, shares: &[[(f32, f32); AREAS]], reads: u64) -> Move {
+        let shrink = reads as f32 / self.window.swap(reads, Relaxed).max(reads) as f32;
+        for (counters, shares) in self.all().zip(shares) {
+            for counter in [counters.total].into_iter().chain(counters.by_class) {
+                counter.store((counter.load(Relaxed) as f32 * shrink).ceil() as u64, Relaxed);
+            }
+            for (counter, (new, _)) in counters.by_area.iter().zip(shares) {
+                counter.store((new * reads as f32) as u64, Relaxed);
+            }
+        }
+        // A small change is mostly the noise of one batch.
+        let factor = |(new, old): (f32, f32)| {
+            Some(new / old).filter(|it| it.is_finite() && !(0.5..2.0).contains(it)).unwrap_or(1.0)
+        };
+        Move { areas: self.areas, factors: shares.iter().map(|it| it.map(factor)).collect() }
+    }
+
+    fn counters(&self, partition: PartitionId) -> Counters<'a> {
+        Counters::new(&self.partitions[partition.index()])
+    }
+
+    fn all(&self) -> impl Iterator<Item = Counters<'a>> {
+        self.partitions.iter().map(Counters::new)
+    }
+}
+
+/// Adds to counters, and returns how much it added in all.
+fn add(counters: &[AtomicU64], reads: &[u32]) -> u64 {
+    let some = counters.iter().zip(reads).filter(|(_, reads)| **reads > 0);
+    some.map(|(counter, &reads)| {
+        counter.fetch_add(reads.into(), Relaxed);
+        u64::from(reads)
+    })
+    .sum()
 }

@@ -25,11 +25,11 @@ use shoal_types::{Epoch, Handle, Owners, PartitionId, Schema};
 use strength_reduce::StrengthReducedU32;
 
 pub use self::heat::Price;
-use self::heat::{Heat, Prospect, Score};
+use self::heat::{AreaReads, Areas, Heat, Prospect, Score};
 use self::set::{Entry, SET_WORDS, Set, WAYS};
 
 /// Part of a shared cache's name, so that releases which lay it out differently keep apart.
-const LAYOUT_VERSION: u64 = 3;
+const LAYOUT_VERSION: u64 = 4;
 /// How many nodes ahead sets and rows are prefetched.
 const AHEAD: usize = 12;
 /// A reader this many epochs behind a cached row is on a snapshot, and may put its own in its place.
@@ -44,6 +44,7 @@ pub struct Cache {
     sets: StrengthReducedU32,
     partitions: usize,
     owners: Owners,
+    areas: Areas,
     row_bytes: usize,
 }
 
@@ -66,6 +67,7 @@ pub struct Visit {
     hits: Vec<Hit>,
     /// Rows that were missed and are worth keeping.
     wanted: Vec<Wanted>,
+    reads: Vec<(PartitionId, AreaReads)>,
 }
 
 struct Hit {
@@ -113,7 +115,14 @@ impl Cache {
             Segment::private(words, rows)?
         };
         let sets = StrengthReducedU32::new(sets as u32);
-        Ok(Some(Self { segment, sets, partitions, owners: schema.owners(), row_bytes }))
+        Ok(Some(Self {
+            segment,
+            sets,
+            partitions,
+            owners: schema.owners(),
+            areas: Areas::new(schema),
+            row_bytes,
+        }))
     }
 
     /// How many rows it can hold.
@@ -156,16 +165,17 @@ impl Cache {
         visit.epoch = epoch;
         visit.wanted.clear();
         let words = self.words();
-        for set in
-            words.heat.advance(lookups).map(|turn| (turn % u64::from(self.sets.get())) as u32)
-        {
-            Set(&words.sets[set as usize]).age(|tag| {
-                if tag & WRITTEN != 0 {
-                    return Prospect { score: Score::default(), price: Price::USUAL };
+        visit.reads.clear();
+        let mut forecasts: Vec<_> = (0..self.partitions).map(|_| None).collect();
+        for turn in words.heat.advance(lookups) {
+            let set = (turn % u64::from(self.sets.get())) as u32;
+            Set(&words.sets[set as usize]).age(|tag| match self.locate(set, tag) {
+                Some((partition, row)) => {
+                    let forecast = forecasts[partition.index()]
+                        .get_or_insert_with(|| Box::new(words.heat.forecast(partition)));
+                    Prospect { score: forecast.of(row), price: words.heat.price(partition) }
                 }
-                let (partition, row) = self.owners.split((tag >> 1) * self.sets.get() + set);
-                let score = words.heat.expected(partition, heat::class(row));
-                Prospect { score, price: words.heat.price(partition) }
+                None => Prospect { score: Score::default(), price: Price::USUAL },
             });
         }
     }
@@ -175,7 +185,8 @@ impl Cache {
         let Piece { partition, price, nodes, places } = piece;
         let words = self.words();
         let rows = nodes.iter().filter_map(|node| Some(self.owners.split(node.index()?).1));
-        let expected = words.heat.observe(partition, price, rows);
+        visit.reads.push((partition, words.heat.observe(partition, price, rows)));
+        let forecast = words.heat.forecast(partition);
         let [first, last] = &words.spans[partition.index()];
         let (last, first) = (Epoch(last.load(SeqCst)), Epoch(first.load(SeqCst)));
         let epoch = visit.epoch;
@@ -207,8 +218,9 @@ impl Cache {
                 None => {
                     let sightings = set.count_miss(tag);
                     let score = match node.index() {
-                        Some(index) => expected[heat::class(self.owners.split(index).1)]
-                            .given_sightings(sightings),
+                        Some(index) => {
+                            forecast.of(self.owners.split(index).1).given_sightings(sightings)
+                        }
                         None => Score::of_written(sightings),
                     };
                     if set.victim(score).is_some() {
@@ -259,6 +271,19 @@ impl Cache {
                 rows.publish();
             });
         }
+        if let Some(moved) = words.heat.finish(&visit.reads) {
+            for (number, set) in (0..).zip(words.sets) {
+                Set(set).rescore(|tag, score| match self.locate(number, tag) {
+                    Some((partition, row)) => moved.rescore(partition, row, score),
+                    None => score,
+                });
+            }
+        }
+    }
+
+    /// The partition and row number of what a set holds under a tag, unless a write created it.
+    fn locate(&self, set: u32, tag: u32) -> Option<(PartitionId, u32)> {
+        (tag & WRITTEN == 0).then(|| self.owners.split((tag >> 1) * self.sets.get() + set))
     }
 
     /// A node's tag and set. Rows are numbered hottest first, so taking the remainder deals the hot
@@ -288,7 +313,7 @@ impl Cache {
             sets: sets.as_chunks().0,
             ids,
             spans: spans.as_chunks().0,
-            heat: Heat::new(heat, self.capacity()),
+            heat: Heat::new(heat, self.areas, self.capacity()),
         }
     }
 }

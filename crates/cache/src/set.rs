@@ -154,12 +154,20 @@ impl Set<'_> {
     }
 
     /// Ends a period: folds each way's hits into its score, beside what is `expected` of its tag.
-    pub fn age(self, expected: impl Fn(u32) -> Prospect) {
+    pub fn age(self, mut expected: impl FnMut(u32) -> Prospect) {
+        self.update_tallies(|tag, score, hits| score.aged(hits, expected(tag)).0 << HIT_BITS);
+    }
+
+    /// Replaces each way's score, given its tag and its present score.
+    pub fn rescore(self, new: impl Fn(u32, Score) -> Score) {
+        self.update_tallies(|tag, score, hits| new(tag, score).0 << HIT_BITS | hits);
+    }
+
+    fn update_tallies(self, mut update: impl FnMut(u32, Score, u16) -> u16) {
         let mut tallies = self.lanes(TALLIES);
         for (way, tally) in tallies.iter_mut().enumerate() {
             if let Some(tag) = self.entry(way).tag() {
-                let score = Score(*tally >> HIT_BITS).aged(*tally & MAX_HITS, expected(tag));
-                *tally = score.0 << HIT_BITS;
+                *tally = update(tag, Score(*tally >> HIT_BITS), *tally & MAX_HITS);
             }
         }
         self.set_lanes(TALLIES, tallies);

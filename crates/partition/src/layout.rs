@@ -42,7 +42,8 @@ impl Layout {
         let communities = (1 << most.ilog2()).min(Schema::MAX_COMMUNITIES);
         members.par_iter_mut().for_each(|ranks| {
             if communities > 1 {
-                ranks.par_sort_unstable_by_key(|&rank| (closeness[rank as usize], mix(rank.into())));
+                ranks
+                    .par_sort_unstable_by_key(|&rank| (closeness[rank as usize], mix(rank.into())));
             }
             *ranks = interleave(graph, ranks, communities as usize);
         });

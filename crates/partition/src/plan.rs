@@ -77,7 +77,12 @@ impl<'a> Plan<'a> {
     pub fn schema(&self, graph: GraphId) -> Schema {
         let (shape, &Options { directed, repeats, .. }) = (self.source.shape(), self.options);
         let partitions = self.layout.members.len() as u32;
-        Schema { directed, repeats, communities: self.layout.communities, ..Schema::plain(graph, partitions, shape.dim, shape.dtype) }
+        Schema {
+            directed,
+            repeats,
+            communities: self.layout.communities,
+            ..Schema::plain(graph, partitions, shape.dim, shape.dtype)
+        }
     }
 
     /// A digest of every id, row, edge and owner. Plans that agree on it build the same files.

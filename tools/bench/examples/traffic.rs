@@ -40,7 +40,10 @@ struct Lists {
 enum Seeds {
     Shuffled,
     Home,
+    /// Each batch from another community of the home partition.
     Community,
+    /// Every batch from the same few communities, which make an eighth of the home partition.
+    Eighth(u32),
 }
 
 impl Lists {
@@ -56,14 +59,6 @@ impl Lists {
                     accounts[partition as usize].push(row * PARTITIONS + partition);
                 }
             }
-        }
-        if std::env::var("DIAG").is_ok() {
-            let mut c = vec![[0u32; 64]; 512];
-            for n in 0..graph.accounts() { c[graph.region(shoal_workload::Node(n)).unwrap()][index_of[n as usize] as usize % 64] += 1; }
-            let (mut stray, mut second, mut pieces) = (0, 0, 0);
-            for r in &c { let t: u32 = r.iter().sum(); let m = *r.iter().max().unwrap();
-              for &k in r { if k * 20 < t { stray += k } else { pieces += 1; if k < m { second += k } } } }
-            eprintln!("stray {stray} second {second} pieces {pieces}");
         }
         let mut entries: Vec<(u32, u32)> = (0..graph.spec().edges)
             .into_par_iter()
@@ -85,12 +80,16 @@ impl Lists {
         let candidates = std::iter::repeat_with(|| {
             let partition = match kind {
                 Seeds::Shuffled => random.below(PARTITIONS.into()) as usize,
-                Seeds::Home | Seeds::Community => home as usize,
+                _ => home as usize,
             };
             let accounts = &self.accounts[partition];
             accounts[random.below(accounts.len() as u64) as usize]
         });
-        let fits = |&index: &u32| !matches!(kind, Seeds::Community) || community(index) == chosen;
+        let fits = |&index: &u32| match kind {
+            Seeds::Shuffled | Seeds::Home => true,
+            Seeds::Community => community(index) == chosen,
+            Seeds::Eighth(eighth) => 8 * community(index) / self.schema.communities == eighth,
+        };
         let mut seen = HashSet::new();
         candidates.filter(fits).filter(|&index| seen.insert(index)).take(SEEDS).collect()
     }
@@ -178,7 +177,7 @@ fn main() -> Result<()> {
     let plan = Plan::new(&source, PARTITIONS, &options, &Silent)?;
     println!("{}", json!({ "seed": seed, "cut": plan.report().cut() as f32 }));
     let lists = Lists::new(&source.0, &plan)?;
-    let homes = || (0..PARTITIONS).into_par_iter().step_by(2);
+    let homes = || (0..PARTITIONS).into_par_iter().step_by(4);
 
     for beside in [false, true] {
         for kind in [Seeds::Shuffled, Seeds::Home, Seeds::Community] {
@@ -189,20 +188,30 @@ fn main() -> Result<()> {
             let counts: Vec<_> = homes().flat_map_iter(run).collect();
             let (all, fetched) = (mb(counts.iter(), 0), mb(counts.iter(), 2));
             let seeds = format!("{kind:?}").to_lowercase();
-            let line = json!({ "beside": beside, "seeds": seeds, "mb": all, "fetched_mb": fetched });
+            let line =
+                json!({ "beside": beside, "seeds": seeds, "mb": all, "fetched_mb": fetched });
             println!("{line}");
         }
     }
 
-    let move_away = |home| {
-        let mut host = Host::new(&lists, home, false);
-        host.read_many(WARM_UP, Seeds::Home, (home + 1) % PARTITIONS);
-        host.read_many(WARM_UP + MEASURED, Seeds::Home, home)
-    };
-    let runs: Vec<_> = homes().map(move_away).collect();
-    let steady = mb(runs.iter().flat_map(|run| &run[WARM_UP..]), 1);
-    let share = |batch: usize| (100.0 * mb(runs.iter().map(|run| &run[batch - 1]), 1) / steady) as u32;
-    let after = [1, 2, 3, 5, 10, 20, 40].map(|batch| (batch, share(batch)));
-    println!("{}", json!({ "percent_of_steady_hits_by_batch_after_a_move": after }));
+    let moves = [
+        ("another partition", Seeds::Home, Seeds::Home, 1),
+        ("a community of another partition", Seeds::Eighth(1), Seeds::Eighth(5), 1),
+        ("a community of the same partition", Seeds::Eighth(1), Seeds::Eighth(5), 0),
+    ];
+    for (name, before, after, step) in moves {
+        let run = |home| {
+            let mut host = Host::new(&lists, home, false);
+            host.read_many(WARM_UP, before, (home + step) % PARTITIONS);
+            host.read_many(WARM_UP + MEASURED, after, home)
+        };
+        let runs: Vec<_> = homes().map(run).collect();
+        let steady = mb(runs.iter().flat_map(|run| &run[WARM_UP..]), 1);
+        let hits = |batch: usize| mb(runs.iter().map(|run| &run[batch - 1]), 1);
+        let percents = [1, 2, 3, 5, 10, 20, 40].map(|at| (at, (100.0 * hits(at) / steady) as u32));
+        let line =
+            json!({ "moved_to": name, "steady_hit_mb": steady, "percent_by_batch": percents });
+        println!("{line}");
+    }
     Ok(())
 }

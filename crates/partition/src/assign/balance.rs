@@ -33,8 +33,12 @@ impl<'a> Weights<'a> {
         let entries: u64 = ranks().map(|rank| u64::from(graph.entries(rank))).sum();
         // On a small graph a real batch is smaller too, or it would hold every node.
         let draws = options.batch_edges.min(graph.nodes() as u64) as f64;
-        let mut weights =
-            Self { graph, draw_chance: draws / entries.max(1) as f64, scale: [1.0; 3], balanced: options.balanced };
+        let mut weights = Self {
+            graph,
+            draw_chance: draws / entries.max(1) as f64,
+            scale: [1.0; 3],
+            balanced: options.balanced,
+        };
         let reads: f64 = ranks().map(|rank| weights.reads(rank)).sum();
         let totals = [graph.nodes() as f64, entries as f64, reads];
         weights.scale = totals.map(|sum| if sum > 0.0 { f64::from(partitions) / sum } else { 0.0 });

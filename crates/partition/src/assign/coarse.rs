@@ -116,7 +116,8 @@ impl Coarse {
     fn new(mut pairs: Vec<(u32, u32)>, vertices: usize) -> Self {
         pairs.par_sort_unstable();
         let volumes = vec![0; vertices];
-        let mut coarse = Self { starts: vec![0; vertices + 1], neighbors: vec![], edges: vec![], volumes };
+        let mut coarse =
+            Self { starts: vec![0; vertices + 1], neighbors: vec![], edges: vec![], volumes };
         for same in pairs.chunk_by(PartialEq::eq) {
             coarse.volumes[same[0].0 as usize] += same.len() as u64;
             if same[0].0 == same[0].1 {
@@ -132,7 +133,8 @@ impl Coarse {
 
     fn into_order(self) -> Vec<u32> {
         order::positions(self.starts.windows(2).zip(&self.volumes).map(|(ends, &volume)| {
-            let neighbor = |at: Idx| (self.neighbors[at as usize] as u32, self.edges[at as usize] as u32);
+            let neighbor =
+                |at: Idx| (self.neighbors[at as usize] as u32, self.edges[at as usize] as u32);
             (volume, (ends[0]..ends[1]).map(neighbor).collect())
         }))
     }
