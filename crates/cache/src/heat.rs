@@ -1,18 +1,14 @@
 //! How often each row can be expected to be read.
 //!
 //! A row that only just deserves a place in the cache is in one batch of twenty or thirty, so
-//! counting its reads would take hundreds of batches. But a handle says a lot about its row. The
-//! importer numbers rows by descending degree, and the number also gives the row's community. So
-//! reads are counted for large groups of rows, which a single batch measures well:
+//! counting its reads would take hundreds of batches. But the importer numbers each partition's
+//! rows by descending degree, so rows with close numbers are read about equally often. Reads are
+//! therefore counted for each *class*, a range of row numbers in one partition, and a single batch
+//! measures a class well. A row starts with its class's rate. After that its own record takes over:
+//! its hits while it is cached, and its repeated misses while it is not.
 //!
-//! - for each *area*, which is some neighboring communities of one partition;
-//! - for each *degree class*, which is a range of row numbers in one partition.
-//!
-//! A row starts with the rate that its area and its class predict. After that its own record takes
-//! over: its hits while it is cached, and its repeated misses while it is not.
-//!
-//! When the seeds move to another part of the graph, the reads of the areas suddenly stop matching
-//! their history. The history is then replaced at once, and the rows of the old areas give way.
+//! When the seeds move to another part of the graph, the partitions' shares of the reads suddenly
+//! stop matching their history. The history is then replaced at once, and the old rows give way.
 //!
 //! A read of a partition whose replicas are all busy counts for several, by its [`Price`]. So when
 //! every trainer wants the same partition, their caches take load that three servers could not.
@@ -22,7 +18,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use shoal_types::{PartitionId, Schema};
+use shoal_types::PartitionId;
 
 use crate::set::WAYS;
 
@@ -32,8 +28,6 @@ const PERIOD: u64 = 16;
 const CLASSES: usize = 128;
 /// Added to a row's number, so that even the first classes have a few rows.
 const FIRST_ROW: u64 = 16;
-/// The most areas in one partition.
-const AREAS: usize = 16;
 /// Recent reads are compared with history once there is one for this many rows of capacity.
 const ROWS_PER_RECENT_READ: u64 = 8;
 /// The seeds have moved if recent reads are this many times further from history than they
@@ -122,54 +116,22 @@ fn rows_in(class: usize) -> u64 {
     (FIRST_ROW / 4) << (class / 4)
 }
 
-/// Tells a row's area from its number.
-#[derive(Clone, Copy)]
-pub struct Areas {
-    count: usize,
-    community_mask: u32,
-    shift: u32,
-}
-
-impl Areas {
-    pub fn new(schema: &Schema) -> Self {
-        let communities = schema.communities.max(1);
-        let count = communities.min(AREAS as u32);
-        let shift = communities.ilog2() - count.ilog2();
-        Self { count: count as usize, community_mask: communities - 1, shift }
-    }
-
-    #[inline]
-    fn of(self, row: u32) -> usize {
-        ((row & self.community_mask) >> self.shift) as usize % AREAS
-    }
-}
-
-/// One request's reads of each area of one partition.
-pub type AreaReads = [u32; AREAS];
-
-/// The scores that one partition's rows start with.
-pub struct Forecast {
-    areas: Areas,
-    by_class: [f32; CLASSES],
-    by_area: [f32; AREAS],
-}
+/// The scores that the rows of one partition start with.
+pub struct Forecast([Score; CLASSES]);
 
 impl Forecast {
     #[inline]
     pub fn of(&self, row: u32) -> Score {
-        Score::of(self.by_class[class(row)] * self.by_area[self.areas.of(row)])
+        self.0[class(row)]
     }
 }
 
-/// By what factor the reads of each area changed when the seeds moved.
-pub struct Move {
-    areas: Areas,
-    factors: Vec<[f32; AREAS]>,
-}
+/// By what factor the reads of each partition changed when the seeds moved.
+pub struct Move(Vec<f32>);
 
 impl Move {
-    pub fn rescore(&self, partition: PartitionId, row: u32, score: Score) -> Score {
-        Score::of(f32::from(score.0) * self.factors[partition.index()][self.areas.of(row)])
+    pub fn rescore(&self, partition: PartitionId, score: Score) -> Score {
+        Score::of(f32::from(score.0) * self.0[partition.index()])
     }
 }
 
@@ -177,24 +139,24 @@ impl Move {
 struct Counters<'a> {
     /// A moving average.
     price: &'a AtomicU64,
-    /// The sum of `by_class`.
-    total: &'a AtomicU64,
-    by_area: &'a [AtomicU64],
-    /// Each area's reads since they were last compared with history.
-    recent: &'a [AtomicU64],
-    /// Only their proportions matter.
-    by_class: &'a [AtomicU64],
+    /// The reads since they were last compared with history.
+    recent: &'a AtomicU64,
+    /// The reads in the window.
+    by_class: &'a [AtomicU64; CLASSES],
 }
 
 const HEAD_WORDS: usize = 4;
-const PARTITION_WORDS: usize = 2 + 2 * AREAS + CLASSES;
+const PARTITION_WORDS: usize = 2 + CLASSES;
 
 impl<'a> Counters<'a> {
-    fn new(words: &'a [AtomicU64; PARTITION_WORDS]) -> Self {
-        let [price, total, rest @ ..] = words;
-        let (by_area, rest) = rest.split_at(AREAS);
-        let (recent, by_class) = rest.split_at(AREAS);
-        Self { price, total, by_area, recent, by_class }
+    fn new([price, recent, by_class @ ..]: &'a [AtomicU64; PARTITION_WORDS]) -> Self {
+        Self { price, recent, by_class }
+    }
+
+    fn scale(&self, factor: f32) {
+        for reads in self.by_class {
+            reads.store((reads.load(Relaxed) as f32 * factor) as u64, Relaxed);
+        }
     }
 }
 
@@ -209,7 +171,6 @@ pub struct Heat<'a> {
     /// A moving average of how far recent reads were from history, as the bits of an `f32`.
     usual_distance: &'a AtomicU64,
     partitions: &'a [[AtomicU64; PARTITION_WORDS]],
-    areas: Areas,
     capacity: u64,
 }
 
@@ -218,11 +179,11 @@ impl<'a> Heat<'a> {
         HEAD_WORDS + partitions * PARTITION_WORDS
     }
 
-    pub fn new(words: &'a [AtomicU64], areas: Areas, capacity: usize) -> Self {
+    pub fn new(words: &'a [AtomicU64], capacity: usize) -> Self {
         let ([clock, window, recent, usual_distance], rest) =
             words.split_first_chunk::<HEAD_WORDS>().expect("the cache allocated `words`");
         let (partitions, capacity) = (rest.as_chunks().0, capacity as u64);
-        Self { clock, window, recent, usual_distance, partitions, areas, capacity }
+        Self { clock, window, recent, usual_distance, partitions, capacity }
     }
 
     /// Counts a request's look-ups, and returns the turns of the sets whose period they end.
@@ -230,11 +191,7 @@ impl<'a> Heat<'a> {
         let lookups = lookups as u64;
         let halve = |window| (window > 2 * PERIOD * self.capacity).then_some(window / 2);
         if self.window.fetch_update(Relaxed, Relaxed, halve).is_ok() {
-            for Counters { total, by_area, by_class, .. } in self.all() {
-                for reads in [total].into_iter().chain(by_area).chain(by_class) {
-                    reads.store(reads.load(Relaxed) / 2, Relaxed);
-                }
-            }
+            self.all().for_each(|counters| counters.scale(0.5));
         }
         self.window.fetch_add(lookups, Relaxed);
         let before = self.clock.fetch_add(lookups, Relaxed);
@@ -243,26 +200,17 @@ impl<'a> Heat<'a> {
     }
 
     /// Counts reads of these rows of a partition.
-    pub fn observe(
-        &self,
-        partition: PartitionId,
-        price: Price,
-        rows: impl Iterator<Item = u32>,
-    ) -> AreaReads {
+    pub fn observe(&self, partition: PartitionId, price: Price, rows: impl Iterator<Item = u32>) {
         let counters = self.counters(partition);
         let before = Price::load(counters.price).0;
         let average = before + Price::GAIN * (price.0 - before);
         counters.price.store(average.to_bits().into(), Relaxed);
 
-        let (mut by_class, mut by_area) = ([0; CLASSES], AreaReads::default());
-        for row in rows {
-            by_class[class(row)] += 1;
-            by_area[self.areas.of(row)] += 1;
+        let mut by_class = [0; CLASSES];
+        rows.for_each(|row| by_class[class(row)] += 1);
+        for (counter, reads) in counters.by_class.iter().zip(by_class).filter(|it| it.1 > 0) {
+            counter.fetch_add(reads, Relaxed);
         }
-        add(counters.by_class, &by_class);
-        let reads = add(counters.by_area, &by_area);
-        counters.total.fetch_add(reads, Relaxed);
-        by_area
     }
 
     pub fn price(&self, partition: PartitionId) -> Price {
@@ -270,66 +218,49 @@ impl<'a> Heat<'a> {
     }
 
     pub fn forecast(&self, partition: PartitionId) -> Forecast {
-        let Counters { price, total, by_area, by_class, .. } = self.counters(partition);
-        let count = |reads: &AtomicU64| reads.load(Relaxed) as f32;
-        let periods = count(self.window).max(1.0) / (PERIOD * self.capacity) as f32;
+        let Counters { price, by_class, .. } = self.counters(partition);
+        let periods = self.window.load(Relaxed).max(1) as f32 / (PERIOD * self.capacity) as f32;
         let one_read = f32::from(Score::ONE_READ) * Price::load(price).0 / periods;
-        let total = count(total).max(1.0);
-        Forecast {
-            areas: self.areas,
-            by_class: std::array::from_fn(|at| count(&by_class[at]) / total / rows_in(at) as f32),
-            by_area: std::array::from_fn(|at| {
-                count(&by_area[at]) * self.areas.count as f32 * one_read
-            }),
-        }
+        Forecast(std::array::from_fn(|class| {
+            Score::of(by_class[class].load(Relaxed) as f32 / rows_in(class) as f32 * one_read)
+        }))
     }
 
     /// Takes a whole request's reads, and says whether they show that the seeds have moved.
-    pub fn finish(&self, reads: &[(PartitionId, AreaReads)]) -> Option<Move> {
-        let added = reads.iter().map(|(partition, it)| add(self.counters(*partition).recent, it));
-        self.recent.fetch_add(added.sum(), Relaxed);
+    pub fn finish(&self, reads: &[(PartitionId, usize)]) -> Option<Move> {
+        for &(partition, reads) in reads {
+            self.counters(partition).recent.fetch_add(reads as u64, Relaxed);
+            self.recent.fetch_add(reads as u64, Relaxed);
+        }
         let enough = |reads| (reads > self.capacity / ROWS_PER_RECENT_READ).then_some(0);
         let reads = self.recent.fetch_update(Relaxed, Relaxed, enough).ok()?;
 
-        // Each area's share of the reads: recently, and in the whole window.
-        let counted = self.all().flat_map(|it| it.by_area).map(|reads| reads.load(Relaxed));
-        let window = counted.sum::<u64>().max(1) as f32;
-        let shares = |counters: Counters| -> [(f32, f32); AREAS] {
-            std::array::from_fn(|area| {
-                let recent = counters.recent[area].swap(0, Relaxed) as f32 / reads as f32;
-                (recent, counters.by_area[area].load(Relaxed) as f32 / window)
-            })
+        let recent = shares(self.all().map(|counters| counters.recent.swap(0, Relaxed)));
+        let in_window = |it: Counters| it.by_class.iter().map(|reads| reads.load(Relaxed)).sum();
+        let history = shares(self.all().map(in_window));
+        let distance = recent.iter().zip(&history).map(|(new, old)| (new - old).abs()).sum();
+        if !self.is_unusual(distance) {
+            return None;
+        }
+
+        // The window shrinks to the recent reads, and each partition gets its recent share of it.
+        let shrink = reads as f32 / self.window.swap(reads, Relaxed).max(reads) as f32;
+        let change = |(new, old): (&f32, &f32)| {
+            // A small change is mostly the noise of one batch.
+            Some(new / old).filter(|it| it.is_finite() && !(0.5..2.0).contains(it)).unwrap_or(1.0)
         };
-        let shares: Vec<_> = self.all().map(shares).collect();
-        let distance = shares.as_flattened().iter().map(|(new, old)| (new - old).abs()).sum();
-        self.is_unusual(distance).then(|| self.replace_history(&shares, reads))
+        let changes: Vec<_> = recent.iter().zip(&history).map(change).collect();
+        self.all().zip(&changes).for_each(|(counters, change)| counters.scale(shrink * change));
+        Some(Move(changes))
     }
 
-    /// Batches that each come from another community are always far from history, and so are those
-    /// of trainers that share a cache but not a partition. Neither is a move.
+    /// The batches of trainers that share a cache but not a partition are always far from history,
+    /// and that is not a move.
     fn is_unusual(&self, distance: f32) -> bool {
         let usual = f32::from_bits(self.usual_distance.load(Relaxed) as u32);
         let average = if usual == 0.0 { distance } else { usual + (distance - usual) / 8.0 };
         self.usual_distance.store(average.to_bits().into(), Relaxed);
         usual > 0.0 && distance > MOVED * usual
-    }
-
-    /// Shrinks the window to the recent `reads`, and gives each area its recent share of them.
-    fn replace_history(&self, shares: &[[(f32, f32); AREAS]], reads: u64) -> Move {
-        let shrink = reads as f32 / self.window.swap(reads, Relaxed).max(reads) as f32;
-        for (counters, shares) in self.all().zip(shares) {
-            for counter in [counters.total].into_iter().chain(counters.by_class) {
-                counter.store((counter.load(Relaxed) as f32 * shrink).ceil() as u64, Relaxed);
-            }
-            for (counter, (new, _)) in counters.by_area.iter().zip(shares) {
-                counter.store((new * reads as f32) as u64, Relaxed);
-            }
-        }
-        // A small change is mostly the noise of one batch.
-        let factor = |(new, old): (f32, f32)| {
-            Some(new / old).filter(|it| it.is_finite() && !(0.5..2.0).contains(it)).unwrap_or(1.0)
-        };
-        Move { areas: self.areas, factors: shares.iter().map(|it| it.map(factor)).collect() }
     }
 
     fn counters(&self, partition: PartitionId) -> Counters<'a> {
@@ -341,12 +272,9 @@ impl<'a> Heat<'a> {
     }
 }
 
-/// Adds to counters, and returns how much it added in all.
-fn add(counters: &[AtomicU64], reads: &[u32]) -> u64 {
-    let some = counters.iter().zip(reads).filter(|(_, reads)| **reads > 0);
-    some.map(|(counter, &reads)| {
-        counter.fetch_add(reads.into(), Relaxed);
-        u64::from(reads)
-    })
-    .sum()
+/// Each count as a fraction of their sum.
+fn shares(counts: impl Iterator<Item = u64>) -> Vec<f32> {
+    let counts: Vec<_> = counts.collect();
+    let sum = counts.iter().sum::<u64>().max(1) as f32;
+    counts.into_iter().map(|count| count as f32 / sum).collect()
 }

@@ -25,7 +25,7 @@ use shoal_types::{Epoch, Handle, Owners, PartitionId, Schema};
 use strength_reduce::StrengthReducedU32;
 
 pub use self::heat::Price;
-use self::heat::{AreaReads, Areas, Heat, Prospect, Score};
+use self::heat::{Heat, Prospect, Score};
 use self::set::{Entry, SET_WORDS, Set, WAYS};
 
 /// Part of a shared cache's name, so that releases which lay it out differently keep apart.
@@ -44,7 +44,6 @@ pub struct Cache {
     sets: StrengthReducedU32,
     partitions: usize,
     owners: Owners,
-    areas: Areas,
     row_bytes: usize,
 }
 
@@ -67,7 +66,7 @@ pub struct Visit {
     hits: Vec<Hit>,
     /// Rows that were missed and are worth keeping.
     wanted: Vec<Wanted>,
-    reads: Vec<(PartitionId, AreaReads)>,
+    reads: Vec<(PartitionId, usize)>,
 }
 
 struct Hit {
@@ -115,14 +114,7 @@ impl Cache {
             Segment::private(words, rows)?
         };
         let sets = StrengthReducedU32::new(sets as u32);
-        Ok(Some(Self {
-            segment,
-            sets,
-            partitions,
-            owners: schema.owners(),
-            areas: Areas::new(schema),
-            row_bytes,
-        }))
+        Ok(Some(Self { segment, sets, partitions, owners: schema.owners(), row_bytes }))
     }
 
     /// How many rows it can hold.
@@ -172,7 +164,7 @@ impl Cache {
             Set(&words.sets[set as usize]).age(|tag| match self.locate(set, tag) {
                 Some((partition, row)) => {
                     let forecast = forecasts[partition.index()]
-                        .get_or_insert_with(|| Box::new(words.heat.forecast(partition)));
+                        .get_or_insert_with(|| words.heat.forecast(partition));
                     Prospect { score: forecast.of(row), price: words.heat.price(partition) }
                 }
                 None => Prospect { score: Score::default(), price: Price::USUAL },
@@ -185,7 +177,8 @@ impl Cache {
         let Piece { partition, price, nodes, places } = piece;
         let words = self.words();
         let rows = nodes.iter().filter_map(|node| Some(self.owners.split(node.index()?).1));
-        visit.reads.push((partition, words.heat.observe(partition, price, rows)));
+        words.heat.observe(partition, price, rows);
+        visit.reads.push((partition, nodes.len()));
         let forecast = words.heat.forecast(partition);
         let [first, last] = &words.spans[partition.index()];
         let (last, first) = (Epoch(last.load(SeqCst)), Epoch(first.load(SeqCst)));
@@ -274,7 +267,7 @@ impl Cache {
         if let Some(moved) = words.heat.finish(&visit.reads) {
             for (number, set) in (0..).zip(words.sets) {
                 Set(set).rescore(|tag, score| match self.locate(number, tag) {
-                    Some((partition, row)) => moved.rescore(partition, row, score),
+                    Some((partition, _)) => moved.rescore(partition, score),
                     None => score,
                 });
             }
@@ -313,7 +306,7 @@ impl Cache {
             sets: sets.as_chunks().0,
             ids,
             spans: spans.as_chunks().0,
-            heat: Heat::new(heat, self.areas, self.capacity()),
+            heat: Heat::new(heat, self.capacity()),
         }
     }
 }
