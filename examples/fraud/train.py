@@ -75,7 +75,14 @@ def main():
     parser.add_argument("--passes", type=int, default=8)
     parser.add_argument("--batch-size", type=int, default=256)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--locality", action="store_true", help="deal seeds out by owner")
+    parser.add_argument(
+        "--locality",
+        nargs="?",
+        const=True,
+        default=False,
+        choices=["community"],
+        help="deal seeds out by partition, or by community too",
+    )
     parser.add_argument("--no-neighbors", action="store_true", help="the same model, blind")
     args = parser.parse_args()
 

@@ -1,12 +1,14 @@
 """Which seeds each rank gets in a pass, and in what order.
 
 Every rank works this out alone and arrives at the same deal, because it is a pure function of the
-loader's arguments and the number of the pass. Nothing here depends on the version of NumPy:
-`RandomState`'s stream is frozen, where `Generator`'s is not.
+loader's arguments, the partitions on each rank's host, and the number of the pass. Nothing here
+depends on the version of NumPy: `RandomState`'s stream is frozen, where `Generator`'s is not.
 """
 
 import hashlib
 import struct
+from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -33,22 +35,110 @@ def shuffled(count: int, seed: int) -> NDArray[np.int64]:
     return np.random.RandomState(divmod(seed, 2**32)).permutation(count)
 
 
-def deal(
-    order: NDArray[np.int64], owners: NDArray[np.uint16] | None, rank: int, world_size: int
-) -> Share:
-    """Gives `rank` its share of `order`, keeping that order.
+def deal(order: NDArray[np.int64], rank: int, world_size: int) -> Share:
+    """Gives `rank` its share of `order`, going round the ranks as `DistributedSampler` does."""
+    return _padded(order[rank::world_size], order, rank, world_size)
 
-    Without `owners` the seeds go round the ranks, as with `DistributedSampler`. With them, the
-    seeds are lined up by partition and cut into equal runs: a rank then draws on as few partitions
-    as can be, and a partition gets ranks in proportion to its seeds, for any number of either.
+
+def deal_by_owner(
+    order: NDArray[np.int64], owners: NDArray[np.integer], rank: int, hosts: Sequence[Sequence[int]]
+) -> Share:
+    """Gives `rank` a share of `order` from few partitions, and from its own host's if it can.
+
+    `owners` is the partition of each seed, and `hosts` lists the partitions on each rank's host.
+    The share keeps the order of `order`.
     """
-    if owners is None:
-        line, mine = order, order[rank::world_size]
-    else:
-        by_owner = np.argsort(owners[order], kind="stable")
-        line, mine = order[by_owner], order[np.sort(np.array_split(by_owner, world_size)[rank])]
+    world_size = len(hosts)
+    by_owner = np.argsort(owners[order], kind="stable")
+    counts = np.bincount(owners[order], minlength=max(max(h, default=0) for h in hosts) + 1)
+    wanted = [len(range(other, len(order), world_size)) for other in range(world_size)]
+    runs = _take_runs(counts.tolist(), wanted, hosts)
+
+    def share_of(rank: int) -> NDArray[np.int64]:
+        places = np.concatenate([by_owner[:0], *(by_owner[run] for run in runs[rank])])
+        return order[np.sort(places)]
+
+    # Rank 0 is never short, so padding with its seeds puts no seed twice in one batch.
+    return _padded(share_of(rank), order, rank, world_size, spare=share_of(0))
+
+
+def by_community(
+    share: Share, communities: NDArray[np.integer], batch_size: int, seed: int | None
+) -> Share:
+    """Reorders a share so that each batch is from one community, or from neighboring ones.
+
+    With a `seed`, the full batches come in a random order. The padding stays last.
+    """
+    own, padding = np.split(share.positions, [len(share.positions) - share.padding])
+    own = own[np.argsort(communities[own], kind="stable")]
+    if seed is not None:
+        # Starting anywhere keeps the last, partial batch from always holding the same community.
+        own = np.roll(own, seed % max(len(own), 1))
+        full = own[: len(own) - len(own) % batch_size].reshape(-1, batch_size)
+        full[:] = full[shuffled(len(full), seed)]
+    return Share(np.concatenate([own, padding]), share.padding)
+
+
+def _padded(
+    mine: NDArray[np.int64],
+    order: NDArray[np.int64],
+    rank: int,
+    world_size: int,
+    spare: NDArray[np.int64] | None = None,
+) -> Share:
+    """Adds one seed of another rank's, if this rank would otherwise be one short."""
     full_shares = len(order) % world_size
     if full_shares == 0 or rank < full_shares:
         return Share(mine, 0)
-    # The head of the line belongs to lower ranks, so no batch holds a seed twice.
-    return Share(np.append(mine, line[(rank - full_shares) % len(line)]), 1)
+    spare = order if spare is None else spare
+    return Share(np.append(mine, spare[(rank - full_shares) % len(spare)]), 1)
+
+
+def _take_runs(
+    counts: list[int], wanted: list[int], hosts: Sequence[Sequence[int]]
+) -> list[list[slice]]:
+    """Each rank's runs of the seeds, when those are lined up by partition.
+
+    The ranks take first from the partitions matched to their host, then from the others on it, and
+    last from whatever is left.
+    """
+    ends = np.cumsum(counts).tolist()
+    left, runs = counts.copy(), [list[slice]() for _ in hosts]
+    matched = _match(hosts, len(counts))
+    for choices in [matched[tuple(host)] for host in hosts], hosts, [range(len(left))] * len(hosts):
+        for rank, partitions in enumerate(choices):
+            for partition in partitions:
+                if taken := min(left[partition], wanted[rank]):
+                    start = ends[partition] - left[partition]
+                    runs[rank].append(slice(start, start + taken))
+                    left[partition] -= taken
+                    wanted[rank] -= taken
+    return runs
+
+
+def _match(hosts: Sequence[Sequence[int]], partitions: int) -> dict[tuple[int, ...], list[int]]:
+    """Gives as many partitions as possible to a host that holds them, in proportion to its ranks.
+
+    This is bipartite matching by augmenting paths. The hosts take turns to gain one partition.
+    """
+    ranks = Counter(tuple(host) for host in hosts)
+    holder: dict[int, tuple[int, ...]] = {}
+
+    def gain_one(host: tuple[int, ...]) -> None:
+        # For each partition reached: the host that would take it, and what that host gives up.
+        reached: dict[int, tuple[tuple[int, ...], int | None]] = {p: (host, None) for p in host}
+        for partition in (queue := list(reached)):
+            if partition not in holder:
+                step: int | None = partition
+                while step is not None:
+                    holder[step], step = reached[step]
+                return
+            further = [p for p in holder[partition] if p not in reached]
+            reached.update(dict.fromkeys(further, (holder[partition], partition)))
+            queue += further
+
+    for turn in range(-(-partitions * max(ranks.values()) // len(hosts))):
+        for host, count in ranks.items():
+            if turn * len(hosts) < partitions * count:
+                gain_one(host)
+    return {host: [p for p in host if holder.get(p) == host] for host in ranks}

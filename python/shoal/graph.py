@@ -158,6 +158,7 @@ class Graph(Reader):
         self.history = schema["history"]
         self.dim, self.dtype = schema["dim"], schema["dtype"]
         self.edge_dim, self.time_unit = schema["edge_dim"], schema["time_unit"]
+        self._communities: int = schema["communities"]
         self.num_partitions, self.directed = schema["partitions"], schema["directed"]
 
     def write(
@@ -218,10 +219,21 @@ class Graph(Reader):
 
     def owner(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The partition of each id."""
-        owners = self._client.owner(
+        return self.community(ids, timeout=timeout) // self._communities
+
+    def community(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        """The community of each id: a closely knit part of its partition that the import found.
+
+        Within a partition, communities with close numbers are close in the graph.
+        """
+        found = self._client.community(
             _checks.ids("ids", ids).tobytes(), _checks.seconds("timeout", timeout)
         )
-        return _view(owners, np.int64)
+        return _view(found, np.int64)
+
+    def local_partitions(self) -> list[int]:
+        """The partitions that have a replica on this host, whose rows do not cross the network."""
+        return self._client.local_partitions()
 
     def ids(self, *, timeout: float | None = None) -> Iterator[NDArray[np.int64]]:
         """Yields the ids of all nodes at the newest epoch, in arrays, in no particular order."""

@@ -12,7 +12,7 @@ import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -75,7 +75,8 @@ class Loader:
         seed: Fixes the order and the draws of every pass. All ranks must pass the same.
         rank, world_size: This trainer's place among those that share the seeds. Each gets the
             same number: a rank that would be one short repeats another's seed (see `padding`).
-        locality: Deal the seeds out by owner, so that a rank's cache has less to hold.
+        locality: True gives each rank the seeds of few partitions, so that fewer rows cross the
+            network. "community" also takes each batch from one community of its partition.
         prefetch: How many batches to fetch ahead, each on a thread. No more are ever held.
         features: False leaves `x` out.
         timeout: Seconds that fetching a batch may take, in place of the connection's.
@@ -97,7 +98,7 @@ class Loader:
         seed: int = 0,
         rank: int = 0,
         world_size: int = 1,
-        locality: bool = False,
+        locality: bool | Literal["community"] = False,
         prefetch: int = 2,
         features: bool = True,
         timeout: float | None = None,
@@ -117,7 +118,9 @@ class Loader:
         self.seed = _checks.integer("seed", seed)
         self.world_size = _checks.integer("world_size", world_size, 1, _checks.MAX_INT32)
         self.rank = _checks.integer("rank", rank, 0, self.world_size - 1)
-        self.locality = _checks.flag("locality", locality)
+        if not isinstance(locality, bool | np.bool_) and locality != "community":
+            raise InvalidArgument(f'locality must be True, False or "community", not {locality!r}')
+        self.locality = locality if isinstance(locality, str) else bool(locality)
         self.prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
         self._features = _checks.flag("features", features) and graph.dim > 0
         self._timeout = _checks.seconds("timeout", timeout)
@@ -127,7 +130,11 @@ class Loader:
         self._labels = None if labels is None else _checks.array("labels", labels)
         if self._labels is not None:
             self._check_labels(self._labels.shape)
-        self._owners = self._find_owners() if self.locality else None
+        self._communities = self._find_communities() if self.locality else None
+        # The partitions on each rank's host, if the ranks have told each other.
+        self._hosts: list[list[int]] | None = None
+        # What those were when a pass that is being resumed began, by the number of that pass.
+        self._resumed_hosts: dict[int, list[list[int]] | None] = {}
 
         self._shares_seeds = True  # False if the other ranks have seeds of their own.
         self._floor = 0  # The newest epoch handed over.
@@ -169,6 +176,7 @@ class Loader:
             "graph": self._live.history,
             "epoch": self._floor,
             "deal": self._describe_deal(),
+            "hosts": self._hosts_in(self._place[0]),
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
@@ -182,6 +190,7 @@ class Loader:
                     f" {ours}): build this one alike, or start a whole pass with set_epoch()"
                 )
         self.seed = state["seed"]
+        self._resumed_hosts = {state["pass"]: state["hosts"]} if state["batch"] else {}
         self._next = self._place = (state["pass"], state["batch"])
         if state["graph"] == self._live.history:
             self._floor = max(self._floor, state["epoch"])
@@ -200,9 +209,23 @@ class Loader:
 
     def _share(self, number: int) -> _dealing.Share:
         """This rank's inputs in one pass."""
+        order, communities = self._order(number), self._communities
         if not self._shares_seeds:
-            return _dealing.Share(self._order(number), 0)
-        return _dealing.deal(self._order(number), self._owners, self.rank, self.world_size)
+            share = _dealing.Share(order, 0)
+        elif communities is None:
+            share = _dealing.deal(order, self.rank, self.world_size)
+        else:
+            hosts = self._hosts_in(number) or [[]] * self.world_size
+            owners = (communities // self._live._communities).astype(np.uint16)
+            share = _dealing.deal_by_owner(order, owners, self.rank, hosts)
+        if communities is None or self.locality != "community":
+            return share
+        is_random = self.shuffle or self.sampler is not None
+        seed = _dealing.derive(self.seed, number, self.rank) if is_random else None
+        return _dealing.by_community(share, communities, self.batch_size, seed)
+
+    def _hosts_in(self, number: int) -> list[list[int]] | None:
+        return self._resumed_hosts.get(number, self._hosts)
 
     def _request(self, positions: Ids, seed: int) -> Request:
         return Request(positions, *_seeds.distinct(self._seeds[positions]), seed)
@@ -246,23 +269,23 @@ class Loader:
                 f" shape {tuple(shape)}: {advice}"
             )
 
-    def _find_owners(self) -> NDArray[np.uint16]:
-        owners = np.empty(len(self._seeds), np.uint16)
-        for start in range(0, len(owners), IDS_PER_OWNER_CALL):
+    def _find_communities(self) -> NDArray[np.uint32]:
+        communities = np.empty(len(self._seeds), np.uint32)
+        for start in range(0, len(communities), IDS_PER_OWNER_CALL):
             some = slice(start, start + IDS_PER_OWNER_CALL)
-            owners[some] = self._live.owner(self._seeds[some], timeout=self._timeout)
-        return owners
+            communities[some] = self._live.community(self._seeds[some], timeout=self._timeout)
+        return communities
 
     def _describe_deal(self) -> dict[str, Any]:
         """All but the seed that decides which seeds a batch holds."""
-        owners = self._owners
+        communities = self._communities if self._shares_seeds else None
         return {
             "input_nodes": digest(self._seeds) if self._shares_seeds else "each rank's own",
             "batch_size": self.batch_size,
             "shuffle": self.shuffle if self.sampler is None else "sampler",
             "drop_last": self.drop_last,
             "world_size": self.world_size,
-            "locality": digest(owners) if owners is not None and self._shares_seeds else None,
+            "locality": f"{self.locality} {None if communities is None else digest(communities)}",
         }
 
 

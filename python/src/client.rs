@@ -74,6 +74,7 @@ impl Client {
         };
         fields.set_item("history", self.0.history().to_string())?;
         fields.set_item("partitions", schema.partitions)?;
+        fields.set_item("communities", schema.communities)?;
         fields.set_item("dim", schema.dim)?;
         fields.set_item("dtype", dtype)?;
         fields.set_item("directed", schema.directed)?;
@@ -118,9 +119,16 @@ impl Client {
         Ok((ack.epoch.0, ack.position.0, ack.clock))
     }
 
-    fn owner(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {
-        let owners = call(py, timeout, |call| self.0.owner(&call::ids(ids), call))?;
-        Ok(Buffer::new(owners.iter().map(|owner| i64::from(owner.0)).collect::<Vec<_>>()))
+    /// Each node's community, numbered over the whole graph: partition by partition.
+    fn community(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {
+        let found = call(py, timeout, |call| self.0.community(&call::ids(ids), call))?;
+        let count = self.0.schema().communities;
+        let numbers = found.iter().map(|(owner, within)| i64::from(owner.0 * count + within));
+        Ok(Buffer::new(numbers.collect::<Vec<_>>()))
+    }
+
+    fn local_partitions(&self) -> Vec<u32> {
+        self.0.local_partitions().into_iter().map(|partition| partition.0).collect()
     }
 
     fn snapshot(

@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use shoal_protocol::{Error, ServerId};
+use shoal_scheduler::Location;
 use shoal_types::{Epoch, PartitionId, Schema};
 
 use crate::cluster::Cluster;
 use crate::options::Deadline;
+use crate::process::lock;
 use crate::read::{Reader, Wanted, Workspaces};
 use crate::{Batch, Call, HistoryId, Lag, Mark, Options, Rows, Sample, history};
 
@@ -111,10 +113,25 @@ impl Client {
 
     /// The partition that owns each node.
     pub fn owner(&self, ids: &[i64], call: &Call) -> Result<Vec<PartitionId>, Error> {
-        let (epoch, owners) =
-            self.read_newest(call, |reader, wanted| reader.owners(ids, wanted))?;
+        Ok(self.community(ids, call)?.into_iter().map(|(partition, _)| partition).collect())
+    }
+
+    /// The partition that owns each node, and the node's community within that partition.
+    pub fn community(&self, ids: &[i64], call: &Call) -> Result<Vec<(PartitionId, u32)>, Error> {
+        let (epoch, nodes) =
+            self.read_newest(call, |reader, wanted| reader.handles(ids, wanted))?;
         self.advance_to(epoch);
-        Ok(owners)
+        let (schema, owners) = (self.schema(), self.schema().owners());
+        Ok(nodes.into_iter().map(|node| (owners.of(node), schema.community_of(node))).collect())
+    }
+
+    /// The partitions that have a replica on this host, whose rows do not cross the network.
+    pub fn local_partitions(&self) -> Vec<PartitionId> {
+        let (map, process) = (self.cluster.map.load(), self.cluster.process.get());
+        let health = lock(&process.health);
+        let is_local = |&server: &ServerId| health.location(server) == Location::Local;
+        let all = (0..self.schema().partitions).map(PartitionId);
+        all.filter(|&partition| map.replicas(partition).iter().any(is_local)).collect()
     }
 
     /// A read may be a moment behind other clients' writes, and its `lag` says so. `UnknownNode` has
@@ -132,7 +149,7 @@ impl Client {
             outcome => return outcome,
         };
         let soon = deadline.within(SECOND_LOOK);
-        let look = |newest| reader(soon).owners(&ids, Wanted::Newest(newest));
+        let look = |newest| reader(soon).handles(&ids, Wanted::Newest(newest));
         match self.cluster.resolve(None, soon).and_then(look) {
             Ok((epoch, _)) => read(reader(deadline), Wanted::Newest(epoch.max(self.seen()))),
             Err(error @ (Error::UnknownNode { .. } | Error::Interrupted)) => Err(error),

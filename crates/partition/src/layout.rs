@@ -17,8 +17,8 @@ use crate::adjacency::Adjacency;
 use crate::assign::Assignment;
 use crate::{Error, Result};
 
-/// A community has at least about this many nodes, which is the seeds of one usual batch.
-const MIN_COMMUNITY_NODES: usize = 1024;
+/// A community has at least about this many nodes, which is the seeds of a few batches.
+const MIN_COMMUNITY_NODES: usize = 4096;
 
 /// Where every node is.
 pub(crate) struct Layout {

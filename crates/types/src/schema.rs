@@ -110,6 +110,11 @@ impl Schema {
         Owners::new(self.partitions)
     }
 
+    /// The community of its partition that a node is in. It means nothing for a written node.
+    pub fn community_of(&self, node: Handle) -> u32 {
+        (node.0 / u64::from(self.partitions) % u64::from(self.communities.max(1))) as u32
+    }
+
     /// See [`Owners::shard_of`].
     pub fn shard_of(&self, id: NodeId) -> PartitionId {
         self.owners().shard_of(id)

@@ -123,7 +123,8 @@ class BaseLoader:
             inputs = inputs[loader._order(0)]
         names = ("batch_size", "shuffle", "drop_last", "locality", "seed")
         settings = {"their inputs": digest(inputs)} | {n: getattr(loader, n) for n in names}
-        self._comparison = _ranks.Comparison(np.ascontiguousarray(inputs), settings)
+        local = loader._live.local_partitions() if loader.locality else []
+        self._comparison = _ranks.Comparison(np.ascontiguousarray(inputs), settings, local)
 
     def _ready(self) -> Loader:
         """The NumPy loader, dealing for the ranks that exist now.
@@ -136,6 +137,7 @@ class BaseLoader:
                 self._comparison = None
             self._publish()
             loader._shares_seeds = self._comparison is None or self._comparison.is_shared()
+            loader._hosts = self._comparison.hosts if self._comparison and loader.locality else None
             loader.rank, loader.world_size = job
         return self._loader
 

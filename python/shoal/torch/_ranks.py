@@ -9,6 +9,7 @@ collective, so a loader that only one rank uses ends in an error and cannot hang
 import json
 import time
 import warnings
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -36,7 +37,12 @@ def job() -> tuple[int, int]:
 class Comparison:
     """Compares one loader among the ranks, which must all make their loaders in the same order."""
 
-    def __init__(self, inputs: NDArray[np.int64], settings: dict[str, Any]) -> None:
+    hosts: list[list[int]]
+    """The partitions on each rank's host, once `is_shared` has returned."""
+
+    def __init__(
+        self, inputs: NDArray[np.int64], settings: dict[str, Any], local_partitions: list[int]
+    ) -> None:
         """Publishes this rank's inputs without waiting. `settings` includes a digest of them."""
         self.rank, self.world_size = job()
         self._shared: bool | None = None
@@ -47,7 +53,9 @@ class Comparison:
         hashes = inputs.view(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
         if len(hashes) > SAMPLE_SIZE:
             hashes = np.partition(hashes, SAMPLE_SIZE)[:SAMPLE_SIZE]
-        store.set(f"{self._prefix}/{self.rank}", json.dumps([settings, hashes.tolist()]))
+        store.set(
+            f"{self._prefix}/{self.rank}", json.dumps([settings, hashes.tolist(), local_partitions])
+        )
         self._count("made", 1)
 
     def is_shared(self) -> bool:
@@ -56,7 +64,9 @@ class Comparison:
             self._wait_until_all_have("made")
             store = dist.distributed_c10d._get_default_store()
             found = store.multi_get([f"{self._prefix}/{rank}" for rank in range(self.world_size)])
-            self._shared = _judge([json.loads(value) for value in found])
+            settings, samples, hosts = zip(*map(json.loads, found), strict=True)
+            self.hosts = list(hosts)
+            self._shared = _judge(settings, samples)
         return self._shared
 
     def begin_pass(self) -> None:
@@ -86,8 +96,7 @@ class Comparison:
             time.sleep(min(0.001 + waited / 10, 0.5))
 
 
-def _judge(published: list[Any]) -> bool:
-    settings, samples = zip(*published, strict=True)
+def _judge(settings: Sequence[dict[str, Any]], samples: Sequence[list[int]]) -> bool:
     differing = [
         name for name in settings[0] if any(s[name] != settings[0][name] for s in settings)
     ]

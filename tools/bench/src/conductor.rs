@@ -150,7 +150,9 @@ impl<'a> Cast<'a> {
         let trainers = members.iter().filter(|member| member.join.role == Role::Trainer);
         let home = |(rank, member): (u32, &Member)| match plan.seeds {
             // Neighbors in rank are neighbors on a host, and are best served by the same home.
-            SeedKind::Home => Some(member.join.home.unwrap_or(rank * partitions / plan.trainers)),
+            SeedKind::Home | SeedKind::Community => {
+                Some(member.join.home.unwrap_or(rank * partitions / plan.trainers))
+            }
             SeedKind::OnePartition => Some(0),
             SeedKind::Shuffled | SeedKind::Hub => None,
         };

@@ -72,6 +72,8 @@ pub enum SeedKind {
     Shuffled,
     /// Each trainer's from one partition, the partitions being dealt out evenly.
     Home,
+    /// As `home`, but each batch's from one community that the import found in the partition.
+    Community,
     /// Every trainer's from the same partition.
     OnePartition,
     /// The accounts that pay one merchant.

@@ -123,3 +123,20 @@ fn trainers_share_a_pass_without_repeats() {
     }
     assert_eq!(seen, (0..9800).map(Node).collect());
 }
+
+#[test]
+fn each_batch_is_from_one_group_and_a_pass_has_no_repeats() {
+    let spec = Spec { shape: Shape::Payments, nodes: 2000, edges: 10, dim: 1, seed: 3 };
+    let graph = Graph::new(spec).expect("a valid graph");
+    let groups = [0..250, 250..290, 290..700].map(Iterator::collect);
+    let seeds = Seeds::new(&graph, &Pool::of_groups(groups), 100, 9).expect("a valid pool");
+    let place = |id| Pool::order(&graph).place_of(graph.node(id).expect("a node").0);
+    let mut seen = std::collections::BTreeSet::new();
+    assert_eq!(seeds.batches_per_pass(), 6);
+    for batch in 0..6 {
+        let places: Vec<u64> = seeds.ids(&graph, batch).into_iter().map(place).collect();
+        assert!(places.iter().all(|&at| at < 250) || places.iter().all(|&at| at >= 290));
+        seen.extend(places);
+    }
+    assert_eq!(seen.len(), 600);
+}

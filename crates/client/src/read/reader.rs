@@ -8,7 +8,7 @@ use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_HOPS;
 use shoal_protocol::reads::Work;
 use shoal_scheduler::{Next, Wanted};
-use shoal_types::{Epoch, Fanout, PartitionId};
+use shoal_types::{Epoch, Fanout, Handle};
 
 use super::session::{Session, Stop};
 use super::steps::{Scratch, Steps};
@@ -61,8 +61,8 @@ impl<'a> Reader<'a> {
         self.read(ids, wanted, |steps| steps.rows())
     }
 
-    pub fn owners(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<PartitionId>), Error> {
-        self.read(ids, wanted, |steps| steps.owners())
+    pub fn handles(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<Handle>), Error> {
+        self.read(ids, wanted, |steps| steps.handles())
     }
 
     /// The epoch that a request would read now, if it can be read.

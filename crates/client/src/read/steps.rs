@@ -4,7 +4,7 @@ use shoal_memory::fetched_ahead;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_IDS};
 use shoal_protocol::reads::{self, Work};
 use shoal_protocol::{Error, handles};
-use shoal_types::{Epoch, Fanout, Handle, NodeId, PartitionId};
+use shoal_types::{Epoch, Fanout, Handle, NodeId};
 
 use super::edges::Edges;
 use super::fetch::Fetcher;
@@ -86,12 +86,11 @@ impl Steps<'_> {
         Ok(Rows { x, epoch: self.session.epoch, lag: self.session.lag(), stats })
     }
 
-    pub fn owners(&mut self) -> Result<(Epoch, Vec<PartitionId>), Stop> {
+    pub fn handles(&mut self) -> Result<(Epoch, Vec<Handle>), Stop> {
         let Scratch { given, fetcher, .. } = &mut *self.scratch;
         // Only its owner can say that a node exists.
         fetcher.fetch(&mut self.session, given, false)?;
-        let owners = self.session.cluster.schema.owners();
-        Ok((self.session.epoch, given.iter().map(|&node| owners.of(node)).collect()))
+        Ok((self.session.epoch, given.clone()))
     }
 
     /// Finds the handles of the caller's ids.

@@ -40,12 +40,18 @@ pub(super) fn find(part: &Part, graph: &Graph, client: &Client) -> Result<Pool> 
     for first in share.clone().step_by(IDS_A_CALL) {
         let asked = first..share.end.min(first + IDS_A_CALL as u64);
         let ids: Vec<i64> = asked.clone().map(|place| graph.id(Node(order.at(place)))).collect();
-        let owners = asked.zip(client.owner(&ids, &call)?);
-        places.extend(owners.filter(|(_, owner)| owner.0 == home).map(|(place, _)| place as u32));
+        let found = asked.zip(client.community(&ids, &call)?);
+        let at_home = found.filter(|(_, (owner, _))| owner.0 == home);
+        places.extend(at_home.map(|(place, (_, community))| (community, place as u32)));
         if places.len() >= limit {
             places.truncate(limit);
             break;
         }
     }
-    Ok(Pool::of(places))
+    if part.plan.seeds != SeedKind::Community {
+        return Ok(Pool::of(places.into_iter().map(|(_, place)| place).collect()));
+    }
+    places.sort_unstable();
+    let communities = places.chunk_by(|a, b| a.0 == b.0);
+    Ok(Pool::of_groups(communities.map(|same| same.iter().map(|&(_, place)| place).collect())))
 }
