@@ -35,7 +35,7 @@ fn read(cache: &Cache, home: u32, batch: u64) -> f64 {
 #[test]
 fn the_rows_of_a_new_home_are_kept_as_soon_as_they_are_read() {
     let schema = Schema::plain(GraphId(1), PARTITIONS, 16, Dtype::Float32);
-    let cache = Cache::open(&schema, 1 << 20, false).expect("memory").expect("room for a row");
+    let cache = Cache::open(&schema, 1 << 20, None).expect("memory").expect("room for a row");
     let mut batches = 0..;
     let mut read_many =
         |home, count| batches.by_ref().take(count).fold(0.0, |_, batch| read(&cache, home, batch));

@@ -127,7 +127,7 @@ impl<'a> Host<'a> {
     fn new(lists: &'a Lists, home: u32, beside: bool) -> Self {
         let trainers = if beside { 3 } else { 1 };
         let bytes = trainers * NODES as usize * lists.schema.row_bytes() / 50;
-        let cache = Cache::open(&lists.schema, bytes, false).ok().flatten().expect("memory");
+        let cache = Cache::open(&lists.schema, bytes, None).ok().flatten().expect("memory");
         let local = (0..3).filter(|_| beside).map(|n| (home + 21 * n) % PARTITIONS).collect();
         Self { lists, cache, local, random: Random::new(1, home.into()) }
     }
