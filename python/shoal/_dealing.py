@@ -126,7 +126,7 @@ def _match(hosts: Sequence[Sequence[int]], partitions: int) -> dict[tuple[int, .
 
     def gain_one(host: tuple[int, ...]) -> None:
         # For each partition reached: the host that would take it, and what that host gives up.
-        reached: dict[int, tuple[tuple[int, ...], int | None]] = {p: (host, None) for p in host}
+        reached: dict[int, tuple[tuple[int, ...], int | None]] = dict.fromkeys(host, (host, None))
         for partition in (queue := list(reached)):
             if partition not in holder:
                 step: int | None = partition

@@ -17,7 +17,7 @@ mod native {
     use crate::{
         client::{Client, Snapshot, Source},
         loader::Loader,
-        results::{Buffer, digest},
+        results::{Buffer, Region, digest},
     };
 
     #[pymodule_export]

@@ -43,6 +43,35 @@ impl Buffer {
         interface.set_item("data", (self.address, read_only))?;
         Ok(interface)
     }
+
+    /// The memory under a batch's array, if the client will use it again for later batches.
+    fn region(&self) -> Option<Region> {
+        let of_rows = self.of_a_batch::<u8>().map(shoal_client::Buffer::region);
+        let region =
+            of_rows.or_else(|_| self.of_a_batch::<i64>().map(shoal_client::Buffer::region));
+        region.ok()?.map(Region)
+    }
+}
+
+/// Keeps a buffer's memory mapped for as long as it is registered with CUDA.
+#[pyclass(frozen, module = "shoal._native")]
+pub struct Region(shoal_client::Region);
+
+#[pymethods]
+impl Region {
+    #[getter]
+    fn address(&self) -> usize {
+        self.0.range().start
+    }
+
+    #[getter]
+    fn size(&self) -> usize {
+        self.0.range().len()
+    }
+
+    fn can_be_pinned(&self) -> bool {
+        self.0.can_be_pinned()
+    }
 }
 
 /// The digest of a batch as Python holds it, for `shoal bench --python`.

@@ -10,7 +10,7 @@ use std::ops::{Deref, DerefMut};
 use std::os::fd::BorrowedFd;
 use std::sync::{Arc, Mutex, Weak};
 
-use shoal_memory::{Array, HUGE_PAGE_BYTES, Matrix};
+use shoal_memory::{Array, HUGE_PAGE_BYTES, Matrix, Region};
 use shoal_protocol::Error;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -128,6 +128,16 @@ impl Buffer<u8> {
             }
         }
         Ok(())
+    }
+}
+
+impl<T> Buffer<T> {
+    /// The memory that later arrays will use again, unless this one is too small for the pool.
+    pub fn region(&self) -> Option<Region> {
+        match &self.memory {
+            Memory::Heap(_) => None,
+            Memory::Mapped(mapped, ..) => Some(mapped.array.region()),
+        }
     }
 }
 

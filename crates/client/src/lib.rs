@@ -53,6 +53,7 @@ pub use client::Client;
 pub use loader::{Loader, Recipe, Source};
 pub use options::{Call, Options};
 pub use scan::{EdgePage, NodePage};
+pub use shoal_memory::Region;
 pub use shoal_protocol::history::{HistoryId, Mark};
 pub use shoal_protocol::{Error, ServerId};
 pub use shoal_scheduler::Lag;

@@ -7,6 +7,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
@@ -83,6 +84,11 @@ impl Array {
         (unsafe { Matrix::from_raw(mapping.start(), mapping.len(), row_bytes) }, self.file())
     }
 
+    /// A hold on the array's memory that may outlive the array.
+    pub fn region(&self) -> Region {
+        Region(Arc::clone(&self.0))
+    }
+
     /// Says that every row is in place: from here on a fork gives the child a copy of its own.
     pub fn filled(&mut self) {
         *lock(&self.0.state) = State::Filled;
@@ -118,6 +124,23 @@ impl Array {
     pub fn bytes_mut(&mut self) -> &mut [u8] {
         // SAFETY: as in `bytes`, and the borrow is exclusive.
         unsafe { std::slice::from_raw_parts_mut(self.0.mapping.start(), self.0.mapping.len()) }
+    }
+}
+
+/// Keeps an array's addresses mapped, so that they can stay registered with a GPU's driver.
+pub struct Region(Arc<Inner>);
+
+impl Region {
+    /// The addresses.
+    pub fn range(&self) -> Range<usize> {
+        let start = self.0.mapping.start().expose_provenance();
+        start..start + self.0.mapping.len()
+    }
+
+    /// False once the array is gone, or while it is isolated. A device that reads the pages which
+    /// were mapped before the isolation would miss what the owner has written since.
+    pub fn can_be_pinned(&self) -> bool {
+        Arc::strong_count(&self.0) > 1 && *lock(&self.0.state) != State::Isolated
     }
 }
 

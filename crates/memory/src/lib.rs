@@ -17,7 +17,7 @@ mod matrix;
 mod segment;
 
 pub use ahead::{fetch_ahead, fetched_ahead};
-pub use array::{Array, Destination};
+pub use array::{Array, Destination, Region};
 pub use mapping::HUGE_PAGE_BYTES;
 pub use matrix::Matrix;
 pub use segment::Segment;

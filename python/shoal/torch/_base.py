@@ -12,7 +12,7 @@ from .._checks import Ids
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot
 from ..loader import Loader, LoaderBatch, digest
-from . import _arguments, _batches, _ranks
+from . import _arguments, _batches, _gpu, _ranks
 
 
 class BaseLoader:
@@ -30,6 +30,7 @@ class BaseLoader:
         subgraph_type: Any,
         transform: Callable[[Data], Any] | None,
         pin_memory: bool,
+        device: Any,
     ) -> None:
         if isinstance(data, Data) and graph is None:
             raise InvalidArgument(
@@ -49,7 +50,7 @@ class BaseLoader:
         self.graph = data if graph is None else graph
         self._local = data if isinstance(data, Data) else None
         self._is_bidirectional = _arguments.is_bidirectional(subgraph_type)
-        self._pin_memory = pin_memory and torch.cuda.is_available()
+        self._delivery = _gpu.Delivery(pin_memory, device)
 
     def _wrap(self, loader: Loader, options: dict[str, Any]) -> None:
         self._loader = loader
@@ -148,8 +149,7 @@ class BaseLoader:
         if self._local is not None:
             _batches.add_local_attributes(data, self._local)
         self._complete(data)
-        if self._pin_memory:
-            data.apply(lambda tensor: tensor if tensor.is_cuda else tensor.pin_memory())
+        self._delivery.deliver(data, batch)
         return data if self.transform is None else self.transform(data)
 
 

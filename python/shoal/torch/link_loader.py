@@ -26,7 +26,7 @@ class LinkNeighborLoader(BaseLoader):
     `src_index`, `dst_pos_index` and `dst_neg_index` instead. All of these are positions in `n_id`.
 
     Args:
-        data, num_neighbors, graph, subgraph_type, transform, pin_memory, **kwargs: As for
+        data, num_neighbors, graph, subgraph_type, transform, pin_memory, device, **kwargs: As for
             `NeighborLoader`.
         edge_label_index: `[2, pairs]`, the ids at the ends of each pair. With a `Data`, the default
             is its edges.
@@ -52,9 +52,10 @@ class LinkNeighborLoader(BaseLoader):
         subgraph_type: Any = "directional",
         transform: Callable[[Data], Any] | None = None,
         pin_memory: bool = False,
+        device: torch.device | str | int | None = None,
         **kwargs: Any,
     ) -> None:
-        super().__init__(data, graph, subgraph_type, transform, pin_memory)
+        super().__init__(data, graph, subgraph_type, transform, pin_memory, device)
         if "labels" in kwargs:
             raise InvalidArgument("this loader has no argument labels: pass edge_label instead")
         options = self._options(kwargs | {"edge_label_time": edge_label_time})

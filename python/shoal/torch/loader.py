@@ -30,7 +30,9 @@ class NeighborLoader(BaseLoader):
         labels: One for each entry of `input_nodes`. A batch's `y` then holds those of its seeds.
         subgraph_type: `"directional"`, or `"bidirectional"` to add the reverse of each edge.
         transform: Applied to each `Data` before it is yielded.
-        pin_memory: Whether to put the tensors in pinned memory, if there is a GPU.
+        pin_memory: Whether to receive the tensors in pinned memory, if there is a GPU.
+        device: Where to put the tensors. A GPU gets them on a side stream, while the last training
+            step is still running, and before `transform` is applied.
         **kwargs: The other arguments of `shoal.Loader`, and those of PyG and of PyTorch's
             `DataLoader`. One that would change a batch in a way that Shoal does not support raises
             `InvalidArgument`. Without `rank` and `world_size`, the seeds are split among the ranks
@@ -49,9 +51,10 @@ class NeighborLoader(BaseLoader):
         subgraph_type: Any = "directional",
         transform: Callable[[Data], Any] | None = None,
         pin_memory: bool = False,
+        device: torch.device | str | int | None = None,
         **kwargs: Any,
     ) -> None:
-        super().__init__(data, graph, subgraph_type, transform, pin_memory)
+        super().__init__(data, graph, subgraph_type, transform, pin_memory, device)
         options = self._options(kwargs | {"input_time": input_time})
         _arguments.refuse_types("input_nodes", input_nodes)
         if input_nodes is None and self._local is not None:
