@@ -4,11 +4,44 @@ import os
 import re
 import sys
 
+import nbclient
+import nbformat
+import numpy as np
+import pandas as pd
+import pytest
+
 from cluster import BIN, ROOT, free_ports, run
 from reference import code_blocks
 
 
-def test_the_guide_from_parquet_to_a_model(tmp_path):
+@pytest.fixture
+def amlsim(tmp_path):
+    """Files shaped like AMLSim's. A tenth of the accounts pass small amounts round a ring."""
+    rng, count = np.random.default_rng(0), 4000
+    is_fraud = rng.random(count) < 0.1
+    ring = np.flatnonzero(is_fraud)
+    accounts = {"nodeid": range(count), "isFraud": is_fraud.astype(int)}
+    accounts |= {"init_balance": rng.uniform(100, 600, count), "fraudStep": is_fraud * 9 - 1}
+    src, dst = np.c_[rng.integers(count, size=(2, 6 * count)), [ring, np.roll(ring, 1)]]
+    value = np.r_[rng.uniform(100, 600, 6 * count), rng.uniform(2, 20, len(ring))]
+    payments = {"sourceNodeId": src, "targetNodeId": dst, "value": value, "time": 1}
+    for name, table in [("nodes", accounts), ("transactions", payments)]:
+        pd.DataFrame(table).round(2).to_csv(tmp_path / f"{name}.csv", index=False)
+    return str(tmp_path)
+
+
+def assert_finds_the_fraud(output):
+    precision, recall = re.search(r"precision (\S+), recall ([\d.]+)", output).groups()
+    assert min(float(precision), float(recall)) > 0.9
+
+
+def test_the_notebook(amlsim, monkeypatch):
+    monkeypatch.setenv("AMLSIM", amlsim)
+    notebook = nbclient.execute(nbformat.read(ROOT / "examples/amlsim/amlsim.ipynb", 4))
+    assert_finds_the_fraud(notebook.cells[-1].outputs[-1].text)
+
+
+def test_the_guide_from_tables_to_a_model(tmp_path, amlsim):
     """A Python block is the file named in its first line; the shell blocks are one session."""
     port, script = str(free_ports(3)), []
     for language, code in code_blocks("docs/guide.md"):
@@ -17,11 +50,13 @@ def test_the_guide_from_parquet_to_a_model(tmp_path):
             (tmp_path / re.match(r"# (\w+\.py)\n", code)[1]).write_text(code)
         elif language == "sh":
             script.append(code)
-    env = os.environ | {"PATH": f"{BIN}{os.pathsep}{os.environ['PATH']}"}
+    assert len((tmp_path / "amlsim.py").read_text().splitlines()) <= 25
+    env = os.environ | {"PATH": f"{BIN}{os.pathsep}{os.environ['PATH']}", "AMLSIM": amlsim}
     try:
         output = run("bash", "-euc", "".join(script), cwd=tmp_path, env=env)
     finally:
         run(BIN / "shoal", "down", "--dir", tmp_path / "cluster")
+    assert_finds_the_fraud(output)
     accuracies = re.findall(r"accuracy ([\d.]+)", output)
     assert len(accuracies) == 2
     assert min(map(float, accuracies)) > 0.85
