@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from . import _checks
 from ._checks import Ids
-from .errors import InvalidArgument
+from ._times import Times
+from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
 
 # The fields of a batch that have one entry for each node, and for each edge.
@@ -30,6 +31,22 @@ def read_input_nodes(graph: Graph | Snapshot, input_nodes: Any) -> tuple[Ids, in
 def all_ids(graph: Graph | Snapshot) -> Ids:
     """The id of every node, in ascending order, so that the partitioning does not show."""
     return np.sort(np.concatenate([np.empty(0, np.int64), *graph.ids()]))
+
+
+def exist(
+    graph: Graph | Snapshot, ids: Ids, times: Times | None, timeout: float | None
+) -> NDArray[np.bool_]:
+    """Whether the graph has each node, and had it at its time if there are times."""
+    known = np.ones(len(ids), np.bool_)
+    while True:
+        try:
+            if times is None:
+                graph.sample(ids[known], [], disjoint=True, features=False, timeout=timeout)
+            else:
+                known[known] = graph.created(ids[known], timeout=timeout) <= times[known]
+            return known
+        except UnknownNode as error:  # It may name only some of those that are unknown.
+            known &= ~np.isin(ids, error.ids)
 
 
 def check_sampler(sampler: Any) -> None:

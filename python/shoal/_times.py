@@ -46,6 +46,25 @@ def span(name: str, value: Any, unit: str | None) -> int:
     return _checks.integer(name, value, 0, MAX_INT64)
 
 
+def sampling(
+    has_times: bool, window: Any, strategy: Any, disjoint: Any, unit: str | None
+) -> dict[str, Any]:
+    """The arguments about time that all batches of a call or a loader share."""
+    if strategy not in ("uniform", "last"):
+        raise InvalidArgument(f"temporal_strategy must be 'uniform' or 'last', not {strategy!r}")
+    if not has_times and (window is not None or strategy == "last"):
+        raise InvalidArgument(
+            "time_window and temporal_strategy count back from each seed's time: also pass"
+            " input_time, or edge_label_time for pairs"
+        )
+    return {
+        "disjoint": _checks.flag("disjoint", disjoint) or has_times,
+        "time_window": None if window is None else span("time_window", window, unit),
+        "last": strategy == "last",
+        "just_before": False,
+    }
+
+
 def int64s(name: str, value: Any, count: int) -> Times:
     """Exactly `count` integers, of either sign."""
     given = _checks.array(name, value)

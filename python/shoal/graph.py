@@ -21,6 +21,7 @@ from .results import Ack, Batch, Rows
 
 LAG_WARNING_SECONDS = 5.0
 SAMPLER = "floyd-mix-1"
+DISJOINT_SAMPLER = "floyd-mix-timed-1"
 
 
 def connect(
@@ -84,7 +85,10 @@ class Reader:
     """`"ms"`, `"us"` or `"ns"` if the graph's times are timestamps. Results hold such counts."""
     history: str
     """Names the history that all its epochs belong to. A restore or another import changes it."""
+    window: int | None
+    """How far behind its clock the graph keeps edges, if it was imported with a window."""
 
+    _has_time: bool
     _source: _native.Source
 
     def sample(
@@ -93,36 +97,76 @@ class Reader:
         fanouts: Sequence[int],
         seed: int | None = None,
         *,
+        input_time: Any = None,
+        time_window: Any = None,
+        temporal_strategy: str = "uniform",
+        disjoint: bool = False,
         features: bool = True,
-        sampler: str = SAMPLER,
+        sampler: str | None = None,
         timeout: float | None = None,
     ) -> Batch:
         """Draws a batch, all of it at one epoch.
 
         Args:
-            seeds: The ids to start from, each once.
+            seeds: The ids to start from. They may repeat only if each has its own subgraph.
             fanouts: How many neighbors each node draws at each hop; -1 for all.
             seed: Fixes the draw. Random if left out; the batch says which it was.
+            input_time: A time for each seed, or one for all. Each seed then gets a subgraph of its
+                own, in which no edge or row is later than that time.
+            time_window: Leaves out edges that are more than this much older than the seed's time.
+            temporal_strategy: `"uniform"`, or `"last"` to take each node's latest edges.
+            disjoint: Gives each seed a subgraph of its own even without times.
             features: False leaves `x` out.
-            sampler: The name of the draw, which never changes its meaning. There is one so far.
+            sampler: The name of the draw, which never changes its meaning. See `docs/draw.md`.
             timeout: Seconds, in place of the connection's.
         """
-        if _checks.text("sampler", sampler) != SAMPLER:
-            raise InvalidArgument(f"there is no sampler {sampler!r}: the only one is {SAMPLER!r}")
-        fields = self._source.sample(
-            _checks.ids("seeds", seeds).tobytes(),
-            _checks.fanouts(fanouts),
-            _checks.seed(seed),
-            _checks.flag("features", features),
-            _checks.seconds("timeout", timeout),
-        )
+        seeds = _checks.ids("seeds", seeds)
+        sampling = {
+            "fanouts": _checks.fanouts(fanouts),
+            "features": _checks.flag("features", features),
+            "timeout": _checks.seconds("timeout", timeout),
+            **_times.sampling(
+                input_time is not None, time_window, temporal_strategy, disjoint, self.time_unit
+            ),
+        }
+        only = DISJOINT_SAMPLER if sampling["disjoint"] else SAMPLER
+        if sampler is not None and _checks.text("sampler", sampler) != only:
+            raise InvalidArgument(f"there is no sampler {sampler!r} for this batch: only {only!r}")
+        times = self._input_time(input_time, len(seeds))
+        fields = self._source.sample(seeds.tobytes(), times, _checks.seed(seed), sampling)
         return Batch(**self._hand_over(fields))
 
-    def features(self, ids: ArrayLike, *, timeout: float | None = None) -> Rows:
-        """Reads the rows of these nodes, all at one epoch."""
+    def features(
+        self, ids: ArrayLike, *, input_time: Any = None, timeout: float | None = None
+    ) -> Rows:
+        """Reads the rows of these nodes, all at one epoch, and as of `input_time` if given."""
         ids = _checks.ids("ids", ids)
-        fields = self._source.features(ids.tobytes(), _checks.seconds("timeout", timeout))
+        times = self._input_time(input_time, len(ids))
+        fields = self._source.features(ids.tobytes(), times, _checks.seconds("timeout", timeout))
         return Rows(**self._hand_over(fields | {"rows": len(ids)}))
+
+    def created(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        """The time of each node's first row, or the least int64 if it was imported without one.
+
+        For a node that was created before the horizon, it may be any time up to the horizon.
+        """
+        ids, timeout = _checks.ids("ids", ids), _checks.seconds("timeout", timeout)
+        return _view(self._source.created(ids.tobytes(), timeout), np.int64)
+
+    @property
+    def clock(self) -> int | None:
+        """The latest time committed, or None in a graph without times. It asks the cluster."""
+        return self._source.clock() if self._has_time else None
+
+    @property
+    def horizon(self) -> int | None:
+        """The clock less the window: no edge is older. None in a graph without a window."""
+        return None if self.window is None else max(self._source.clock() - self.window, -(2**63))
+
+    def _input_time(self, value: Any, count: int) -> bytes | None:
+        if value is None:
+            return None
+        return _times.times("input_time", value, count, self.time_unit).tobytes()
 
     def _hand_over(self, fields: dict[str, Any]) -> dict[str, Any]:
         """Lays arrays over a result's buffers, without copying them."""
@@ -130,6 +174,13 @@ class Reader:
         if "n_id" in fields:
             fields["n_id"] = _view(fields["n_id"], np.int64)
             fields["edge_index"] = _view(fields["edge_index"], np.int64).reshape(2, -1)
+            for name in ("time", "e_id", "batch"):
+                if fields[name] is not None:
+                    fields[name] = _view(fields[name], np.int64)
+            if self.edge_dim:
+                fields["edge_attr"] = _view(fields["edge_attr"], np.float32).reshape(
+                    -1, self.edge_dim
+                )
         # A graph may have no features, so the size of `x` does not tell how many rows it has.
         rows = len(fields["n_id"]) if "n_id" in fields else fields.pop("rows")
         if fields["x"] is not None:
@@ -159,6 +210,7 @@ class Graph(Reader):
         self.dim, self.dtype = schema["dim"], schema["dtype"]
         self.edge_dim, self.time_unit = schema["edge_dim"], schema["time_unit"]
         self._communities: int = schema["communities"]
+        self._has_time, self.window = schema["has_time"], schema["window"]
         self.num_partitions, self.directed = schema["partitions"], schema["directed"]
 
     def write(
@@ -294,6 +346,7 @@ class Snapshot(Reader):
         self.epoch, self.graph = snapshot.epoch(), graph
         self.dim, self.dtype, self.history = graph.dim, graph.dtype, graph.history
         self.edge_dim, self.time_unit = graph.edge_dim, graph.time_unit
+        self._has_time, self.window = graph._has_time, graph.window
 
     def ids(self, *, timeout: float | None = None) -> Iterator[NDArray[np.int64]]:
         """Yields the ids of all nodes, in arrays, in no particular order."""

@@ -11,15 +11,16 @@ import os
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _checks, _dealing, _native, _seeds
+from . import _checks, _dealing, _native, _seeds, _times
 from ._checks import Ids
-from .errors import InvalidArgument, RetryWarning, Unavailable
+from ._times import Times
+from .errors import InvalidArgument, RetryWarning, Unavailable, UnknownNode
 from .graph import Graph, Snapshot, live_graph, warn
 from .results import Batch
 
@@ -40,6 +41,10 @@ class LoaderBatch(Batch):
     """`[batch_size, ...]`: the seeds' labels, if the loader has any."""
     padding: int
     """1 if the last seed is also another rank's in this pass, and should not be scored twice."""
+    seed_time: NDArray[np.int64] | None
+    """Each seed's time, if the loader has times."""
+    skipped: int
+    """How many inputs `skip_unknown` left out of this batch."""
 
 
 @dataclass(frozen=True)
@@ -49,10 +54,13 @@ class Request:
     positions: Ids
     """The inputs that the batch is about."""
     seeds: Ids
-    """The nodes to sample from, each once."""
+    """The nodes to sample from: each once, if they share a subgraph."""
     places: Ids
     """For each seed that the inputs called for, its place in `seeds`."""
+    times: Times | None
+    """The time of each of `seeds`."""
     seed: int
+    skipped: int = 0
 
 
 class Loader:
@@ -66,6 +74,10 @@ class Loader:
         fanouts: How many neighbors each node draws at each hop; -1 for all.
         input_nodes: The seeds: ids, which may repeat, or a boolean mask over the ids from 0. By
             default, every node that the graph has when the loader is made.
+        input_time: A time for each seed, as of which it is sampled.
+        time_window, temporal_strategy, disjoint: As for `Graph.sample`.
+        skip_unknown: Leaves out of a batch the seeds that the graph does not have, or did not have
+            yet at their time. `skipped` counts them, on each batch and on the loader.
         labels: One label for each entry of `input_nodes`.
         batch_size: Seeds in a batch.
         shuffle: Whether each pass takes the seeds in a new order.
@@ -90,6 +102,11 @@ class Loader:
         fanouts: Sequence[int],
         input_nodes: ArrayLike | None = None,
         *,
+        input_time: Any = None,
+        time_window: Any = None,
+        temporal_strategy: str = "uniform",
+        disjoint: bool = False,
+        skip_unknown: bool = False,
         labels: ArrayLike | None = None,
         batch_size: int = 1,
         shuffle: bool = False,
@@ -122,11 +139,21 @@ class Loader:
             raise InvalidArgument(f'locality must be True, False or "community", not {locality!r}')
         self.locality = locality if isinstance(locality, str) else bool(locality)
         self.prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
-        self._features = _checks.flag("features", features) and graph.dim > 0
         self._timeout = _checks.seconds("timeout", timeout)
+        self._sampling = {
+            "fanouts": self.fanouts,
+            "features": _checks.flag("features", features) and graph.dim > 0,
+            "timeout": self._timeout,
+            **_times.sampling(
+                input_time is not None, time_window, temporal_strategy, disjoint, graph.time_unit
+            ),
+        }
+        self._skips_unknown = _checks.flag("skip_unknown", skip_unknown)
+        self.skipped = 0
         self._retry_for = _checks.seconds("retry_for", retry_for, zero=True) or 0.0
 
         self._seeds, self._mask_length = _seeds.read_input_nodes(graph, input_nodes)
+        self._times = None if input_time is None else self._read_times(input_time)
         self._labels = None if labels is None else _checks.array("labels", labels)
         if self._labels is not None:
             self._check_labels(self._labels.shape)
@@ -156,7 +183,7 @@ class Loader:
         positions = _seeds.positions("index", index, len(self._seeds))
         request, fetcher = self._request(positions, _checks.seed(None)), self._new_fetcher()
         self._ask(fetcher, request)
-        return self._assemble(self._take(fetcher), request, padding=0)
+        return self._assemble(*self._take(fetcher, request), padding=0)
 
     def set_epoch(self, number: int) -> None:
         """Makes the next loop pass `number`, counted from 0, as `DistributedSampler`'s does.
@@ -228,21 +255,54 @@ class Loader:
         return self._resumed_hosts.get(number, self._hosts)
 
     def _request(self, positions: Ids, seed: int) -> Request:
-        return Request(positions, *_seeds.distinct(self._seeds[positions]), seed)
+        times = None if self._times is None else self._times[positions]
+        return self._request_seeds(positions, self._seeds[positions], times, seed)
+
+    def _request_seeds(self, positions: Ids, seeds: Ids, times: Times | None, seed: int) -> Request:
+        if self._sampling["disjoint"]:
+            return Request(positions, seeds, np.arange(len(seeds)), times, seed)
+        return Request(positions, *_seeds.distinct(seeds), None, seed)
+
+    def _read_times(self, value: Any) -> Times:
+        """A time for each seed. With a mask, there may be one for each of its entries."""
+        given = _checks.array("input_time", value)
+        if self._mask_length is not None and given.shape == (self._mask_length,):
+            given = given[self._seeds]
+        return _times.times("input_time", given, len(self._seeds), self.graph.time_unit).copy()
 
     def _new_fetcher(self) -> _native.Loader:
-        fetcher = _native.Loader(self.graph._source, self.fanouts, self._features, self._timeout)
+        fetcher = _native.Loader(self.graph._source, self._sampling)
         fetcher.advance_to(self._floor)
         return fetcher
 
     def _ask(self, fetcher: _native.Loader, request: Request) -> None:
-        fetcher.ask(request.seeds.tobytes(), request.seed)
+        times = None if request.times is None else request.times.tobytes()
+        fetcher.ask(request.seeds.tobytes(), times, request.seed)
 
-    def _take(self, fetcher: _native.Loader) -> dict[str, Any]:
-        fetcher.advance_to(self._floor)  # Another loop over this loader may have raised it.
-        fields = self.graph._hand_over(fetcher.take())
+    def _take(self, fetcher: _native.Loader, request: Request) -> tuple[dict[str, Any], Request]:
+        """The next batch of `fetcher`, and its request less any inputs that had to be skipped."""
+        while True:
+            fetcher.advance_to(self._floor)  # Another loop over this loader may have raised it.
+            try:
+                fields = self.graph._hand_over(fetcher.take())
+                break
+            except UnknownNode:
+                if not self._skips_unknown:
+                    raise
+            known = self._keep_known(request)
+            skipped = request.skipped + len(request.positions) - len(known)
+            request = replace(self._request(known, request.seed), skipped=skipped)
+            fetcher = self._new_fetcher()
+            fetcher.advance_to(self._live._client.seen())
+            self._ask(fetcher, request)
         self._floor = max(self._floor, fields["epoch"])
-        return fields
+        self.skipped += request.skipped
+        return fields, request
+
+    def _keep_known(self, request: Request) -> Ids:
+        """The inputs of a request whose nodes exist."""
+        exists = _seeds.exist(self.graph, request.seeds, request.times, self._timeout)
+        return request.positions[exists[request.places]]
 
     def _assemble(self, fields: dict[str, Any], request: Request, padding: int) -> LoaderBatch:
         positions = request.positions
@@ -253,6 +313,8 @@ class Loader:
             input_id=input_id,
             y=None if self._labels is None else self._labels[input_id],
             padding=padding,
+            seed_time=request.times,
+            skipped=request.skipped,
         )
 
     def _check_labels(self, shape: Sequence[int]) -> None:
@@ -270,9 +332,11 @@ class Loader:
             )
 
     def _find_communities(self) -> NDArray[np.uint32]:
-        communities = np.empty(len(self._seeds), np.uint32)
+        communities = np.zeros(len(self._seeds), np.uint32)
         for start in range(0, len(communities), IDS_PER_OWNER_CALL):
-            some = slice(start, start + IDS_PER_OWNER_CALL)
+            some = np.arange(start, min(start + IDS_PER_OWNER_CALL, len(communities)))
+            if self._skips_unknown:
+                some = some[_seeds.exist(self._live, self._seeds[some], None, self._timeout)]
             communities[some] = self._live.community(self._seeds[some], timeout=self._timeout)
         return communities
 
@@ -325,7 +389,7 @@ class _Pass(Iterator[LoaderBatch]):
         fetcher = self._fetcher if self._fetcher and self._pid == os.getpid() else self._start()
         is_last = (self._handed + 1) * loader.batch_size >= len(self._share.positions)
         try:
-            fields, request = loader._take(fetcher), self._requests.popleft()
+            fields, request = loader._take(fetcher, self._requests.popleft())
             self._ask(fetcher)
             return loader._assemble(fields, request, self._share.padding if is_last else 0)
         except BaseException:

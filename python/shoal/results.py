@@ -21,6 +21,14 @@ class Batch:
     """`[2, e]`, positions in `n_id`: row 0 is the neighbor, row 1 the node that drew it."""
     x: NDArray[Any] | None
     """`[n, dim]`: row `i` belongs to `n_id[i]`. None with `features=False`."""
+    time: NDArray[np.int64] | None
+    """`[e]`: each edge's time, if the graph has times."""
+    edge_attr: NDArray[np.float32] | None
+    """`[e, edge_dim]`: each edge's attributes, if the graph has any."""
+    e_id: NDArray[np.int64] | None
+    """`[e]`: your id for each edge, if the graph has them."""
+    batch: NDArray[np.int64] | None
+    """`[n]`: with `input_time` or `disjoint=True`, the position of each node's seed."""
     num_sampled_nodes: list[int]
     """The number of seeds, then of the nodes first reached at each hop."""
     num_sampled_edges: list[int]

@@ -5,9 +5,10 @@ use std::str::FromStr;
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::{At, Dtype, Epoch, Options, PartitionId, Sample, Write};
+use shoal_client::{At, Dtype, Epoch, Options, PartitionId, Write};
 
 use crate::call::{self, call, duration};
+use crate::loader::Sampling;
 use crate::results::{self, Buffer};
 
 #[derive(FromPyObject)]
@@ -181,21 +182,34 @@ impl Source {
         &self,
         py: Python<'py>,
         seeds: &[u8],
-        fanouts: Vec<i32>,
+        times: Option<&[u8]>,
         seed: u64,
-        features: bool,
-        timeout: Option<f64>,
+        sampling: Sampling,
     ) -> PyResult<Bound<'py, PyDict>> {
-        let sample = Sample { seeds: &call::ids(seeds), fanouts: &fanouts, seed, features };
-        results::batch(py, call(py, timeout, |call| self.0.sample(&sample, call))?)
+        let (recipe, seeds, times) = (sampling.recipe()?, call::ids(seeds), times.map(call::ids));
+        let sample = recipe.sample(&seeds, times.as_deref(), seed);
+        results::batch(py, call(py, sampling.timeout, |call| self.0.sample(&sample, call))?)
     }
 
     fn features<'py>(
         &self,
         py: Python<'py>,
         ids: &[u8],
+        times: Option<&[u8]>,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyDict>> {
-        results::rows(py, call(py, timeout, |call| self.0.features(&call::ids(ids), call))?)
+        let rows = call(py, timeout, |call| match times {
+            Some(times) => self.0.features_as_of(&call::ids(ids), &call::ids(times), call),
+            None => self.0.features(&call::ids(ids), call),
+        });
+        results::rows(py, rows?)
+    }
+
+    fn created(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {
+        call(py, timeout, |call| self.0.created(&call::ids(ids), call)).map(Buffer::new)
+    }
+
+    fn clock(&self, py: Python) -> PyResult<i64> {
+        call(py, None, |call| self.0.clock(call))
     }
 }

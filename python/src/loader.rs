@@ -4,11 +4,40 @@ use std::sync::{Mutex, PoisonError};
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::{Epoch, Recipe};
+use shoal_client::{Epoch, Recipe, TimeRules};
 
 use crate::call::{self, duration, exception, interruptibly};
 use crate::client::Source;
 use crate::results;
+
+/// What the batches of one call or one loader have in common, from a dictionary.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub struct Sampling {
+    fanouts: Vec<i32>,
+    features: bool,
+    disjoint: bool,
+    time_window: Option<i64>,
+    last: bool,
+    just_before: bool,
+    pub timeout: Option<f64>,
+}
+
+impl Sampling {
+    pub fn recipe(&self) -> PyResult<Recipe> {
+        Ok(Recipe {
+            fanouts: self.fanouts.clone(),
+            features: self.features,
+            disjoint: self.disjoint,
+            time_rules: TimeRules {
+                window: self.time_window,
+                last: self.last,
+                just_before: self.just_before,
+            },
+            timeout: self.timeout.map(duration).transpose()?,
+        })
+    }
+}
 
 /// The mutex is never locked: a class must be `Sync`, and PyO3 already checks each `&mut self`.
 #[pyclass(module = "shoal._native")]
@@ -23,22 +52,16 @@ impl Loader {
 #[pymethods]
 impl Loader {
     #[new]
-    fn new(
-        source: &Source,
-        fanouts: Vec<i32>,
-        features: bool,
-        timeout: Option<f64>,
-    ) -> PyResult<Self> {
-        let recipe = Recipe { fanouts, features, timeout: timeout.map(duration).transpose()? };
-        Ok(Self(Mutex::new(shoal_client::Loader::new(&source.0, recipe))))
+    fn new(source: &Source, sampling: Sampling) -> PyResult<Self> {
+        Ok(Self(Mutex::new(shoal_client::Loader::new(&source.0, sampling.recipe()?))))
     }
 
     fn advance_to(&mut self, epoch: u64) {
         self.inner().advance_to(Epoch(epoch));
     }
 
-    fn ask(&mut self, seeds: &[u8], seed: u64) -> PyResult<()> {
-        self.inner().ask(call::ids(seeds), seed).map_err(exception)
+    fn ask(&mut self, seeds: &[u8], times: Option<&[u8]>, seed: u64) -> PyResult<()> {
+        self.inner().ask(call::ids(seeds), times.map(call::ids), seed).map_err(exception)
     }
 
     fn take<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {

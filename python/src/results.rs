@@ -98,6 +98,10 @@ pub fn batch(py: Python, batch: Batch) -> PyResult<Bound<PyDict>> {
     fields.set_item("n_id", Buffer::new(batch.n_id))?;
     fields.set_item("edge_index", Buffer::new(batch.edge_index))?;
     fields.set_item("x", batch.x.map(Buffer::new))?;
+    fields.set_item("time", batch.edges.time.map(Buffer::new))?;
+    fields.set_item("edge_attr", batch.edges.edge_attr.map(Buffer::new))?;
+    fields.set_item("e_id", batch.edges.e_id.map(Buffer::new))?;
+    fields.set_item("batch", batch.batch.map(Buffer::new))?;
     fields.set_item("num_sampled_nodes", batch.num_sampled_nodes)?;
     fields.set_item("num_sampled_edges", batch.num_sampled_edges)?;
     fields.set_item("epoch", batch.epoch.0)?;

@@ -14,6 +14,7 @@
 
 mod heat;
 mod set;
+mod versions;
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -27,6 +28,7 @@ use strength_reduce::StrengthReducedU32;
 pub use self::heat::Price;
 use self::heat::{Heat, Prospect, Score};
 use self::set::{Entry, SET_WORDS, Set, WAYS};
+pub use self::versions::{Version, VersionCache};
 
 /// Part of a shared cache's name, so that releases which lay it out differently keep apart.
 const LAYOUT_VERSION: u64 = 4;

@@ -48,6 +48,7 @@ fn readers_that_freeze_in_the_middle_of_an_answer_hold_no_thread() {
         patience: PATIENCE,
         work: Work::Rows,
         pieces: vec![(PartitionId(0), nodes.len() as u32)],
+        per_node: Default::default(),
         changes_since: vec![],
     });
     let owners = client.schema().owners();
@@ -83,6 +84,7 @@ fn all_neighbors_of_a_hub_come_though_they_need_memory_of_their_own() {
     let src = (0..1_100_000).map(|edge| 1 + edge % 99).collect::<Vec<_>>();
     let graph = Contents { dst: vec![0; src.len()], src, ids: (0..100).collect(), version: 0 };
     let service = Service::holding(graph, 1, 1, &[]);
-    let sample = Sample { seeds: &[0], fanouts: &[-1], seed: 0, features: true };
+    let sample =
+        Sample { seeds: &[0], fanouts: &[-1], seed: 0, features: true, ..Sample::default() };
     assert_exact(&service.oracle(), &sample, &service.client().sample(&sample, &CALL).unwrap());
 }

@@ -93,7 +93,8 @@ impl Site {
         let (client, graph) =
             (Client::connect(&self.address, options).unwrap(), source(SPEC.seed).0);
         let seeds: Vec<_> = graph.node_ids(0..SPEC.nodes).collect();
-        let sample = Sample { seeds: &seeds, fanouts: &[-1], seed: 0, features: true };
+        let sample =
+            Sample { seeds: &seeds, fanouts: &[-1], seed: 0, features: true, ..Sample::default() };
         let batch = client.sample(&sample, &CALL).unwrap();
         assert_eq!(batch.epoch.0, 1);
         assert_exact(&Oracle::new(History::generated(&graph)), &sample, &batch);

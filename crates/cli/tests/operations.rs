@@ -59,7 +59,8 @@ fn a_rolling_restart_fails_no_batch_and_no_write() {
     let mut service = Service::start(5);
     let (seeds, writer, done) =
         (service.graph.ids[..50].to_vec(), service.client(), AtomicBool::new(false));
-    let sample = Sample { seeds: &seeds, fanouts: &[5, 5], seed: 1, features: true };
+    let sample =
+        Sample { seeds: &seeds, fanouts: &[5, 5], seed: 1, features: true, ..Sample::default() };
     let readers = [true, false]
         .map(|same_host| service.client_with(Options { same_host, ..Options::default() }));
     let batches = std::thread::scope(|threads| {

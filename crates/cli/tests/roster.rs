@@ -19,8 +19,13 @@ fn write(service: &Service, client: &Client) -> Ack {
 /// Runs `change` beside a client whose every write and batch must succeed, and checks the batches.
 fn under_load(service: &Service, change: impl FnOnce() + Send) {
     let (client, mut batches) = (service.client(), Vec::new());
-    let sample =
-        Sample { seeds: &service.graph.ids[..50], fanouts: &[3, 3], seed: 1, features: true };
+    let sample = Sample {
+        seeds: &service.graph.ids[..50],
+        fanouts: &[3, 3],
+        seed: 1,
+        features: true,
+        ..Sample::default()
+    };
     std::thread::scope(|threads| {
         let change = threads.spawn(change);
         while !change.is_finished() || batches.len() < 3 {
@@ -136,7 +141,13 @@ fn a_cluster_moves_to_other_servers_altogether() {
     (3..6).for_each(|server| service.cluster.restart(server).unwrap());
     service.cluster.wait_until_ready().unwrap();
     service.assert_nothing_is_lost(&client);
-    let sample = Sample { seeds: &service.graph.ids, fanouts: &[-1], seed: 0, features: true };
+    let sample = Sample {
+        seeds: &service.graph.ids,
+        fanouts: &[-1],
+        seed: 0,
+        features: true,
+        ..Sample::default()
+    };
     let pinned = client.snapshot(At::Pin("first"), &CALL).unwrap();
     assert_eq!(pinned.epoch(), first.epoch);
     assert_exact(&service.oracle(), &sample, &pinned.sample(&sample, &CALL).unwrap());

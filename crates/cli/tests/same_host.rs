@@ -33,7 +33,8 @@ fn rows_bypass_the_socket_and_a_paused_server_cannot_touch_them_later() {
     let mut service = large_service();
     let (local, seeds) = (service.client(), service.graph.ids.clone());
     let remote = service.client_with(Options { same_host: false, ..Options::default() });
-    let sample = Sample { seeds: &seeds, fanouts: &[], seed: 0, features: true };
+    let sample =
+        Sample { seeds: &seeds, fanouts: &[], seed: 0, features: true, ..Sample::default() };
     let oracle = service.oracle();
 
     let sent = remote.sample(&sample, &CALL).expect("a batch");

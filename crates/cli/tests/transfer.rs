@@ -176,7 +176,8 @@ fn count(cluster: &str) -> usize {
 /// The list of a node at the newest epoch, in order.
 fn list(client: &Client, node: i64) -> Vec<i64> {
     client.catch_up(&CALL).unwrap();
-    let sample = Sample { seeds: &[node], fanouts: &[-1], seed: 0, features: false };
+    let sample =
+        Sample { seeds: &[node], fanouts: &[-1], seed: 0, features: false, ..Sample::default() };
     let batch = client.snapshot(At::Newest, &CALL).unwrap().sample(&sample, &CALL).unwrap();
     batch.edge_index[..batch.num_sampled_edges[0]]
         .iter()

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use shoal_protocol::ServerId;
 use shoal_scheduler::Lag;
-use shoal_types::Epoch;
+use shoal_types::{Epoch, Time};
 
 use crate::buffer::Buffer;
 
 /// A batch to sample.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Sample<'a> {
-    /// The nodes to start from, each once.
+    /// The nodes to start from: each once, if they share a subgraph.
     pub seeds: &'a [i64],
     /// For each hop, how many entries of each list to draw; `-1` for all.
     pub fanouts: &'a [i32],
@@ -20,6 +20,43 @@ pub struct Sample<'a> {
     pub seed: u64,
     /// Whether to fetch the nodes' rows.
     pub features: bool,
+    /// Whether each seed gets a subgraph of its own, and as of which time.
+    pub subgraphs: Subgraphs<'a>,
+}
+
+/// How the seeds of a batch relate to each other and to time.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Subgraphs<'a> {
+    /// The seeds share one subgraph.
+    #[default]
+    Shared,
+    /// Each seed has its own.
+    Disjoint,
+    /// Each seed has its own, which holds nothing later than that seed's time.
+    AsOf(&'a [Time], TimeRules),
+}
+
+/// Which edges and rows belong to a seed's time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct TimeRules {
+    /// Leaves out the edges that are more than this much older.
+    pub window: Option<i64>,
+    /// Takes each node's latest edges, and not a uniform sample.
+    pub last: bool,
+    /// Reads as of one tick earlier, which keeps a labelled edge out of its own neighborhood. A seed
+    /// that was created at its time has its first row.
+    pub just_before: bool,
+}
+
+/// For each column of `edge_index`, whatever the graph keeps about that edge.
+#[derive(Debug, Default)]
+pub struct EdgeValues {
+    /// When it happened.
+    pub time: Option<Buffer<Time>>,
+    /// Its attributes, as little-endian float32.
+    pub edge_attr: Option<Buffer<u8>>,
+    /// The user's id for it.
+    pub e_id: Option<Buffer<i64>>,
 }
 
 /// A sampled subgraph, exact at one epoch.
@@ -31,6 +68,10 @@ pub struct Batch {
     pub edge_index: Buffer<i64>,
     /// One row for each of `n_id`, end to end.
     pub x: Option<Buffer<u8>>,
+    /// The edges' times, attributes and ids.
+    pub edges: EdgeValues,
+    /// If each seed has its own subgraph: for each of `n_id`, the place of its seed.
+    pub batch: Option<Buffer<i64>>,
     /// The seeds, then the nodes that each hop reached first.
     pub num_sampled_nodes: Vec<usize>,
     /// The edges of each hop.

@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use shoal_cache::Cache;
+use shoal_cache::{Cache, VersionCache};
 use shoal_protocol::ClusterMap;
 use shoal_types::Schema;
 
@@ -35,13 +35,15 @@ struct Opened {
 /// One process's way to the cache.
 pub struct Caching {
     opened: Mutex<Option<Opened>>,
+    /// A lineage's fingerprint, and its cache of rows as of a time.
+    past_rows: Mutex<Option<(u64, Option<Arc<VersionCache>>)>>,
     /// A moving average of large requests' share of hits, in thousandths. It starts hopeful.
     hit_share: AtomicU32,
 }
 
 impl Default for Caching {
     fn default() -> Self {
-        Self { opened: Mutex::default(), hit_share: 1000.into() }
+        Self { opened: Mutex::default(), past_rows: Mutex::default(), hit_share: 1000.into() }
     }
 }
 
@@ -74,6 +76,30 @@ impl Caching {
             std::thread::Builder::new().spawn(move || cache.use_huge_pages()).ok();
         }
         Some(cache)
+    }
+
+    /// The cache for rows that are read as of a time, if there can be one.
+    pub fn for_past_rows(
+        &self,
+        schema: &Schema,
+        options: &Options,
+        map: &ClusterMap,
+    ) -> Option<Arc<VersionCache>> {
+        // Within one step, a dropped node's handle could then pass to a new node.
+        if schema.timed.is_some_and(|it| it.drop_idle && it.window < Some(it.row_step)) {
+            return None;
+        }
+        let (mut opened, lineage) = (lock(&self.past_rows), map.lineage.fingerprint());
+        opened.take_if(|opened| opened.0 != lineage);
+        let open = || {
+            let bytes = options.cache_bytes.unwrap_or(DEFAULT_BYTES);
+            let name = options.share_cache.then_some(lineage);
+            (
+                lineage,
+                VersionCache::open(name, bytes, schema.row_bytes()).ok().flatten().map(Arc::new),
+            )
+        };
+        opened.get_or_insert_with(open).1.clone()
     }
 
     /// The cache, if it is open and the next request is likely to look in it.

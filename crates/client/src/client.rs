@@ -137,7 +137,7 @@ impl Client {
     /// A read may be a moment behind other clients' writes, and its `lag` says so. `UnknownNode` has
     /// no lag, and is taken for final. So before giving it, this looks for the nodes in the catalog's
     /// newest epoch. If that cannot be done soon, the first answer stands.
-    fn read_newest<T>(
+    pub(crate) fn read_newest<T>(
         &self,
         call: &Call,
         read: impl Fn(Reader, Wanted) -> Result<T, Error>,
@@ -169,7 +169,7 @@ impl Client {
         Reader::new(&self.cluster, &self.workspaces, deadline)
     }
 
-    fn hand_over(&self, epoch: Epoch, lag: Lag) -> Result<(), Error> {
+    pub(crate) fn hand_over(&self, epoch: Epoch, lag: Lag) -> Result<(), Error> {
         let lag = lag.now();
         if let Some(max_lag) = self.options().max_lag.filter(|&max_lag| lag > max_lag) {
             return Err(Error::unavailable(format!(

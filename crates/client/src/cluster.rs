@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use shoal_protocol::history::{Claim, Mark};
-use shoal_protocol::reads::{Read, Report, Request, Work};
+use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
 use shoal_protocol::{ClusterMap, Dialer, Error};
 use shoal_scheduler::{Health, Location};
 use shoal_types::{Epoch, Schema};
@@ -69,6 +69,7 @@ impl Cluster {
             epoch,
             patience,
             work,
+            per_node: PerNode::default(),
             pieces: Vec::new(),
             changes_since: Vec::new(),
         }

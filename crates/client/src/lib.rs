@@ -7,7 +7,7 @@
 //! use shoal_client::{Call, Client, Options, Sample};
 //!
 //! let client = Client::connect("graph1:7400,graph2:7400", Options::default())?;
-//! let sample = Sample { seeds: &[17, 42], fanouts: &[15, 10, 5], seed: 7, features: true };
+//! let sample = Sample { seeds: &[17, 42], fanouts: &[15, 10, 5], seed: 7, features: true, ..Sample::default() };
 //! let batch = client.sample(&sample, &Call::default())?;
 //! println!("{} nodes at epoch {}", batch.n_id.len(), batch.epoch);
 //! # Ok::<(), shoal_client::Error>(())
@@ -40,6 +40,7 @@ mod history;
 mod loader;
 mod net;
 mod options;
+mod past;
 mod process;
 mod read;
 mod route;
@@ -47,7 +48,7 @@ mod scan;
 mod snapshot;
 mod write;
 
-pub use batch::{Batch, Rows, Sample, Stats};
+pub use batch::{Batch, EdgeValues, Rows, Sample, Stats, Subgraphs, TimeRules};
 pub use buffer::Buffer;
 pub use client::Client;
 pub use loader::{Loader, Recipe, Source};

@@ -5,6 +5,7 @@
 
 pub mod access;
 mod dial;
+pub mod edge_data;
 mod error;
 pub mod frames;
 pub mod handles;

@@ -52,10 +52,25 @@ pub struct Read {
     pub patience: Duration,
     /// What to do with the nodes.
     pub work: Work,
+    /// What follows the nodes of each piece, and how their times are used.
+    pub per_node: PerNode,
     /// A partition and a number of nodes. A piece of no nodes asks only whether the epoch is held.
     pub pieces: Vec<(PartitionId, u32)>,
     /// Pieces that are to begin with [`Reply::Changes`] after some epoch, for the client's cache.
     pub changes_since: Vec<(PartitionId, Epoch)>,
+}
+
+/// The columns of 8-byte numbers that follow a piece's nodes and their places, in this order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PerNode {
+    /// Each node draws with the seed of its own subgraph, and not with the batch's.
+    pub seeds: bool,
+    /// Each node is read as of a time of its own.
+    pub times: bool,
+    /// A draw leaves out the entries that are more than this much before that time.
+    pub window: Option<i64>,
+    /// A draw takes the latest entries, and not a uniform sample.
+    pub last: bool,
 }
 
 /// What a call asks for each node, and so what the body of a chunk is.
@@ -66,7 +81,8 @@ pub enum Work {
         /// The directory never changes, so any epoch from the one asked for on will do.
         or_newer: bool,
     },
-    /// A draw from each list, as [`put_drawn`] writes them.
+    /// A draw from each list, as [`put_drawn`] writes them, and then the
+    /// [data of those edges](crate::edge_data), if the graph has any.
     Draw {
         /// The batch's seed.
         seed: u64,
@@ -95,6 +111,18 @@ pub enum Work {
         /// The most to give of each.
         limit: u32,
     },
+    /// The epoch's clock, and then for each node the first time for which its row is the same as at
+    /// its own time. That names the row's version. It is later only if the node did not exist yet.
+    RowStarts,
+    /// A stretch of the versions of each node's row: their number as a u32, then each one's time and row.
+    Versions {
+        /// How many versions to pass over.
+        from: u64,
+        /// The most to give of each node.
+        limit: u32,
+    },
+    /// The epoch's clock. A piece has one node, which means nothing.
+    Clock,
 }
 
 impl Work {
@@ -106,6 +134,7 @@ impl Work {
             }
             Self::Locate { .. } | Self::Draw { .. } | Self::Ids => CHUNK_NODES,
             Self::Scan { .. } | Self::Lists { .. } => CHUNK_NODES,
+            Self::RowStarts | Self::Versions { .. } | Self::Clock => CHUNK_NODES,
         }
     }
 }

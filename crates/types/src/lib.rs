@@ -27,3 +27,10 @@ pub fn mix(mut x: u64) -> u64 {
     x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     x ^ (x >> 31)
 }
+
+/// The seed of every draw in one seed node's own subgraph, which is as of `time` if there is one.
+pub fn subgraph_seed(seed: u64, node: NodeId, time: Option<Time>) -> u64 {
+    const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+    let of_node = mix(mix(seed.wrapping_add(GOLDEN)) ^ node.0 as u64);
+    mix(of_node.wrapping_add(GOLDEN) ^ time.unwrap_or(Time::MAX) as u64)
+}

@@ -21,20 +21,14 @@ IGNORED = {
     "worker_init_fn",
 }
 
-NO_TIME = "Shoal cannot sample as of a time; a snapshot gives the graph as of an epoch"
 NOT_INDUCED = "a batch holds only the edges that were drawn, or also their reverses"
 
 # Each of these is accepted only at PyG's default, which is given with the reason.
 UNSUPPORTED: dict[str, tuple[Any, str]] = {
     "batch_sampler": (None, "use sampler= and batch_size= instead"),
     "directed": (True, NOT_INDUCED),
-    "disjoint": (False, "the seeds of a batch share their neighbors"),
-    "edge_label_time": (None, NO_TIME),
-    "input_time": (None, NO_TIME),
     "neighbor_sampler": (None, "the servers do the sampling"),
     "replace": (False, "neighbors are drawn without replacement"),
-    "temporal_strategy": ("uniform", NO_TIME),
-    "time_attr": (None, NO_TIME),
     "transform_sampler_output": (None, "use transform= instead"),
     "weight_attr": (None, "neighbors are drawn uniformly"),
 }
@@ -51,8 +45,13 @@ def loader_options(given: dict[str, Any]) -> dict[str, Any]:
             default, reason = UNSUPPORTED[name]
             if type(value) is not type(default) or value != default:
                 raise InvalidArgument(f"{name} is not supported: {reason}")
-        elif name not in IGNORED and name != "generator":
+        elif name not in IGNORED and name not in ("generator", "time_attr"):
             raise InvalidArgument(f"this loader has no argument {name}: leave it out")
+    # The times are the graph's own, so their name does not matter.
+    if given.get("time_attr") is not None and options.get("input_time") is None:
+        raise InvalidArgument(
+            "time_attr needs the seeds' times: pass input_time or edge_label_time"
+        )
     # PyTorch writes "no timeout" as 0, and "in order" as None.
     if options.get("timeout") == 0:
         del options["timeout"]

@@ -78,6 +78,11 @@ class BaseLoader:
         """The number of ranks."""
         return self._loader.world_size if self._is_told_its_rank else _ranks.job()[1]
 
+    @property
+    def skipped(self) -> int:
+        """How many inputs `skip_unknown` has left out so far."""
+        return self._loader.skipped
+
     def __len__(self) -> int:
         """Batches in a pass: the same on all ranks that share the seeds."""
         return len(self._ready())
@@ -109,7 +114,8 @@ class BaseLoader:
 
     def _inputs(self) -> Ids:
         """A number for each input, by which ranks tell whether they have the same ones."""
-        return self._loader._seeds
+        seeds, times = self._loader._seeds, self._loader._times
+        return seeds if times is None else seeds * 0x369DEA0F31A53F85 + times
 
     def _complete(self, data: Data) -> None:
         """Adds the fields that are particular to the kind of loader."""

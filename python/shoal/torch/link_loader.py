@@ -32,6 +32,9 @@ class LinkNeighborLoader(BaseLoader):
             is its edges.
         edge_label: One label for each pair. With binary negatives, labels that start at 0 are
             raised by one, since 0 then means a negative.
+        edge_label_time: A time for each pair. Both ends are then sampled as of just before it, so
+            that neither the labelled edge nor the rows that it changed can leak. (PyG's own loader
+            includes that time.) A node that did not exist yet is never drawn as a negative.
         neg_sampling: PyG's `NegativeSampling`, or what it accepts. A negative may be a real edge.
         neg_sampling_ratio: Short for that many binary negatives for each pair.
         negatives: The ids that negatives are drawn from. By default, all nodes.
@@ -58,7 +61,9 @@ class LinkNeighborLoader(BaseLoader):
         super().__init__(data, graph, subgraph_type, transform, pin_memory, device)
         if "labels" in kwargs:
             raise InvalidArgument("this loader has no argument labels: pass edge_label instead")
-        options = self._options(kwargs | {"edge_label_time": edge_label_time})
+        if "input_time" in kwargs:
+            raise InvalidArgument("this loader has no argument input_time: pass edge_label_time")
+        options = self._options(kwargs | {"input_time": edge_label_time})
         src, self._dst = self._read_pairs(edge_label_index)
         if neg_sampling_ratio:
             neg_sampling = {"mode": "binary", "amount": neg_sampling_ratio}
@@ -115,11 +120,16 @@ class LinkNeighborLoader(BaseLoader):
 
     def _complete(self, data: Data) -> None:
         ends, pairs = data.pop("ends"), data.pop("batch_size")
+        times = data.pop("seed_time", None)
+        if "batch" in data and pairs:
+            data.batch %= pairs
         if self._negatives and not self._negatives.is_binary:
             data.src_index, data.dst_pos_index, false = ends.tensor_split([pairs, 2 * pairs])
-            data.dst_neg_index = false.view(-1, pairs).T.squeeze(-1)
+            data.dst_neg_index = false.view(int(self._negatives.amount), pairs).T.squeeze(-1)
+            data.seed_time = None if times is None else times[:pairs]
             return
-        data.edge_label_index = ends.view(2, -1)
+        data.edge_label_index = ends.view(2, len(ends) // 2)
+        data.edge_label_time = None if times is None else times[: len(ends) // 2]
         labels = None if self._labels is None else self._labels[data.input_id]
         if self._negatives:
             labels = torch.ones(pairs) if labels is None else labels

@@ -19,13 +19,15 @@ class NeighborLoader(BaseLoader):
 
     Each has PyG's `x`, `edge_index`, `n_id`, `input_id`, `batch_size`, `num_sampled_nodes` and
     `num_sampled_edges`, and `epoch`, `seed`, `lag`, `stats` and `padding` as in
-    `shoal.LoaderBatch`.
+    `shoal.LoaderBatch`. If the graph has them, `time`, `edge_attr` and `e_id` describe the edges.
 
     Args:
         data: A graph or a snapshot. It may also be a `Data`, together with `graph=`. Then each
             batch also gets its part of that `Data`'s other attributes, such as `y`, as in PyG.
         num_neighbors: How many neighbors each node draws at each hop; -1 for all.
         input_nodes: The seeds, as ids or a mask. By default, all nodes.
+        input_time: A time for each seed. Each seed then gets a subgraph of its own, with no edge or
+            row later than that time, and `batch` says which seed each node belongs to.
         graph: The graph or snapshot that holds the edges and the rows of a `Data`.
         labels: One for each entry of `input_nodes`. A batch's `y` then holds those of its seeds.
         subgraph_type: `"directional"`, or `"bidirectional"` to add the reverse of each edge.

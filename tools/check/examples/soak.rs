@@ -102,7 +102,13 @@ fn pinned_bytes(address: &str) -> anyhow::Result<Vec<u8>> {
     let seeds: Vec<_> = Graph::new(M)?.node_ids(0..1024).collect();
     let mut bytes = Vec::new();
     for seed in 0..REPLAYED_BATCHES {
-        let sample = Sample { seeds: &seeds, fanouts: &[15, 10, 5], seed, features: true };
+        let sample = Sample {
+            seeds: &seeds,
+            fanouts: &[15, 10, 5],
+            seed,
+            features: true,
+            ..Sample::default()
+        };
         let batch = snapshot.sample(&sample, &Call::default())?;
         bytes.extend(batch.n_id.iter().chain(&*batch.edge_index).flat_map(|n| n.to_le_bytes()));
         bytes.extend_from_slice(batch.x.as_deref().unwrap_or_default());

@@ -67,6 +67,7 @@ static DOOR: LazyLock<SocketAddr> = LazyLock::new(|| {
         patience,
         work: Work::Ids,
         pieces: vec![],
+        per_node: Default::default(),
         changes_since: vec![],
     };
     let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));

@@ -168,7 +168,13 @@ impl Service {
     pub fn assert_nothing_is_lost(&self, client: &Client) {
         let newest = self.acknowledged.lock().unwrap().iter().map(|(ack, _)| ack.epoch).max();
         newest.into_iter().for_each(|epoch| client.advance_to(epoch));
-        let sample = Sample { seeds: &self.graph.ids, fanouts: &[-1], seed: 0, features: true };
+        let sample = Sample {
+            seeds: &self.graph.ids,
+            fanouts: &[-1],
+            seed: 0,
+            features: true,
+            ..Sample::default()
+        };
         assert_exact(&self.oracle(), &sample, &client.sample(&sample, &CALL).unwrap());
     }
 }

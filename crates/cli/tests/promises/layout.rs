@@ -15,7 +15,13 @@ fn written(servers: usize, partitions: u32) -> (Service, Client) {
 
 fn batches(service: &Service, client: &Client) -> Vec<Digest> {
     let seeds = [&service.graph.ids[..60], &[3]].concat();
-    let sample = |seed| Sample { seeds: &seeds, fanouts: &[15, 10, 5], seed, features: true };
+    let sample = |seed| Sample {
+        seeds: &seeds,
+        fanouts: &[15, 10, 5],
+        seed,
+        features: true,
+        ..Sample::default()
+    };
     (0..10).map(|seed| digest_of(&client.sample(&sample(seed), &CALL).unwrap())).collect()
 }
 

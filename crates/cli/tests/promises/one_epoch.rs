@@ -17,6 +17,7 @@ fn batches_read_among_writes_are_exact_with_and_without_a_cache() {
         fanouts: &[4, 3, 2],
         seed,
         features: true,
+        ..Sample::default()
     };
     let readers = [(1 << 20, false), (1 << 20, true), (0, false)].map(|(bytes, same_host)| {
         service.client_with(Options { cache_bytes: Some(bytes), same_host, ..Options::default() })
@@ -46,7 +47,8 @@ fn batches_read_among_writes_are_exact_with_and_without_a_cache() {
 fn the_row_of_a_written_node_is_cached_until_it_is_rewritten() {
     let service = Service::start(3);
     let client = service.client_with(Options { same_host: false, ..Options::default() });
-    let sample = Sample { seeds: &[7], fanouts: &[1], seed: 1, features: true };
+    let sample =
+        Sample { seeds: &[7], fanouts: &[1], seed: 1, features: true, ..Sample::default() };
     for version in 1..=3 {
         service.write(&client, Contents { src: vec![], dst: vec![], ids: vec![7], version });
         for hits in [0, 1] {

@@ -17,7 +17,10 @@ fn a_hop_makes_at_most_one_call_to_each_server() {
     for hops in 1..=4 {
         let (seeds, fanouts) = (&service.graph.ids[..100], &vec![3; hops]);
         let stats = client
-            .sample(&Sample { seeds, fanouts, seed: 1, features: false }, &CALL)
+            .sample(
+                &Sample { seeds, fanouts, seed: 1, features: false, ..Sample::default() },
+                &CALL,
+            )
             .unwrap()
             .stats;
         // Besides the hops, one round finds the seeds, and one fetches the last hop's ids.
@@ -32,8 +35,13 @@ fn a_hop_makes_at_most_one_call_to_each_server() {
 fn news_for_the_cache_takes_no_call_of_its_own() {
     let service = Service::holding(payments(), 1, 8, &[]);
     let client = service.client_with(Options { cache_bytes: Some(1 << 20), ..over_sockets() });
-    let sample =
-        Sample { seeds: &service.graph.ids[..100], fanouts: &[3, 3], seed: 1, features: true };
+    let sample = Sample {
+        seeds: &service.graph.ids[..100],
+        fanouts: &[3, 3],
+        seed: 1,
+        features: true,
+        ..Sample::default()
+    };
     client.sample(&sample, &CALL).unwrap();
     service.write(&client, service.nth_write(0));
     let batch = client.sample(&sample, &CALL).unwrap();
@@ -50,7 +58,13 @@ fn a_draw_from_a_long_list_moves_only_what_was_drawn() {
     let service = Service::holding(star, 3, 3, &[]);
     let client = service.client_with(over_sockets());
     let received = |fanout| {
-        let sample = Sample { seeds: &[0], fanouts: &[fanout], seed: 1, features: false };
+        let sample = Sample {
+            seeds: &[0],
+            fanouts: &[fanout],
+            seed: 1,
+            features: false,
+            ..Sample::default()
+        };
         client.sample(&sample, &CALL).unwrap().stats.bytes_received
     };
     assert!(received(10) < 5000);

@@ -33,7 +33,13 @@ static DRAWN: LazyLock<Vec<[Vec<i64>; 4]>> = LazyLock::new(|| {
     let (client, (src, dst)) = (service.client(), edges(|imported| imported..DEGREE));
     service.write(&client, Contents { src, dst, ids: Vec::new(), version: 1 });
     let draw = |seed| {
-        let sample = Sample { seeds: &HUBS, fanouts: &[FANOUT as i32], seed, features: false };
+        let sample = Sample {
+            seeds: &HUBS,
+            fanouts: &[FANOUT as i32],
+            seed,
+            features: false,
+            ..Sample::default()
+        };
         let batch = client.sample(&sample, &CALL).unwrap();
         let (neighbors, drawers) = batch.edge_index.split_at(HUBS.len() * FANOUT);
         let mut drawn = <[Vec<i64>; 4]>::default();
@@ -96,7 +102,8 @@ fn a_node_draws_independently_under_neighboring_seeds() {
 fn a_pinned_batch_replays_after_writes_and_a_restart_when_other_epochs_have_expired() {
     let mut service = Service::holding(payments(), 3, 3, &["--retention", "1s"]);
     let (client, seeds) = (service.client(), service.graph.ids[..40].to_vec());
-    let sample = Sample { seeds: &seeds, fanouts: &[5, 5], seed: 7, features: true };
+    let sample =
+        Sample { seeds: &seeds, fanouts: &[5, 5], seed: 7, features: true, ..Sample::default() };
     service.write(&client, service.nth_write(0));
     let batch = client.sample(&sample, &CALL).unwrap();
     client.snapshot(At::Epoch(batch.epoch), &CALL).unwrap().pin("run", &CALL).unwrap();

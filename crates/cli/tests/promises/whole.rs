@@ -29,7 +29,13 @@ fn two_replicas_gone(lose: fn(&mut Cluster, usize), regain: fn(&mut Cluster, usi
     service.write(&client, row(spared, 1));
     assert_eq!(*client.features(&[spared], &CALL).unwrap().x, row(spared, 1).rows(ROW_BYTES));
 
-    let sample = Sample { seeds: &[spared, doomed], fanouts: &[2], seed: 0, features: true };
+    let sample = Sample {
+        seeds: &[spared, doomed],
+        fanouts: &[2],
+        seed: 0,
+        features: true,
+        ..Sample::default()
+    };
     let calls: [&dyn Fn() -> Option<Error>; 3] = [
         &|| client.features(&[doomed], &BRIEFLY).err(),
         &|| client.sample(&sample, &BRIEFLY).err(),

@@ -17,7 +17,13 @@ fn each_write_appears_whole_in_its_epoch_and_after_those_acknowledged_before() {
     assert!(acks.is_sorted_by(|a, b| a.position < b.position && a.epoch <= b.epoch));
 
     let oracle = service.oracle();
-    let sample = Sample { seeds: &service.graph.ids, fanouts: &[-1], seed: 0, features: true };
+    let sample = Sample {
+        seeds: &service.graph.ids,
+        fanouts: &[-1],
+        seed: 0,
+        features: true,
+        ..Sample::default()
+    };
     for epoch in (Epoch::IMPORT.0..=acks[9].epoch.0).map(Epoch) {
         let batch =
             clients[0].snapshot(At::Epoch(epoch), &CALL).unwrap().sample(&sample, &CALL).unwrap();

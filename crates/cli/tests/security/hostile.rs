@@ -28,6 +28,7 @@ fn openings(client: &shoal_client::Client, keys: &Keys) -> [Vec<u8>; 5] {
         patience: PATIENCE,
         work: Work::Rows,
         pieces,
+        per_node: Default::default(),
         changes_since: vec![(PartitionId(0), epoch)],
     };
     let nodes = [Handle::imported(0), Handle::imported(3)];

@@ -95,7 +95,8 @@ impl Locked {
         let (Contents { src, dst, ids, .. }, x) = (&self.graph, &self.graph.rows(ROW_BYTES));
         let imported = shoal_oracle::Write { src, dst, ids, x };
         let oracle = Oracle::new(History::imported(&imported, Rules::default()).unwrap());
-        let sample = Sample { seeds: ids, fanouts: &[-1], seed: 0, features: true };
+        let sample =
+            Sample { seeds: ids, fanouts: &[-1], seed: 0, features: true, ..Sample::default() };
         assert_exact(&oracle, &sample, &client.sample(&sample, &CALL).unwrap());
     }
 }

@@ -139,6 +139,7 @@ fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
         patience,
         work: Work::Ids,
         pieces,
+        per_node: Default::default(),
         changes_since: vec![],
     };
     frames::put(&mut bytes, &Request::Read(read), |_| ());

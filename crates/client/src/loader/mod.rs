@@ -20,9 +20,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
-use shoal_types::Epoch;
+use shoal_types::{Epoch, Time};
 
 use self::choices::Choices;
+use crate::batch::{Subgraphs, TimeRules};
 use crate::options::Deadline;
 use crate::process::{Pid, lock};
 use crate::read::Wanted;
@@ -56,14 +57,35 @@ impl Source {
 }
 
 /// What all of a loader's batches have in common.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Recipe {
     /// As in a [`Sample`].
     pub fanouts: Vec<i32>,
     /// As in a [`Sample`].
     pub features: bool,
+    /// Whether each seed gets a subgraph of its own even if it has no time.
+    pub disjoint: bool,
+    /// For the batches whose seeds have times.
+    pub time_rules: TimeRules,
     /// For fetching each batch, in place of the client's.
     pub timeout: Option<Duration>,
+}
+
+impl Recipe {
+    /// The batch around these seeds, as of their times if there are any.
+    pub fn sample<'a>(
+        &'a self,
+        seeds: &'a [i64],
+        times: Option<&'a [Time]>,
+        seed: u64,
+    ) -> Sample<'a> {
+        let subgraphs = match times {
+            Some(times) => Subgraphs::AsOf(times, self.time_rules),
+            None if self.disjoint => Subgraphs::Disjoint,
+            None => Subgraphs::Shared,
+        };
+        Sample { seeds, fanouts: &self.fanouts, seed, features: self.features, subgraphs }
+    }
 }
 
 /// Fetches the batches that it is asked for, all at once. Dropping it stops them.
@@ -96,6 +118,7 @@ struct Order {
     /// What the loader had seen when it was asked.
     floor: Epoch,
     seeds: Vec<i64>,
+    times: Option<Vec<Time>>,
     seed: u64,
 }
 
@@ -135,15 +158,20 @@ impl Loader {
         }
     }
 
-    /// Starts to fetch a batch.
-    pub fn ask(&mut self, seeds: Vec<i64>, seed: u64) -> Result<(), Error> {
+    /// Starts to fetch a batch, as of its seeds' times if there are any.
+    pub fn ask(
+        &mut self,
+        seeds: Vec<i64>,
+        times: Option<Vec<Time>>,
+        seed: u64,
+    ) -> Result<(), Error> {
         if self.busy.len() == Self::MAX_AHEAD {
             let most = Self::MAX_AHEAD;
             let problem = format!("a loader holds at most {most} batches: take one first");
             return Err(Error::InvalidArgument(problem));
         }
         let worker = self.idle.pop().map_or_else(|| Worker::start(&self.shared), Ok)?;
-        let order = Order { number: self.asked, floor: self.floor, seeds, seed };
+        let order = Order { number: self.asked, floor: self.floor, seeds, times, seed };
         worker.orders.send(order).map_err(|_| worker_lost())?;
         self.asked += 1;
         self.busy.push_back(worker);
@@ -221,8 +249,8 @@ impl Shared {
         order: &'a Order,
         interrupted: &'a dyn Fn() -> bool,
     ) -> (Sample<'a>, Call<'a>) {
-        let Recipe { ref fanouts, features, timeout } = self.recipe;
-        let sample = Sample { seeds: &order.seeds, fanouts, seed: order.seed, features };
+        let sample = self.recipe.sample(&order.seeds, order.times.as_deref(), order.seed);
+        let timeout = self.recipe.timeout;
         (sample, Call { timeout, interrupted: Some(interrupted) })
     }
 }

@@ -10,9 +10,10 @@ use shoal_protocol::Error;
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::reads::Work;
-use shoal_types::{Handle, NodeId, PartitionId};
+use shoal_types::{Handle, NodeId, PartitionId, Time};
 
 use super::news::News;
+use super::past_rows::PastRows;
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::task::{Chunk, Task};
@@ -27,6 +28,7 @@ const AHEAD: usize = 32;
 pub struct Fetcher {
     pieces: Pieces,
     visit: Visit,
+    past: PastRows,
 }
 
 impl Fetcher {
@@ -36,6 +38,17 @@ impl Fetcher {
         session: &mut Session,
         nodes: &[Handle],
         features: bool,
+    ) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
+        self.fetch_as_of(session, nodes, features, None::<fn(usize) -> Time>)
+    }
+
+    /// As [`Fetcher::fetch`]. With `time_at`, the row at each place is as of that place's time.
+    pub fn fetch_as_of(
+        &mut self,
+        session: &mut Session,
+        nodes: &[Handle],
+        features: bool,
+        time_at: Option<impl Fn(usize) -> Time>,
     ) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
         let (schema, process) = (session.cluster.schema, session.process);
         let row_bytes = if features { schema.row_bytes() } else { 0 };
@@ -54,8 +67,17 @@ impl Fetcher {
         let mut x = process.buffers.take(nodes.len() * row_bytes, writers)?;
 
         let (matrix, file) = x.fill(row_bytes);
-        let lookups = self.count(&remote);
         let (options, map) = (&session.cluster.options, session.cluster.map.load_full());
+        let is_past = time_at.is_some();
+        let open_past = || process.caching.for_past_rows(&schema, options, &map);
+        let past_cache = (is_past && !remote.is_empty()).then(open_past).flatten();
+        let past_cache = past_cache.as_deref();
+        if let Some(time_at) = time_at {
+            self.pieces.fill_beside(&mut self.past.times, time_at);
+            let arrays = (&mut *ids, &matrix);
+            self.past.reduce(session, &mut self.pieces, &remote, past_cache, arrays)?;
+        }
+        let lookups = if is_past { 0 } else { self.count(&remote) };
         let cache = process.caching.for_request(&schema, options, &map, lookups);
         let cache = cache.as_deref();
         if let Some(cache) = cache {
@@ -77,6 +99,7 @@ impl Fetcher {
         let Pieces { nodes, places } = &self.pieces;
         let task = Task {
             confirm: true,
+            times: is_past.then_some(&self.past.times),
             in_place: file.map(|file| (file, &places[..])),
             ..Task::new(if features { Work::Rows } else { Work::Ids }, nodes)
         };
@@ -87,6 +110,9 @@ impl Fetcher {
         if let (Some(cache), Ok(())) = (cache, &outcome) {
             matrix.publish();
             cache.keep(&self.visit, &ids, &matrix);
+        }
+        if is_past && outcome.is_ok() {
+            self.past.complete(past_cache, &mut ids, &matrix);
         }
         drop(matrix);
         x.filled(std::mem::take(&mut session.stragglers))?;

@@ -1,7 +1,7 @@
-//! Dealing nodes out to their owners, and putting the answers back in order.
+//! Dealing nodes out to their owners.
 
-use shoal_memory::{fetch_ahead, fetched_ahead};
-use shoal_types::{Handle, Owners, PartitionId};
+use shoal_memory::fetch_ahead;
+use shoal_types::{Handle, Owners};
 
 /// Some nodes, by partition, each in the order given.
 #[derive(Default)]
@@ -29,55 +29,13 @@ impl Pieces {
             places.push(place);
         }
     }
-}
 
-/// The draws of one hop, by partition, in the order of its [`Pieces`].
-#[derive(Default)]
-pub struct Draws(Vec<Drawn>);
-
-#[derive(Default)]
-pub struct Drawn {
-    pub counts: Vec<u32>,
-    pub neighbors: Vec<Handle>,
-}
-
-impl Draws {
-    pub fn reset(&mut self, partitions: u32) {
-        self.0.resize_with(partitions as usize, Drawn::default);
-        for drawn in &mut self.0 {
-            drawn.counts.clear();
-            drawn.neighbors.clear();
-        }
-    }
-
-    pub fn of(&mut self, partition: PartitionId) -> &mut Drawn {
-        &mut self.0[partition.index()]
-    }
-
-    /// The draws in the order of the nodes that were dealt.
-    pub fn merged(&self) -> Merged<'_> {
-        let left = self.0.iter().map(|drawn| (&drawn.counts[..], &drawn.neighbors[..])).collect();
-        Merged { owners: Owners::new(self.0.len() as u32), left }
-    }
-}
-
-/// What is left of each partition's counts and neighbors.
-pub struct Merged<'a> {
-    owners: Owners,
-    left: Vec<(&'a [u32], &'a [Handle])>,
-}
-
-impl Merged<'_> {
-    /// Appends the draws of the next `nodes`: how many each made, and their neighbors.
-    pub fn take(&mut self, nodes: &[Handle], counts: &mut Vec<u32>, neighbors: &mut Vec<Handle>) {
-        for node in fetched_ahead(nodes) {
-            let (counts_left, left) = &mut self.left[self.owners.of(node).index()];
-            fetch_ahead(counts_left, 0);
-            fetch_ahead(left, 0);
-            let count = *counts_left.split_off_first().expect("a round answers for every node");
-            counts.push(count);
-            let drawn = left.split_off(..count as usize).expect("counts match neighbors");
-            neighbors.extend_from_slice(drawn);
+    /// Replaces `column` with a value for each node, by the place where it stood.
+    pub fn fill_beside<T>(&self, column: &mut Vec<Vec<T>>, value_at: impl Fn(usize) -> T) {
+        column.resize_with(self.places.len(), Vec::new);
+        for (values, places) in column.iter_mut().zip(&self.places) {
+            values.clear();
+            values.extend(places.iter().map(|&place| value_at(place as usize)));
         }
     }
 }

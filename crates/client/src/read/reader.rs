@@ -8,11 +8,12 @@ use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_HOPS;
 use shoal_protocol::reads::Work;
 use shoal_scheduler::{Next, Wanted};
-use shoal_types::{Epoch, Fanout, Handle};
+use shoal_types::{Epoch, Fanout, Handle, PartitionId, Time};
 
 use super::session::{Session, Stop};
 use super::steps::{Scratch, Steps};
-use crate::batch::{Batch, Rows, Sample};
+use super::times::{ROWS_ALONE, check_request, require_times};
+use crate::batch::{Batch, Rows, Sample, Subgraphs};
 use crate::cluster::{Cluster, Process};
 use crate::options::Deadline;
 use crate::process::{PerProcess, lock};
@@ -46,19 +47,51 @@ impl<'a> Reader<'a> {
 
     pub fn sample(self, sample: &Sample, wanted: Wanted) -> Result<Batch, Error> {
         let fanouts = checked_fanouts(sample.fanouts)?;
-        check_distinct(sample.seeds)?;
+        match sample.subgraphs {
+            Subgraphs::Shared => check_distinct(sample.seeds)?,
+            Subgraphs::Disjoint => {}
+            Subgraphs::AsOf(times, rules) => {
+                check_request(&self.cluster.schema, sample.seeds, times, rules)?
+            }
+        }
+        let kind = std::mem::discriminant(&sample.subgraphs);
         let process = Arc::clone(&self.process);
-        let shape =
-            FixedState::default().hash_one((sample.seeds.len(), sample.fanouts, sample.features));
+        let shape = FixedState::default().hash_one((
+            sample.seeds.len(),
+            sample.fanouts,
+            sample.features,
+            kind,
+        ));
         let admitted = process.admission.admit(shape, &self.deadline)?;
-        self.read(sample.seeds, wanted, |steps| {
-            steps.sample(&fanouts, sample.seed, sample.features)
+        self.read(sample.seeds, wanted, |steps| match sample.subgraphs {
+            Subgraphs::Shared => steps.sample(&fanouts, sample.seed, sample.features),
+            Subgraphs::Disjoint | Subgraphs::AsOf(..) => steps.sample_subgraphs(sample, &fanouts),
         })
         .inspect(|batch| admitted.delivered(batch.n_id.len()))
     }
 
     pub fn features(self, ids: &[i64], wanted: Wanted) -> Result<Rows, Error> {
         self.read(ids, wanted, |steps| steps.rows())
+    }
+
+    pub fn features_as_of(
+        self,
+        ids: &[i64],
+        times: &[Time],
+        wanted: Wanted,
+    ) -> Result<Rows, Error> {
+        check_request(&self.cluster.schema, ids, times, ROWS_ALONE)?;
+        self.read(ids, wanted, |steps| steps.rows_as_of(ids, times))
+    }
+
+    pub fn created(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<Time>), Error> {
+        require_times(&self.cluster.schema)?;
+        self.read(ids, wanted, |steps| Ok((steps.session.epoch, steps.created()?)))
+    }
+
+    pub fn clock(self, partition: PartitionId, wanted: Wanted) -> Result<(Epoch, Time), Error> {
+        require_times(&self.cluster.schema)?;
+        self.read(&[], wanted, |steps| Ok((steps.session.epoch, steps.clock(partition)?)))
     }
 
     pub fn handles(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<Handle>), Error> {

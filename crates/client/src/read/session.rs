@@ -177,6 +177,7 @@ impl<'a> Session<'a> {
             call.work = Work::RowsInPlace;
         }
         let mut head = self.cluster.read(&self.map, self.epoch, call.work, self.deadline.left());
+        head.per_node = task.per_node();
         head.pieces = asks.iter().map(|ask| (ask.partition, ask.nodes.len() as u32)).collect();
         if let Some(news) = task.news {
             let unheard =

@@ -1,17 +1,20 @@
 //! The steps of a request, each a round of calls.
 
 use shoal_memory::fetched_ahead;
-use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_IDS};
-use shoal_protocol::reads::{self, Work};
+use shoal_protocol::limits::{MAX_BATCH_NODES, MAX_IDS};
+use shoal_protocol::reads::Work;
 use shoal_protocol::{Error, handles};
 use shoal_types::{Epoch, Fanout, Handle, NodeId};
 
+use super::draws::Draws;
+use super::edge_values::EdgeCollector;
 use super::edges::Edges;
 use super::fetch::Fetcher;
 use super::labels::Labels;
 use super::news::News;
-use super::pieces::{Drawn, Draws, Pieces};
+use super::pieces::Pieces;
 use super::session::{Session, Stop};
+use super::subgraphs::Forest;
 use super::task::{Chunk, Task};
 use crate::batch::{Batch, Rows};
 
@@ -22,14 +25,16 @@ const MERGED_NODES: usize = 256;
 #[derive(Default)]
 pub struct Scratch {
     /// The handles of the ids that the caller gave.
-    given: Vec<Handle>,
-    pieces: Pieces,
-    fetcher: Fetcher,
-    draws: Draws,
+    pub given: Vec<Handle>,
+    pub pieces: Pieces,
+    pub fetcher: Fetcher,
+    pub draws: Draws,
     labels: Labels,
     /// Some of a hop's neighbors, in the batch's order.
     neighbors: Vec<Handle>,
-    edges: Edges,
+    pub edges: Edges,
+    pub edge_values: EdgeCollector,
+    pub forest: Forest,
 }
 
 pub struct Steps<'a> {
@@ -39,7 +44,9 @@ pub struct Steps<'a> {
 
 impl Steps<'_> {
     pub fn sample(&mut self, fanouts: &[Fanout], seed: u64, features: bool) -> Result<Batch, Stop> {
-        let Scratch { given, labels, edges, .. } = &mut *self.scratch;
+        let Scratch { given, labels, edges, edge_values, .. } = &mut *self.scratch;
+        let schema = &self.session.cluster.schema;
+        edge_values.reset(schema);
         labels.clear();
         labels.reserve(given.len(), &self.session.process.buffers)?;
         labels.label(given, &mut edges.neighbors);
@@ -63,10 +70,13 @@ impl Steps<'_> {
             first = reached;
         }
 
-        let Scratch { labels, fetcher, edges, .. } = &mut *self.scratch;
+        let Scratch { labels, fetcher, edges, edge_values, .. } = &mut *self.scratch;
         let (n_id, x) = fetcher.fetch(&mut self.session, labels.nodes(), features)?;
         let edge_index = edges.index(&self.session.process.buffers)?;
+        let buffers = &self.session.process.buffers;
         Ok(Batch {
+            edges: edge_values.finish(schema, labels.nodes(), &edges.counts, buffers)?,
+            batch: None,
             n_id,
             edge_index,
             x: features.then_some(x),
@@ -129,31 +139,14 @@ impl Steps<'_> {
         fanout: Fanout,
         news: Option<&News>,
     ) -> Result<usize, Stop> {
-        let Scratch { pieces, draws, labels, neighbors, edges, .. } = &mut *self.scratch;
+        let Scratch { pieces, draws, labels, neighbors, edges, edge_values, .. } =
+            &mut *self.scratch;
         let partitions = self.session.cluster.schema.partitions;
         let frontier = &labels.nodes()[first..];
         pieces.deal(partitions, (0..).zip(fetched_ahead(frontier)));
-        draws.reset(partitions);
         let task = Task { news, ..Task::new(Work::Draw { seed, fanout }, &pieces.nodes) };
-        let room = MAX_BATCH_EDGES - edges.neighbors.len();
-        let mut total = 0;
-        self.session.round(task, &mut |Chunk { partition, nodes, body, .. }| {
-            // Past the limit the rest is thrown away as it comes.
-            if total > room {
-                return Ok(());
-            }
-            let Drawn { counts, neighbors } = draws.of(partition);
-            let before = neighbors.len();
-            reads::take_drawn(body, fanout, nodes.len(), counts, neighbors).inspect_err(|_| {
-                counts.truncate(nodes.start);
-                neighbors.truncate(before);
-            })?;
-            total += neighbors.len() - before;
-            Ok(())
-        })?;
-        if total > room {
-            return Err(Error::too_large().into());
-        }
+        let total =
+            draws.fetch(&mut self.session, task, fanout, edges.neighbors.len(), edge_values)?;
         labels.reserve(total, &self.session.process.buffers)?;
         let (mut merged, end) = (draws.merged(), labels.nodes().len());
         for first in (first..end).step_by(MERGED_NODES) {

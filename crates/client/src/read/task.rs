@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
 use shoal_protocol::frames::Malformed;
-use shoal_protocol::handles;
-use shoal_protocol::reads::Work;
+use shoal_protocol::reads::{PerNode, Work};
+use shoal_protocol::{edge_data, handles};
 use shoal_scheduler::{Ask, Step};
-use shoal_types::{Handle, NodeId, PartitionId, Schema};
+use shoal_types::{Handle, NodeId, PartitionId, Schema, Time};
 use zerocopy::IntoBytes;
 
 use super::news::News;
+use crate::batch::TimeRules;
 
 /// A drawn neighbor takes a server about as long as this many bytes of rows.
 const NEIGHBOR_COST: usize = 128;
@@ -26,6 +27,10 @@ pub struct Task<'a> {
     pub in_place: Option<(BorrowedFd<'a>, &'a [Vec<u32>])>,
     /// Is told which rows have changed, in each partition that has a piece.
     pub news: Option<&'a News<'a>>,
+    /// Beside the pieces, the seed that each node draws with, and the time as of which it is read.
+    pub seeds: Option<&'a [Vec<u64>]>,
+    pub times: Option<&'a [Vec<Time>]>,
+    pub time_rules: TimeRules,
 }
 
 /// The answer for some nodes of a partition's piece.
@@ -42,17 +47,27 @@ pub type Sink<'a> = dyn FnMut(Chunk) -> Result<(), Malformed> + 'a;
 
 impl<'a> Task<'a> {
     pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
-        Self { work, pieces, confirm: false, in_place: None, news: None }
+        let (in_place, news, seeds, times, time_rules) = Default::default();
+        Self { work, pieces, confirm: false, in_place, news, seeds, times, time_rules }
+    }
+
+    /// Says which columns [`Task::put_body`] adds to each piece.
+    pub fn per_node(&self) -> PerNode {
+        let TimeRules { window, last, .. } = self.time_rules;
+        PerNode { seeds: self.seeds.is_some(), times: self.times.is_some(), window, last }
     }
 
     /// The task as the scheduler sees it.
     pub fn step(&self, schema: &Schema) -> Step {
         let handles = |count: u32| size_of::<Handle>() * count as usize;
         let (node_bytes, node_cost) = match self.work {
-            Work::Locate { .. } | Work::Ids => (handles(1), handles(1)),
+            Work::Locate { .. } | Work::Ids | Work::Clock => (handles(1), handles(1)),
+            Work::RowStarts => (handles(1), NEIGHBOR_COST),
+            Work::Versions { .. } => (schema.row_bytes(), NEIGHBOR_COST + schema.row_bytes()),
             Work::Draw { fanout, .. } => {
                 let count = fanout.0.min(64);
-                (handles(count), NEIGHBOR_COST * count as usize)
+                let data: usize = edge_data::widths(schema).iter().sum();
+                (handles(count) + data * count as usize, NEIGHBOR_COST * count as usize)
             }
             Work::Scan { limit, .. } | Work::Lists { limit, .. } => {
                 (handles(limit), handles(limit))
@@ -77,7 +92,13 @@ impl<'a> Task<'a> {
             let (partition, nodes) = (ask.partition.index(), ask.nodes.clone());
             handles::put_piece(body, schema.owners(), &self.pieces[partition][nodes.clone()]);
             if let (Work::RowsInPlace, Some((_, places))) = (work, self.in_place) {
-                body.extend_from_slice(places[partition][nodes].as_bytes());
+                body.extend_from_slice(places[partition][nodes.clone()].as_bytes());
+            }
+            if let Some(seeds) = self.seeds {
+                body.extend_from_slice(seeds[partition][nodes.clone()].as_bytes());
+            }
+            if let Some(times) = self.times {
+                body.extend_from_slice(times[partition][nodes].as_bytes());
             }
         }
     }

@@ -12,9 +12,10 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, getrlimit};
+use shoal_protocol::edge_data;
 use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::{Read, Refusal, Work};
-use shoal_types::Handle;
+use shoal_types::{Handle, Schema};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 /// What any call may have waiting to be sent, apart from drawn neighbors.
@@ -139,24 +140,32 @@ pub fn max_descriptors() -> u64 {
 }
 
 /// The memory that a call needs. One that only asks what the server holds never has to wait.
-pub fn call_bytes(read: &Read, body_bytes: usize) -> usize {
+pub fn call_bytes(read: &Read, body_bytes: usize, schema: Option<&Schema>) -> usize {
     let nodes = read.pieces.iter().map(|piece| piece.1 as usize).max().unwrap_or(0);
     if nodes == 0 && read.changes_since.is_empty() {
         return body_bytes;
     }
-    let edges = chunk_edges(read.work, nodes);
-    let piece = nodes * (size_of::<Handle>() + size_of::<u32>());
+    let edges = chunk_edges(read.work, nodes, schema);
+    let columns = usize::from(read.per_node.seeds) + usize::from(read.per_node.times);
+    let piece = nodes * (size_of::<Handle>() + size_of::<u32>() + columns * size_of::<u64>());
     body_bytes + piece + edges * ENCODED_EDGE_BYTES + REPLY_BYTES
 }
 
 /// How many neighbors a chunk of so many nodes may give within its call's own reservation.
-pub fn chunk_edges(work: Work, nodes: usize) -> usize {
+pub fn chunk_edges(work: Work, nodes: usize, schema: Option<&Schema>) -> usize {
     let each = match work {
         Work::Draw { fanout, .. } => fanout.0,
         Work::Scan { limit, .. } | Work::Lists { limit, .. } => limit,
         _ => 0,
     };
-    (nodes.min(work.chunk_nodes(0)) * each as usize).min(SMALL_DRAW_EDGES)
+    let weight = schema.map_or(1, |schema| weight(edge_data::widths(schema).iter().sum()));
+    (nodes.min(work.chunk_nodes(0)) * each as usize * weight).min(SMALL_DRAW_EDGES)
+}
+
+/// How many plain neighbors take as much memory as one entry with so many more bytes, which are held
+/// once as they are read and once more as they are sent.
+pub fn weight(more_bytes: usize) -> usize {
+    1 + (2 * more_bytes).div_ceil(ENCODED_EDGE_BYTES)
 }
 
 /// Bytes on their way to or from a client, during a call.

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_graph::ReadError;
+use shoal_graph::{ReadError, Subgraphs};
 use shoal_memory::Destination;
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::handles;
@@ -59,7 +59,7 @@ impl<'a> Call<'a> {
         let is_bulk = matches!(read.work, Work::Rows | Work::RowsInPlace) && nodes > BULK_NODES;
         self.stream.watch.set_bulk(is_bulk);
 
-        let bytes = admission::call_bytes(read, body_bytes);
+        let bytes = admission::call_bytes(read, body_bytes, shared.holdings.map().schema.as_ref());
         let admitted = shared.admission.call(bytes, self.wait_limit()).await;
         let mut buffers = shared.take_buffers();
         let mut body = std::mem::take(&mut buffers.body);
@@ -79,7 +79,7 @@ impl<'a> Call<'a> {
             let refusal = match (&admitted, schema) {
                 (Err(refusal), _) => Some(refusal.clone()),
                 (_, Some(schema)) => {
-                    let Buffers { nodes, places, .. } = &mut buffers;
+                    let Buffers { nodes, places, seeds, times, .. } = &mut buffers;
                     nodes.clear();
                     let place = (partition, schema.partitions);
                     handles::take_piece(&mut rest, place, count as usize, nodes)?;
@@ -88,7 +88,18 @@ impl<'a> Call<'a> {
                         let sent = reads::take_array(&mut rest, count as usize)?;
                         places.extend(sent.iter().map(|place| u32::from_le_bytes(*place)));
                     }
-                    self.piece(partition, schema.row_bytes(), &array, &mut buffers).await?.err()
+                    let mut column = |is_sent: bool| {
+                        reads::take_array(&mut rest, if is_sent { count as usize } else { 0 })
+                    };
+                    seeds.clear();
+                    seeds.extend(
+                        column(read.per_node.seeds)?.iter().map(|it| u64::from_le_bytes(*it)),
+                    );
+                    times.clear();
+                    times.extend(
+                        column(read.per_node.times)?.iter().map(|it| i64::from_le_bytes(*it)),
+                    );
+                    self.piece(partition, &schema, &array, &mut buffers).await?.err()
                 }
                 (_, None) if map.schema.is_some() => Some(Refusal::OtherGraph),
                 (_, None) => Some(Refusal::NotServing),
@@ -138,11 +149,12 @@ impl<'a> Call<'a> {
     async fn piece(
         &mut self,
         partition: PartitionId,
-        row_bytes: usize,
+        schema: &Schema,
         array: &Option<Arc<Destination>>,
-        Buffers { nodes: piece, places, out, .. }: &mut Buffers,
+        Buffers { nodes: piece, places, seeds, times, out, .. }: &mut Buffers,
     ) -> io::Result<Result<(), Refusal>> {
-        let Read { work, epoch, patience, .. } = *self.read;
+        let Read { work, epoch, patience, per_node, .. } = *self.read;
+        let row_bytes = schema.row_bytes();
         let at = match work {
             Work::Locate { or_newer: true } => At::AtLeast(epoch),
             _ => At::Exactly(epoch),
@@ -154,6 +166,10 @@ impl<'a> Call<'a> {
         };
         if holdings.map().lineage.mark(epoch).branch != self.read.claim.branch {
             return Ok(Err(Refusal::Behind));
+        }
+        // A client asks for the clock first, so only a broken one gets this far.
+        if work != Work::RowStarts && times.iter().any(|&time| time < view.horizon()) {
+            return Ok(Err(Refusal::Expired));
         }
         let array = array.as_deref().map(|array| (array, row_bytes));
         let array_rows = array.map_or(0, |(array, _)| array.matrix(row_bytes).rows());
@@ -168,9 +184,18 @@ impl<'a> Call<'a> {
         let mut places = places.chunks(work.chunk_nodes(row_bytes));
         let flush_bytes =
             if work == Work::RowsInPlace { FLUSH_IN_PLACE_BYTES } else { FLUSH_BYTES };
-        let mut rows = view.rows(piece);
+        let mut rows =
+            if per_node.times { view.rows_as_of(piece, times) } else { view.rows(piece) };
+        let mut seeds = seeds.chunks(work.chunk_nodes(row_bytes));
+        let mut times = times.chunks(work.chunk_nodes(row_bytes));
         for nodes in piece.chunks(work.chunk_nodes(row_bytes)) {
             let places = places.next().unwrap_or_default();
+            let subgraphs = Subgraphs {
+                seeds: seeds.next().unwrap_or_default(),
+                until: times.next().unwrap_or_default(),
+                window: per_node.window,
+                last: per_node.last,
+            };
             // Flushing before a chunk, not after, lets the last one travel with the report.
             if out.len() >= flush_bytes {
                 self.flush(out).await?;
@@ -179,14 +204,17 @@ impl<'a> Call<'a> {
             if self.began.elapsed() > patience {
                 return Ok(Err(Refusal::Overloaded));
             }
-            let (mut max_edges, mut large_draw) = (admission::chunk_edges(work, nodes.len()), None);
+            let (mut max_edges, mut large_draw) =
+                (admission::chunk_edges(work, nodes.len(), Some(schema)), None);
             loop {
-                let chunk = Chunk { nodes, rows: &mut rows, places, array, max_edges };
+                let chunk =
+                    Chunk { nodes, rows: &mut rows, places, array, max_edges, subgraphs, schema };
                 let put = |out: &mut _| Answer::with(|answer| answer.put(&view, work, chunk, out));
                 match frames::try_put(out, &Reply::Chunk(partition), put) {
                     Ok(()) => break,
                     Err(ReadError::Unknown(_)) => return Ok(Err(unknown(&view, piece))),
                     Err(ReadError::TooLarge) => {}
+                    Err(ReadError::TimeExpired) => return Ok(Err(Refusal::Expired)),
                     Err(ReadError::Damaged(damage)) => {
                         holdings.damaged(partition, &damage.to_string());
                         return Ok(Err(Refusal::NotServing));

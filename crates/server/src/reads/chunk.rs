@@ -1,12 +1,16 @@
 //! Reading the answer for one chunk of nodes from a view, and encoding it. Nothing here waits.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
-use shoal_graph::{ReadError, Rows, View};
+use shoal_graph::{Draw, EdgeData, ReadError, Rows, Subgraphs, View};
 use shoal_memory::{Destination, fetch_ahead};
-use shoal_protocol::handles;
 use shoal_protocol::reads::{self, Refusal, Work};
-use shoal_types::{Epoch, Fanout, Handle, NodeId};
+use shoal_protocol::{edge_data, handles};
+use shoal_types::{Epoch, Fanout, Handle, NodeId, Schema, Time};
+use zerocopy::IntoBytes;
+
+use super::admission::weight;
 
 /// The most unknown nodes that one refusal names.
 const MAX_UNKNOWN: usize = 1 << 16;
@@ -24,6 +28,7 @@ pub struct Answer {
     located: Vec<Option<Handle>>,
     counts: Vec<u32>,
     handles: Vec<Handle>,
+    edges: EdgeData,
     changes: Vec<(Handle, Epoch)>,
     staged: Vec<u8>,
 }
@@ -39,6 +44,9 @@ pub struct Chunk<'a, 'p> {
     pub array: Option<(&'a Destination, usize)>,
     /// An answer with more neighbors than this fails with [`ReadError::TooLarge`].
     pub max_edges: usize,
+    /// The seed and the time of each node. Either column is empty if the call does not have it.
+    pub subgraphs: Subgraphs<'a>,
+    pub schema: &'a Schema,
 }
 
 impl Answer {
@@ -71,12 +79,14 @@ impl Answer {
         &mut self,
         view: &View,
         work: Work,
-        Chunk { nodes, rows, places, array, max_edges }: Chunk,
+        Chunk { nodes, rows, places, array, max_edges: room, subgraphs, schema }: Chunk,
         out: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        let Self { ids, located, counts, handles, staged, .. } = self;
+        let Self { ids, located, counts, handles, edges, staged, .. } = self;
+        let max_edges = room / weight(edge_data::widths(schema).iter().sum());
         ids.clear();
         handles.clear();
+        edges.clear();
         match work {
             Work::Locate { .. } => {
                 located.clear();
@@ -88,7 +98,15 @@ impl Answer {
             }
             Work::Draw { seed, fanout } => {
                 counts.clear();
-                view.draw(nodes, seed, fanout, max_edges, counts, handles)?;
+                let subgraphs = Some(subgraphs).filter(|it| !it.seeds.is_empty());
+                let draw = Draw { seed, fanout, limit: max_edges, subgraphs };
+                view.draw_with(
+                    nodes,
+                    draw,
+                    counts,
+                    handles,
+                    schema.has_edge_data().then_some(edges),
+                )?;
                 reads::put_drawn(out, fanout, counts, handles);
             }
             Work::Ids => {
@@ -120,15 +138,58 @@ impl Answer {
                 counts.clear();
                 for &node in nodes {
                     let before = handles.len();
-                    view.list(node, from, (limit as usize).min(max_edges + 1 - before), handles)?;
+                    let limit = (limit as usize).min(max_edges + 1 - before);
+                    view.list_with(node, from, limit, handles, Some(edges))?;
                     within(max_edges, handles)?;
                     counts.push((handles.len() - before) as u32);
                 }
                 reads::put_drawn(out, Fanout(limit), counts, handles);
             }
+            Work::RowStarts => {
+                let mut ranges = Vec::with_capacity(nodes.len());
+                view.row_ranges(&nodes[..subgraphs.until.len()], subgraphs.until, &mut ranges)?;
+                out.extend(view.clock().to_le_bytes());
+                out.extend(ranges.iter().flat_map(|range| range.start().to_le_bytes()));
+            }
+            Work::Versions { from, limit } => {
+                let room = room / weight(size_of::<Time>() + schema.row_bytes());
+                put_versions(view, nodes, from..from.saturating_add(limit.into()), room, out)?;
+            }
+            Work::Clock => out.extend(view.clock().to_le_bytes()),
+        }
+        for column in [edges.times.as_bytes(), &edges.attrs, edges.ids.as_bytes()] {
+            out.extend_from_slice(column);
         }
         Ok(())
     }
+}
+
+/// Appends the `wanted` versions of each node's row, unless they are more than `room` in all.
+fn put_versions(
+    view: &View,
+    nodes: &[Handle],
+    wanted: Range<u64>,
+    room: usize,
+    out: &mut Vec<u8>,
+) -> Result<(), ReadError> {
+    let mut total = 0;
+    for &node in nodes {
+        let (count_at, before, mut numbers) = (out.len(), total, 0..);
+        out.extend(0u32.to_le_bytes());
+        view.row_versions(node, view.horizon(), |time, row| {
+            if numbers.next().is_some_and(|number| wanted.contains(&number)) && total <= room {
+                total += 1;
+                out.extend(time.to_le_bytes());
+                out.extend_from_slice(row);
+            }
+        })?;
+        if total > room {
+            return Err(ReadError::TooLarge);
+        }
+        out[count_at..][..size_of::<u32>()]
+            .copy_from_slice(&((total - before) as u32).to_le_bytes());
+    }
+    Ok(())
 }
 
 fn within(max_edges: usize, handles: &[Handle]) -> Result<(), ReadError> {

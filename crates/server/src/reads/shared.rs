@@ -35,6 +35,9 @@ pub struct Buffers {
     /// The nodes of the current piece, and their places in the client's array.
     pub nodes: Vec<Handle>,
     pub places: Vec<u32>,
+    /// The seed and the time of each of those nodes, if the call has them.
+    pub seeds: Vec<u64>,
+    pub times: Vec<i64>,
     /// Frames that have not been sent yet.
     pub out: Vec<u8>,
 }
@@ -45,8 +48,10 @@ impl Shared {
     }
 
     pub fn keep_buffers(&self, buffers: Buffers) {
-        let Buffers { body, nodes, places, out } = &buffers;
-        let piece = nodes.capacity() * size_of::<Handle>() + places.capacity() * size_of::<u32>();
+        let Buffers { body, nodes, places, seeds, times, out } = &buffers;
+        let piece = nodes.capacity() * size_of::<Handle>()
+            + places.capacity() * size_of::<u32>()
+            + (seeds.capacity() + times.capacity()) * size_of::<u64>();
         let mut idle = self.idle_buffers.lock();
         if idle.len() < KEPT_BUFFERS && body.capacity() + piece + out.capacity() <= KEPT_BYTES {
             idle.push(buffers);

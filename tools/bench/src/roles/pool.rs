@@ -21,8 +21,13 @@ pub(super) fn find(part: &Part, graph: &Graph, client: &Client) -> Result<Pool> 
     let order = Pool::order(graph);
     if part.plan.seeds == SeedKind::Hub {
         let seeds = &[graph.id(graph.hub(part.plan.hub_edges))];
-        let sample =
-            Sample { seeds, fanouts: &[HUB_ENTRIES], seed: part.rank.into(), features: false };
+        let sample = Sample {
+            seeds,
+            fanouts: &[HUB_ENTRIES],
+            seed: part.rank.into(),
+            features: false,
+            ..Sample::default()
+        };
         let batch = client.sample(&sample, &call)?;
         let neighbors = batch.n_id[1..].iter().filter_map(|&id| graph.node(id));
         let accounts = neighbors.filter(|node| node.0 < graph.accounts());

@@ -141,6 +141,7 @@ impl Trainer<'_> {
             fanouts: &FANOUTS,
             seed: self.seeds.seed(number),
             features: true,
+            ..Sample::default()
         };
         let due = self.wait_for(phase, turn)?;
 

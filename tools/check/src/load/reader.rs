@@ -34,7 +34,7 @@ pub struct Reader<'a> {
 
 /// What `sample` or `features` returned.
 enum Reply {
-    Batch(Batch),
+    Batch(Box<Batch>),
     Rows(Rows),
 }
 
@@ -123,12 +123,12 @@ fn ask(client: &Client, at: At, question: &Question) -> Result<Reply, Error> {
         At::Pin(_) => Some(client.snapshot(shoal_client::At::Pin(PIN), call)?),
     };
     let Question { seeds, fanouts, seed, features } = question;
-    let sample = &Sample { seeds, fanouts, seed: *seed, features: *features };
+    let sample = &Sample { seeds, fanouts, seed: *seed, features: *features, ..Sample::default() };
     match (snapshot, fanouts.is_empty()) {
         (None, true) => client.features(seeds, call).map(Reply::Rows),
-        (None, false) => client.sample(sample, call).map(Reply::Batch),
+        (None, false) => client.sample(sample, call).map(Box::new).map(Reply::Batch),
         (Some(snapshot), true) => snapshot.features(seeds, call).map(Reply::Rows),
-        (Some(snapshot), false) => snapshot.sample(sample, call).map(Reply::Batch),
+        (Some(snapshot), false) => snapshot.sample(sample, call).map(Box::new).map(Reply::Batch),
     }
 }
 

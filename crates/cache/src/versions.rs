@@ -1,0 +1,127 @@
+//! A cache for rows that are read as of a time.
+//!
+//! A node's row as of a time below the clock never changes. So this cache needs no news: a node and the
+//! start of a version name the same bytes for ever, and the caller looks up only such pairs. Like the
+//! [`Cache`](crate::Cache) of current rows, it is shared without locks. A reader checks a set's version
+//! after it has copied a row, and a writer that finds a set taken goes on without it.
+//!
+//! Each row has a score. It begins as the number of times that its batch used it, rises with every hit,
+//! and falls whenever it keeps a newcomer out, so that versions which are no longer read make way.
+
+use std::io;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU64, fence};
+
+use prefetch_index::prefetch_index;
+use shoal_memory::{Matrix, Segment};
+use shoal_types::{Handle, Time, mix};
+
+const WAYS: usize = 3;
+/// A set is its version, then each way's score, node and start, and then each way's id.
+const SET_WORDS: usize = 16;
+const SCORES: usize = 1;
+const NODES: usize = SCORES + WAYS;
+const STARTS: usize = NODES + WAYS;
+const IDS: usize = STARTS + WAYS;
+
+/// What one use adds to a score. Keeping one newcomer out takes one away.
+const USE: u64 = 8;
+const MAX_SCORE: u64 = 64 * USE;
+/// Part of a shared cache's name, so that it is never taken for one of another layout.
+const LAYOUT: u64 = u64::from_le_bytes(*b"version1");
+
+/// One version of one node's row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Version {
+    /// The node.
+    pub node: Handle,
+    /// The first time for which this is its row.
+    pub start: Time,
+}
+
+/// A cache of past rows.
+pub struct VersionCache {
+    segment: Segment,
+    sets: usize,
+    row_bytes: usize,
+}
+
+impl VersionCache {
+    /// A cache of about `bytes`, or `None` if no row fits in that. It is shared with this user's other
+    /// processes that give the same `name`, which must stand for one history of one graph.
+    pub fn open(name: Option<u64>, bytes: usize, row_bytes: usize) -> io::Result<Option<Self>> {
+        let sets = bytes / (SET_WORDS * size_of::<u64>() + WAYS * row_bytes);
+        let (words, rows) = (sets * SET_WORDS, sets * WAYS * row_bytes);
+        let segment = match name {
+            _ if rows == 0 => return Ok(None),
+            Some(name) => Segment::named(mix(mix(name ^ LAYOUT) ^ rows as u64) | 1, words, rows)?,
+            None => Segment::private(words, rows)?,
+        };
+        Ok(Some(Self { segment, sets, row_bytes }))
+    }
+
+    /// Starts to bring in what a look-up of this version will read.
+    pub fn prefetch(&self, version: Version) {
+        let first = self.set_number(version) * SET_WORDS;
+        prefetch_index(self.segment.words(), first);
+        prefetch_index(self.segment.words(), first + SET_WORDS / 2);
+    }
+
+    /// Copies a row that a batch needs so many times to its `place` in `x`, and gives its node's id.
+    /// After `None`, that place may hold anything.
+    pub fn get(&self, version: Version, uses: u32, x: &Matrix, place: usize) -> Option<i64> {
+        let (number, set) = self.set(version);
+        let before = set[0].load(Acquire);
+        let way = Self::find(set, version).filter(|_| before.is_multiple_of(2))?;
+        let id = set[IDS + way].load(Relaxed);
+        x.put_from(place, &self.segment.matrix(self.row_bytes), number * WAYS + way);
+        fence(Acquire);
+        if set[0].load(Relaxed) != before {
+            return None;
+        }
+        let score = set[SCORES + way].load(Relaxed) + USE * u64::from(uses);
+        set[SCORES + way].store(score.min(MAX_SCORE), Relaxed);
+        Some(id as i64)
+    }
+
+    /// Keeps the row at `place` in `x`, which a batch needed so many times, if it is worth a way.
+    pub fn offer(&self, version: Version, uses: u32, id: i64, x: &Matrix, place: usize) {
+        let (number, set) = self.set(version);
+        let (before, score) = (set[0].load(Acquire), (USE * u64::from(uses)).min(MAX_SCORE));
+        let scores = (0..WAYS).map(|way| (set[SCORES + way].load(Relaxed), way));
+        let (least, way) = scores.min().expect("a set has ways");
+        if 2 * least > score {
+            return set[SCORES + way].store(least - 1, Relaxed);
+        }
+        let is_taken = || set[0].compare_exchange(before, before + 1, Acquire, Relaxed).is_err();
+        if !before.is_multiple_of(2) || Self::find(set, version).is_some() || is_taken() {
+            return;
+        }
+        fence(Release);
+        let rows = self.segment.matrix(self.row_bytes);
+        rows.put_from(number * WAYS + way, x, place);
+        rows.publish();
+        set[NODES + way].store(!version.node.0, Relaxed);
+        set[STARTS + way].store(version.start as u64, Relaxed);
+        set[IDS + way].store(id as u64, Relaxed);
+        set[SCORES + way].store(score, Relaxed);
+        set[0].store(before + 2, Release);
+    }
+
+    /// Nodes are stored inverted, so that an empty way matches none.
+    fn find(set: &[AtomicU64], Version { node, start }: Version) -> Option<usize> {
+        (0..WAYS).find(|way| {
+            let stored = set[NODES + way].load(Relaxed);
+            stored != 0 && stored == !node.0 && set[STARTS + way].load(Relaxed) == start as u64
+        })
+    }
+
+    fn set(&self, version: Version) -> (usize, &[AtomicU64]) {
+        let number = self.set_number(version);
+        (number, &self.segment.words()[number * SET_WORDS..][..SET_WORDS])
+    }
+
+    fn set_number(&self, Version { node, start }: Version) -> usize {
+        ((u128::from(mix(mix(node.0) ^ start as u64)) * self.sets as u128) >> 64) as usize
+    }
+}

@@ -1,0 +1,73 @@
+//! Reads about time, other than batches: rows as of a time, when nodes were created, and the clock.
+
+use std::time::Duration;
+
+use shoal_protocol::Error;
+use shoal_types::{PartitionId, Time};
+
+use crate::batch::Rows;
+use crate::client::Client;
+use crate::loader::Source;
+use crate::options::Call;
+use crate::read::{Reader, Wanted};
+
+/// How long one partition may take to tell the clock before the next is asked.
+const CLOCK_PATIENCE: Duration = Duration::from_millis(500);
+
+impl Source {
+    /// Fetches the row that each node had at its time. An id may be given more than once.
+    pub fn features_as_of(&self, ids: &[i64], times: &[Time], call: &Call) -> Result<Rows, Error> {
+        let rows = self.read(call, |reader, wanted| reader.features_as_of(ids, times, wanted))?;
+        if let Self::Live(client) = self {
+            client.hand_over(rows.epoch, rows.lag)?;
+        }
+        Ok(rows)
+    }
+
+    /// The time of each node's first row, which is [`Time::MIN`] if that had none. For a node that was
+    /// created before the horizon, it may be any time up to the horizon.
+    pub fn created(&self, ids: &[i64], call: &Call) -> Result<Vec<Time>, Error> {
+        let (epoch, times) = self.read(call, |reader, wanted| reader.created(ids, wanted))?;
+        self.client().advance_to(epoch);
+        Ok(times)
+    }
+
+    /// The latest time that has been committed. Any one partition can tell it.
+    pub fn clock(&self, call: &Call) -> Result<Time, Error> {
+        let (deadline, partitions) =
+            (self.client().deadline(call), self.client().schema().partitions);
+        let mut partition = fastrand::u32(..partitions);
+        loop {
+            let briefly = Call { timeout: Some(CLOCK_PATIENCE.min(deadline.left())), ..*call };
+            match self.read(&briefly, |reader, wanted| reader.clock(PartitionId(partition), wanted))
+            {
+                Err(Error::Unavailable { .. }) if !deadline.left().is_zero() => {
+                    partition = (partition + 1) % partitions;
+                }
+                Err(error) => return Err(error),
+                Ok((epoch, clock)) => {
+                    self.client().advance_to(epoch);
+                    return Ok(clock);
+                }
+            }
+        }
+    }
+
+    fn client(&self) -> &Client {
+        match self {
+            Self::Live(client) => client,
+            Self::Snapshot(snapshot) => snapshot.client(),
+        }
+    }
+
+    fn read<T>(
+        &self,
+        call: &Call,
+        read: impl Fn(Reader, Wanted) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        match self {
+            Self::Live(client) => client.read_newest(call, read),
+            Self::Snapshot(it) => read(it.client().reader(call), Wanted::Exactly(it.epoch())),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! One hop's round of draws, and putting its answers back in the order of the nodes.
+
+use shoal_memory::{fetch_ahead, fetched_ahead};
+use shoal_protocol::limits::MAX_BATCH_EDGES;
+use shoal_protocol::{Error, reads};
+use shoal_types::{Fanout, Handle, Owners};
+
+use super::edge_values::EdgeCollector;
+use super::session::{Session, Stop};
+use super::task::{Chunk, Task};
+
+/// The draws of one hop, by partition, in the order of its pieces.
+#[derive(Default)]
+pub struct Draws(Vec<Drawn>);
+
+#[derive(Default)]
+struct Drawn {
+    counts: Vec<u32>,
+    neighbors: Vec<Handle>,
+}
+
+impl Draws {
+    /// Has the owners draw for a batch that has `earlier` edges so far, and says how many more it got.
+    pub fn fetch(
+        &mut self,
+        session: &mut Session,
+        task: Task,
+        fanout: Fanout,
+        earlier: usize,
+        values: &mut EdgeCollector,
+    ) -> Result<usize, Stop> {
+        let schema = &session.cluster.schema;
+        self.0.resize_with(schema.partitions as usize, Drawn::default);
+        for drawn in &mut self.0 {
+            drawn.counts.clear();
+            drawn.neighbors.clear();
+        }
+        let room = MAX_BATCH_EDGES.min(EdgeCollector::max_edges(schema)) - earlier;
+        let mut total = 0;
+        session.round(task, &mut |Chunk { partition, nodes, body, .. }| {
+            // Past the limit the rest is thrown away as it comes.
+            if total > room {
+                return Ok(());
+            }
+            let Drawn { counts, neighbors } = &mut self.0[partition.index()];
+            let before = neighbors.len();
+            reads::take_drawn(body, fanout, nodes.len(), counts, neighbors)
+                .and_then(|()| values.take(schema, partition, body, neighbors.len() - before))
+                .inspect_err(|_| {
+                    counts.truncate(nodes.start);
+                    neighbors.truncate(before);
+                })?;
+            total += neighbors.len() - before;
+            Ok(())
+        })?;
+        if total > room { Err(Error::too_large().into()) } else { Ok(total) }
+    }
+
+    /// The draws in the order of the nodes that were dealt.
+    pub fn merged(&self) -> Merged<'_> {
+        let left = self.0.iter().map(|drawn| (&drawn.counts[..], &drawn.neighbors[..])).collect();
+        Merged { owners: Owners::new(self.0.len() as u32), left }
+    }
+}
+
+/// What is left of each partition's counts and neighbors.
+pub struct Merged<'a> {
+    owners: Owners,
+    left: Vec<(&'a [u32], &'a [Handle])>,
+}
+
+impl Merged<'_> {
+    /// Appends the draws of the next `nodes`: how many each made, and their neighbors.
+    pub fn take(&mut self, nodes: &[Handle], counts: &mut Vec<u32>, neighbors: &mut Vec<Handle>) {
+        for node in fetched_ahead(nodes) {
+            let (counts_left, left) = &mut self.left[self.owners.of(node).index()];
+            fetch_ahead(counts_left, 0);
+            fetch_ahead(left, 0);
+            let count = *counts_left.split_off_first().expect("a round answers for every node");
+            counts.push(count);
+            let drawn = left.split_off(..count as usize).expect("counts match neighbors");
+            neighbors.extend_from_slice(drawn);
+        }
+    }
+}

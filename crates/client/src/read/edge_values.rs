@@ -1,0 +1,87 @@
+//! Collecting the times, attributes and ids of a batch's edges, and putting them in its order.
+//!
+//! Nodes are expanded once each, in the order of their labels, hop after hop. So each partition's values
+//! arrive in the order in which they are wanted, and one pass at the end interleaves them.
+
+use std::sync::Arc;
+
+use shoal_protocol::frames::Malformed;
+use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
+use shoal_protocol::{Error, edge_data};
+use shoal_types::{Handle, PartitionId, Schema};
+use zerocopy::IntoBytes;
+
+use crate::batch::EdgeValues;
+use crate::buffer::{Buffer, Element, Pool, Writers};
+
+/// For each partition, the three columns of the edges drawn from it so far.
+#[derive(Default)]
+pub struct EdgeCollector(Vec<[Vec<u8>; 3]>);
+
+impl EdgeCollector {
+    pub fn reset(&mut self, schema: &Schema) {
+        let partitions = if schema.has_edge_data() { schema.partitions as usize } else { 0 };
+        self.0.resize_with(partitions, Default::default);
+        self.0.iter_mut().flatten().for_each(Vec::clear);
+    }
+
+    /// The most edges whose values one batch may hold.
+    pub fn max_edges(schema: &Schema) -> usize {
+        MAX_BATCH_ROW_BYTES / edge_data::widths(schema).iter().sum::<usize>().max(1)
+    }
+
+    /// Takes the values of so many edges from the end of a chunk's body.
+    pub fn take(
+        &mut self,
+        schema: &Schema,
+        partition: PartitionId,
+        body: &[u8],
+        edges: usize,
+    ) -> Result<(), Malformed> {
+        if let Some(columns) = self.0.get_mut(partition.index()) {
+            for (column, values) in columns.iter_mut().zip(edge_data::take(body, edges, schema)?) {
+                column.extend_from_slice(values);
+            }
+        }
+        Ok(())
+    }
+
+    /// The values in the order of the batch's edges, where `nodes[i]` drew `counts[i]` of them.
+    pub fn finish(
+        &self,
+        schema: &Schema,
+        nodes: &[Handle],
+        counts: &[u32],
+        pool: &Arc<Pool>,
+    ) -> Result<EdgeValues, Error> {
+        Ok(EdgeValues {
+            time: self.column(0, schema, nodes, counts, pool)?,
+            edge_attr: self.column(1, schema, nodes, counts, pool)?,
+            e_id: self.column(2, schema, nodes, counts, pool)?,
+        })
+    }
+
+    fn column<T: Element>(
+        &self,
+        column: usize,
+        schema: &Schema,
+        nodes: &[Handle],
+        counts: &[u32],
+        pool: &Arc<Pool>,
+    ) -> Result<Option<Buffer<T>>, Error> {
+        let (width, owners) = (edge_data::widths(schema)[column], schema.owners());
+        if width == 0 {
+            return Ok(None);
+        }
+        let mut left: Vec<&[u8]> = self.0.iter().map(|columns| &columns[column][..]).collect();
+        let bytes: usize = left.iter().map(|values| values.len()).sum();
+        let mut merged: Buffer<T> = pool.take(bytes / size_of::<T>(), Writers::Client)?;
+        let mut room = merged.as_mut_bytes();
+        for (&node, &count) in nodes.iter().zip(counts) {
+            let values = left[owners.of(node).index()].split_off(..count as usize * width);
+            let values = values.expect("counts match the values");
+            room.split_off_mut(..values.len()).expect("it was made to fit").copy_from_slice(values);
+        }
+        Ok(Some(merged))
+    }
+}

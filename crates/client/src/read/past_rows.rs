@@ -1,0 +1,158 @@
+//! Rows as of a time: seeing to it that each distinct one crosses the network once at most.
+//!
+//! A popular node is in many of a batch's subgraphs, at different times, and only its owner knows which
+//! of those share a version of its row. So the owners are first asked where each row's version starts,
+//! which takes eight bytes. Each version is then taken from the cache or fetched once, and copied to
+//! its other places. A server on this host is spared all that, since it writes every row in place.
+
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
+use shoal_cache::{Version, VersionCache};
+use shoal_memory::Matrix;
+use shoal_protocol::reads::{self, Work};
+use shoal_types::{Handle, PartitionId, Time};
+
+use super::pieces::Pieces;
+use super::session::{Session, Stop};
+use super::task::{Chunk, Task};
+
+/// How many rows ahead memory is prefetched.
+const AHEAD: usize = 12;
+
+/// Working memory that is kept from one request to the next.
+#[derive(Default)]
+pub struct PastRows {
+    /// Beside the pieces, the time as of which each row is wanted.
+    pub times: Vec<Vec<Time>>,
+    /// The nodes of the remote partitions alone.
+    remote: Vec<Vec<Handle>>,
+    starts: Vec<Vec<Time>>,
+    /// One partition's distinct versions, and where each is in `distinct`.
+    seen: HashMap<Version, u32>,
+    distinct: Vec<Distinct>,
+    /// The rows that were fetched, and that may be cached.
+    fetched: Vec<Distinct>,
+    /// A place, and the earlier place that gets the same row.
+    repeats: Vec<(u32, u32)>,
+}
+
+#[derive(Clone, Copy)]
+struct Distinct {
+    version: Version,
+    /// A time and a place at which it is wanted, and how many places want it.
+    time: Time,
+    place: u32,
+    uses: u32,
+}
+
+/// The start given to the first row of a node that is wanted from before it was created. A later
+/// version may have the same time as that row, so that time would not tell the two apart.
+const BEFORE_CREATION: Time = Time::MAX;
+
+impl PastRows {
+    /// Takes out of the `remote` pieces every row that is a repeat, or that the cache can put in `x`.
+    pub fn reduce(
+        &mut self,
+        session: &mut Session,
+        pieces: &mut Pieces,
+        remote: &[PartitionId],
+        cache: Option<&VersionCache>,
+        (ids, x): (&mut [i64], &Matrix),
+    ) -> Result<(), Stop> {
+        let Self { times, remote: asked, starts, seen, distinct, fetched, repeats } = self;
+        fetched.clear();
+        repeats.clear();
+        if remote.is_empty() {
+            return Ok(());
+        }
+        asked.resize_with(pieces.nodes.len(), Vec::new);
+        asked.iter_mut().for_each(Vec::clear);
+        for partition in remote.iter().map(|partition| partition.index()) {
+            std::mem::swap(&mut asked[partition], &mut pieces.nodes[partition]);
+        }
+        let clock = row_starts(session, Task::new(Work::RowStarts, asked), times, starts)?;
+
+        for partition in remote.iter().map(|partition| partition.index()) {
+            let (places, times) = (&mut pieces.places[partition], &mut times[partition]);
+            seen.clear();
+            distinct.clear();
+            for (at, (&node, &start)) in asked[partition].iter().zip(&starts[partition]).enumerate()
+            {
+                let (time, place) = (times[at], places[at]);
+                let version =
+                    Version { node, start: if start > time { BEFORE_CREATION } else { start } };
+                match seen.entry(version) {
+                    Entry::Occupied(first) => {
+                        let first = &mut distinct[*first.get() as usize];
+                        first.uses += 1;
+                        repeats.push((place, first.place));
+                    }
+                    Entry::Vacant(entry) => {
+                        entry.insert(distinct.len() as u32);
+                        distinct.push(Distinct { version, time, place, uses: 1 });
+                    }
+                }
+            }
+            places.clear();
+            times.clear();
+            for (at, &row) in distinct.iter().enumerate() {
+                // A version that starts at the clock or later may yet be replaced by a write.
+                if let Some(cache) = cache.filter(|_| row.version.start < clock) {
+                    distinct.get(at + AHEAD).inspect(|later| cache.prefetch(later.version));
+                    if let Some(id) = cache.get(row.version, row.uses, x, row.place as usize) {
+                        ids[row.place as usize] = id;
+                        session.stats.rows_from_cache += u64::from(row.uses);
+                        continue;
+                    }
+                    fetched.push(row);
+                }
+                pieces.nodes[partition].push(row.version.node);
+                places.push(row.place);
+                times.push(row.time);
+            }
+        }
+        // A torn copy from the cache must not land after the true row.
+        x.publish();
+        Ok(())
+    }
+
+    /// Once the remaining rows have arrived, fills in the repeats, and offers the new rows to the cache.
+    pub fn complete(&self, cache: Option<&VersionCache>, ids: &mut [i64], x: &Matrix) {
+        x.publish();
+        for (at, &(place, first)) in self.repeats.iter().enumerate() {
+            self.repeats.get(at + AHEAD).inspect(|later| x.prefetch(later.1 as usize));
+            ids[place as usize] = ids[first as usize];
+            x.put_from(place as usize, x, first as usize);
+        }
+        let Some(cache) = cache else { return };
+        for (at, row) in self.fetched.iter().enumerate() {
+            self.fetched.get(at + AHEAD).inspect(|later| cache.prefetch(later.version));
+            let place = row.place as usize;
+            cache.offer(row.version, row.uses, ids[place], x, place);
+        }
+    }
+}
+
+/// Runs a task of [`Work::RowStarts`] as of `times`. Leaves each node's answer in `starts`, and returns
+/// the epoch's clock, or [`Time::MIN`] if there are no nodes to ask about.
+pub fn row_starts(
+    session: &mut Session,
+    task: Task,
+    times: &[Vec<Time>],
+    starts: &mut Vec<Vec<Time>>,
+) -> Result<Time, Stop> {
+    starts.resize_with(times.len(), Vec::new);
+    starts.iter_mut().for_each(Vec::clear);
+    let mut clock = Time::MIN;
+    session.round(
+        Task { times: Some(times), ..task },
+        &mut |Chunk { partition, nodes, mut body, .. }| {
+            let numbers = reads::take_array(&mut body, 1 + nodes.len())?;
+            clock = Time::from_le_bytes(numbers[0]);
+            starts[partition.index()].extend(numbers[1..].iter().copied().map(Time::from_le_bytes));
+            Ok(())
+        },
+    )?;
+    Ok(clock)
+}

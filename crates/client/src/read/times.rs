@@ -1,0 +1,124 @@
+//! The steps that deal with times: that a request's times can be answered, and reading the clock.
+
+use shoal_protocol::Error;
+use shoal_protocol::reads::{self, Work};
+use shoal_types::{Handle, PartitionId, Schema, Time, Timed};
+
+use super::past_rows::row_starts;
+use super::session::Stop;
+use super::steps::{Scratch, Steps};
+use super::task::{Chunk, Task};
+use crate::batch::{Rows, TimeRules};
+
+/// Rows need no edges, so they reach no further back than their own time.
+pub const ROWS_ALONE: TimeRules = TimeRules { window: Some(0), last: false, just_before: false };
+
+/// Refuses a request about the past that no epoch of this graph could answer.
+pub fn check_request(
+    schema: &Schema,
+    ids: &[i64],
+    times: &[Time],
+    rules: TimeRules,
+) -> Result<(), Error> {
+    let problem = match (require_times(schema)?.window, rules.window) {
+        _ if times.len() != ids.len() => {
+            format!("there are {} times for {} nodes: give one for each", times.len(), ids.len())
+        }
+        _ if !times.iter().copied().all(Timed::is_valid) => {
+            "a time is the least or the greatest int64, as a missing one often is: give a real one"
+                .into()
+        }
+        (_, Some(window)) if window < 0 => format!("time_window is {window}: give 0 or more"),
+        (Some(kept), None) => format!(
+            "this graph keeps only a window of {kept}, so a batch about the past needs a \
+             time_window: without one, it would change as old edges leave"
+        ),
+        _ => return Ok(()),
+    };
+    Err(Error::InvalidArgument(problem))
+}
+
+/// The graph's rules for times, or the error for asking about time of a graph that has none.
+pub fn require_times(schema: &Schema) -> Result<Timed, Error> {
+    schema.timed.ok_or_else(|| {
+        let problem =
+            "this graph has no times: import it with --time, or read a snapshot of an epoch";
+        Error::InvalidArgument(problem.into())
+    })
+}
+
+impl Steps<'_> {
+    /// Makes sure that each of the given nodes existed at its time, and that the epoch reaches far enough
+    /// back. Returns the time as of which each is to be read.
+    pub fn check_times(
+        &mut self,
+        ids: &[i64],
+        times: &[Time],
+        rules: TimeRules,
+    ) -> Result<Vec<Time>, Stop> {
+        let (clock, starts) = self.given_row_starts(times, false)?;
+        let until: Vec<Time> =
+            times.iter().map(|time| time - Time::from(rules.just_before)).collect();
+        let horizon = self.session.cluster.schema.horizon(clock);
+        let earliest = until.iter().min().zip(rules.window);
+        if let Some(earliest) =
+            earliest.map(|(time, window)| time.saturating_sub(window)).filter(|&it| it < horizon)
+        {
+            return Err(Error::TimeExpired(format!(
+                "the request reaches back to the time {earliest}, and the graph's window now begins \
+                 at {horizon}: use later times or a shorter time_window, or read a pinned snapshot"
+            )).into());
+        }
+        let unborn = (0..ids.len()).filter(|&at| starts[at] > times[at]);
+        let mut ids: Vec<i64> = unborn.map(|at| ids[at]).collect();
+        ids.sort_unstable();
+        ids.dedup();
+        if ids.is_empty() { Ok(until) } else { Err(Error::UnknownNode { ids }.into()) }
+    }
+
+    /// The row of each given node as of its time.
+    pub fn rows_as_of(&mut self, ids: &[i64], times: &[Time]) -> Result<Rows, Stop> {
+        self.check_times(ids, times, ROWS_ALONE)?;
+        let Scratch { given, fetcher, .. } = &mut *self.scratch;
+        let (_, x) = fetcher.fetch_as_of(&mut self.session, given, true, Some(|at| times[at]))?;
+        let stats = std::mem::take(&mut self.session.stats);
+        Ok(Rows { x, epoch: self.session.epoch, lag: self.session.lag(), stats })
+    }
+
+    /// The time of each given node's first row.
+    pub fn created(&mut self) -> Result<Vec<Time>, Stop> {
+        let before_all = vec![Time::MIN; self.scratch.given.len()];
+        Ok(self.given_row_starts(&before_all, true)?.1)
+    }
+
+    /// The epoch's clock, which every partition knows.
+    pub fn clock(&mut self, partition: PartitionId) -> Result<Time, Stop> {
+        let mut pieces = vec![Vec::new(); self.session.cluster.schema.partitions as usize];
+        pieces[partition.index()].push(Handle::imported(0));
+        let (task, mut clock) =
+            (Task { confirm: true, ..Task::new(Work::Clock, &pieces) }, Time::MIN);
+        self.session.round(task, &mut |Chunk { mut body, .. }| {
+            reads::take_array(&mut body, 1).map(|time| clock = Time::from_le_bytes(time[0]))
+        })?;
+        Ok(clock)
+    }
+
+    /// The epoch's clock, and for each given node the start of its row's version as of its time.
+    fn given_row_starts(
+        &mut self,
+        times: &[Time],
+        confirm: bool,
+    ) -> Result<(Time, Vec<Time>), Stop> {
+        let Scratch { given, pieces, .. } = &mut *self.scratch;
+        pieces.deal(self.session.cluster.schema.partitions, (0..).zip(given.iter().copied()));
+        let (mut dealt_times, mut dealt_starts) = (Vec::new(), Vec::new());
+        pieces.fill_beside(&mut dealt_times, |at| times[at]);
+        let task = Task { confirm, ..Task::new(Work::RowStarts, &pieces.nodes) };
+        let clock = row_starts(&mut self.session, task, &dealt_times, &mut dealt_starts)?;
+        let mut starts = vec![Time::MIN; given.len()];
+        for (&at, &start) in pieces.places.iter().flatten().zip(dealt_starts.iter().flatten()) {
+            starts[at as usize] = start;
+        }
+        Ok((clock, starts))
+    }
+}
