@@ -42,6 +42,7 @@ fn methods() -> Vec<String> {
 fn documented_right(method: &str) -> Right {
     match method.split_once('/').unwrap() {
         ("Graph", "Resolve") | ("Admin", "Status") => Right::Read,
+        ("Graph", "MoveClock") => Right::Admin,
         ("Graph", _) => Right::Write,
         ("Admin" | "Import", _) => Right::Admin,
         _ => Right::Server,
