@@ -1,13 +1,12 @@
 //! Reading the answer for one chunk of nodes from a view, and encoding it. Nothing here waits.
 
 use std::cell::RefCell;
-use std::ops::Range;
 
-use shoal_graph::{Draw, EdgeData, ReadError, Rows, Subgraphs, View};
+use shoal_graph::{EdgeData, ReadError, Rows, View};
 use shoal_memory::{Destination, fetch_ahead};
 use shoal_protocol::reads::{self, Refusal, Work};
 use shoal_protocol::{edge_data, handles};
-use shoal_types::{Epoch, Fanout, Handle, NodeId, Schema, Time};
+use shoal_types::{Epoch, Fanout, Handle, NodeId, Schema};
 use zerocopy::IntoBytes;
 
 use super::admission::weight;
@@ -98,15 +97,12 @@ impl Answer {
             }
             Work::Draw { seed, fanout } => {
                 counts.clear();
-                let subgraphs = Some(subgraphs).filter(|it| !it.seeds.is_empty());
-                let draw = Draw { seed, fanout, limit: max_edges, subgraphs };
-                view.draw_with(
-                    nodes,
-                    draw,
-                    counts,
-                    handles,
-                    schema.has_edge_data().then_some(edges),
-                )?;
+                if subgraphs.seeds.is_empty() {
+                    view.draw(nodes, seed, fanout, max_edges, counts, handles)?;
+                }
+                for (&node, &seed) in nodes.iter().zip(subgraphs.seeds) {
+                    view.draw(&[node], seed, fanout, max_edges - handles.len(), counts, handles)?;
+                }
                 reads::put_drawn(out, fanout, counts, handles);
             }
             Work::Ids => {
@@ -139,23 +135,13 @@ impl Answer {
                 for &node in nodes {
                     let before = handles.len();
                     let limit = (limit as usize).min(max_edges + 1 - before);
-                    view.list_with(node, from, limit, handles, Some(edges))?;
+                    view.list(node, from, limit, handles)?;
                     within(max_edges, handles)?;
                     counts.push((handles.len() - before) as u32);
                 }
                 reads::put_drawn(out, Fanout(limit), counts, handles);
             }
-            Work::RowStarts => {
-                let mut ranges = Vec::with_capacity(nodes.len());
-                view.row_ranges(&nodes[..subgraphs.until.len()], subgraphs.until, &mut ranges)?;
-                out.extend(view.clock().to_le_bytes());
-                out.extend(ranges.iter().flat_map(|range| range.start().to_le_bytes()));
-            }
-            Work::Versions { from, limit } => {
-                let room = room / weight(size_of::<Time>() + schema.row_bytes());
-                put_versions(view, nodes, from..from.saturating_add(limit.into()), room, out)?;
-            }
-            Work::Clock => out.extend(view.clock().to_le_bytes()),
+            Work::RowStarts | Work::Versions { .. } | Work::Clock => {}
         }
         for column in [edges.times.as_bytes(), &edges.attrs, edges.ids.as_bytes()] {
             out.extend_from_slice(column);
@@ -164,32 +150,10 @@ impl Answer {
     }
 }
 
-/// Appends the `wanted` versions of each node's row, unless they are more than `room` in all.
-fn put_versions(
-    view: &View,
-    nodes: &[Handle],
-    wanted: Range<u64>,
-    room: usize,
-    out: &mut Vec<u8>,
-) -> Result<(), ReadError> {
-    let mut total = 0;
-    for &node in nodes {
-        let (count_at, before, mut numbers) = (out.len(), total, 0..);
-        out.extend(0u32.to_le_bytes());
-        view.row_versions(node, view.horizon(), |time, row| {
-            if numbers.next().is_some_and(|number| wanted.contains(&number)) && total <= room {
-                total += 1;
-                out.extend(time.to_le_bytes());
-                out.extend_from_slice(row);
-            }
-        })?;
-        if total > room {
-            return Err(ReadError::TooLarge);
-        }
-        out[count_at..][..size_of::<u32>()]
-            .copy_from_slice(&((total - before) as u32).to_le_bytes());
-    }
-    Ok(())
+/// What each node takes from the subgraph that it is in.
+#[derive(Clone, Copy)]
+pub struct Subgraphs<'a> {
+    pub seeds: &'a [u64],
 }
 
 fn within(max_edges: usize, handles: &[Handle]) -> Result<(), ReadError> {
