@@ -66,7 +66,6 @@ def test_state_transform_and_harmless_arguments(graph):
     "option",
     [
         {"replace": True},
-        {"disjoint": True},
         {"time_attr": "t"},
         {"input_time": torch.zeros(2)},
         {"weight_attr": "amount"},

@@ -98,8 +98,8 @@ class LinkNeighborLoader(BaseLoader):
             ids = _seeds.all_ids(self.graph)
         if len(ids) == 0:
             raise InvalidArgument("negatives is empty: pass the ids to draw negatives from")
-        weights = (_cumulative(weight, len(ids)) for weight in (how.src_weight, how.dst_weight))
-        return Negatives(how.is_binary(), how.amount, ids, *weights)
+        src, dst = (_cumulative(weight, len(ids)) for weight in (how.src_weight, how.dst_weight))
+        return Negatives(how.is_binary(), how.amount, ids, src, dst)
 
     def _read_labels(self, given: Any) -> torch.Tensor | None:
         how = self._negatives
