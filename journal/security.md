@@ -28,7 +28,7 @@ A client sends its token only inside TLS, so a wrong address or a forgotten `tls
 
 ## One port
 
-The first byte tells a reader from HTTP and from TLS, and inside TLS the handshake names the protocol. Separate ports would be simpler, but
+The first byte tells a reader from HTTP and from TLS. A reader says so before its own handshake ([tls.md](tls.md)). Separate ports would be simpler, but
 each is a firewall rule, and an address to keep in the roster. AES-128-GCM is offered first, for its speed. There is no resumption: its
 store has a lock, which a forked trainer could find held for ever.
 

@@ -33,5 +33,7 @@ which would explain acknowledgements that take twice as long.
 tonic's buffer. `h2` alone might, but that is our own framing again, inside another. Frames on tokio, as
 first designed, would keep the hand-over between threads, because a page fault must not block the runtime.
 
+Reads have since moved from a thread for each connection to [a pool](read-pool.md), where one thread still gathers and writes a frame.
+
 **The price.** About 150 lines of framing, a second kind of connection on the port, and a read protocol
 that other languages reach only through our client. Writes stay on gRPC, which is where they need it.

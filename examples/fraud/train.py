@@ -24,7 +24,7 @@ def read_labels(data, test):
 def predict(model, data):
     # With the counts, each layer computes only the nodes that the next one needs.
     out = model(
-        data.x,
+        data.x.float(),
         data.edge_index,
         num_sampled_nodes_per_hop=data.num_sampled_nodes,
         num_sampled_edges_per_hop=data.num_sampled_edges,
@@ -50,6 +50,7 @@ def train(args):
     graph = shoal.connect(args.cluster)
     fanouts = [0, 0] if args.no_neighbors else [15, 10]
     options = {"batch_size": args.batch_size, "locality": args.locality, "seed": args.seed}
+    options["dtype"] = args.dtype
     ids, labels = read_labels(args.data, test=False)
     loader = NeighborLoader(graph, fanouts, ids, labels=labels, shuffle=True, **options)
     ids, labels = read_labels(args.data, test=True)
@@ -83,6 +84,7 @@ def main():
         choices=["community"],
         help="deal seeds out by partition, or by community too",
     )
+    parser.add_argument("--dtype", help="have Shoal round the features: bfloat16 or float16")
     parser.add_argument("--no-neighbors", action="store_true", help="the same model, blind")
     args = parser.parse_args()
 

@@ -39,7 +39,7 @@ def read(path):
 
 
 def predict(model, batch):
-    return model(batch.x, batch.edge_index)[: batch.batch_size, 0]
+    return model(batch.x.float(), batch.edge_index)[: batch.batch_size, 0]
 
 
 def train(model, loader, passes):
@@ -68,7 +68,9 @@ def main():
     source.add_argument("--pyg", action="store_true", help="needs pyg-lib or torch-sparse")
     parser.add_argument("--seeds", type=int, default=1, help="how many runs, each on its own split")
     parser.add_argument("--passes", type=int, default=40)
+    parser.add_argument("--dtype", help="have Shoal round the features: bfloat16 or float16")
     args = parser.parse_args()
+    options = {"dtype": args.dtype} if args.dtype else {}
 
     data, train_masks, test_masks = read(args.npz)
     aucs = []
@@ -76,9 +78,11 @@ def main():
         torch.manual_seed(seed)
         model = GraphSAGE(data.num_features, 64, num_layers=2, out_channels=1)
         known, unknown = train_masks[seed % len(train_masks)], test_masks[seed % len(test_masks)]
-        loader = make_loader(args.cluster, data, known, seed, batch_size=512, shuffle=True)
+        loader = make_loader(
+            args.cluster, data, known, seed, batch_size=512, shuffle=True, **options
+        )
         train(model, loader, args.passes)
-        loader = make_loader(args.cluster, data, unknown, seed, batch_size=1024)
+        loader = make_loader(args.cluster, data, unknown, seed, batch_size=1024, **options)
         aucs.append(round(roc_auc(model, loader, data.y[unknown]), 4))
     print(json.dumps({"test_auc": aucs, "mean": round(float(np.mean(aucs)), 4)}))
 

@@ -119,6 +119,16 @@ def seconds(name: str, value: Any, *, zero: bool = False) -> float | None:
     return min(float(value), MAX_SECONDS)
 
 
+def dtype(value: Any, stored: str) -> str:
+    """The name of the type that rows are to be read in. PyTorch's and NumPy's types will do too."""
+    if value is None:
+        return stored
+    name = str(getattr(value, "__name__", value)).removeprefix("torch.")
+    if name not in NUMPY_DTYPES:
+        raise InvalidArgument(f"dtype must be 'float32', 'float16' or 'bfloat16', not {value!r}")
+    return name
+
+
 def text(name: str, value: Any) -> str:
     """A string that is not empty."""
     if not isinstance(value, str) or not value:

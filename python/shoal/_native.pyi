@@ -21,6 +21,7 @@ class Region:
 
 @final
 class Source:
+    def with_dtype(self, dtype: str) -> Source: ...
     def sample(
         self, seeds: bytes, times: bytes | None, seed: int, sampling: dict[str, Any]
     ) -> dict[str, Any]: ...

@@ -102,6 +102,7 @@ class Reader:
         temporal_strategy: str = "uniform",
         disjoint: bool = False,
         features: bool = True,
+        dtype: Any = None,
         sampler: str | None = None,
         timeout: float | None = None,
     ) -> Batch:
@@ -117,6 +118,8 @@ class Reader:
             temporal_strategy: `"uniform"`, or `"last"` to take each node's latest edges.
             disjoint: Gives each seed a subgraph of its own even without times.
             features: False leaves `x` out.
+            dtype: `"bfloat16"` or `"float16"` has the servers round `x` to that type, which halves
+                the bytes on the network and in the cache. By default rows come as they are stored.
             sampler: The name of the draw, which never changes its meaning. See `docs/draw.md`.
             timeout: Seconds, in place of the connection's.
         """
@@ -133,17 +136,26 @@ class Reader:
         if sampler is not None and _checks.text("sampler", sampler) != only:
             raise InvalidArgument(f"there is no sampler {sampler!r} for this batch: only {only!r}")
         times = self._input_time(input_time, len(seeds))
-        fields = self._source.sample(seeds.tobytes(), times, _checks.seed(seed), sampling)
-        return Batch(**self._hand_over(fields))
+        dtype = _checks.dtype(dtype, self.dtype)
+        source = self._source.with_dtype(dtype)
+        fields = source.sample(seeds.tobytes(), times, _checks.seed(seed), sampling)
+        return Batch(**self._hand_over(fields, dtype))
 
     def features(
-        self, ids: ArrayLike, *, input_time: Any = None, timeout: float | None = None
+        self,
+        ids: ArrayLike,
+        *,
+        input_time: Any = None,
+        dtype: Any = None,
+        timeout: float | None = None,
     ) -> Rows:
         """Reads the rows of these nodes, all at one epoch, and as of `input_time` if given."""
         ids = _checks.ids("ids", ids)
         times = self._input_time(input_time, len(ids))
-        fields = self._source.features(ids.tobytes(), times, _checks.seconds("timeout", timeout))
-        return Rows(**self._hand_over(fields | {"rows": len(ids)}))
+        dtype = _checks.dtype(dtype, self.dtype)
+        source = self._source.with_dtype(dtype)
+        fields = source.features(ids.tobytes(), times, _checks.seconds("timeout", timeout))
+        return Rows(**self._hand_over(fields | {"rows": len(ids)}, dtype))
 
     def created(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The time of each node's first row, or the least int64 if it was imported without one.
@@ -168,7 +180,7 @@ class Reader:
             return None
         return _times.times("input_time", value, count, self.time_unit).tobytes()
 
-    def _hand_over(self, fields: dict[str, Any]) -> dict[str, Any]:
+    def _hand_over(self, fields: dict[str, Any], dtype: str) -> dict[str, Any]:
         """Lays arrays over a result's buffers, without copying them."""
         fields["history"] = self.history
         if "n_id" in fields:
@@ -184,7 +196,7 @@ class Reader:
         # A graph may have no features, so the size of `x` does not tell how many rows it has.
         rows = len(fields["n_id"]) if "n_id" in fields else fields.pop("rows")
         if fields["x"] is not None:
-            x = _view(fields["x"], _checks.NUMPY_DTYPES[self.dtype])
+            x = _view(fields["x"], _checks.NUMPY_DTYPES[dtype])
             fields["x"] = x.reshape(rows, self.dim)
         return fields
 
@@ -312,7 +324,7 @@ class Graph(Reader):
         """Lets a pinned epoch expire."""
         self._client.unpin(_checks.text("name", name), _checks.seconds("timeout", timeout))
 
-    def _hand_over(self, fields: dict[str, Any]) -> dict[str, Any]:
+    def _hand_over(self, fields: dict[str, Any], dtype: str) -> dict[str, Any]:
         if fields["lag"] > LAG_WARNING_SECONDS:
             warn(
                 LagWarning(
@@ -320,7 +332,7 @@ class Graph(Reader):
                     " long in a loader, or the cluster is behind (see `shoal status`)"
                 )
             )
-        return super()._hand_over(fields)
+        return super()._hand_over(fields, dtype)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Graph, (self._settings | {"mark": self._client.mark()}, self._client.seen())

@@ -91,6 +91,7 @@ class Loader:
             network. "community" also takes each batch from one community of its partition.
         prefetch: How many batches to fetch ahead, each on a thread. No more are ever held.
         features: False leaves `x` out.
+        dtype: `"bfloat16"` or `"float16"` has the servers round `x` to that type.
         timeout: Seconds that fetching a batch may take, in place of the connection's.
         retry_for: Seconds for which a batch that fails with `Unavailable` is tried again, with a
             `RetryWarning`, before the error is raised.
@@ -118,6 +119,7 @@ class Loader:
         locality: bool | Literal["community"] = False,
         prefetch: int = 2,
         features: bool = True,
+        dtype: Any = None,
         timeout: float | None = None,
         retry_for: float | None = None,
     ) -> None:
@@ -139,6 +141,7 @@ class Loader:
             raise InvalidArgument(f'locality must be True, False or "community", not {locality!r}')
         self.locality = locality if isinstance(locality, str) else bool(locality)
         self.prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
+        self._dtype = _checks.dtype(dtype, graph.dtype)
         self._timeout = _checks.seconds("timeout", timeout)
         self._sampling = {
             "fanouts": self.fanouts,
@@ -271,7 +274,7 @@ class Loader:
         return _times.times("input_time", given, len(self._seeds), self.graph.time_unit).copy()
 
     def _new_fetcher(self) -> _native.Loader:
-        fetcher = _native.Loader(self.graph._source, self._sampling)
+        fetcher = _native.Loader(self.graph._source.with_dtype(self._dtype), self._sampling)
         fetcher.advance_to(self._floor)
         return fetcher
 
@@ -284,7 +287,7 @@ class Loader:
         while True:
             fetcher.advance_to(self._floor)  # Another loop over this loader may have raised it.
             try:
-                fields = self.graph._hand_over(fetcher.take())
+                fields = self.graph._hand_over(fetcher.take(), self._dtype)
                 break
             except UnknownNode:
                 if not self._skips_unknown:

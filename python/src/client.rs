@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::{At, Dtype, Epoch, Options, PartitionId, Write};
+use shoal_client::{At, Epoch, Error, Options, PartitionId, Write};
 
 use crate::call::{self, call, duration};
 use crate::loader::Sampling;
@@ -68,16 +68,11 @@ impl Client {
 
     fn schema<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
         let (schema, fields) = (self.0.schema(), PyDict::new(py));
-        let dtype = match schema.dtype {
-            Dtype::Float32 => "float32",
-            Dtype::Float16 => "float16",
-            Dtype::Bfloat16 => "bfloat16",
-        };
         fields.set_item("history", self.0.history().to_string())?;
         fields.set_item("partitions", schema.partitions)?;
         fields.set_item("communities", schema.communities)?;
         fields.set_item("dim", schema.dim)?;
-        fields.set_item("dtype", dtype)?;
+        fields.set_item("dtype", schema.dtype.to_string())?;
         fields.set_item("directed", schema.directed)?;
         fields.set_item("edge_dim", schema.attr_dim)?;
         fields.set_item("has_time", schema.timed.is_some())?;
@@ -178,6 +173,11 @@ pub struct Source(pub shoal_client::Source);
 
 #[pymethods]
 impl Source {
+    fn with_dtype(&self, dtype: &str) -> PyResult<Self> {
+        let dtype = dtype.parse().map_err(|why| call::exception(Error::InvalidArgument(why)))?;
+        Ok(Self(self.0.with_dtype(dtype)))
+    }
+
     fn sample<'py>(
         &self,
         py: Python<'py>,

@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use prefetch_index::prefetch_index;
 use shoal_memory::{HUGE_PAGE_BYTES, Matrix, Segment};
 use shoal_types::mix;
-use shoal_types::{Epoch, Handle, Owners, PartitionId, Schema};
+use shoal_types::{Dtype, Epoch, Handle, Owners, PartitionId, Schema};
 use strength_reduce::StrengthReducedU32;
 
 pub use self::heat::Price;
@@ -110,7 +110,8 @@ impl Cache {
         let Some(sets) = counts.find(|&sets| coprime(sets, partitions)) else { return Ok(None) };
         let (words, rows) = (sets * (SET_WORDS + WAYS) + fixed_words, sets * WAYS * row_bytes);
         let segment = if let Some(history) = shared_as {
-            let name = mix(mix(mix(schema.graph.0 ^ LAYOUT_VERSION) ^ history) ^ sets as u64) | 1;
+            let shape = (sets * Dtype::ALL.len() + schema.dtype as usize) as u64;
+            let name = mix(mix(mix(schema.graph.0 ^ LAYOUT_VERSION) ^ history) ^ shape) | 1;
             Segment::named(name, words, rows)?
         } else {
             Segment::private(words, rows)?

@@ -50,6 +50,7 @@ fn readers_that_freeze_in_the_middle_of_an_answer_hold_no_thread() {
         pieces: vec![(PartitionId(0), nodes.len() as u32)],
         per_node: Default::default(),
         changes_since: vec![],
+        dtype: None,
     });
     let owners = client.schema().owners();
     let frozen: Vec<_> = (0..cores + 100)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use shoal_protocol::{Error, ServerId};
 use shoal_scheduler::Location;
-use shoal_types::{Epoch, PartitionId, Schema};
+use shoal_types::{Dtype, Epoch, PartitionId, Schema};
 
 use crate::cluster::Cluster;
 use crate::options::Deadline;
@@ -24,6 +24,8 @@ pub struct Client {
     workspaces: Arc<Workspaces>,
     /// The newest epoch that this client has seen or written to.
     floor: Arc<AtomicU64>,
+    /// The type that rows are read in.
+    dtype: Dtype,
 }
 
 impl Client {
@@ -36,8 +38,10 @@ impl Client {
     pub fn connect_with(addresses: &str, options: Options, call: &Call) -> Result<Self, Error> {
         let floor = options.min_epoch.unwrap_or_default().max(Epoch::IMPORT);
         let deadline = Deadline::new(call, &options);
+        let cluster = Arc::new(Cluster::connect(addresses, options, deadline)?);
         Ok(Self {
-            cluster: Arc::new(Cluster::connect(addresses, options, deadline)?),
+            dtype: cluster.schema.dtype,
+            cluster,
             workspaces: Arc::default(),
             floor: Arc::new(floor.0.into()),
         })
@@ -47,6 +51,14 @@ impl Client {
     #[must_use]
     pub fn detached(&self) -> Self {
         Self { floor: Arc::new(self.seen().0.into()), ..self.clone() }
+    }
+
+    /// The same client, reading its rows as `dtype`. So do its snapshots and loaders.
+    ///
+    /// The servers [convert](Dtype::convert) them, so 16-bit rows take half of the network and of the cache.
+    #[must_use]
+    pub fn with_dtype(&self, dtype: Dtype) -> Self {
+        Self { dtype, ..self.clone() }
     }
 
     /// The shape of the graph.
@@ -166,7 +178,7 @@ impl Client {
     }
 
     pub(crate) fn reader_until<'a>(&'a self, deadline: Deadline<'a>) -> Reader<'a> {
-        Reader::new(&self.cluster, &self.workspaces, deadline)
+        Reader::new(&self.cluster, &self.workspaces, self.dtype, deadline)
     }
 
     pub(crate) fn hand_over(&self, epoch: Epoch, lag: Lag) -> Result<(), Error> {

@@ -8,7 +8,7 @@ use shoal_protocol::history::{Claim, Mark};
 use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
 use shoal_protocol::{ClusterMap, Dialer, Error};
 use shoal_scheduler::{Health, Location};
-use shoal_types::{Epoch, Schema};
+use shoal_types::{Dtype, Epoch, Schema};
 
 use crate::admission::Admission;
 use crate::buffer::Pool;
@@ -37,7 +37,8 @@ pub struct Process {
     pub health: Mutex<Health>,
     pub admission: Admission,
     pub buffers: Arc<Pool>,
-    pub caching: Caching,
+    /// One for each type that rows can be read in.
+    pub caching: [Caching; Dtype::ALL.len()],
     pub channels: Channels,
     pub convoy: Mutex<Convoy>,
 }
@@ -70,6 +71,7 @@ impl Cluster {
             patience,
             work,
             per_node: PerNode::default(),
+            dtype: None,
             pieces: Vec::new(),
             changes_since: Vec::new(),
         }

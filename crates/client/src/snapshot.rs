@@ -2,7 +2,7 @@
 
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::{Error, proto};
-use shoal_types::Epoch;
+use shoal_types::{Dtype, Epoch};
 
 use crate::read::Wanted;
 use crate::{Batch, Call, Client, Rows, Sample};
@@ -77,6 +77,12 @@ impl Snapshot {
     /// The epoch that this reads.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// The same snapshot, reading its rows as `dtype`. See [`Client::with_dtype`].
+    #[must_use]
+    pub fn with_dtype(&self, dtype: Dtype) -> Self {
+        Self { client: self.client.with_dtype(dtype), ..self.clone() }
     }
 
     /// The client that made it.

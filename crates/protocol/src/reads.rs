@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_types::{Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
+use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
 
 use crate::frames::Malformed;
 use crate::history::Claim;
@@ -54,6 +54,8 @@ pub struct Read {
     pub work: Work,
     /// What follows the nodes of each piece, and how their times are used.
     pub per_node: PerNode,
+    /// The type that rows are to be converted to. Without one they are sent as they are stored.
+    pub dtype: Option<Dtype>,
     /// A partition and a number of nodes. A piece of no nodes asks only whether the epoch is held.
     pub pieces: Vec<(PartitionId, u32)>,
     /// Pieces that are to begin with [`Reply::Changes`] after some epoch, for the client's cache.

@@ -3,12 +3,14 @@
 //! This crate does no I/O and depends on no other part of Shoal. Because these types live here, the
 //! client does not have to depend on the storage engine.
 
+mod dtype;
 mod ids;
 mod schema;
 mod time;
 
+pub use dtype::Dtype;
 pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
-pub use schema::{Dtype, Owners, Repeats, Schema};
+pub use schema::{Owners, Repeats, Schema};
 pub use time::{TimeUnit, Timed};
 
 /// How many entries of each list a hop takes, at most.

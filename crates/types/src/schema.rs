@@ -2,29 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GraphId, Handle, NodeId, PartitionId, Time, Timed, mix};
-
-/// The type of one feature. Shoal never computes with features, so only the width matters to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Dtype {
-    /// IEEE single precision.
-    Float32,
-    /// IEEE half precision.
-    Float16,
-    /// The upper half of a float32.
-    Bfloat16,
-}
-
-impl Dtype {
-    /// The width of one feature.
-    pub fn bytes(self) -> usize {
-        match self {
-            Self::Float32 => 4,
-            Self::Float16 | Self::Bfloat16 => 2,
-        }
-    }
-}
+use crate::{Dtype, GraphId, Handle, NodeId, PartitionId, Time, Timed, mix};
 
 /// What becomes of a second edge between the same two nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

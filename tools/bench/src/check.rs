@@ -12,7 +12,8 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use shoal_oracle::{History, Oracle, Write};
+use shoal_oracle::{History, Oracle, Write, rounded};
+use shoal_types::Dtype;
 use shoal_workload::{Graph, Seeds};
 
 use crate::logs::{Log, Run, Verdict};
@@ -77,15 +78,16 @@ pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
             && run.full_verdict().is_none()
             && !run.verdicts.contains_key(&share)
     };
-    let imports: BTreeSet<u64> =
-        runs.iter().filter(|run| wanted(run)).map(|run| run.conductor.graph).collect();
-    for import in imports {
+    let kind = |run: &Run| (run.conductor.graph, run.plan().dtype as usize);
+    let kinds: BTreeSet<_> = runs.iter().filter(|run| wanted(run)).map(kind).collect();
+    for (import, dtype) in kinds {
+        let dtype = Dtype::ALL[dtype];
         let mut runs: Vec<&mut Run> =
             runs.iter_mut().filter(|run| run.conductor.graph == import).collect();
         let graph = Graph::new(runs[0].plan().spec)?;
         eprintln!("check: building the oracle");
-        let oracle = Oracle::new(history(&graph, &runs)?);
-        for run in runs.iter_mut().filter(|run| wanted(run)) {
+        let oracle = Oracle::new(history(&graph, &runs, dtype)?);
+        for run in runs.iter_mut().filter(|run| wanted(run) && run.plan().dtype == dtype) {
             let verdict = judge(run, share, &graph, &oracle)?;
             Log::Verdict(verdict.clone()).save(run.plan().run, logs)?;
             run.verdicts.insert(share, verdict);
@@ -94,7 +96,7 @@ pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
     Ok(())
 }
 
-fn history(graph: &Graph, runs: &[&mut Run]) -> Result<History> {
+fn history(graph: &Graph, runs: &[&mut Run], dtype: Dtype) -> Result<History> {
     let mut writes = Vec::new();
     for run in runs {
         let streams = run.plan().streams();
@@ -117,11 +119,11 @@ fn history(graph: &Graph, runs: &[&mut Run]) -> Result<History> {
         "a write was acknowledged in the import's epoch"
     );
 
-    let mut history = History::generated(graph);
+    let mut history = History::generated_as(graph, dtype);
     for chunk in writes.chunks(WRITES_AT_ONCE) {
         let made = chunk.par_iter().map(|(ack, stream, number)| {
             let write = stream.write(graph, *number);
-            (ack, write.rows(graph), write)
+            (ack, rounded(write.rows(graph), dtype), write)
         });
         for (ack, x, write) in made.collect::<Vec<_>>() {
             history

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
+use shoal_types::Dtype;
 use shoal_workload::random::derive;
 use shoal_workload::{Spec, Stream, WriteMix};
 
@@ -161,6 +162,8 @@ pub struct Plan {
     pub hedging: bool,
     /// Whether a server on the same host may be read without a socket.
     pub same_host: bool,
+    /// The type that trainers ask for their rows in. The graph holds float32.
+    pub dtype: Dtype,
     /// The deadline of each call.
     pub timeout: Duration,
     /// How long the first phase runs before it is measured.

@@ -30,6 +30,7 @@ fn sound() -> Run {
         hedging: true,
         python: None,
         same_host: false,
+        dtype: shoal_types::Dtype::Float32,
         timeout: length,
         warm_up: Duration::ZERO,
         phases: vec![(PhaseKind::Throughput, length)],

@@ -69,6 +69,7 @@ static DOOR: LazyLock<SocketAddr> = LazyLock::new(|| {
         pieces: vec![],
         per_node: Default::default(),
         changes_since: vec![],
+        dtype: None,
     };
     let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));
     frames::put(&mut bytes, &Request::Read(read), |_| ());

@@ -5,9 +5,10 @@
 
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
+use shoal_types::Dtype;
 use shoal_workload::{Graph, Node};
 
-use crate::{RowHash, row_hashes};
+use crate::{RowHash, rounded, row_hashes};
 
 /// Generated rows that one thread hashes at a time.
 const ROWS_AT_ONCE: usize = 256;
@@ -89,9 +90,15 @@ impl History {
 
     /// A generated graph, imported under the default rules.
     pub fn generated(graph: &Graph) -> Self {
+        Self::generated_as(graph, Dtype::Float32)
+    }
+
+    /// The same, as it is read with this `dtype`. The rows of its writes must be [`rounded`] alike.
+    pub fn generated_as(graph: &Graph, dtype: Dtype) -> Self {
         let ids: Vec<i64> =
             (0..graph.spec().nodes).into_par_iter().map(|node| graph.id(Node(node))).collect();
-        let hash = |ids| row_hashes(&graph.rows(ids), graph.spec().row_bytes());
+        let row_bytes = graph.spec().dim as usize * dtype.bytes();
+        let hash = |ids| row_hashes(&rounded(graph.rows(ids), dtype), row_bytes);
         let first_rows = ids.par_chunks(ROWS_AT_ONCE).flat_map_iter(hash).collect();
         let mut history = Self {
             generator: Some(graph.clone()),

@@ -13,10 +13,12 @@ mod draw;
 mod history;
 mod labels;
 mod lists;
+mod rounding;
 mod sample;
 pub mod timed;
 
 pub use draw::{positions, subgraph_seed};
 pub use history::{History, Rules, UnknownNode, Write};
+pub use rounding::rounded;
 pub use sample::{Batch, Oracle};
 pub use shoal_digest::{Digest, Parts, RowHash, digest, row_hashes};

@@ -29,6 +29,7 @@ fn openings(client: &shoal_client::Client, keys: &Keys) -> [Vec<u8>; 5] {
         work: Work::Rows,
         pieces,
         per_node: Default::default(),
+        dtype: None,
         changes_since: vec![(PartitionId(0), epoch)],
     };
     let nodes = [Handle::imported(0), Handle::imported(3)];

@@ -20,7 +20,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
-use shoal_types::{Epoch, Time};
+use shoal_types::{Dtype, Epoch, Time};
 
 use self::choices::Choices;
 use crate::batch::{Subgraphs, TimeRules};
@@ -39,6 +39,15 @@ pub enum Source {
 }
 
 impl Source {
+    /// The same source, reading its rows as `dtype`. See [`Client::with_dtype`].
+    #[must_use]
+    pub fn with_dtype(&self, dtype: Dtype) -> Self {
+        match self {
+            Self::Live(client) => Self::Live(client.with_dtype(dtype)),
+            Self::Snapshot(snapshot) => Self::Snapshot(snapshot.with_dtype(dtype)),
+        }
+    }
+
     /// Samples a batch.
     pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
         match self {

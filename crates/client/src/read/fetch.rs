@@ -50,7 +50,7 @@ impl Fetcher {
         features: bool,
         time_at: Option<impl Fn(usize) -> Time>,
     ) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
-        let (schema, process) = (session.cluster.schema, session.process);
+        let (schema, process) = (session.schema, session.process);
         let row_bytes = if features { schema.row_bytes() } else { 0 };
         if nodes.len().saturating_mul(row_bytes) > MAX_BATCH_ROW_BYTES {
             return Err(Error::too_large().into());
@@ -69,7 +69,7 @@ impl Fetcher {
         let (matrix, file) = x.fill(row_bytes);
         let (options, map) = (&session.cluster.options, session.cluster.map.load_full());
         let is_past = time_at.is_some();
-        let open_past = || process.caching.for_past_rows(&schema, options, &map);
+        let open_past = || session.caching().for_past_rows(&schema, options, &map);
         let past_cache = (is_past && !remote.is_empty()).then(open_past).flatten();
         let past_cache = past_cache.as_deref();
         if let Some(time_at) = time_at {
@@ -78,7 +78,7 @@ impl Fetcher {
             self.past.reduce(session, &mut self.pieces, &remote, past_cache, arrays)?;
         }
         let lookups = if is_past { 0 } else { self.count(&remote) };
-        let cache = process.caching.for_request(&schema, options, &map, lookups);
+        let cache = session.caching().for_request(&schema, options, &map, lookups);
         let cache = cache.as_deref();
         if let Some(cache) = cache {
             catch_up(&News { cache, partitions: &remote }, session)?;
@@ -94,7 +94,7 @@ impl Fetcher {
             }
             let hits = lookups - self.count(&remote);
             session.stats.rows_from_cache = hits as u64;
-            process.caching.observe(lookups, hits);
+            session.caching().observe(lookups, hits);
         }
         let Pieces { nodes, places } = &self.pieces;
         let task = Task {

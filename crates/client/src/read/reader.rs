@@ -8,7 +8,7 @@ use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_HOPS;
 use shoal_protocol::reads::Work;
 use shoal_scheduler::{Next, Wanted};
-use shoal_types::{Epoch, Fanout, Handle, PartitionId, Time};
+use shoal_types::{Dtype, Epoch, Fanout, Handle, PartitionId, Time};
 
 use super::session::{Session, Stop};
 use super::steps::{Scratch, Steps};
@@ -30,14 +30,20 @@ pub struct Reader<'a> {
     cluster: &'a Cluster,
     process: Arc<Process>,
     workspaces: &'a Workspaces,
+    dtype: Dtype,
     deadline: Deadline<'a>,
     /// Given the epoch that the request would read, says which it is to try first.
     agree: Option<&'a dyn Fn(Epoch) -> Epoch>,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(cluster: &'a Cluster, workspaces: &'a Workspaces, deadline: Deadline<'a>) -> Self {
-        Self { cluster, process: cluster.process.get(), workspaces, deadline, agree: None }
+    pub fn new(
+        cluster: &'a Cluster,
+        workspaces: &'a Workspaces,
+        dtype: Dtype,
+        deadline: Deadline<'a>,
+    ) -> Self {
+        Self { cluster, process: cluster.process.get(), workspaces, dtype, deadline, agree: None }
     }
 
     /// Lets a loader move the choice of an epoch, though never below the floor.
@@ -112,7 +118,7 @@ impl<'a> Reader<'a> {
     ) -> Result<T, Error> {
         let workspaces = self.workspaces.0.get();
         let mut scratch = lock(&workspaces).pop().unwrap_or_default();
-        let session = Session::new(self.cluster, &self.process, wanted, self.deadline);
+        let session = Session::new(self.cluster, &self.process, self.dtype, wanted, self.deadline);
         let mut steps = Steps { session, scratch: &mut scratch };
         let (mut outcome, mut fetched) = (Ok(()), None);
         let result = loop {

@@ -13,10 +13,11 @@ use shoal_protocol::reads::{Reply, Report, Request, Work};
 use shoal_protocol::{ClusterMap, Error, ServerId};
 pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Lag, Limits, Location, Next, Read, Wanted};
-use shoal_types::{Epoch, Handle, PartitionId};
+use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
 
 use super::task::{Chunk, Sink, Task};
 use crate::batch::Stats;
+use crate::caching::Caching;
 use crate::cluster::{Cluster, Process};
 use crate::net::{self, Lease, Straggler};
 use crate::options::Deadline;
@@ -32,6 +33,8 @@ const INSIST_AFTER: Duration = Duration::from_millis(250);
 pub struct Session<'a> {
     pub cluster: &'a Cluster,
     pub process: &'a Process,
+    /// The graph's schema, but with the type that this read wants its rows in.
+    pub schema: Schema,
     /// The epoch being read.
     pub epoch: Epoch,
     pub stats: Stats,
@@ -54,6 +57,7 @@ impl<'a> Session<'a> {
     pub fn new(
         cluster: &'a Cluster,
         process: &'a Process,
+        dtype: Dtype,
         wanted: Wanted,
         deadline: Deadline<'a>,
     ) -> Self {
@@ -64,6 +68,7 @@ impl<'a> Session<'a> {
         Self {
             cluster,
             process,
+            schema: Schema { dtype, ..cluster.schema },
             epoch: read.epoch(),
             stats: Stats::default(),
             stragglers: Vec::new(),
@@ -87,6 +92,11 @@ impl<'a> Session<'a> {
         self.epoch = self.read.epoch();
     }
 
+    /// The cache for rows of this read's type.
+    pub fn caching(&self) -> &'a Caching {
+        &self.process.caching[self.schema.dtype as usize]
+    }
+
     pub fn lag(&self) -> Lag {
         self.read.lag()
     }
@@ -108,7 +118,7 @@ impl<'a> Session<'a> {
 
     /// Has the servers do a task, and passes their answers to `sink`.
     pub fn round(&mut self, task: Task, sink: &mut Sink) -> Result<(), Stop> {
-        self.read.begin(task.step(&self.cluster.schema), Instant::now());
+        self.read.begin(task.step(&self.schema), Instant::now());
         self.run(&task, sink)
     }
 
@@ -178,13 +188,14 @@ impl<'a> Session<'a> {
         }
         let mut head = self.cluster.read(&self.map, self.epoch, call.work, self.deadline.left());
         head.per_node = task.per_node();
+        head.dtype = Some(self.schema.dtype);
         head.pieces = asks.iter().map(|ask| (ask.partition, ask.nodes.len() as u32)).collect();
         if let Some(news) = task.news {
             let unheard =
                 |ask: &Ask| Some((ask.partition, news.unheard(ask.partition, self.epoch)?));
             head.changes_since = with_nodes().filter_map(unheard).collect();
         }
-        let body = |body: &mut _| task.put_body(&self.cluster.schema, call.work, asks, body);
+        let body = |body: &mut _| task.put_body(&self.schema, call.work, asks, body);
         self.stats.bytes_sent += link.queue(&Request::Read(head), body) as u64;
         self.stats.calls += 1;
         link.flush()

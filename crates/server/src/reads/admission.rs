@@ -27,6 +27,8 @@ const DRAWN_EDGE_BYTES: usize = 2 * (size_of::<Handle>() + ENCODED_EDGE_BYTES);
 /// A chunk with more neighbors than this needs a reservation of its own.
 const SMALL_DRAW_EDGES: usize = 1 << 17;
 
+/// A server with less memory than this still gets its shares of this much, or it could answer nothing.
+const MIN_MEMORY_BYTES: u64 = 128 << 20;
 /// The share of the server's memory that calls may hold together, and the most that is of any use.
 const CALLS_SHARE: u64 = 16;
 const MAX_CALLS_BYTES: u64 = 1 << 30;
@@ -79,6 +81,7 @@ impl Budget {
 impl Admission {
     /// For a server that has so much memory in all.
     pub fn new(memory_bytes: u64) -> Self {
+        let memory_bytes = memory_bytes.max(MIN_MEMORY_BYTES);
         Self {
             calls: Budget::new((memory_bytes / CALLS_SHARE).min(MAX_CALLS_BYTES)),
             large_draws: Budget::new((memory_bytes / LARGE_SHARE).min(MAX_LARGE_BYTES)),

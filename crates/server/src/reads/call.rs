@@ -154,7 +154,8 @@ impl<'a> Call<'a> {
         Buffers { nodes: piece, places, seeds, times, out, .. }: &mut Buffers,
     ) -> io::Result<Result<(), Refusal>> {
         let Read { work, epoch, patience, .. } = *self.read;
-        let row_bytes = schema.row_bytes();
+        let dtype = self.read.dtype.unwrap_or(schema.dtype);
+        let row_bytes = Schema { dtype, ..*schema }.row_bytes();
         let at = match work {
             Work::Locate { or_newer: true } => At::AtLeast(epoch),
             _ => At::Exactly(epoch),
@@ -200,8 +201,16 @@ impl<'a> Call<'a> {
             let (mut max_edges, mut large_draw) =
                 (admission::chunk_edges(work, nodes.len(), Some(schema)), None);
             loop {
-                let chunk =
-                    Chunk { nodes, rows: &mut rows, places, array, max_edges, subgraphs, schema };
+                let chunk = Chunk {
+                    nodes,
+                    rows: &mut rows,
+                    places,
+                    array,
+                    dtype,
+                    max_edges,
+                    subgraphs,
+                    schema,
+                };
                 let put = |out: &mut _| Answer::with(|answer| answer.put(&view, work, chunk, out));
                 match frames::try_put(out, &Reply::Chunk(partition), put) {
                     Ok(()) => break,

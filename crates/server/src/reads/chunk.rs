@@ -6,7 +6,7 @@ use shoal_graph::{EdgeData, ReadError, Rows, View};
 use shoal_memory::{Destination, fetch_ahead};
 use shoal_protocol::reads::{self, Refusal, Work};
 use shoal_protocol::{edge_data, handles};
-use shoal_types::{Epoch, Fanout, Handle, NodeId, Schema};
+use shoal_types::{Dtype, Epoch, Fanout, Handle, NodeId, Schema};
 use zerocopy::IntoBytes;
 
 use super::admission::weight;
@@ -15,8 +15,6 @@ use super::admission::weight;
 const MAX_UNKNOWN: usize = 1 << 16;
 /// A client that has missed more changes to a partition than this starts its cache afresh.
 const MAX_CHANGES: usize = 1 << 18;
-/// Rows that go into a client's array are checked so many at a time, in the first-level cache.
-const STAGED_ROWS: usize = 16;
 /// A thread keeps room for this many handles between chunks.
 const KEPT_HANDLES: usize = 1 << 18;
 
@@ -29,7 +27,8 @@ pub struct Answer {
     handles: Vec<Handle>,
     edges: EdgeData,
     changes: Vec<(Handle, Epoch)>,
-    staged: Vec<u8>,
+    /// One row, converted, on its way to a client's array.
+    converted: Vec<u8>,
 }
 
 /// What one chunk is about.
@@ -41,6 +40,8 @@ pub struct Chunk<'a, 'p> {
     pub places: &'a [u32],
     /// The client's array, and the width of its rows.
     pub array: Option<(&'a Destination, usize)>,
+    /// The type that the client wants its rows in.
+    pub dtype: Dtype,
     /// An answer with more neighbors than this fails with [`ReadError::TooLarge`].
     pub max_edges: usize,
     /// The seed and the time of each node. Either column is empty if the call does not have it.
@@ -78,10 +79,10 @@ impl Answer {
         &mut self,
         view: &View,
         work: Work,
-        Chunk { nodes, rows, places, array, max_edges: room, subgraphs, schema }: Chunk,
+        Chunk { nodes, rows, places, array, dtype, max_edges: room, subgraphs, schema }: Chunk,
         out: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        let Self { ids, located, counts, handles, edges, staged, .. } = self;
+        let Self { ids, located, counts, handles, edges, converted, .. } = self;
         let max_edges = room / weight(edge_data::widths(schema).iter().sum());
         ids.clear();
         handles.clear();
@@ -109,21 +110,25 @@ impl Answer {
                 view.ids(nodes, ids)?;
                 out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
             }
-            Work::Rows => rows.append(nodes.len(), out)?,
+            Work::Rows => rows.for_each(nodes.len(), |id, row| {
+                out.extend_from_slice(&id.0.to_le_bytes());
+                schema.dtype.convert(row, dtype, out);
+            })?,
             Work::RowsInPlace => {
                 let Some((array, row_bytes)) = array else { return Ok(()) };
-                let matrix = array.matrix(row_bytes);
-                for places in places.chunks(STAGED_ROWS) {
-                    fetch_ahead(places, 0);
-                    staged.clear();
-                    rows.append(places.len(), staged)?;
-                    let records = staged.chunks_exact(staged.len() / places.len());
-                    for (&place, record) in places.iter().zip(records) {
-                        let (id, row) = record.split_at(size_of::<NodeId>());
-                        out.extend_from_slice(id);
-                        matrix.put(place as usize, row);
+                let (matrix, mut at) = (array.matrix(row_bytes), 0);
+                rows.for_each(nodes.len(), |id, row| {
+                    fetch_ahead(places, at);
+                    out.extend_from_slice(&id.0.to_le_bytes());
+                    if schema.dtype == dtype {
+                        matrix.put(places[at] as usize, row);
+                    } else {
+                        converted.clear();
+                        schema.dtype.convert(row, dtype, converted);
+                        matrix.put(places[at] as usize, converted);
                     }
-                }
+                    at += 1;
+                })?;
             }
             Work::Scan { from, limit } => {
                 view.scan(from, (limit as usize).min(max_edges + 1), handles)?;

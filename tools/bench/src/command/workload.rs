@@ -57,6 +57,9 @@ pub struct Workload {
     /// Use sockets even to a server on the same host.
     #[arg(long)]
     sockets_only: bool,
+    /// Have trainers ask for their rows as float16 or bfloat16.
+    #[arg(long, default_value = "float32")]
+    dtype: shoal_types::Dtype,
     /// Never send a slow call to a second replica.
     #[arg(long)]
     no_hedging: bool,
@@ -148,6 +151,7 @@ impl Workload {
             cache_pool: self.cache_pool,
             hedging: !self.no_hedging,
             same_host: !self.sockets_only,
+            dtype: self.dtype,
             timeout: self.timeout.into(),
             warm_up: self.warm_up.map_or(warm_up, Into::into),
             phases: self.phases.iter().map(timed).collect(),

@@ -57,7 +57,7 @@ impl Python {
                 "share_cache": plan.cache_pool > 1,
                 "same_host": plan.same_host,
             },
-            "loader": { "fanouts": FANOUTS, "prefetch": IN_FLIGHT },
+            "loader": { "fanouts": FANOUTS, "prefetch": IN_FLIGHT, "dtype": plan.dtype },
         }))?;
         Ok(this)
     }

@@ -38,7 +38,7 @@ pub fn train(conductor: &str, home: Option<u32>, logs: &Path) -> Result<()> {
 
     let source = match &plan.python {
         Some(python) => Source::Python(Mutex::new(Python::start(python, plan)?)),
-        None => Source::Client(client),
+        None => Source::Client(client.with_dtype(plan.dtype)),
     };
     let mut trainer = Trainer { session: &session, source, graph, seeds, first_number: 0 };
     let mut phases = Vec::new();

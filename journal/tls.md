@@ -1,0 +1,34 @@
+# TLS at the cost of the cipher
+
+**The problem.** A payments firm always has TLS on, and it took a fifth of the batches. Every byte was encrypted and decrypted by *ring*,
+and rustls copied it twice more at each end.
+
+**The decision.** Rustls still makes the handshake and derives every key. It then hands over the traffic keys, through the interface that it
+has for the kernel's TLS. `protocol/src/tls/records.rs` frames the records, and AWS-LC encrypts straight from a chunk into the buffer that is
+sent, and decrypts straight into the frame that is read. What travels is plain TLS 1.3, after eight bytes that say "a reader follows".
+
+## Options
+
+AES-128-GCM on records of 16 KiB, on one core of Zen 5: *ring* 9 GB/s, AWS-LC 20 GB/s, which uses 512-bit VAES. That is a probe on a shared
+machine, so only the ratio means much. A batch of M moves 70 MB over sockets, twice through the cipher: 16 ms against 7.
+
+| option | why, or why not |
+| --- | --- |
+| Rustls with AWS-LC | It has the faster cipher, and all of the copies. |
+| Rustls's unbuffered interface | By its source, it still copies each record into a vector of its own and out again, in both directions. |
+| The kernel's TLS | None of our machines' kernels has the module, so it could not be tried. It would need the fallback anyway. |
+| Larger records | They would save a few percent of the cipher's time, and would no longer be TLS. |
+| **Our own records, on rustls's keys** | It is 150 lines of framing and no cryptography of ours. |
+
+The handshake stays on *ring*, as gRPC's does. So a client uses AWS-LC only as a cipher, which has no shared state for a `fork` to break.
+
+## Why it can be trusted
+
+The tests run each end against rustls's own record layer, for all three ciphers, with a new key every seventh record. In service the key
+changes every 2^23 records, well within what RFC 8446 allows. They also flip a bit in each byte of a record, repeat one and drop one, and
+each ends the stream with nothing wrong delivered. No `close_notify` is sent: every answer ends with a report, so a cut is always noticed.
+
+## The preamble
+
+A reader used to be known by the protocol that it named in the handshake, so handshakes ran on the threads that carry writes and heartbeats.
+With eight bytes in the clear first, the connection goes to the read threads at once, and a crowd of trainers delays only itself.

@@ -1,0 +1,78 @@
+//! Rows as a client gets them when it asks for 16-bit floats.
+//!
+//! This works from the definition of a float, with arithmetic, where the service works on bits.
+
+use shoal_types::Dtype;
+
+/// Float32 values as `dtype`: each is rounded to the nearest value, and a tie to the even one.
+pub fn rounded(x: Vec<u8>, dtype: Dtype) -> Vec<u8> {
+    let fraction_bits = match dtype {
+        Dtype::Float32 => return x,
+        Dtype::Float16 => 10,
+        Dtype::Bfloat16 => 7,
+    };
+    let values = x.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes));
+    values.flat_map(|value| nearest(value, fraction_bits).to_le_bytes()).collect()
+}
+
+/// The bits of the nearest 16-bit float that has so many bits after its binary point.
+fn nearest(value: f32, fraction_bits: i32) -> u16 {
+    let sign = u16::from(value.is_sign_negative()) << 15;
+    let (one, infinity) = (1 << fraction_bits, 0x7fff >> fraction_bits << fraction_bits);
+    if value.is_nan() {
+        let payload = (value.to_bits() >> (23 - fraction_bits)) as u16 % one;
+        return sign | infinity | (one / 2) | payload;
+    }
+    let size = f64::from(value.abs());
+    // Below the least exponent, values are as far apart as they are at it.
+    let least = 2 - (1 << (14 - fraction_bits));
+    let exponent = ((size.to_bits() >> 52) as i32 - 1023).clamp(least, 128);
+    let spacing = f64::from_bits(((exponent - fraction_bits + 1023) as u64) << 52);
+    let steps = (size / spacing).round_ties_even();
+    // Floats are numbered in order of size, and there are `one` of them for each exponent.
+    let number = f64::from(exponent - least) * f64::from(one) + steps;
+    sign | number.min(infinity.into()) as u16
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn converted(from: Dtype, x: &[u8], to: Dtype) -> Vec<u8> {
+        let mut out = Vec::new();
+        x.chunks(from.bytes() * 77).for_each(|row| from.convert(row, to, &mut out));
+        out
+    }
+
+    #[test]
+    fn known_values() {
+        let half = |value| nearest(value, 10);
+        let values = [1.0, -2.0, 65504.0, 65520.0, 2f32.powi(-24), 2f32.powi(-25), 2049.0, 2051.0];
+        assert_eq!(values.map(half), [0x3c00, 0xc000, 0x7bff, 0x7c00, 1, 0, 0x6800, 0x6802]);
+        let values = [1.0, 257.0, 259.0, f32::MAX, f32::NEG_INFINITY, f32::NAN];
+        assert_eq!(values.map(|x| nearest(x, 7)), [0x3f80, 0x4380, 0x4382, 0x7f80, 0xff80, 0x7fc0]);
+    }
+
+    /// Every upper half, with lower halves on and beside each place where rounding changes.
+    #[test]
+    fn the_service_rounds_every_kind_of_value_alike() {
+        let lower = (0..16u32).flat_map(|at| [0, 1, 0xfff].map(|beside| at << 12 | beside));
+        let bits = lower.flat_map(|lower| (0..=0xffff).map(move |upper| upper << 16 | lower));
+        let x: Vec<u8> = bits.flat_map(u32::to_le_bytes).collect();
+        for dtype in Dtype::ALL {
+            assert!(converted(Dtype::Float32, &x, dtype) == rounded(x.clone(), dtype), "{dtype}");
+        }
+    }
+
+    #[test]
+    fn a_stored_16_bit_value_widens_exactly_and_is_then_rounded() {
+        let x: Vec<u8> = (0..0x7c00).chain(0x8000..0xfc00).flat_map(u16::to_le_bytes).collect();
+        for (stored, other) in
+            [(Dtype::Float16, Dtype::Bfloat16), (Dtype::Bfloat16, Dtype::Float16)]
+        {
+            let wide = converted(stored, &x, Dtype::Float32);
+            assert!(rounded(wide.clone(), stored) == x);
+            assert!(rounded(wide, other) == converted(stored, &x, other));
+        }
+    }
+}
