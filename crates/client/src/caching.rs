@@ -93,7 +93,8 @@ impl Caching {
         opened.take_if(|opened| opened.0 != lineage);
         let open = || {
             let bytes = options.cache_bytes.unwrap_or(DEFAULT_BYTES);
-            let name = options.share_cache.then_some(lineage);
+            let name =
+                options.share_cache.then_some(lineage ^ shoal_types::mix(schema.dtype as u64));
             (
                 lineage,
                 VersionCache::open(name, bytes, schema.row_bytes()).ok().flatten().map(Arc::new),
