@@ -17,6 +17,9 @@ pub struct Step {
 }
 
 impl Step {
+    /// The cost of drawing one neighbor, for [`Step::node_cost`].
+    pub const NEIGHBOR_COST: usize = 128;
+
     /// A step with no nodes, whose calls ask only for the servers' reports.
     pub(crate) fn empty(partitions: usize) -> Self {
         Self {

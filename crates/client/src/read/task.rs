@@ -13,9 +13,6 @@ use zerocopy::IntoBytes;
 use super::news::News;
 use crate::batch::TimeRules;
 
-/// A drawn neighbor takes a server about as long as this many bytes of rows.
-const NEIGHBOR_COST: usize = 128;
-
 /// The same work on a piece of each partition.
 pub struct Task<'a> {
     pub work: Work,
@@ -62,12 +59,12 @@ impl<'a> Task<'a> {
         let handles = |count: u32| size_of::<Handle>() * count as usize;
         let (node_bytes, node_cost) = match self.work {
             Work::Locate { .. } | Work::Ids | Work::Clock => (handles(1), handles(1)),
-            Work::RowStarts => (handles(1), NEIGHBOR_COST),
-            Work::Versions { .. } => (schema.row_bytes(), NEIGHBOR_COST + schema.row_bytes()),
+            Work::RowStarts => (handles(1), Step::NEIGHBOR_COST),
+            Work::Versions { .. } => (schema.row_bytes(), Step::NEIGHBOR_COST + schema.row_bytes()),
             Work::Draw { fanout, .. } => {
                 let count = fanout.0.min(64);
                 let data: usize = edge_data::widths(schema).iter().sum();
-                (handles(count) + data * count as usize, NEIGHBOR_COST * count as usize)
+                (handles(count) + data * count as usize, Step::NEIGHBOR_COST * count as usize)
             }
             Work::Scan { limit, .. } | Work::Lists { limit, .. } => {
                 (handles(limit), handles(limit))

@@ -1,0 +1,229 @@
+//! Calls in flight: how a server works through one, and when its answer reaches the trainer.
+//!
+//! A server answers in *slices*, each of which queues for its cores and then for its link. As with TCP,
+//! it stops when the trainer has two slices unread.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use foldhash::HashMap;
+use shoal_protocol::reads::{Refusal, Report};
+use shoal_protocol::{ClusterMap, ServerId};
+use shoal_scheduler::Ask;
+use shoal_types::{Epoch, Handle, NodeId, PartitionId};
+
+use crate::clock::{Clock, Event, MILLISECOND, Time};
+use crate::scenario::Machines;
+use crate::servers::{Server, Servers};
+
+const SLICE_BYTES: usize = 220 << 10;
+const UNREAD_SLICES: u8 = 2;
+/// A server that is behind waits this long for the epoch before it refuses.
+const EPOCH_WAIT: Time = 250 * MILLISECOND;
+/// The size of a report, with the packets' headers.
+const REPORT_BYTES: usize = 128;
+
+/// What a call asks for each node.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub chunk_nodes: usize,
+    pub node_bytes: usize,
+    /// The neighbors that each node draws.
+    pub node_edges: usize,
+    /// Servers answer other calls before calls for rows.
+    pub is_rows: bool,
+    /// Any later epoch will do too.
+    pub or_newer: bool,
+    /// This partition's piece has a node that does not exist.
+    pub unknown_in: Option<PartitionId>,
+}
+
+pub enum Frame {
+    Map(Rc<ClusterMap>),
+    Chunks(PartitionId, usize),
+    Refused(PartitionId, Refusal),
+    Done(Report),
+    /// The connection was refused or reset.
+    Broken,
+}
+
+#[derive(Default)]
+pub struct Slice {
+    pub frames: Vec<Frame>,
+    pub bytes: usize,
+}
+
+pub struct Request {
+    pub reader: u32,
+    pub server: ServerId,
+    /// The life of the server that the connection was made to.
+    pub life: u8,
+    pub is_new_connection: bool,
+    pub epoch: Epoch,
+    pub map_version: u64,
+    pub work: Work,
+    /// What is left to answer.
+    pub asks: Vec<Ask>,
+}
+
+pub struct Call {
+    pub request: Request,
+    arrived: Option<Time>,
+    next_ask: usize,
+    /// The server has sent its last slice.
+    ended: bool,
+    unread: u8,
+    on_the_way: VecDeque<Slice>,
+}
+
+/// Every call that its trainer has not yet seen the end of.
+pub struct Calls {
+    machines: Machines,
+    open: HashMap<u32, Call>,
+    next_id: u32,
+}
+
+impl Calls {
+    pub fn new(machines: Machines) -> Self {
+        Self { machines, open: HashMap::default(), next_id: 0 }
+    }
+
+    pub fn send(&mut self, request: Request, clock: &mut Clock) -> u32 {
+        let trips = if request.is_new_connection { 5 } else { 1 };
+        let id = self.next_id;
+        self.next_id += 1;
+        clock.schedule(clock.now + trips * self.machines.round_trip / 2, Event::Serve(id));
+        let on_the_way = VecDeque::new();
+        let call =
+            Call { request, arrived: None, next_ask: 0, ended: false, unread: 0, on_the_way };
+        self.open.insert(id, call);
+        id
+    }
+
+    /// The trainer has done with a call, whether or not the server has.
+    pub fn close(&mut self, id: u32, servers: &mut Servers) {
+        let call = self.open.remove(&id).expect("a call is closed once");
+        if call.arrived.is_some() && !call.ended {
+            servers.get(call.request.server).calls -= 1;
+        }
+    }
+
+    /// Makes the calls on a server that was killed find that out.
+    pub fn reset(&self, server: ServerId, clock: &mut Clock) {
+        let on_it = self.open.iter().filter(|(_, call)| call.request.server == server);
+        on_it.for_each(|(&id, _)| clock.schedule(clock.now, Event::Serve(id)));
+    }
+
+    /// The slice that reaches a reader now, unless its server has fallen silent.
+    pub fn deliver(
+        &mut self,
+        id: u32,
+        servers: &mut Servers,
+        clock: &mut Clock,
+    ) -> Option<(u32, Slice)> {
+        let call = self.open.get_mut(&id)?;
+        let silent_until = servers.get(call.request.server).silent_until;
+        if clock.now < silent_until {
+            clock.schedule(silent_until, Event::Deliver(id));
+            return None;
+        }
+        Some((call.request.reader, call.on_the_way.pop_front()?))
+    }
+
+    /// The trainer has read a slice, which makes room for another.
+    pub fn consumed(&mut self, id: u32, clock: &mut Clock) {
+        if let Some(call) = self.open.get_mut(&id).filter(|call| !call.ended) {
+            call.unread -= 1;
+            clock.schedule(clock.now + self.machines.round_trip / 2, Event::Serve(id));
+        }
+    }
+
+    /// Has the server send as much of a call's answer as it can now.
+    pub fn serve(&mut self, id: u32, servers: &mut Servers, clock: &mut Clock) {
+        let Some(call) = self.open.get_mut(&id).filter(|call| !call.ended) else { return };
+        let (now, machines) = (clock.now, &self.machines);
+        let server = &mut servers.each[call.request.server.0 as usize];
+        if now < server.silent_until {
+            return clock.schedule(server.silent_until, Event::Serve(id));
+        }
+        let arrived = *call.arrived.get_or_insert_with(|| {
+            server.calls += 1;
+            now
+        });
+        if now < server.down_until || call.request.life != server.life {
+            (call.ended, server.calls) = (true, server.calls - 1);
+            call.on_the_way.push_back(Slice { frames: vec![Frame::Broken], bytes: 0 });
+            return clock.schedule(now + machines.round_trip / 2, Event::Deliver(id));
+        }
+        let waits =
+            |ask: &Ask| server.serves(ask.partition, now) && server.epoch(now) < call.request.epoch;
+        if now < arrived + EPOCH_WAIT && call.request.asks.iter().any(waits) {
+            return clock.schedule(now + 5 * MILLISECOND, Event::Serve(id));
+        }
+        while !call.ended && call.unread < UNREAD_SLICES {
+            let (slice, nodes) = call.next_slice(server, &servers.map, now);
+            let Request { work, is_new_connection, .. } = &mut call.request;
+            let core_ns = slice.bytes as f64 * machines.byte_ns
+                + (nodes * work.node_edges) as f64 * machines.edge_ns
+                + f64::from(call.ended) * machines.call_ns
+                + f64::from(std::mem::take(is_new_connection)) * machines.handshake_ns;
+            let speed = server.speed * if now < server.slow_until { 0.1 } else { 1.0 };
+            let one_core = core_ns / speed;
+            let all_cores = (one_core / machines.server_cores) as Time;
+            let link_ns = slice.bytes as f64 * 1e9 / machines.link_bytes_per_s / speed;
+            // The two queues are served side by side, and one slice can use only one core.
+            let computed = server.cores.reserve(now, all_cores, !work.is_rows) - all_cores;
+            let sent = server.link.reserve(now, link_ns as Time, !work.is_rows);
+            let leaves = sent.max(computed + one_core as Time);
+            clock.schedule(leaves + machines.round_trip / 2, Event::Deliver(id));
+            server.sent_bytes += slice.bytes as u64;
+            server.calls -= u32::from(call.ended);
+            call.unread += 1;
+            call.on_the_way.push_back(slice);
+        }
+    }
+}
+
+impl Call {
+    /// Also says how many nodes the slice answers for.
+    fn next_slice(&mut self, server: &Server, map: &Rc<ClusterMap>, now: Time) -> (Slice, usize) {
+        let Request { server: id, epoch, map_version, work, asks, .. } = &mut self.request;
+        let (mut slice, mut nodes) = (Slice::default(), 0);
+        if std::mem::replace(map_version, map.version) < map.version {
+            slice.frames.push(Frame::Map(Rc::clone(map)));
+        }
+        while let Some(ask) = asks.get_mut(self.next_ask) {
+            if slice.bytes >= SLICE_BYTES {
+                return (slice, nodes);
+            }
+            let refusal = if !server.serves(ask.partition, now) {
+                Some(Refusal::NotServing)
+            } else if server.epoch(now) < *epoch {
+                Some(Refusal::Behind)
+            } else if !work.or_newer && server.has_expired(*epoch, now) {
+                Some(Refusal::Expired)
+            } else if work.unknown_in == Some(ask.partition) && !ask.nodes.is_empty() {
+                Some(Refusal::Unknown(vec![Handle::written(NodeId(1))]))
+            } else {
+                None
+            };
+            if let Some(refusal) = refusal {
+                slice.frames.push(Frame::Refused(ask.partition, refusal));
+                ask.nodes.start = ask.nodes.end;
+            } else if !ask.nodes.is_empty() {
+                let room = (SLICE_BYTES - slice.bytes).div_ceil(work.chunk_nodes * work.node_bytes);
+                let count = ask.nodes.len().min(room * work.chunk_nodes);
+                slice.frames.push(Frame::Chunks(ask.partition, count.div_ceil(work.chunk_nodes)));
+                slice.bytes += count * work.node_bytes;
+                nodes += count;
+                ask.nodes.start += count;
+            }
+            self.next_ask += usize::from(ask.nodes.is_empty());
+        }
+        let asked = asks.iter().map(|ask| ask.partition);
+        slice.frames.push(Frame::Done(server.report(*id, *epoch, asked, now)));
+        slice.bytes += REPORT_BYTES;
+        self.ended = true;
+        (slice, nodes)
+    }
+}

@@ -1,0 +1,43 @@
+//! The figures of a run.
+
+/// What a run came to. Rates and waits leave out the warm-up; counts of reads do not.
+#[derive(Clone, Debug, Default)]
+pub struct Outcome {
+    /// Reads that ended, in any way.
+    pub reads: u64,
+    /// Reads that ended with an error, other than an expected unknown node or expired snapshot.
+    pub failed: u64,
+    /// Faults that were inflicted.
+    pub faults: u64,
+    /// Each read that was wrong, ended after its deadline, or failed with every majority in place.
+    pub violations: Vec<String>,
+    /// Batches delivered to all trainers.
+    pub batches_per_s: f64,
+    /// The median time from when a batch was due until it was delivered.
+    pub p50_ms: f64,
+    /// The 99th percentile of the same.
+    pub p99_ms: f64,
+    /// The longest.
+    pub worst_ms: f64,
+    /// The bytes that the busiest server sent, over the mean of all.
+    pub busiest_over_mean: f64,
+    /// The bytes that trainers made use of, over what the servers' links could have carried.
+    pub link_use: f64,
+    /// The bytes that servers sent, over those that trainers made use of.
+    pub sent_over_used: f64,
+    /// Calls for each batch.
+    pub calls: f64,
+    /// Calls for each batch that repeated another call's work.
+    pub hedges: f64,
+}
+
+/// What trainers count as a run goes on.
+#[derive(Default)]
+pub struct Tally {
+    pub outcome: Outcome,
+    /// The rest is counted only after the warm-up.
+    pub waits: Vec<u64>,
+    pub used_bytes: u64,
+    pub calls: u64,
+    pub hedges: u64,
+}

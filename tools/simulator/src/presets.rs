@@ -1,0 +1,145 @@
+//! The scenarios that the command line and the tests run.
+
+use crate::clock::{MILLISECOND, SECOND};
+use crate::scenario::{Batch, Faults, Machines, Scenario};
+
+/// The scenarios on which policies are compared.
+pub const COMPARED: [&str; 15] = [
+    "equal",
+    "unequal",
+    "home",
+    "half-load",
+    "pauses",
+    "slow",
+    "cut",
+    "faults",
+    "cold",
+    "overload",
+    "production",
+    "fast-half-load",
+    "fast-pauses",
+    "fast-slow",
+    "few-trainers",
+];
+
+/// Virtual machines whose network runs on their own cores. A probe without Shoal moved 220 MB or 5,000
+/// small calls a second on each core, and at most 475 MB/s on a machine, with a round trip of 1 ms.
+const SMALL: Machines = Machines {
+    server_cores: 2.0,
+    trainer_cores: 1,
+    speed_spread: 2.0,
+    link_bytes_per_s: 475e6,
+    round_trip: MILLISECOND,
+    call_ns: 200e3,
+    byte_ns: 4.8,
+    edge_ns: 45.0,
+    handshake_ns: 1e6,
+};
+
+/// Servers with links of 25 Gbit/s and enough cores to fill them.
+const LARGE: Machines = Machines {
+    server_cores: 16.0,
+    trainer_cores: 2,
+    speed_spread: 1.0,
+    link_bytes_per_s: 3.1e9,
+    round_trip: MILLISECOND / 5,
+    call_ns: 15e3,
+    byte_ns: 0.25,
+    edge_ns: 25.0,
+    handshake_ns: 0.3e6,
+};
+
+/// 1,024 seeds with fanouts 15, 10 and 5 on graph M, after a cache of 2%.
+fn batch_of_m() -> Batch {
+    let hops = vec![(1024, 12), (11_000, 9), (90_000, 5)];
+    Batch { seeds: 1024, hops, rows: 290_000, row_bytes: 264, home_share: 0.0, mixed: false }
+}
+
+/// The same on graph L.
+fn batch_of_l() -> Batch {
+    Batch { hops: vec![(1024, 12), (12_000, 10), (110_000, 5)], rows: 360_000, ..batch_of_m() }
+}
+
+fn cluster(servers: usize, trainers: usize, machines: Machines, batch: Batch) -> Scenario {
+    Scenario {
+        servers,
+        partitions: servers,
+        trainers,
+        in_flight: 2,
+        batches_per_s: None,
+        machines,
+        batch,
+        faults: Faults::None,
+        warm_up: 10 * SECOND,
+        duration: 30 * SECOND,
+    }
+}
+
+/// A scenario by its name. `16x48` is graph M on 16 small servers and 48 trainers.
+/// Only `storm` depends on the seed.
+pub fn named(name: &str, seed: u64) -> Option<Scenario> {
+    let equal = Machines { speed_spread: 1.0, ..SMALL };
+    let full_size = |machines| cluster(64, 200, machines, batch_of_l());
+    let sixteen = cluster(16, 48, SMALL, batch_of_m());
+    let half_load = Scenario { batches_per_s: Some(35.0), in_flight: 3, ..sixteen.clone() };
+    let production = |servers, trainers| Scenario {
+        warm_up: SECOND,
+        duration: 4 * SECOND,
+        ..cluster(servers, trainers, LARGE, Batch { row_bytes: 1032, ..batch_of_l() })
+    };
+    let fast = Scenario {
+        batches_per_s: Some(50.0),
+        duration: 15 * SECOND,
+        warm_up: 3 * SECOND,
+        ..production(16, 48)
+    };
+    Some(match name {
+        "fast-half-load" => fast,
+        "fast-pauses" => Scenario { faults: Faults::Pauses, ..fast },
+        "fast-slow" => Scenario { faults: Faults::Slow, ..fast },
+        "equal" => full_size(equal),
+        "unequal" => full_size(SMALL),
+        "home" => {
+            cluster(64, 200, equal, Batch { rows: 220_000, home_share: 0.23, ..batch_of_l() })
+        }
+        "half-load" => half_load,
+        "pauses" => Scenario { faults: Faults::Pauses, ..half_load },
+        "slow" => Scenario { faults: Faults::Slow, ..half_load },
+        "cut" => Scenario { faults: Faults::Cut, ..sixteen },
+        "faults" => Scenario { faults: Faults::Survivable(1.0), ..full_size(SMALL) },
+        "cold" => Scenario { warm_up: 0, duration: 3 * SECOND, ..full_size(SMALL) },
+        "overload" => cluster(16, 128, SMALL, batch_of_m()),
+        "production" => production(64, 200),
+        "few-trainers" => production(256, 4),
+        "thousand" => Scenario {
+            faults: Faults::Survivable(4.0),
+            duration: 3 * SECOND,
+            ..production(1000, 2000)
+        },
+        "storm" => storm(seed),
+        _ => {
+            let (servers, trainers) = name.split_once('x')?;
+            let servers = servers.parse().ok().filter(|&servers| servers >= 3)?;
+            cluster(servers, trainers.parse().ok()?, SMALL, batch_of_m())
+        }
+    })
+}
+
+/// A small cluster of any shape, with reads of every kind and many faults.
+fn storm(seed: u64) -> Scenario {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let (servers, trainers) = (random.usize(3..=12), random.usize(1..=6));
+    let seeds = 1 << random.u32(..8);
+    let hops = (0..random.usize(..=2)).map(|hop| (seeds << (2 * hop), 4)).collect();
+    let batch = Batch { seeds, hops, rows: 64 * seeds, mixed: true, ..batch_of_m() };
+    let rate = 0.5 + 2.0 * random.f64();
+    Scenario {
+        partitions: random.usize(1..=2 * servers),
+        in_flight: random.usize(1..=6),
+        batches_per_s: Some(8.0 * trainers as f64),
+        faults: if random.bool() { Faults::Survivable(rate) } else { Faults::Harsh(rate) },
+        warm_up: 0,
+        duration: 20 * SECOND,
+        ..cluster(servers, trainers, SMALL, batch)
+    }
+}

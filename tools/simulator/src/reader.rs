@@ -1,0 +1,191 @@
+//! The thread of one batch in flight. It drives the scheduler just as the real client's session does.
+
+use std::time::Duration;
+
+use shoal_protocol::{Error, ServerId};
+use shoal_scheduler::{Action, Context, Limits, Read, Wanted};
+use shoal_types::Epoch;
+
+use crate::batch::Batch;
+use crate::calls::{Slice, Work};
+use crate::clock::{Clock, Event, MILLISECOND, SECOND, Time};
+use crate::judge::Record;
+use crate::outcome::Tally;
+use crate::servers::replaced_at;
+use crate::trainer::{CONNECTIONS_PER_SERVER, Surroundings, Trainer};
+
+const TIMEOUT: Time = 5 * SECOND;
+/// The client aims to end a read this long before its timeout.
+const MARGIN: Time = 100 * MILLISECOND;
+/// A read that lacks a connection looks again this often, and opens one more after the second.
+const LEASE_WAITS: (Time, Time) = (MILLISECOND, 250 * MILLISECOND);
+
+#[derive(Default)]
+pub struct Reader {
+    pub id: u32,
+    batch: Option<Batch>,
+    /// Slices that have come and have not been read.
+    inbox: Vec<(u32, Slice)>,
+    /// Other wake-ups that are scheduled for it are out of date.
+    wakes_at: Time,
+    /// Since when it has been waiting, and until when it meant to.
+    waiting: Option<(Time, Time)>,
+    due: Time,
+}
+
+impl Reader {
+    pub fn new(id: u32) -> Self {
+        Self { id, ..Self::default() }
+    }
+
+    pub fn receive(&mut self, call: u32, slice: Slice, clock: &mut Clock) {
+        self.inbox.push((call, slice));
+        if self.waiting.is_some() && self.wakes_at > clock.now {
+            self.sleep_until(clock.now, clock);
+        }
+    }
+
+    /// Runs the thread until it has to wait for servers or for a core.
+    pub fn wake(&mut self, trainer: &mut Trainer, world: &mut Surroundings) {
+        let now = world.clock.now;
+        if now != self.wakes_at {
+            return;
+        }
+        self.wakes_at = Time::MAX;
+        let Some(batch) = &mut self.batch else { return self.begin(trainer, world) };
+        let mut work_ns = 0.0;
+        if let Some((since, until)) = self.waiting.take() {
+            batch.read.round().waited(Duration::from_nanos(now.min(until) - since));
+            for (call, slice) in self.inbox.drain(..) {
+                work_ns += batch.read_slice(call, slice, trainer, world);
+            }
+        }
+        let mut lacks_connection = false;
+        while work_ns == 0.0 {
+            let insists = batch.starved > LEASE_WAITS.1;
+            let mut take = |server: ServerId| {
+                let connections = &mut trainer.connections[server.0 as usize];
+                let is_free = insists || connections.leased < CONNECTIONS_PER_SERVER;
+                connections.leased += u8::from(is_free);
+                lacks_connection |= !is_free;
+                is_free
+            };
+            let (map, health) = (&*trainer.map, &mut trainer.health);
+            let cx = &mut Context { now: world.clock.instant(now), map, health };
+            match batch.read.round().poll(cx, &mut take) {
+                Action::Send { server, asks, is_hedge } => {
+                    batch.send(self.id, server, asks, trainer, world);
+                    world.tally.hedges += u64::from(is_hedge);
+                }
+                Action::Cancel(server) => batch.close(server, false, trainer, world),
+                Action::Wait(timeout) => {
+                    let mut timeout = timeout.as_nanos() as Time;
+                    if lacks_connection {
+                        timeout = timeout.min(LEASE_WAITS.0);
+                        batch.starved += timeout;
+                    }
+                    // A real thread takes time to come round, which also keeps this loop finite.
+                    let until = now + timeout.max(1000);
+                    self.waiting = Some((now, until));
+                    return self.sleep_until(
+                        if self.inbox.is_empty() { until } else { now },
+                        &mut world.clock,
+                    );
+                }
+                Action::Finish(outcome) => {
+                    self.inbox.clear();
+                    match batch.go_on(outcome, trainer, world) {
+                        Ok(ns) => work_ns += ns,
+                        Err(outcome) => return self.end(outcome, trainer, world),
+                    }
+                }
+            }
+        }
+        self.sleep_until(trainer.compute(work_ns, now), &mut world.clock);
+    }
+
+    fn sleep_until(&mut self, at: Time, clock: &mut Clock) {
+        self.wakes_at = at;
+        clock.schedule(at, Event::Wake(self.id));
+    }
+
+    /// Waits until the trainer's next batch is due, if the run has one.
+    pub fn take_turn(&mut self, trainer: &mut Trainer, world: &mut Surroundings) {
+        let (scenario, now) = (world.scenario, world.clock.now);
+        self.due = match scenario.batches_per_s {
+            None => now,
+            Some(rate) => {
+                let period = (scenario.trainers as f64 / rate * 1e9) as Time;
+                let due = trainer.next_due;
+                trainer.next_due += period;
+                due
+            }
+        };
+        if self.due.max(now) < scenario.duration {
+            self.sleep_until(self.due.max(now), &mut world.clock);
+        }
+    }
+
+    fn begin(&mut self, trainer: &mut Trainer, world: &mut Surroundings) {
+        let (now, partitions) = (world.clock.now, world.scenario.partitions);
+        let mut sometimes = || world.scenario.batch.mixed && world.random.u8(..8) == 0;
+        let (is_empty, has_unknown_node) = (sometimes(), sometimes());
+        let is_snapshot = sometimes() && trainer.seen > Epoch::IMPORT;
+        let wanted = if is_snapshot { Wanted::Exactly } else { Wanted::Newest }(trainer.seen);
+        let deadline = world.clock.instant(now + TIMEOUT - MARGIN);
+        let limits = Limits { deadline, timeout: Duration::from_nanos(TIMEOUT), hedging: true };
+        let mut batch = Batch {
+            read: Read::new(
+                partitions,
+                wanted,
+                limits,
+                world.random.u64(..),
+                world.clock.instant(now),
+            ),
+            record: Record::new(wanted, partitions),
+            began: now,
+            is_empty,
+            is_snapshot,
+            has_unknown_node,
+            step: None,
+            work: Work::default(),
+            calls: Vec::new(),
+            starved: 0,
+        };
+        batch.go_on(Ok(()), trainer, world).expect("a read begins by locating");
+        self.batch = Some(batch);
+        self.sleep_until(now, &mut world.clock);
+    }
+
+    fn end(&mut self, result: Result<(), Error>, trainer: &mut Trainer, world: &mut Surroundings) {
+        let Batch { read, mut record, began, is_snapshot, .. } =
+            self.batch.take().expect("it ends once");
+        let (now, epoch, Tally { outcome, waits, .. }) =
+            (world.clock.now, read.epoch(), &mut world.tally);
+        outcome.reads += 1;
+        let lag = read.lag().at(world.clock.instant(now));
+        let violation = match result {
+            _ if now > began + TIMEOUT => Some("it ended after its deadline".to_owned()),
+            Ok(()) => {
+                trainer.seen = trainer.seen.max(epoch);
+                if (world.scenario.warm_up..world.scenario.duration).contains(&now) {
+                    waits.push(now - self.due);
+                }
+                record.flaw(epoch, Some(lag), &trainer.map, now)
+            }
+            Err(Error::UnknownNode { .. }) => record.flaw(epoch, None, &trainer.map, now),
+            Err(Error::EpochExpired(_)) if is_snapshot && replaced_at(epoch) + TIMEOUT < now => {
+                None
+            }
+            Err(error) => {
+                outcome.failed += 1;
+                (!world.schedule.had_outage(began, now)).then(|| format!("it failed: {error}"))
+            }
+        };
+        let describe = |what| {
+            format!("a read from {} to {} ms: {what}", began / MILLISECOND, now / MILLISECOND)
+        };
+        outcome.violations.extend(violation.map(describe));
+        self.take_turn(trainer, world);
+    }
+}

@@ -1,0 +1,70 @@
+//! Everything that defines a run, apart from its seed.
+
+use crate::clock::Time;
+
+/// A cluster, its load and its faults.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub(crate) servers: usize,
+    pub(crate) partitions: usize,
+    pub(crate) trainers: usize,
+    /// Batches that each trainer may have in flight.
+    pub(crate) in_flight: usize,
+    /// Batches are due at this rate, for all trainers together. Without one, each follows the last.
+    pub(crate) batches_per_s: Option<f64>,
+    pub(crate) machines: Machines,
+    pub(crate) batch: Batch,
+    pub(crate) faults: Faults,
+    /// Batches that begin before this are judged, but are not in the figures.
+    pub(crate) warm_up: Time,
+    pub(crate) duration: Time,
+}
+
+/// The speeds of servers, trainers and the network between them.
+#[derive(Clone, Copy, Debug)]
+pub struct Machines {
+    pub server_cores: f64,
+    pub trainer_cores: usize,
+    /// Each machine's speed is drawn between the mean divided and multiplied by the root of this.
+    pub speed_spread: f64,
+    pub link_bytes_per_s: f64,
+    pub round_trip: Time,
+    /// What one call and one byte cost a core, at either end.
+    pub call_ns: f64,
+    pub byte_ns: f64,
+    /// What one sampled neighbor costs a core, at either end.
+    pub edge_ns: f64,
+    /// What a TLS handshake costs a core, at either end.
+    pub handshake_ns: f64,
+}
+
+/// The shape of a batch.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub seeds: usize,
+    /// For each hop, the nodes that are expanded and the neighbors that each draws.
+    pub hops: Vec<(usize, usize)>,
+    /// The rows that the cache does not have.
+    pub rows: usize,
+    pub row_bytes: usize,
+    /// The share of a batch's nodes that lie in the trainer's home partition, above the even share.
+    pub home_share: f64,
+    /// Whether some reads are of snapshots, of no nodes at all, or of a node that does not exist.
+    pub mixed: bool,
+}
+
+/// Which faults a run has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Faults {
+    None,
+    /// One server is paused for 200 ms in every second.
+    Pauses,
+    /// One server runs at a tenth of its speed.
+    Slow,
+    /// One server is cut off from the end of the warm-up on.
+    Cut,
+    /// About so many faults of every kind begin each second, but every partition keeps a majority.
+    Survivable(f64),
+    /// The same, with no regard for majorities.
+    Harsh(f64),
+}

@@ -1,0 +1,164 @@
+//! The modelled servers and catalog: who holds what, at which epoch, and who can be reached.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use shoal_protocol::reads::Report;
+use shoal_protocol::{ClusterMap, ServerId};
+use shoal_types::{Epoch, PartitionId};
+
+use crate::clock::{MILLISECOND, Resource, SECOND, Time};
+use crate::scenario::Scenario;
+
+/// The catalog commits an epoch this often.
+const EPOCH_EVERY: Time = 25 * MILLISECOND;
+/// The epoch when a run begins.
+const FIRST_EPOCH: u64 = 1000;
+/// Far shorter than a real cluster's, so that short faults can make an epoch expire.
+const RETENTION: Time = 6 * SECOND;
+
+/// The newest epoch at a time.
+pub fn epoch_at(time: Time) -> Epoch {
+    Epoch(FIRST_EPOCH + time / EPOCH_EVERY)
+}
+
+/// When the first write that an epoch lacks was acknowledged.
+pub fn replaced_at(epoch: Epoch) -> Time {
+    (epoch.0 + 1).saturating_sub(FIRST_EPOCH) * EPOCH_EVERY
+}
+
+#[derive(Default)]
+pub struct Server {
+    pub partitions: Vec<PartitionId>,
+    pub speed: f64,
+    pub cores: Resource,
+    pub link: Resource,
+    pub calls: u32,
+    pub sent_bytes: u64,
+    /// How long it takes to learn of an epoch and apply it.
+    pub apply_delay: Time,
+    /// It neither answers nor refuses until then.
+    pub silent_until: Time,
+    /// It refuses connections until then.
+    pub down_until: Time,
+    /// It accepts connections, but its replicas are not serving until then.
+    pub recovering_until: Time,
+    pub slow_until: Time,
+    /// It hears nothing from the catalog between these two times.
+    pub isolated: (Time, Time),
+    /// How often it has been killed. A connection to an earlier life is dead.
+    pub life: u8,
+    /// The newest epoch when it last started, or took on a replica.
+    pub floor: Epoch,
+}
+
+impl Server {
+    /// The server knows of every write that was acknowledged before this time.
+    fn informed_at(&self, now: Time) -> Time {
+        let (from, until) = self.isolated;
+        let heard = if (from..until).contains(&now) { from } else { now };
+        heard.saturating_sub(self.apply_delay)
+    }
+
+    pub fn epoch(&self, now: Time) -> Epoch {
+        epoch_at(self.informed_at(now)).max(self.floor)
+    }
+
+    pub fn has_expired(&self, epoch: Epoch, now: Time) -> bool {
+        replaced_at(epoch) + RETENTION < self.informed_at(now)
+    }
+
+    pub fn serves(&self, partition: PartitionId, now: Time) -> bool {
+        now >= self.recovering_until && self.partitions.contains(&partition)
+    }
+
+    /// The report that ends a call for `epoch`, which asked about the partitions in `asked`.
+    pub fn report(
+        &self,
+        id: ServerId,
+        epoch: Epoch,
+        mut asked: impl Iterator<Item = PartitionId>,
+        now: Time,
+    ) -> Report {
+        let newest = self.epoch(now);
+        let lag = |epoch| Duration::from_nanos(now - replaced_at(epoch).min(self.informed_at(now)));
+        let held = self.partitions.iter().filter(|&&partition| self.serves(partition, now));
+        let offered = asked.any(|partition| self.serves(partition, now)).then_some(newest);
+        Report {
+            server: id,
+            held: held.map(|&partition| (partition, newest)).collect(),
+            lag: Some(lag(epoch)),
+            newest: offered,
+            newest_lag: offered.map(lag),
+            floor: self.floor,
+            busy: self.calls - 1,
+            ..Report::default()
+        }
+    }
+}
+
+pub struct Servers {
+    pub each: Vec<Server>,
+    pub map: Rc<ClusterMap>,
+}
+
+impl Servers {
+    /// Places replicas as the catalog does: every server gets as many, with random partners.
+    pub fn new(scenario: &Scenario, random: &mut fastrand::Rng) -> Self {
+        let mut each: Vec<_> = (0..scenario.servers)
+            .map(|_| Server {
+                speed: speed(scenario, random),
+                apply_delay: random.u64(2 * MILLISECOND..40 * MILLISECOND),
+                floor: Epoch::IMPORT,
+                ..Server::default()
+            })
+            .collect();
+        let mut placement = vec![Vec::<ServerId>::new(); scenario.partitions];
+        let mut free = Vec::new();
+        for _ in 0..3 {
+            for (partition, replicas) in (0..).map(PartitionId).zip(&mut placement) {
+                if free.iter().all(|server| replicas.contains(server)) {
+                    let mut all: Vec<_> = (0..each.len() as u32).map(ServerId).collect();
+                    random.shuffle(&mut all);
+                    free.append(&mut all);
+                }
+                let at = free.iter().position(|server| !replicas.contains(server));
+                let server = free.remove(at.expect("there are at least three servers"));
+                replicas.push(server);
+                each[server.0 as usize].partitions.push(partition);
+            }
+        }
+        let servers =
+            (0..each.len() as u32).map(|id| (ServerId(id), format!("host{id}"))).collect();
+        let map = ClusterMap { version: 1, servers, placement, ..ClusterMap::default() };
+        Self { each, map: Rc::new(map) }
+    }
+
+    pub fn get(&mut self, id: ServerId) -> &mut Server {
+        &mut self.each[id.0 as usize]
+    }
+
+    /// Moves a replica to a server that has finished copying it.
+    pub fn move_replica(
+        &mut self,
+        partition: PartitionId,
+        from: ServerId,
+        to: ServerId,
+        now: Time,
+    ) {
+        let map = Rc::make_mut(&mut self.map);
+        map.version += 1;
+        let replicas = &mut map.placement[partition.index()];
+        replicas.retain(|&server| server != from);
+        replicas.push(to);
+        self.get(from).partitions.retain(|&other| other != partition);
+        let to = self.get(to);
+        to.partitions.push(partition);
+        to.floor = to.epoch(now);
+    }
+}
+
+/// One machine's speed, as a multiple of the mean.
+pub fn speed(scenario: &Scenario, random: &mut fastrand::Rng) -> f64 {
+    scenario.machines.speed_spread.powf(random.f64() - 0.5)
+}

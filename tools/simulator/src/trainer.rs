@@ -1,0 +1,76 @@
+//! A modelled trainer: the cores, hints and connections that its batches in flight share.
+
+use std::rc::Rc;
+
+use shoal_protocol::ClusterMap;
+use shoal_scheduler::Health;
+use shoal_types::Epoch;
+
+use crate::calls::Calls;
+use crate::clock::{Clock, Time};
+use crate::faults::Schedule;
+use crate::outcome::Tally;
+use crate::scenario::Scenario;
+use crate::servers::{Servers, speed};
+
+/// As in the real client.
+pub const CONNECTIONS_PER_SERVER: u8 = 3;
+
+/// Everything outside a trainer that it can touch.
+pub struct Surroundings<'a> {
+    pub scenario: &'a Scenario,
+    pub clock: Clock,
+    pub servers: Servers,
+    pub calls: Calls,
+    pub schedule: Schedule,
+    pub random: fastrand::Rng,
+    /// Each partition's share of a batch's nodes.
+    pub shares: Vec<f64>,
+    pub tally: Tally,
+}
+
+pub struct Trainer {
+    pub speed: f64,
+    /// When each core is next free.
+    pub cores: Vec<Time>,
+    pub health: Health,
+    pub map: Rc<ClusterMap>,
+    pub connections: Vec<Connections>,
+    pub seen: Epoch,
+    pub home: usize,
+    /// When its next batch is due, if batches come at a fixed rate.
+    pub next_due: Time,
+}
+
+/// A trainer's connections to one server.
+#[derive(Clone, Copy)]
+pub struct Connections {
+    pub idle: u8,
+    pub leased: u8,
+    /// The life of the server that the idle ones were made to.
+    pub life: u8,
+}
+
+impl Trainer {
+    pub fn new(number: usize, world: &mut Surroundings) -> Self {
+        let scenario = world.scenario;
+        let period = scenario.batches_per_s.map_or(0.0, |rate| scenario.trainers as f64 / rate);
+        Self {
+            speed: speed(scenario, &mut world.random),
+            cores: vec![0; scenario.machines.trainer_cores],
+            health: Health::default(),
+            map: Rc::clone(&world.servers.map),
+            connections: vec![Connections { idle: 1, leased: 0, life: 0 }; scenario.servers],
+            seen: Epoch::IMPORT,
+            home: number % scenario.partitions,
+            next_due: (world.random.f64() * period * 1e9) as Time,
+        }
+    }
+
+    /// Queues so much work for a core, and says when it ends.
+    pub fn compute(&mut self, ns: f64, now: Time) -> Time {
+        let core = self.cores.iter_mut().min().expect("a trainer has a core");
+        *core = now.max(*core) + (ns / self.speed) as Time;
+        *core
+    }
+}
