@@ -3,11 +3,15 @@
 //! A batch is a hundred megabytes, and fresh pages cost more to fault in than the batch does to
 //! gather. So large arrays live in mappings, on huge pages where the system allows, that are used
 //! again once their owner, and any server that was given up on, has let go of them.
+//!
+//! A paused server on this host keeps an array out of use, just when batches are late already. Making
+//! another can take ten times as long as a batch, so the pool keeps one spare, made in the background.
 
 use std::fmt;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
 use shoal_memory::{Array, HUGE_PAGE_BYTES, Matrix, Region};
@@ -55,9 +59,27 @@ pub(crate) enum Writers {
     Servers,
 }
 
-/// Idle mappings, the longest idle first.
+impl Mapped {
+    /// Whether it can be used now, for an array of so many bytes.
+    fn suits(&mut self, bytes: usize, shared: bool) -> bool {
+        self.stragglers.retain_mut(|straggler| !straggler.has_finished());
+        self.stragglers.is_empty()
+            && self.array.file().is_some() == shared
+            && (bytes..=2 * roomy(bytes)).contains(&self.array.bytes().len())
+    }
+}
+
+/// The size of a new mapping. The next batch will be about as large as this one.
+fn roomy(bytes: usize) -> usize {
+    (bytes + bytes / 8).next_multiple_of(HUGE_PAGE_BYTES)
+}
+
 #[derive(Default)]
-pub(crate) struct Pool(Mutex<Vec<Mapped>>);
+pub(crate) struct Pool {
+    /// The longest idle comes first.
+    idle: Mutex<Vec<Mapped>>,
+    is_making_spare: AtomicBool,
+}
 
 impl Pool {
     /// An array that may hold what an earlier one did: the caller fills all of it.
@@ -77,27 +99,42 @@ impl Pool {
         Ok(Buffer { memory, len, element: PhantomData })
     }
 
-    fn array(&self, bytes: usize, shared: bool) -> std::io::Result<Array> {
-        // The next batch will be about as large as this one.
-        let roomy = (bytes + bytes / 8).next_multiple_of(HUGE_PAGE_BYTES);
-        let mut idle = lock(&self.0);
-        let suitable = idle.iter_mut().rposition(|Mapped { array, stragglers }| {
-            stragglers.retain_mut(|straggler| !straggler.has_finished());
-            stragglers.is_empty()
-                && array.file().is_some() == shared
-                && (bytes..=2 * roomy).contains(&array.bytes().len())
-        });
+    fn array(self: &Arc<Self>, bytes: usize, shared: bool) -> std::io::Result<Array> {
+        let mut idle = lock(&self.idle);
+        let suitable = idle.iter_mut().rposition(|mapped| mapped.suits(bytes, shared));
         let used = suitable.map(|at| idle.remove(at).array);
+        // A program that reads only once never gets here with a used array, and needs no spare.
+        let lacks_spare =
+            shared && used.is_some() && !idle.iter_mut().any(|mapped| mapped.suits(bytes, true));
         drop(idle);
+        if lacks_spare {
+            self.make_spare(bytes);
+        }
         match used.and_then(Array::reopen) {
             Some(array) => Ok(array),
-            None if shared => Array::shared(roomy).or_else(|_| self.array(bytes, false)),
-            None => Array::private(roomy),
+            None if shared => Array::shared(roomy(bytes)).or_else(|_| self.array(bytes, false)),
+            None => Array::private(roomy(bytes)),
+        }
+    }
+
+    fn make_spare(self: &Arc<Self>, bytes: usize) {
+        if self.is_making_spare.swap(true, Relaxed) {
+            return;
+        }
+        let pool = Arc::clone(self);
+        let make = move || {
+            if let Ok(array) = Array::shared(roomy(bytes)) {
+                pool.give_back(Mapped { array, stragglers: Vec::new() });
+            }
+            pool.is_making_spare.store(false, Relaxed);
+        };
+        if std::thread::Builder::new().name("shoal-spare".into()).spawn(make).is_err() {
+            self.is_making_spare.store(false, Relaxed);
         }
     }
 
     fn give_back(&self, mapped: Mapped) {
-        let mut idle = lock(&self.0);
+        let mut idle = lock(&self.idle);
         idle.push(mapped);
         let _unmapped_after_unlocking = (idle.len() > MAX_IDLE).then(|| idle.remove(0));
         drop(idle);
@@ -179,5 +216,22 @@ impl<T: Element> DerefMut for Buffer<T> {
 impl<T> fmt::Debug for Buffer<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Buffer").field("len", &self.len).finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pool_in_steady_use_keeps_exactly_one_spare() {
+        let pool = Arc::<Pool>::default();
+        for round in 0..10 {
+            let _in_use = pool.take::<u8>(HUGE_PAGE_BYTES, Writers::Servers).unwrap();
+            while pool.is_making_spare.load(Relaxed) {
+                std::thread::yield_now();
+            }
+            assert_eq!(lock(&pool.idle).len(), round.min(1));
+        }
     }
 }
