@@ -99,9 +99,13 @@ impl Link {
         Straggler(self.socket)
     }
 
+    /// Gives back the memory that an unusually large answer took.
+    pub fn shrink(&mut self) {
+        self.inbox.shrink_to(KEPT_BYTES);
+    }
+
     /// Queues a request, and says how long it is.
     pub fn queue(&mut self, request: &Request, body: impl FnOnce(&mut Vec<u8>)) -> usize {
-        self.inbox.shrink_to(KEPT_BYTES);
         let before = self.outbox.len();
         self.request_start = Some(before);
         frames::put(&mut self.outbox, request, body);

@@ -184,6 +184,7 @@ impl Lease<'_> {
 
     /// Keeps the connection for another call. It must have none under way.
     pub fn give_back(mut self) {
+        self.link.iter_mut().for_each(Link::shrink);
         self.keep = true;
     }
 }

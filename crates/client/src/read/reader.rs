@@ -20,6 +20,8 @@ use crate::process::{PerProcess, lock};
 
 /// The most idle workspaces that a client keeps.
 const MAX_IDLE_WORKSPACES: usize = 64;
+/// A workspace is given back to the system after a hop whose answers were larger than this.
+const MAX_KEPT_DRAW_BYTES: usize = 32 << 20;
 
 /// The working memory of past reads, kept for the next ones.
 #[derive(Default)]
@@ -141,8 +143,9 @@ impl<'a> Reader<'a> {
                 }
             };
         };
+        let is_worth_keeping = steps.session.most_drawn_bytes <= MAX_KEPT_DRAW_BYTES;
         let mut idle = lock(&workspaces);
-        if idle.len() < MAX_IDLE_WORKSPACES {
+        if is_worth_keeping && idle.len() < MAX_IDLE_WORKSPACES {
             idle.push(scratch);
         }
         result

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
-use shoal_protocol::reads::{Reply, Report, Request, Work};
+use shoal_protocol::reads::{MAX_REPLY_BYTES, Reply, Report, Request, Work};
 use shoal_protocol::{ClusterMap, Error, ServerId};
 pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Lag, Limits, Location, Next, Read, Wanted};
@@ -40,6 +40,8 @@ pub struct Session<'a> {
     pub stats: Stats,
     /// Calls that were cancelled while they were writing to the read's array.
     pub stragglers: Vec<Straggler>,
+    /// The most bytes that any one round has received, apart from rows.
+    pub most_drawn_bytes: usize,
     read: Read,
     deadline: Deadline<'a>,
     map: Arc<ClusterMap>,
@@ -72,6 +74,7 @@ impl<'a> Session<'a> {
             epoch: read.epoch(),
             stats: Stats::default(),
             stragglers: Vec::new(),
+            most_drawn_bytes: 0,
             read,
             deadline,
             map: cluster.map.load_full(),
@@ -138,6 +141,7 @@ impl<'a> Session<'a> {
         let (mut calls, mut leases) = (Vec::<Call>::new(), VecDeque::new());
         // How long the round has been waiting for a connection since it last got one.
         let mut starved = Duration::ZERO;
+        let mut finished_bytes = 0;
         self.map = self.cluster.map.load_full();
         loop {
             let (leases_ended, mut lacks_connection) = (connections.leases_ended(), false);
@@ -169,10 +173,15 @@ impl<'a> Session<'a> {
                     for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
                         match self.receive(&mut calls[at], task, sink) {
                             Ok(None) => {}
-                            Ok(Some(report)) => self.finished(calls.swap_remove(at), &report),
+                            Ok(Some(report)) => {
+                                finished_bytes += calls[at].received_bytes;
+                                self.finished(calls.swap_remove(at), &report);
+                            }
                             Err(error) => self.failed(calls.swap_remove(at), &error),
                         }
                     }
+                    let open_bytes: usize = calls.iter().map(|call| call.received_bytes).sum();
+                    self.check_size(task, finished_bytes + open_bytes);
                     self.check_interrupted();
                 }
                 Action::Finish(outcome) => return outcome,
@@ -305,6 +314,18 @@ impl<'a> Session<'a> {
     fn abandon(&mut self, call: &mut Call) {
         let writing = call.lease.link.take().filter(|_| call.work == Work::RowsInPlace);
         self.stragglers.extend(writing.map(net::Link::abandon));
+    }
+
+    /// Nobody knows in advance how much a draw near a hub will bring, and each server keeps only its own
+    /// answer within the limits. So a round ends once all its answers together are over them.
+    fn check_size(&mut self, task: &Task, received_bytes: usize) {
+        if task.is_for_rows() {
+            return;
+        }
+        self.most_drawn_bytes = self.most_drawn_bytes.max(received_bytes);
+        if received_bytes > MAX_REPLY_BYTES {
+            self.read.round().fail(Error::too_large());
+        }
     }
 
     /// Asking may mean taking Python's lock, so it is done only now and then.

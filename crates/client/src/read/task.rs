@@ -54,6 +54,11 @@ impl<'a> Task<'a> {
         PerNode { seeds: self.seeds.is_some(), times: self.times.is_some(), window, last }
     }
 
+    /// Rows go straight into an array whose size has been checked. Other answers take memory as they come.
+    pub fn is_for_rows(&self) -> bool {
+        self.confirm && !matches!(self.work, Work::Scan { .. } | Work::Lists { .. })
+    }
+
     /// The task as the scheduler sees it.
     pub fn step(&self, schema: &Schema) -> Step {
         let handles = |count: u32| size_of::<Handle>() * count as usize;
