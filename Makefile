@@ -12,7 +12,7 @@ OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-writes model-check fuzz sanitize faults audit planted soak lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-reads simulate-writes model-check fuzz sanitize faults audit planted soak lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -33,6 +33,11 @@ test-rust: ## With cargo-nextest, which is faster, if it is installed
 
 simulate-writes: ## Simulate the write path under faults: 10,000 runs with scattered writers, and as many in convoy
 	SHOAL_SEEDS=0..10000 cargo test -p shoal-server --test simulation random_faults -- --nocapture
+
+simulate-reads: ## Simulate reads under faults: 10,000 small runs, 10 of 1,000 servers, and planted bugs
+	cargo run --release --package shoal-simulator -- storm --seeds 10000
+	RAYON_NUM_THREADS=5 cargo run --release --package shoal-simulator -- thousand --seeds 10
+	$(PYTHON) tools/simulator/variants.py planted
 
 test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch
 	$(BIN)/pytest --numprocesses $(CORES) --maxprocesses 8

@@ -2,7 +2,7 @@
 
 use shoal_protocol::{Error, ServerId};
 use shoal_scheduler::{Ask, Context, Next, Read, Step, Stop};
-use shoal_types::PartitionId;
+use shoal_types::{Epoch, PartitionId};
 
 use crate::calls::{Frame, Request, Slice, Work};
 use crate::clock::Time;
@@ -63,6 +63,10 @@ impl Batch {
                     return Ok(0.0);
                 }
                 Next::Fetch => {
+                    // A loader moves a batch's epoch to keep its batches in order.
+                    if shape.mixed && !self.is_snapshot && world.random.u8(..8) == 0 {
+                        self.read.prefer(Epoch(self.read.epoch().0 - world.random.u64(..3)), now);
+                    }
                     self.record.begin_fetch();
                     self.step = (!self.is_empty).then_some(0);
                 }

@@ -11,7 +11,7 @@ use crate::calls::{Slice, Work};
 use crate::clock::{Clock, Event, MILLISECOND, SECOND, Time};
 use crate::judge::Record;
 use crate::outcome::Tally;
-use crate::servers::replaced_at;
+use crate::servers::{epoch_at, replaced_at};
 use crate::trainer::{CONNECTIONS_PER_SERVER, Surroundings, Trainer};
 
 const TIMEOUT: Time = 5 * SECOND;
@@ -130,6 +130,10 @@ impl Reader {
         let (now, partitions) = (world.clock.now, world.scenario.partitions);
         let mut sometimes = || world.scenario.batch.mixed && world.random.u8(..8) == 0;
         let (is_empty, has_unknown_node) = (sometimes(), sometimes());
+        // The trainer has just had a write acknowledged.
+        if sometimes() {
+            trainer.seen = epoch_at(now);
+        }
         let is_snapshot = sometimes() && trainer.seen > Epoch::IMPORT;
         let wanted = if is_snapshot { Wanted::Exactly } else { Wanted::Newest }(trainer.seen);
         let deadline = world.clock.instant(now + TIMEOUT - MARGIN);

@@ -49,7 +49,7 @@ pub struct Batch {
     pub row_bytes: usize,
     /// The share of a batch's nodes that lie in the trainer's home partition, above the even share.
     pub home_share: f64,
-    /// Whether some reads are of snapshots, of no nodes at all, or of a node that does not exist.
+    /// Whether some reads follow a write, or are of a snapshot, of no nodes, or of an unknown node.
     pub mixed: bool,
 }
 
