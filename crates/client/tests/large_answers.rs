@@ -46,6 +46,7 @@ fn a_read_stops_receiving_once_its_answers_together_are_over_the_limit() {
             .map(|(id, it)| (*id, it.local_addr().unwrap().to_string()))
             .collect(),
         placement: (0..SERVERS).map(|id| vec![ServerId(id)]).collect(),
+        ..ClusterMap::default()
     };
     for (server, listener) in listeners {
         let map = map.clone();
