@@ -18,7 +18,8 @@ fn open_files() -> usize {
 }
 
 fn sample_on(threads: usize, client: &Client, seeds: &[i64]) {
-    let sample = Sample { seeds, fanouts: &[5, 5], seed: 0, features: true };
+    let sample =
+        Sample { seeds, fanouts: &[5, 5], seed: 0, features: true, subgraphs: Default::default() };
     let work = || (0..30).for_each(|_| drop(client.sample(&sample, &CALL).expect("a batch")));
     std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
 }
