@@ -43,6 +43,11 @@ fn threads_descriptors_and_name_servers_fail() {
 }
 
 #[test]
+fn memory_runs_short() {
+    check("5", &["memory-limit", "memory-limit"]);
+}
+
+#[test]
 fn majorities_fail() {
     check("3", &["power-loss-all", "two-replicas-gone", "trap", "catalog-trap"]);
 }

@@ -18,7 +18,7 @@ mod report;
 mod trial;
 
 pub use campaign::Campaign;
-pub use faults::{Fault, Host, Link, Machine, Network, Switches};
+pub use faults::{Fault, Host, Link, Machine, MemoryLimit, Network, Switches};
 pub use judge::{Figures, Promise, Verdict, Violation, judge};
 pub use record::Record;
 pub use report::{Report, Run};

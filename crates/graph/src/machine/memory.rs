@@ -9,36 +9,56 @@ use std::sync::LazyLock;
 pub struct Memory {
     /// The least of the machine's memory, the limits of the process's control groups, and `ulimit -m`.
     pub total_bytes: u64,
-    /// What of that is free, or only caches files. Other processes count against it too.
-    pub available_bytes: u64,
+    /// What of that is free, or only caches files. Other processes count against it too. It is unknown
+    /// if the kernel does not say, as when the process can open no more files.
+    pub available_bytes: Option<u64>,
 }
 
 impl Memory {
     /// For callers whose behaviour must not depend on the machine.
-    pub const AMPLE: Self = Self { total_bytes: u64::MAX, available_bytes: u64::MAX };
+    pub const AMPLE: Self = Self { total_bytes: u64::MAX, available_bytes: Some(u64::MAX) };
 
-    /// Asks the kernel. If it does not say, nothing is available.
+    /// Asks the kernel.
     pub fn now() -> Self {
-        let kibibytes = |path, key| number(Path::new(path), key).map(|number| number << 10);
-        let of_machine = kibibytes("/proc/meminfo", "MemAvailable:").unwrap_or(0);
-        let own = kibibytes("/proc/self/status", "RssAnon:").unwrap_or(0);
-        let of_groups = GROUP_LIMITS.iter().map(|Limit { group, bytes, unpaged }| {
-            let used = unpaged.map(|key| number(&group.join("memory.stat"), key).unwrap_or(0));
-            bytes.saturating_sub(used.iter().sum())
-        });
-        let available_bytes = of_groups.fold(memory_bytes().saturating_sub(own), u64::min);
-        Self { total_bytes: memory_bytes(), available_bytes: available_bytes.min(of_machine) }
+        let limits = group_limits();
+        let total_bytes = total_bytes(&limits);
+        Self { total_bytes, available_bytes: available_bytes(total_bytes, &limits) }
     }
+
+    /// Gives freed memory back to the kernel, now and from now on. It is for a process that is short of
+    /// memory, since large allocations become slower.
+    ///
+    /// By default glibc keeps freed buffers of up to 32 MiB for reuse, in a separate heap for each thread.
+    pub fn release_freed() {
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        // SAFETY: these calls take the allocator's own locks, and touch only memory that is free.
+        unsafe {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
+            libc::malloc_trim(0);
+        }
+    }
+}
+
+fn available_bytes(total_bytes: u64, limits: &[Limit]) -> Option<u64> {
+    let kibibytes = |path, key| number(Path::new(path), key).map(|number| number << 10);
+    let own = kibibytes("/proc/self/status", "RssAnon:")?;
+    let mut least =
+        kibibytes("/proc/meminfo", "MemAvailable:")?.min(total_bytes.saturating_sub(own));
+    for Limit { group, bytes, unpaged } in limits {
+        let used = unpaged.map(|key| number(&group.join("memory.stat"), key).unwrap_or(0));
+        least = least.min(bytes.saturating_sub(used.iter().sum()));
+    }
+    Some(least)
+}
+
+fn total_bytes(limits: &[Limit]) -> u64 {
+    limits.iter().map(|limit| limit.bytes).fold(physical().min(resident_limit()), u64::min)
 }
 
 /// See [`Memory::total_bytes`].
 pub(crate) fn memory_bytes() -> u64 {
-    static BYTES: LazyLock<u64> = LazyLock::new(|| {
-        GROUP_LIMITS
-            .iter()
-            .map(|limit| limit.bytes)
-            .fold(physical().min(resident_limit()), u64::min)
-    });
+    static BYTES: LazyLock<u64> = LazyLock::new(|| total_bytes(&group_limits()));
     *BYTES
 }
 
@@ -65,9 +85,10 @@ struct Limit {
     unpaged: [&'static str; 2],
 }
 
-static GROUP_LIMITS: LazyLock<Vec<Limit>> = LazyLock::new(|| {
+/// They are read each time, as a running container can be resized.
+fn group_limits() -> Vec<Limit> {
     limits(&read_to_string("/proc/self/cgroup").unwrap_or_default(), Path::new("/sys/fs/cgroup"))
-});
+}
 
 /// Those of the process's `groups` and of all above them, in either version of control groups.
 fn limits(groups: &str, root: &Path) -> Vec<Limit> {

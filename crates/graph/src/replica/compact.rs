@@ -64,11 +64,16 @@ impl<'a> Pacer<'a> {
 }
 
 impl Replica {
+    /// The size of what has been applied since the last checkpoint, and is only in memory.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.state.load().unsaved_bytes + self.rows.memory().unsaved_bytes
+    }
+
     /// Whether [`Replica::compact`] would free a useful amount of memory or disk.
     pub fn wants_compaction(&self) -> bool {
         let state = self.state.load();
         let leftovers = self.leftovers.lock();
-        state.unsaved_bytes + self.rows.memory().unsaved_bytes >= UNSAVED_BYTES
+        self.unsaved_bytes() >= UNSAVED_BYTES
             || self.rows.wants_compaction(&|epoch| self.horizon_at(epoch))
             || self.is_fold_due(&state)
             || leftovers.memory.iter().any(|memory| Arc::strong_count(memory) == 1)

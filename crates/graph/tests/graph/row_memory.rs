@@ -142,7 +142,7 @@ fn damage_in_memory_is_found_by_a_scrub_and_is_never_saved() {
 #[cfg(target_os = "linux")]
 fn the_kernel_says_how_much_memory_is_available() {
     let Memory { total_bytes, available_bytes } = Memory::now();
-    assert!(0 < available_bytes && available_bytes < total_bytes);
+    assert!((1..total_bytes).contains(&available_bytes.unwrap()));
 }
 
 #[test]

@@ -101,6 +101,7 @@ impl Copier<'_> {
         };
         let warm_until = Instant::now() + WARM_UP;
         let (replica, dir) = ports.disk.run(job).await?;
+        self.replicas.budget.add(&replica);
         self.replicas.warm(&replica, warm_until).await?;
         let (slot, home) = (self.slot.clone(), self.slot.home.clone());
         ports.disk.run(move || slot.fill(replica, floor)).await;

@@ -110,7 +110,9 @@ impl<'a> Follower<'a> {
         let (slot, replica) = (self.slot.clone(), self.replica.clone());
         let (store, mut unsaved) = (self.replicas.parts.clone(), std::mem::take(&mut self.unsaved));
         let log = state.log.clone();
-        let job = move || (apply(&slot, &replica, &store, &mut unsaved, &log, &step), unsaved);
+        let room = self.replicas.budget.unsaved_bytes();
+        let job =
+            move || (apply(&slot, &replica, &store, &mut unsaved, &log, &step, room), unsaved);
         let result;
         (result, self.unsaved) = self.replicas.ports.disk.run(job).await;
         match result {
@@ -225,6 +227,9 @@ impl<'a> Follower<'a> {
 }
 
 /// Applies a step, up to the first epoch that lacks a part. Blocks.
+///
+/// Applying is much quicker than the paced compaction in the background. So once a replica holds `room`
+/// bytes that are only in memory, it writes a checkpoint here first. That bounds the memory of catching up.
 fn apply(
     slot: &Slot,
     replica: &Replica,
@@ -232,8 +237,13 @@ fn apply(
     unsaved: &mut BTreeMap<WriteId, SealedPart>,
     log: &Log,
     step: &Step,
+    room: u64,
 ) -> Result<(), StoreError> {
     for (epoch, writes) in step {
+        if !writes.is_empty() && replica.unsaved_bytes() >= room {
+            replica.compact(&mut |_| ())?;
+            replica.evict(replica.checkpointed());
+        }
         let mut parts = Vec::with_capacity(writes.len());
         let records = log.record(*epoch).into_iter().flat_map(|record| &record.writes);
         let records = records.filter(|record| record.partitions.contains(slot.partition));

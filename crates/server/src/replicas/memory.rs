@@ -3,10 +3,14 @@
 //! Rows may take what is available, less a reserve for everything else. That is worked out again twice a
 //! second, so when the neighbor lists grow, or another program does, rows give way and are read from disk.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use shoal_catalog::State;
 use shoal_graph::{Damage, Epoch, Memory, Replica};
 use tokio::time::{Instant, sleep};
@@ -21,6 +25,8 @@ pub(super) const WARM_UP: Duration = Duration::from_secs(8);
 /// Loading takes up to this many threads. Each reads this much before memory is looked at again.
 const WARMING_THREADS: u64 = 8;
 const WARMING_BYTES: u64 = 128 << 20;
+/// The bounds on [`Budget::unsaved_bytes`], which is otherwise a share of the reserve.
+const UNSAVED_BYTES: Range<u64> = 4 << 20..256 << 20;
 const SCRUB_BYTES_PER_S: u64 = 128 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 
@@ -39,14 +45,48 @@ fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
     wanted.iter().map(share).collect()
 }
 
-/// Sets the limit of each replica's rows.
-fn divide(memory: Memory, replicas: &[Arc<Replica>]) {
-    let rows: Vec<_> = replicas.iter().map(|replica| replica.row_memory()).collect();
-    let used: u64 = rows.iter().map(|rows| rows.used_bytes).sum();
-    let budget = memory.available_bytes.saturating_add(used).saturating_sub(reserve_bytes(memory));
-    let wanted: Vec<_> = rows.iter().map(|rows| rows.wanted_bytes).collect();
-    for (replica, bytes) in replicas.iter().zip(shares(budget, &wanted)) {
-        replica.limit_row_memory(bytes);
+/// The replicas that share this server's memory, including those that are warming and do not serve yet.
+pub(super) struct Budget {
+    replicas: Mutex<Vec<Weak<Replica>>>,
+    /// What one replica may hold in memory only. Beyond that it must checkpoint before it applies more.
+    unsaved_bytes: AtomicU64,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self { replicas: Mutex::default(), unsaved_bytes: UNSAVED_BYTES.start.into() }
+    }
+}
+
+impl Budget {
+    pub fn add(&self, replica: &Arc<Replica>) {
+        self.replicas.lock().push(Arc::downgrade(replica));
+    }
+
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.unsaved_bytes.load(Relaxed)
+    }
+
+    /// Sets the limits of all the replicas, and returns them.
+    fn divide(&self, memory: Memory) -> Vec<Arc<Replica>> {
+        let mut replicas = Vec::new();
+        self.replicas.lock().retain(|known| known.upgrade().map(|it| replicas.push(it)).is_some());
+        let Some(available_bytes) = memory.available_bytes else { return replicas };
+        let reserve = reserve_bytes(memory);
+        if available_bytes < 2 * reserve {
+            Memory::release_freed();
+        }
+        let unsaved = reserve / 4 / replicas.len().max(1) as u64;
+        self.unsaved_bytes.store(unsaved.clamp(UNSAVED_BYTES.start, UNSAVED_BYTES.end), Relaxed);
+
+        let rows: Vec<_> = replicas.iter().map(|replica| replica.row_memory()).collect();
+        let used: u64 = rows.iter().map(|rows| rows.used_bytes).sum();
+        let budget = available_bytes.saturating_add(used).saturating_sub(reserve);
+        let wanted: Vec<_> = rows.iter().map(|rows| rows.wanted_bytes).collect();
+        for (replica, bytes) in replicas.iter().zip(shares(budget, &wanted)) {
+            replica.limit_row_memory(bytes);
+        }
+        replicas
     }
 }
 
@@ -55,12 +95,8 @@ impl Replicas {
     pub(super) async fn manage_memory(self: Arc<Self>) {
         loop {
             sleep(TICK).await;
-            let (replicas, disk) = (self.open_replicas(), self.ports.disk.clone());
-            let in_use = oldest_in_use(&self.ports.state());
-            let job = move || {
-                divide(disk.memory(), &replicas);
-                replicas.iter().for_each(|replica| replica.evict(in_use));
-            };
+            let replicas = self.clone();
+            let job = move || replicas.evict();
             self.ports.disk.run(job).await;
             for slot in self.slots() {
                 if let Some(replica) = slot.replica()
@@ -72,16 +108,18 @@ impl Replicas {
         }
     }
 
+    /// Works out the limits again, and gives back what is over them or no longer read. Blocks.
+    fn evict(&self) {
+        let in_use = oldest_in_use(&self.ports.state());
+        for replica in self.budget.divide(self.ports.disk.memory()) {
+            replica.evict(in_use);
+        }
+    }
+
     /// Loads a replica's rows until it is warm, its share of memory is full, or the time is up.
     pub(super) async fn warm(&self, replica: &Arc<Replica>, until: Instant) -> Result<(), Damage> {
-        {
-            let mut open = self.open.lock();
-            if !open.iter().any(|known| known.as_ptr() == Arc::as_ptr(replica)) {
-                open.push(Arc::downgrade(replica));
-            }
-        }
         while replica.is_cold() && Instant::now() < until {
-            divide(self.ports.disk.memory(), &self.open_replicas());
+            self.budget.divide(self.ports.disk.memory());
             let threads =
                 (replica.row_memory().wanted_bytes / WARMING_BYTES).clamp(1, WARMING_THREADS);
             let load = |_| {
@@ -91,13 +129,6 @@ impl Replicas {
             try_join_all((0..threads).map(load)).await?;
         }
         Ok(())
-    }
-
-    /// Every replica that takes memory, including those that are warming and do not serve yet.
-    fn open_replicas(&self) -> Vec<Arc<Replica>> {
-        let mut replicas = Vec::new();
-        self.open.lock().retain(|known| known.upgrade().map(|it| replicas.push(it)).is_some());
-        replicas
     }
 
     /// Looks for rows that have changed in memory, and has their replicas repaired.

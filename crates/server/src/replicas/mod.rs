@@ -33,10 +33,10 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Weak};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use shoal_catalog::State;
 use shoal_graph::Replica;
 use shoal_protocol::ServerId;
@@ -63,8 +63,7 @@ pub struct Replicas {
     lineage: LineageFile,
     parts: Arc<PartStore>,
     slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
-    /// The replicas that share this server's memory.
-    open: Mutex<Vec<Weak<Replica>>>,
+    budget: memory::Budget,
     pub(crate) headroom: Headroom,
     copies_made: AtomicU64,
 }
@@ -92,7 +91,7 @@ impl Replicas {
             root,
             parts,
             slots: RwLock::default(),
-            open: Mutex::default(),
+            budget: memory::Budget::default(),
             headroom,
             copies_made: AtomicU64::new(0),
         });

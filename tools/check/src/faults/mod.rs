@@ -7,6 +7,7 @@
 mod compound;
 mod limits;
 mod machine;
+mod memory;
 mod moves;
 mod names;
 mod network;
@@ -20,6 +21,7 @@ use rand::seq::SliceRandom;
 use strum::VariantArray;
 
 pub use machine::{Machine, Switches};
+pub use memory::MemoryLimit;
 pub use network::{Host, Link, Network};
 pub use rig::Rig;
 
@@ -78,6 +80,8 @@ pub enum Fault {
     NoDescriptors,
     /// Look-ups of one server's name get no reply, and every connection has to be made again.
     SilentName,
+    /// One server misses writes, and catches up under a tight limit on its memory.
+    MemoryLimit,
     /// One server is drained, and added again.
     Drain,
     /// One server dies, is rebuilt elsewhere, and returns.
@@ -145,6 +149,7 @@ impl Rig<'_> {
             Fault::TwoReplicasGone => self.two_replicas_gone(victim)?,
             Fault::TwoDisksFail => self.two_disks_fail(victim)?,
             Fault::DiskLimit => self.disk_limit(victim)?,
+            Fault::MemoryLimit => self.memory_limit(victim)?,
             Fault::Crowd => self.crowd()?,
             Fault::Split => self.split(),
             Fault::NoCatalog => self.no_catalog(),
