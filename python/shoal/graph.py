@@ -42,7 +42,8 @@ def connect(
     Args:
         addresses: `"host:port,host:port"`, or a list. Any one live server is enough.
         timeout: Seconds that a call may take, unless it says otherwise.
-        cache_bytes: Memory for cached rows, by default 256 MiB. 0 turns the cache off.
+        cache_bytes: Memory for cached rows. 0 turns the cache off. By default it is 2% of the
+            graph's rows for each trainer on this host, up to a quarter of the host's memory.
         share_cache: Whether this user's clients on this host with the same `cache_bytes` use one
             cache between them.
         min_epoch: Never read an older epoch: pass the newest seen before a restart.

@@ -14,7 +14,12 @@ use shoal_types::Schema;
 use crate::options::Options;
 use crate::process::lock;
 
-const DEFAULT_BYTES: usize = 256 << 20;
+/// By default each trainer has room for one row in this many.
+const ROWS_PER_CACHED_ROW: u64 = 50;
+/// The least room for each trainer by default, so that a small graph is cached whole.
+const MIN_TRAINER_BYTES: u64 = 256 << 20;
+/// By default a host's trainers together take at most one part in this many of its memory.
+const HOST_BYTES_PER_CACHE_BYTE: u64 = 4;
 /// A request of this many rows says something about the cache's worth, and justifies its memory.
 const LARGE_REQUEST: usize = 20_000;
 /// Below this share of hits, in thousandths, looking costs more than finding saves.
@@ -30,6 +35,24 @@ struct Opened {
     cache: Option<Arc<Cache>>,
     /// Whether its memory has been committed.
     committed: bool,
+}
+
+/// The size of a cache that the user did not choose. Every trainer on a host arrives at the same
+/// size, which they must in order to share one cache.
+fn default_bytes(schema: &Schema, options: &Options) -> usize {
+    // `torchrun` and Slurm say how many trainers they started on this host.
+    let number = |name| std::env::var(name).ok()?.parse().ok().filter(|&count: &u64| count > 0);
+    let trainers = number("LOCAL_WORLD_SIZE").or(number("SLURM_NTASKS_PER_NODE")).unwrap_or(1);
+    let graph_bytes = schema.imported_nodes * schema.row_bytes() as u64;
+    let each = trainer_bytes(graph_bytes, trainers, shoal_memory::memory_bytes());
+    (if options.share_cache { each * trainers } else { each }) as usize
+}
+
+fn trainer_bytes(graph_bytes: u64, trainers: u64, host_bytes: u64) -> u64 {
+    let wanted = (graph_bytes / ROWS_PER_CACHED_ROW).max(MIN_TRAINER_BYTES);
+    // Twice the graph's rows leave room for the bookkeeping, and for nodes that are written later.
+    let useful = (2 * graph_bytes).max(MIN_TRAINER_BYTES);
+    wanted.min(useful.min(host_bytes / HOST_BYTES_PER_CACHE_BYTE) / trainers)
 }
 
 /// One process's way to the cache.
@@ -65,7 +88,7 @@ impl Caching {
         let mut opened = lock(&self.opened);
         opened.take_if(|opened| opened.lineage != lineage);
         let opened = opened.get_or_insert_with(|| {
-            let bytes = options.cache_bytes.unwrap_or(DEFAULT_BYTES);
+            let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(schema, options));
             let shared_as = options.share_cache.then_some(lineage);
             let cache = Cache::open(schema, bytes, shared_as).ok().flatten();
             Opened { lineage, cache: cache.map(Arc::new), committed: false }
@@ -92,7 +115,7 @@ impl Caching {
         let (mut opened, lineage) = (lock(&self.past_rows), map.lineage.fingerprint());
         opened.take_if(|opened| opened.0 != lineage);
         let open = || {
-            let bytes = options.cache_bytes.unwrap_or(DEFAULT_BYTES);
+            let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(schema, options));
             let name =
                 options.share_cache.then_some(lineage ^ shoal_types::mix(schema.dtype as u64));
             (
@@ -115,5 +138,19 @@ impl Caching {
             let share = (1000 * hits / lookups) as u32;
             self.hit_share.store((7 * self.hit_share.load(Relaxed) + share) / 8, Relaxed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_default_size_follows_the_graph_until_the_host_has_no_more_room() {
+        const GB: u64 = 1 << 30;
+        assert_eq!(trainer_bytes(100 * GB, 4, 512 * GB), 2 * GB);
+        assert_eq!(trainer_bytes(3000 * GB, 8, 512 * GB), 16 * GB);
+        assert_eq!(trainer_bytes(GB, 4, 512 * GB), MIN_TRAINER_BYTES);
+        assert_eq!(trainer_bytes(1000, 8, 512 * GB), MIN_TRAINER_BYTES / 8);
     }
 }

@@ -81,6 +81,7 @@ impl<'a> Plan<'a> {
             directed,
             repeats,
             communities: self.layout.communities,
+            imported_nodes: shape.nodes,
             ..Schema::plain(graph, partitions, shape.dim, shape.dtype)
         }
     }

@@ -25,6 +25,8 @@ pub struct Schema {
     /// [`Schema::MAX_COMMUNITIES`]. A node's community is its row number modulo this, and
     /// communities with close numbers are close in the graph.
     pub communities: u32,
+    /// How many nodes the import had.
+    pub imported_nodes: u64,
     /// Features in a row.
     pub dim: u32,
     /// The type of each feature.
@@ -53,6 +55,7 @@ impl Schema {
             graph,
             partitions,
             communities: 1,
+            imported_nodes: 0,
             dim,
             dtype,
             directed: false,

@@ -8,15 +8,14 @@
 pub(crate) mod crc;
 mod frames;
 mod mapping;
-mod memory;
 mod registry;
 mod words;
 
 pub(crate) use frames::{Frame, Frames, Vacant};
 pub(crate) use mapping::Mapping;
-pub use memory::Memory;
-pub(crate) use memory::memory_bytes;
 use registry::read_ahead;
+pub use shoal_memory::Memory;
+pub(crate) use shoal_memory::memory_bytes;
 pub(crate) use words::Words;
 
 /// The unit in which memory is fetched.

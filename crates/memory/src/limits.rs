@@ -57,7 +57,7 @@ fn total_bytes(limits: &[Limit]) -> u64 {
 }
 
 /// See [`Memory::total_bytes`].
-pub(crate) fn memory_bytes() -> u64 {
+pub fn memory_bytes() -> u64 {
     static BYTES: LazyLock<u64> = LazyLock::new(|| total_bytes(&group_limits()));
     *BYTES
 }
