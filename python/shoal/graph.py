@@ -16,10 +16,12 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
-from .errors import InvalidArgument, LagWarning
+from .errors import Error, InvalidArgument, LagWarning
 from .results import Ack, Batch, Rows
 
 LAG_WARNING_SECONDS = 5.0
+# `repr` leaves the graph's size out if the cluster takes longer than this to tell it.
+REPR_SECONDS = 0.5
 SAMPLER = "floyd-mix-1"
 DISJOINT_SAMPLER = "floyd-mix-timed-1"
 
@@ -226,6 +228,21 @@ class Graph(Reader):
         self._has_time, self.window = schema["has_time"], schema["window"]
         self.num_partitions, self.directed = schema["partitions"], schema["directed"]
 
+    @property
+    def num_nodes(self) -> int:
+        """How many nodes the graph has now. It asks the cluster."""
+        return int(self._client.describe(None)["nodes"])
+
+    @property
+    def num_edges(self) -> int:
+        """How many edges the graph has now. An undirected edge counts once. It asks the cluster."""
+        return int(self._client.describe(None)["edges"])
+
+    @property
+    def pins(self) -> dict[str, int]:
+        """The epoch of each pin, by its name. It asks the cluster."""
+        return dict(sorted(self._client.describe(None)["pins"].items()))
+
     def write(
         self,
         *,
@@ -339,7 +356,13 @@ class Graph(Reader):
         return Graph, (self._settings | {"mark": self._client.mark()}, self._client.seen())
 
     def __repr__(self) -> str:
-        return f"Graph({self._settings['addresses']!r}, dim={self.dim}, dtype={self.dtype!r})"
+        try:
+            found = self._client.describe(REPR_SECONDS)
+            size = f"nodes={found['nodes']:_}, edges={found['edges']:_}, epoch={found['epoch']}, "
+        except Error:
+            size = ""
+        shape = f"dim={self.dim}, dtype={self.dtype!r}, directed={self.directed}"
+        return f"Graph({self._settings['addresses']!r}, {size}{shape})"
 
 
 class Snapshot(Reader):

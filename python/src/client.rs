@@ -141,6 +141,15 @@ impl Client {
         call(py, timeout, |call| self.0.snapshot(at, call)).map(Snapshot)
     }
 
+    fn describe<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyDict>> {
+        let (reply, fields) = (call(py, timeout, |call| self.0.describe(call))?, PyDict::new(py));
+        fields.set_item("epoch", reply.epoch)?;
+        fields.set_item("nodes", reply.nodes)?;
+        fields.set_item("edges", reply.edges)?;
+        fields.set_item("pins", reply.pins)?;
+        Ok(fields)
+    }
+
     fn unpin(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<()> {
         call(py, timeout, |call| self.0.unpin(name, call))
     }

@@ -190,3 +190,10 @@ def test_importing_shoal_needs_only_numpy():
         "print(*sorted(new - sys.stdlib_module_names - {'numpy'}))"
     )
     assert run(sys.executable, "-c", script).strip() == "shoal"
+
+
+def test_a_write_to_many_unknown_nodes_names_them_all(graph, new_ids):
+    absent = new_ids(1000)
+    with pytest.raises(shoal.UnknownNode, match="and 995 more") as caught:
+        graph.write(src=absent, dst=[0] * 1000)
+    assert sorted(caught.value.ids) == absent.tolist()

@@ -120,3 +120,13 @@ def test_a_local_cluster_ends_with_a_python_that_is_killed():
         user.kill()
     eventually(lambda: not folder.exists())
     assert not psutil.pid_exists(pid) or psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
+
+
+@pytest.mark.parametrize(("repeats", "edges"), [("keep", 4), ("merge", 3)])
+def test_a_graph_says_what_it_holds(address, repeats, edges):
+    options = {"features": "age", "repeats": repeats, "partitions": 3, **COLUMNS}
+    graph = shoal.import_graph(address, ACCOUNTS, PAYMENTS, **options)
+    ack = shoal.connect(address, 60).write(ids=[40], x=[[4]], src=[10, 40], dst=[20, 40])
+    assert (graph.num_nodes, graph.num_edges) == (4, edges)
+    assert graph.snapshot().pin("run").graph.pins == {"run": ack.epoch}
+    eventually(lambda: f"nodes=4, edges={edges}, epoch={ack.epoch}, dim=1" in repr(graph))

@@ -1,7 +1,8 @@
 //! Looking back: snapshots and pins.
 
 use shoal_protocol::limits::MAX_NAME_BYTES;
-use shoal_protocol::{Error, proto};
+use shoal_protocol::proto::graph_client::GraphClient;
+use shoal_protocol::{Channel, Error, proto};
 use shoal_types::{Dtype, Epoch};
 
 use crate::read::Wanted;
@@ -59,6 +60,15 @@ impl Client {
     /// Unlike a read, it needs the catalog.
     pub fn catch_up(&self, call: &Call) -> Result<(), Error> {
         self.cluster.resolve(None, self.deadline(call)).map(|newest| self.advance_to(newest))
+    }
+
+    /// The graph's size and its pins. It covers every write that was acknowledged before this call,
+    /// and so needs the catalog.
+    pub fn describe(&self, call: &Call) -> Result<proto::DescribeReply, Error> {
+        let send = async |mut graph: GraphClient<Channel>, request| graph.describe(request).await;
+        let reply = self.cluster.ask(self.deadline(call), proto::DescribeRequest {}, send)?;
+        self.advance_to(Epoch(reply.epoch));
+        Ok(reply)
     }
 
     /// Lets go of a pin, if there is one of this name.

@@ -1,6 +1,7 @@
 //! Writes.
 
 use std::cell::Cell;
+use std::collections::{BTreeSet, HashSet};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use shoal_types::{Epoch, Position, Time};
 
 use crate::control::{Failed, Hedging};
 use crate::convoy::Trip;
+use crate::options::Deadline;
 use crate::process::lock;
 use crate::snapshot::checked_name;
 use crate::{Call, Client, Mark};
@@ -103,6 +105,15 @@ impl Client {
         self.catch_up(call).map(|()| reply.clock)
     }
 
+    /// The error that names every end of a write's edges that does not exist.
+    fn all_unknown(&self, write: &Write, deadline: Deadline) -> Option<Error> {
+        let given: HashSet<_> = write.ids.iter().collect();
+        let ends = write.src.iter().chain(write.dst).filter(|id| !given.contains(id));
+        let ends = Vec::from_iter(ends.copied().collect::<BTreeSet<_>>());
+        let call = Call { timeout: Some(deadline.left()), ..Call::default() };
+        self.owner(&ends, &call).err().filter(|error| matches!(error, Error::UnknownNode { .. }))
+    }
+
     fn send(
         &self,
         write: &Write,
@@ -152,6 +163,7 @@ impl Client {
                     let cause = format!("one try is unanswered; of another, {error}");
                     Error::WriteInDoubt { key, cause }
                 }
+                _ if error.may_lack_ids() => self.all_unknown(write, deadline).unwrap_or(error),
                 _ => error,
             })?;
         let hint =

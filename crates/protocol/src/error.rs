@@ -66,6 +66,10 @@ fn some_of(ids: &[i64]) -> String {
     let shown: Vec<_> = ids.iter().take(IDS_SHOWN).map(i64::to_string).collect();
     match ids.len() - shown.len() {
         0 => shown.join(", "),
+        // The list may have been cut short on its way.
+        more if ids.len() == ITEMS_SENT => {
+            format!("{} (and at least {more} more)", shown.join(", "))
+        }
         more => format!("{} (and {more} more)", shown.join(", ")),
     }
 }
@@ -74,6 +78,11 @@ impl Error {
     /// [`Error::Unavailable`], through no fault of any one partition.
     pub fn unavailable(message: impl Into<String>) -> Self {
         Self::Unavailable { partitions: Vec::new(), message: message.into() }
+    }
+
+    /// Whether this is an [`Error::UnknownNode`] whose ids a gRPC status may have cut short.
+    pub fn may_lack_ids(&self) -> bool {
+        matches!(self, Self::UnknownNode { ids } if ids.len() == ITEMS_SENT)
     }
 
     /// [`Error::EpochExpired`] for this epoch.

@@ -41,7 +41,7 @@ fn methods() -> Vec<String> {
 /// As docs/security.md has it.
 fn documented_right(method: &str) -> Right {
     match method.split_once('/').unwrap() {
-        ("Graph", "Resolve") | ("Admin", "Status") => Right::Read,
+        ("Graph", "Resolve" | "Describe") | ("Admin", "Status") => Right::Read,
         ("Graph", "MoveClock") => Right::Admin,
         ("Graph", _) => Right::Write,
         ("Admin" | "Import", _) => Right::Admin,

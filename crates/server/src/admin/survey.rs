@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const BEHIND: Duration = Duration::from_secs(3);
 
 /// All that a status is made from.
-pub(super) struct Survey {
+pub(crate) struct Survey {
     pub state: Arc<State>,
     majority: bool,
     lag: Option<Duration>,
@@ -37,7 +37,7 @@ pub(super) struct Survey {
 }
 
 impl Server {
-    pub(super) async fn survey(&self) -> Survey {
+    pub(crate) async fn survey(&self) -> Survey {
         let confirmed = self.proposer.newest_state(Instant::now() + PATIENCE).await;
         let (majority, state) =
             (confirmed.is_ok(), confirmed.unwrap_or_else(|_| self.mirror.state()));
@@ -163,6 +163,15 @@ impl Survey {
         let (nodes, entries) =
             self.foremost(id).map_or((0, 0), |report| (report.nodes, report.entries));
         PartitionStatus { id, nodes, entries, replicas: placement.holders().map(replica).collect() }
+    }
+
+    /// The nodes and edges, unless some partition has no replica that has reached `epoch`.
+    pub fn counts_as_of(&self, epoch: Epoch) -> Option<(u64, u64)> {
+        let partitions = self.status().partitions;
+        let has_reached = |it: &PartitionStatus| {
+            self.foremost(it.id).is_some_and(|report| report.applied >= epoch)
+        };
+        self.counts(&partitions).filter(|_| partitions.iter().all(has_reached))
     }
 
     /// The nodes and edges as replicas count them, which unlike the catalog know of repeats.

@@ -7,11 +7,12 @@ use shoal_protocol::history::Mark;
 use shoal_protocol::limits::{GATEWAY_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
-    MoveClockReply, MoveClockRequest, PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest,
-    ResolveReply, ResolveRequest, UnpinReply, UnpinRequest, WriteReply, WriteRequest,
+    DescribeReply, DescribeRequest, MoveClockReply, MoveClockRequest, PinReply, PinRequest,
+    ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, UnpinReply, UnpinRequest,
+    WriteReply, WriteRequest,
 };
 use shoal_protocol::{Error, GRAPH_HEADER, MARK_HEADER};
-use shoal_types::Epoch;
+use shoal_types::{Epoch, Repeats};
 use tokio::time::{Instant, timeout};
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status};
@@ -86,6 +87,26 @@ impl Graph for Server {
             Command::Unpin { name: checked(name)?, nonce: nonce.unwrap_or_else(rand::random) };
         self.proposer.propose(command, deadline).await.map_err(Error::from)?;
         Ok(Response::new(UnpinReply {}))
+    }
+
+    async fn describe(
+        &self,
+        request: Request<DescribeRequest>,
+    ) -> Result<Response<DescribeReply>, Status> {
+        self.check_history(request.metadata(), deadline(&request)).await?;
+        let state = self.proposer.newest_state(deadline(&request)).await?;
+        let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
+        let schema = schema.ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))?;
+        // The catalog counts what was written. Only the replicas know what was merged or has expired.
+        let has_window = schema.timed.is_some_and(|timed| timed.window.is_some());
+        let (nodes, edges) = match schema.repeats {
+            Repeats::Keep if !has_window => (state.nodes, state.edges),
+            _ => self.survey().await.counts_as_of(state.newest()).ok_or_else(|| {
+                Error::unavailable("a partition is down or behind, so the graph cannot be counted: see `shoal status`")
+            })?,
+        };
+        let pins = state.layout.pins.iter().map(|(name, epoch)| (name.clone(), epoch.0)).collect();
+        Ok(Response::new(DescribeReply { epoch: state.newest().0, nodes, edges, pins }))
     }
 
     async fn resolve(

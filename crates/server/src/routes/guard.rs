@@ -17,6 +17,7 @@ fn needed(path: &str) -> Option<Right> {
         "/health" | "/ready" => return None,
         "/metrics" | "/shoal.v1.Graph/Resolve" | "/shoal.v1.Admin/Status" => Right::Read,
         "/shoal.v1.Graph/Write" | "/shoal.v1.Graph/Pin" | "/shoal.v1.Graph/Unpin" => Right::Write,
+        "/shoal.v1.Graph/Describe" => Right::Read,
         "/shoal.v1.Graph/ReadBookmark" => Right::Write,
         "/shoal.v1.Admin/Change" | "/shoal.v1.Graph/MoveClock" => Right::Admin,
         "/shoal.v1.Admin/PlanRestore" | "/shoal.v1.Admin/Restore" => Right::Admin,
