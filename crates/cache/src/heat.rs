@@ -92,12 +92,6 @@ impl Score {
         }
     }
 
-    /// The same for a node that a write created, of which nothing else is known.
-    #[inline]
-    pub fn of_written(sightings: u16) -> Self {
-        Self(sightings.saturating_sub(1) * 3 * Self::ONE_READ / 2)
-    }
-
     /// After a period with so many hits.
     pub fn aged(self, hits: u16, Prospect { score, price }: Prospect) -> Self {
         let earned = ((f32::from(hits * Self::ONE_READ) * price.0) as u16).min(2 * Self::MAX);

@@ -37,9 +37,6 @@ const AHEAD: usize = 12;
 /// A reader this many epochs behind a cached row is on a snapshot, and may put its own in its place.
 const FAR_BEHIND: u64 = 256;
 
-/// The bit of a tag that says that a write created the node.
-const WRITTEN: u32 = 1;
-
 /// A cache of one graph's rows.
 pub struct Cache {
     segment: Segment,
@@ -164,13 +161,11 @@ impl Cache {
         let mut forecasts: Vec<_> = (0..self.partitions).map(|_| None).collect();
         for turn in words.heat.advance(lookups) {
             let set = (turn % u64::from(self.sets.get())) as u32;
-            Set(&words.sets[set as usize]).age(|tag| match self.locate(set, tag) {
-                Some((partition, row)) => {
-                    let forecast = forecasts[partition.index()]
-                        .get_or_insert_with(|| words.heat.forecast(partition));
-                    Prospect { score: forecast.of(row), price: words.heat.price(partition) }
-                }
-                None => Prospect { score: Score::default(), price: Price::USUAL },
+            Set(&words.sets[set as usize]).age(|tag| {
+                let (partition, row) = self.locate(set, tag);
+                let forecast = forecasts[partition.index()]
+                    .get_or_insert_with(|| words.heat.forecast(partition));
+                Prospect { score: forecast.of(row), price: words.heat.price(partition) }
             });
         }
     }
@@ -179,7 +174,7 @@ impl Cache {
     pub fn serve(&self, visit: &mut Visit, piece: Piece, ids: &mut [i64], x: &Matrix) {
         let Piece { partition, price, nodes, places } = piece;
         let words = self.words();
-        let rows = nodes.iter().filter_map(|node| Some(self.owners.split(node.index()?).1));
+        let rows = nodes.iter().map(|&node| self.row_of(node));
         words.heat.observe(partition, price, rows);
         visit.reads.push((partition, nodes.len()));
         let forecast = words.heat.forecast(partition);
@@ -213,12 +208,7 @@ impl Cache {
                 }
                 None => {
                     let sightings = set.count_miss(tag);
-                    let score = match node.index() {
-                        Some(index) => {
-                            forecast.of(self.owners.split(index).1).given_sightings(sightings)
-                        }
-                        None => Score::of_written(sightings),
-                    };
+                    let score = forecast.of(self.row_of(node)).given_sightings(sightings);
                     if set.victim(score).is_some() {
                         visit.wanted.push(Wanted { node, place, score });
                     }
@@ -240,8 +230,7 @@ impl Cache {
             let (slot, place) = (hit.slot as usize, hit.place as usize);
             ids[place] = words.ids[slot].load(SeqCst) as i64;
             x.put_from(place, &rows, slot);
-            let same = hit.node.written_id().is_none_or(|id| id.0 == ids[place]);
-            if !(same && Set(&words.sets[slot / WAYS]).is_still(hit.version)) {
+            if !Set(&words.sets[slot / WAYS]).is_still(hit.version) {
                 nodes.push(hit.node);
                 places.push(hit.place);
             }
@@ -269,29 +258,33 @@ impl Cache {
         }
         if let Some(moved) = words.heat.finish(&visit.reads) {
             for (number, set) in (0..).zip(words.sets) {
-                Set(set).rescore(|tag, score| match self.locate(number, tag) {
-                    Some((partition, _)) => moved.rescore(partition, score),
-                    None => score,
-                });
+                Set(set).rescore(|tag, score| moved.rescore(self.locate(number, tag).0, score));
             }
         }
     }
 
-    /// The partition and row number of what a set holds under a tag, unless a write created it.
-    fn locate(&self, set: u32, tag: u32) -> Option<(PartitionId, u32)> {
-        (tag & WRITTEN == 0).then(|| self.owners.split((tag >> 1) * self.sets.get() + set))
+    /// The partition and row number of what a set holds under a tag.
+    fn locate(&self, set: u32, tag: u32) -> (PartitionId, u32) {
+        let node = Handle(u64::from(tag) * u64::from(self.sets.get()) + u64::from(set));
+        (self.owners.of(node), self.row_of(node))
     }
 
     /// A node's tag and set. Rows are numbered hottest first, so taking the remainder deals the hot
-    /// ones out more evenly than any hash would. Written nodes may share both, and differ in their ids.
+    /// ones out more evenly than any hash would. A node whose tag does not fit an entry is never kept.
     #[inline]
     fn split(&self, node: Handle) -> (u32, usize) {
         let Some(index) = node.index() else {
-            let hash = mix(node.0);
-            return ((hash >> 41) as u32 | WRITTEN, (hash as u32 % self.sets) as usize);
+            let sets = u64::from(self.sets.get());
+            return ((node.0 / sets).min((u32::MAX - 1).into()) as u32, (node.0 % sets) as usize);
         };
         let (tag, set) = StrengthReducedU32::div_rem(index, self.sets);
-        (tag.saturating_mul(2), set as usize)
+        (tag, set as usize)
+    }
+
+    /// A node's row in its partition, or the greatest row that the estimates of heat tell apart.
+    #[inline]
+    fn row_of(&self, node: Handle) -> u32 {
+        self.owners.place(node).1.min((u32::MAX - 1).into()) as u32
     }
 
     #[inline]

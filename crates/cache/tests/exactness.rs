@@ -4,12 +4,14 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use shoal_cache::{Cache, Piece, Price, Visit};
 use shoal_memory::Matrix;
-use shoal_types::{Dtype, Epoch, GraphId, Handle, NodeId, PartitionId, Repeats, Schema};
+use shoal_types::{Dtype, Epoch, GraphId, Handle, PartitionId, Repeats, Schema};
 
 const ONLY: PartitionId = PartitionId(0);
 const ROW_BYTES: usize = 64;
-/// Writes created the nodes from this one on.
-const WRITTEN: u32 = 1 << 31;
+/// The nodes from this one on were written, long after the import.
+const WRITTEN: u32 = 1 << 20;
+/// The handles of those from this one on do not fit in 32 bits.
+const WIDE: u32 = 1 << 31;
 
 fn open(graph: u64, bytes: usize, shared: bool) -> Cache {
     let (graph, dtype, repeats) = (GraphId(graph), Dtype::Float32, Repeats::Keep);
@@ -26,7 +28,7 @@ fn row(node: u32, epoch: u64) -> Vec<u8> {
 }
 
 fn handle(node: u32) -> Handle {
-    if node < WRITTEN { Handle::imported(node) } else { Handle::written(NodeId(node.into())) }
+    Handle(u64::from(node) + if node < WIDE { 0 } else { 1 << 32 })
 }
 
 fn catch_up(cache: &Cache, nodes: u32, epoch: u64) {
@@ -95,25 +97,32 @@ fn news_not_heard_is_a_miss() {
 }
 
 #[test]
-fn a_written_node_is_never_taken_for_another_with_the_same_hash() {
+fn a_node_is_never_taken_for_another_whose_handle_ends_alike() {
     let cache = open(5, 1700, false);
     assert_eq!(cache.capacity(), 4);
     let kept = [1, 2, 3, 4].map(|n| WRITTEN + n);
     read(&cache, &kept, 1, || ());
     assert_eq!(read(&cache, &kept, 1, || ()), 4);
-    // Of so many, several have the tag of one of those four.
-    const OTHERS: usize = 1 << 23;
-    let mut nodes: Vec<_> = (0..OTHERS as u32).map(|n| handle(WRITTEN + 5 + n)).collect();
+    let mut nodes =
+        Vec::from_iter((20..Handle::BITS).map(|bit| Handle(handle(kept[0]).0 + (1 << bit))));
+    let count = nodes.len();
     let piece = Piece {
         partition: ONLY,
         price: Price::USUAL,
         nodes: &mut nodes,
-        places: &mut vec![0; OTHERS],
+        places: &mut vec![0; count],
     };
     let (mut visit, mut x) = (Visit::default(), [0; ROW_BYTES]);
-    cache.begin(&mut visit, Epoch(1), OTHERS);
+    cache.begin(&mut visit, Epoch(1), count);
     cache.serve(&mut visit, piece, &mut [0], &Matrix::new(&mut x, ROW_BYTES));
-    assert_eq!(nodes.len(), OTHERS);
+    assert_eq!(nodes.len(), count);
+}
+
+#[test]
+fn nodes_with_wide_handles_are_kept_too() {
+    let (cache, nodes) = (open(6, 1 << 20, false), [WIDE, WIDE + 1]);
+    read(&cache, &nodes, 1, || ());
+    assert_eq!(read(&cache, &nodes, 1, || ()), 2);
 }
 
 #[test]

@@ -105,6 +105,15 @@ pub enum Command {
     AbortImport(GraphId),
     /// Makes a stored write part of the next epoch. Gives [`Outcome::Committed`].
     Commit(Commit),
+    /// Gives some of the ids that a write creates ahead of its commit, which they would not all fit in.
+    Announce {
+        /// As [`Commit::write`].
+        write: WriteId,
+        /// Which piece of the ids this is, from zero.
+        piece: u32,
+        /// At most [`Births::COMMAND_IDS`](crate::Births::COMMAND_IDS).
+        ids: std::sync::Arc<Vec<shoal_types::NodeId>>,
+    },
     /// Changes nothing. Answered as a commit would be if the key is in use, else by [`Outcome::Done`].
     Recall {
         /// As in [`Commit`].
@@ -193,8 +202,10 @@ pub struct Commit {
     /// The [`Layout::version`](crate::Layout::version) by which the parts were sent out. If one of
     /// the partitions has been placed otherwise since, they must be stored again: so a refusal is final.
     pub layout: u64,
-    /// The nodes that it creates, as far as the gateway can tell.
-    pub nodes: u64,
+    /// The nodes that it creates.
+    pub births: crate::Births,
+    /// Each of the other nodes that it names has had a row or an edge at this time or later.
+    pub active_since: shoal_types::Time,
     /// The edges in it.
     pub edges: u64,
     /// Whether writers are waiting to send more, so that the leader should make epochs more often.
@@ -265,6 +276,14 @@ pub enum Refusal {
     /// The attempt began before the fence, so its parts may have been dropped.
     #[error("the write took too long between storing and committing; store it again")]
     Fenced,
+    /// A node that the write creates may exist already, or one that it names may have been dropped.
+    #[error("the write's nodes have changed since they were looked up; look again")]
+    NodesChanged,
+    /// The partition has given out all its rows.
+    #[error(
+        "partition {0} can take no more nodes; export the graph and import it into more partitions"
+    )]
+    NoMoreRows(u32),
     /// The key is taken by a different write.
     #[error("this key was already used for a write with other contents; use a new key")]
     KeyReused,

@@ -8,6 +8,7 @@
 //! [`Update`]. Write keys and checkpoints stay with the members. [`repair`] decides what should move
 //! next; it only suggests commands, and the state machine checks them like any other.
 
+mod births;
 mod bookmarks;
 mod clock;
 mod command;
@@ -24,6 +25,7 @@ mod retention;
 mod spread;
 mod state;
 
+pub use births::Births;
 pub use bookmarks::BookmarkMove;
 pub use clock::WriteTimes;
 pub use command::{

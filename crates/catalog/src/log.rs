@@ -50,6 +50,8 @@ pub struct WriteRecord {
     pub partitions: PartitionSet,
     /// As [`Ack::clock`](crate::Ack::clock).
     pub clock: Option<shoal_types::Time>,
+    /// The first row that it got in each partition where it creates nodes, by ascending partition.
+    pub first_rows: Vec<(PartitionId, u64)>,
 }
 
 /// One epoch after the import.

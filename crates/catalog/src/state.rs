@@ -22,7 +22,7 @@ pub struct State {
     pub fence: Time,
     /// The oldest epoch that is readable without a pin.
     pub horizon: Epoch,
-    /// Nodes imported and written. Two writes that create the same node at once count it twice.
+    /// Nodes imported and written, counting those that were dropped as idle since.
     pub nodes: u64,
     /// Edges imported and written, counting those that were merged away since.
     pub edges: u64,

@@ -35,6 +35,13 @@ impl EdgeData {
         self.ids.extend(other.ids.get(entry));
     }
 
+    /// Appends all the values of `other`.
+    pub fn append(&mut self, other: &Self) {
+        self.times.extend_from_slice(&other.times);
+        self.attrs.extend_from_slice(&other.attrs);
+        self.ids.extend_from_slice(&other.ids);
+    }
+
     /// Empties every column, and keeps its memory.
     pub fn clear(&mut self) {
         self.times.clear();

@@ -111,6 +111,9 @@ pub enum ReadError {
     /// The answer would pass the caller's limit.
     #[error("the answer is over the limit: ask for fewer nodes or a smaller fanout")]
     TooLarge,
+    /// The request needs entries that have left the graph's window.
+    #[error("the request reaches below the graph's horizon")]
+    TimeExpired,
     /// The answer would have come from damaged bytes.
     #[error(transparent)]
     Damaged(#[from] Damage),

@@ -8,43 +8,47 @@
 //!
 //! | module | holds |
 //! | --- | --- |
-//! | `replica` | opening, applying, checkpoints, and folds: everything that makes a new state |
+//! | `replica` | opening, applying, checkpoints and compaction: everything that makes a new state |
+//! | `segment` | writing an imported partition |
 //! | `view` | the read kernels |
-//! | `state` | what readers see: a base, a delta, and how to look back through them |
+//! | `state` | the lists and the nodes, as readers see them |
 //! | `rows` | every version of the feature rows, in managed memory and on disk |
-//! | `delta` | in memory: what was written since the base, append-only and free of locks |
-//! | `disk` | immutable files, each checked on every read |
-//! | `machine` | checksums, prefetching and mappings: all of the `unsafe` |
+//! | `lists` | the neighbor lists with their times and edge data, in stripes |
+//! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
+//! | `disk` | immutable files, the log, and the manifest that names them |
+//! | `machine` | prefetching, and memory that grows without moving |
 //!
-//! Four words are private to the crate. A *slot* is a node's number in its partition: imported nodes
-//! by row, then written nodes in order of creation. A *version* is one of the rows that
-//! a node has had. A *tick* is an epoch's number
-//! among those that can still be read. A *fold* merges the delta into a new base.
+//! Two words are private to the crate. A *slot* is where a replica keeps a node: an index into each of
+//! its tables. A *version* is one of the rows that a node has had.
 
 #[cfg(target_endian = "big")]
 compile_error!("Shoal's files are little-endian, and are read in place");
 
-mod delta;
 mod disk;
 pub mod draw;
 mod edge_data;
 mod envelope;
 mod error;
+mod lists;
 mod machine;
+mod nodes;
 mod packed;
 mod part;
+mod pile;
 mod replica;
 mod retention;
 mod rows;
+mod segment;
 mod state;
 mod view;
 
-pub use disk::{FileEntry, Manifest, SegmentWriter};
+pub use disk::{FileEntry, Manifest};
 pub use edge_data::EdgeData;
 pub use error::{Damage, DecodeError, ReadError, StoreError, ViewError};
 pub use machine::Memory;
 pub use part::Part;
 pub use replica::{Checkpoint, Replica, Stats};
 pub use rows::RowMemory;
+pub use segment::SegmentWriter;
 pub use shoal_types::*;
-pub use view::{Rows, View};
+pub use view::{Draw, Rows, Subgraphs, View};

@@ -1,60 +1,40 @@
-//! A replica as a reader finds it: a base, and the delta above it.
+//! A replica's lists and nodes as a reader finds them.
 //!
-//! A state never changes. Each apply and each compaction publishes another, sharing nearly all of the
-//! last, and a view keeps the one that it began with. This module knows how to combine the pieces to
-//! answer for one node at one tick; `view` does that for many at once, quickly.
+//! A state never changes. Each epoch and each step of compaction publishes another, which shares nearly
+//! all of the last, and a view keeps the one that it began with.
 
 use std::sync::Arc;
 
-use crate::delta::Delta;
-use crate::delta::pile::Pile;
-use crate::disk::base::{Base, Node};
-use crate::disk::manifest::Tally;
-use crate::{Damage, Epoch, Handle, NodeId};
+use crate::disk::layout::{ListsLayout, Totals};
+use crate::lists::Lists;
+use crate::lists::tails::Filled;
+use crate::nodes::Nodes;
+use crate::nodes::life::Readable;
+use crate::pile::Pile;
+use crate::{Epoch, Handle, Schema};
 
 #[derive(Clone)]
 pub(crate) struct State {
+    pub schema: Schema,
     pub applied: Epoch,
     /// At `applied`.
-    pub tally: Tally,
-    pub base: Arc<Base>,
-    /// It may hold later epochs too.
-    pub delta: Arc<Delta>,
+    pub totals: Totals,
+    /// Their tails may hold later epochs too.
+    pub lists: Arc<Lists>,
+    pub nodes: Nodes,
+    /// The epochs that views of this state may be for.
+    pub readable: Arc<Readable>,
+    /// As the last step of compaction left it, so that its stripes are those of `lists`.
+    pub layout: Arc<ListsLayout>,
+    /// How far each stripe's tails are filled.
+    pub filled: Arc<[Filled]>,
+    /// The memory that the tails' entries take.
+    pub tail_bytes: u64,
+    /// How many slots hold no node.
+    pub vacant: u32,
+    /// The memory that the records after the checkpoint take.
+    pub unsaved_bytes: u64,
     /// The rows written in every epoch after `recent_since`, oldest first.
     pub recent: Pile<(Handle, Epoch)>,
     pub recent_since: Epoch,
-    /// The memory that the delta has grown by.
-    pub delta_bytes: u64,
-    /// The memory that the changes after the checkpoint take, apart from their rows.
-    pub unsaved_bytes: u64,
-}
-
-impl State {
-    /// The slot of a node that this partition holds at `applied`.
-    #[inline(always)]
-    pub fn slot_of(&self, node: Handle) -> Result<Option<u32>, Damage> {
-        let base = &*self.base;
-        match node.index() {
-            Some(index) => {
-                let (partition, slot) = base.owners.split(index);
-                Ok((partition == base.partition && slot < base.layout.imported).then_some(slot))
-            }
-            None => node.written_id().map_or(Ok(None), |id| self.written_slot_of(id)),
-        }
-    }
-
-    fn written_slot_of(&self, id: NodeId) -> Result<Option<u32>, Damage> {
-        let slot = self.base.written.get(id)?.or_else(|| self.delta.slot_of(id));
-        Ok(slot.filter(|&slot| slot < self.tally.nodes))
-    }
-
-    /// A node's id, and its list in the base.
-    #[inline(always)]
-    pub fn node(&self, slot: u32) -> Result<Node, Damage> {
-        if slot < self.base.layout.tally.nodes {
-            self.base.nodes.get(slot.into())
-        } else {
-            Ok(Node { id: self.delta.id_of(slot), start: 0, degree: 0 })
-        }
-    }
 }

@@ -1,13 +1,13 @@
 //! Handles, as the bodies of [reads](crate::reads) carry them.
 //!
-//! Each becomes a number: zero for a written node, and otherwise one more than its index or, among the
+//! Each becomes a number: zero for one that is too wide to be an index, and otherwise one more than its index or, among the
 //! nodes of one partition, than its row. Every 128 numbers are packed in as many bits as the largest
-//! needs, after a byte that says how many. The last few take four bytes each, and the ids of the
-//! written nodes follow.
+//! needs, after a byte that says how many. The last few take four bytes each, and the wide
+//! handles follow in full.
 
 use bitpacking::{BitPacker, BitPacker4x};
 use shoal_memory::fetch_ahead;
-use shoal_types::{Handle, NodeId, Owners, PartitionId};
+use shoal_types::{Handle, Owners, PartitionId};
 
 use crate::frames::Malformed;
 use crate::limits::MAX_BATCH_EDGES;
@@ -45,9 +45,9 @@ pub fn take_piece(
 fn put_numbers(out: &mut Vec<u8>, handles: &[Handle], shorten: impl Fn(u32) -> u32) {
     let number = |handle: &Handle| handle.index().map_or(0, |index| shorten(index) + 1);
     let (packer, (blocks, rest)) = (BitPacker4x::new(), handles.as_chunks::<BLOCK>());
-    let (mut packed, mut written) = ([0; size_of::<u32>() * BLOCK], Vec::new());
-    let mut note_written = |handles: &[Handle]| {
-        written.extend(handles.iter().filter_map(|handle| handle.written_id()));
+    let (mut packed, mut wide) = ([0; size_of::<u32>() * BLOCK], Vec::new());
+    let mut note_wide = |handles: &[Handle]| {
+        wide.extend(handles.iter().filter(|handle| handle.index().is_none()).map(|it| it.0));
     };
     for block in blocks {
         let numbers: [u32; BLOCK] = std::array::from_fn(|at| {
@@ -59,12 +59,12 @@ fn put_numbers(out: &mut Vec<u8>, handles: &[Handle], shorten: impl Fn(u32) -> u
         out.push(bits);
         out.extend_from_slice(&packed[..bytes]);
         if numbers.contains(&0) {
-            note_written(block);
+            note_wide(block);
         }
     }
     out.extend(rest.iter().flat_map(|handle| number(handle).to_le_bytes()));
-    note_written(rest);
-    out.extend(written.into_iter().flat_map(|id| Handle::written(id).0.to_le_bytes()));
+    note_wide(rest);
+    out.extend(wide.into_iter().flat_map(u64::to_le_bytes));
 }
 
 /// The number one stands for the index `first`, and each after it for one `step` further.
@@ -83,8 +83,8 @@ fn take_numbers(
         Handle(u64::from(number.wrapping_sub(1)) * u64::from(step) + u64::from(first))
     };
     let (start, packer, mut numbers) = (out.len(), BitPacker4x::new(), [0; BLOCK]);
-    // Written nodes are few, so only the stretches that hold one are gone over again.
-    let mut with_written = Vec::new();
+    // Most graphs have no wide handles, so only the stretches that hold one are gone over again.
+    let mut with_wide = Vec::new();
     for _ in 0..count / BLOCK {
         let [bits] = take_array(body, 1)?[0];
         if !(LEAST_BITS..=u32::BITS as u8).contains(&bits) {
@@ -93,17 +93,17 @@ fn take_numbers(
         let packed = take_array::<{ BLOCK / 8 }>(body, bits.into())?;
         packer.decompress(packed.as_flattened(), &mut numbers, bits);
         if numbers.contains(&0) {
-            with_written.push(out.len()..out.len() + BLOCK);
+            with_wide.push(out.len()..out.len() + BLOCK);
         }
         (0..BLOCK).step_by(8).for_each(|at| fetch_ahead(out, out.len() + at));
         out.extend(numbers.iter().map(|&number| handle(number)));
     }
-    with_written.push(out.len()..start + count);
+    with_wide.push(out.len()..start + count);
     let rest = take_array(body, count % BLOCK)?;
     out.extend(rest.iter().map(|number| handle(u32::from_le_bytes(*number))));
-    for stretch in with_written {
+    for stretch in with_wide {
         for handle in out[stretch].iter_mut().filter(|handle| handle.index().is_none()) {
-            *handle = Handle::written(NodeId(i64::from_le_bytes(take_array(body, 1)?[0])));
+            *handle = Handle(u64::from_le_bytes(take_array(body, 1)?[0]));
         }
     }
     Ok(())
@@ -115,13 +115,13 @@ mod tests {
 
     use super::*;
 
-    /// Up to three blocks and a bit, of any width, with a few written nodes.
+    /// Up to three blocks and a bit, of any width, with a few wide handles.
     fn handles() -> impl Strategy<Value = Vec<Handle>> {
         (0..32u32).prop_flat_map(|shift| {
             let index = prop_oneof![0..=Handle::MAX_INDEX, Just(0), Just(Handle::MAX_INDEX)];
             let imported = index.prop_map(move |index| Handle::imported(index >> shift));
-            let written = (0..=i64::MAX).prop_map(|id| Handle::written(NodeId(id)));
-            prop::collection::vec(prop_oneof![20 => imported, 1 => written], 0..400)
+            let wide = (1 << 32..=u64::MAX).prop_map(Handle);
+            prop::collection::vec(prop_oneof![20 => imported, 1 => wide], 0..400)
         })
     }
 

@@ -78,9 +78,9 @@ pub struct PerNode {
 /// What a call asks for each node, and so what the body of a chunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
-    /// Turns written handles, which are ids, into the handles that those nodes have if they exist.
+    /// Turns [unlocated](Handle::unlocated) handles into real ones. An id that is not found stays as it is.
     Locate {
-        /// The directory never changes, so any epoch from the one asked for on will do.
+        /// Whether any later epoch will do. Then only the nodes that every such epoch holds are found.
         or_newer: bool,
     },
     /// A draw from each list, as [`put_drawn`] writes them, and then the

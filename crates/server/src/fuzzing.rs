@@ -38,7 +38,7 @@ pub fn decode(input: &[u8]) {
             let schema = Schema { repeats, ..Schema::plain(graph, 2, 1, dtype) };
             drop(
                 WriteRequest::decode(bytes)
-                    .map(|write| Write::check(write, &schema).map(Write::name)),
+                    .map(|write| Write::check(write, &schema).map(|it| it.name())),
             );
         }
     }

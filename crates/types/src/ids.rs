@@ -44,9 +44,11 @@ number! {
 number! {
     /// Where a node lives, in a form that needs no look-up. Lists hold handles; users never see them.
     ///
-    /// An imported node's is its *index*, `row * partitions + partition`, which fits in 32 bits. A
-    /// written node's is its id with the top bit set, so nothing is allocated and two writers cannot
-    /// disagree. [`Owners`](crate::Owners) takes a handle apart.
+    /// It is `row * partitions + partition`, which [`Owners`](crate::Owners) takes apart. The import numbers
+    /// each partition's rows, and the catalog gives a written node the next one. A handle that fits in 32
+    /// bits, as every imported one does, is also called an *index*.
+    ///
+    /// Values above [`Handle::MAX`] stand in for nodes whose handles are not known yet.
     Handle(u64)
 }
 
@@ -72,9 +74,14 @@ impl PartitionId {
 }
 
 impl Handle {
-    /// The largest index. The one value above it is left for encodings to mark a written node.
+    /// How many bits a handle has, at most.
+    pub const BITS: u32 = 40;
+    /// The largest handle.
+    pub const MAX: Self = Self((1 << Self::BITS) - 1);
+    /// The largest index. The one value above it is left for encodings to mark a wider handle.
     pub const MAX_INDEX: u32 = u32::MAX - 1;
-    const WRITTEN: u64 = 1 << 63;
+    const OF_ID: u64 = 1 << 63;
+    const UNBORN: u64 = 1 << 62;
 
     /// The handle of the imported node with this index.
     #[inline]
@@ -82,21 +89,33 @@ impl Handle {
         Self(u64::from(index))
     }
 
-    /// The handle of a node that a write created.
+    /// Stands in for the node with this id, until the directory has been asked where it lives.
     #[inline]
-    pub fn written(id: NodeId) -> Self {
-        Self(id.0 as u64 | Self::WRITTEN)
+    pub fn unlocated(id: NodeId) -> Self {
+        Self(id.0 as u64 | Self::OF_ID)
     }
 
-    /// The index of an imported node.
+    /// Stands in for the `place`th node that a write creates in a partition, until the write is committed.
+    pub fn unborn(partition: PartitionId, place: u32) -> Self {
+        Self(Self::UNBORN | u64::from(partition.0) << 32 | u64::from(place))
+    }
+
+    /// The arguments of [`Handle::unborn`], if that made this handle.
+    #[inline]
+    pub(crate) fn unborn_place(self) -> Option<(PartitionId, u32)> {
+        let partition = PartitionId(((self.0 ^ Self::UNBORN) >> 32) as u32);
+        (self.0 >> 62 == 1).then_some((partition, self.0 as u32))
+    }
+
+    /// The handle as an index, if it is small enough.
     #[inline]
     pub fn index(self) -> Option<u32> {
         (self.0 <= u64::from(Self::MAX_INDEX)).then_some(self.0 as u32)
     }
 
-    /// The id of a written node.
+    /// The id that [`Handle::unlocated`] was given, if that made this handle.
     #[inline]
-    pub fn written_id(self) -> Option<NodeId> {
-        (self.0 & Self::WRITTEN != 0).then_some(NodeId((self.0 & !Self::WRITTEN) as i64))
+    pub fn unlocated_id(self) -> Option<NodeId> {
+        (self.0 & Self::OF_ID != 0).then_some(NodeId((self.0 & !Self::OF_ID) as i64))
     }
 }

@@ -49,6 +49,9 @@ impl Schema {
     /// The most communities that a partition may have.
     pub const MAX_COMMUNITIES: u32 = 256;
 
+    /// The most nodes that a partition may hold at once. It leaves room to count past them in 32 bits.
+    pub const MAX_PARTITION_NODES: u32 = u32::MAX - (1 << 16);
+
     /// An undirected graph that keeps repeated edges, and has no times or edge data.
     pub fn plain(graph: GraphId, partitions: u32, dim: u32, dtype: Dtype) -> Self {
         Self {
@@ -81,6 +84,11 @@ impl Schema {
         self.timed.and_then(|it| it.window).map_or(Time::MIN, |window| clock.saturating_sub(window))
     }
 
+    /// Whether a node goes once its row and all its edges have left the window.
+    pub fn drops_idle(&self) -> bool {
+        self.timed.is_some_and(|timed| timed.drop_idle && timed.window.is_some())
+    }
+
     /// The width of one row.
     pub fn row_bytes(&self) -> usize {
         self.dim as usize * self.dtype.bytes()
@@ -106,7 +114,7 @@ impl Schema {
 #[derive(Clone, Copy, Debug)]
 pub struct Owners {
     partitions: u32,
-    /// `u64::MAX / partitions`: multiplying `index + 1` by it divides any 32-bit index exactly.
+    /// `u64::MAX / partitions`: multiplying `index + 1` by it divides any handle exactly.
     reciprocal: u64,
 }
 
@@ -116,7 +124,7 @@ impl Owners {
         Self { partitions, reciprocal: u64::MAX / u64::from(partitions) }
     }
 
-    /// The partition that is asked where `id` lives, and that owns it if a write created it.
+    /// The partition that is asked where `id` lives.
     #[inline]
     pub fn shard_of(self, id: NodeId) -> PartitionId {
         PartitionId((((mix(id.0 as u64) >> 32) * u64::from(self.partitions)) >> 32) as u32)
@@ -135,12 +143,42 @@ impl Owners {
         (PartitionId(index - row * self.partitions), row)
     }
 
-    /// The partition that owns a node.
+    /// The handle of a partition's row.
+    #[inline]
+    pub fn handle(self, partition: PartitionId, row: u64) -> Handle {
+        Handle(row.saturating_mul(self.partitions.into()).saturating_add(partition.0.into()))
+    }
+
+    /// The partition and row of a node. What is no handle gets a row that no partition has.
+    #[inline]
+    pub fn place(self, node: Handle) -> (PartitionId, u64) {
+        let number = node.0.min(Handle::MAX.0 + 1);
+        let row = (((u128::from(number) + 1) * u128::from(self.reciprocal)) >> 64) as u64;
+        (PartitionId((number - row * u64::from(self.partitions)) as u32), row)
+    }
+
+    /// The partition that owns a node, or that is to be asked where it lives if it has not been located.
     #[inline]
     pub fn of(self, node: Handle) -> PartitionId {
-        match node.written_id() {
-            Some(id) => self.shard_of(id),
-            None => self.split(node.0 as u32).0,
+        if node <= Handle::MAX {
+            return self.place(node).0;
         }
+        match (node.unlocated_id(), node.unborn_place()) {
+            (Some(id), _) => self.shard_of(id),
+            (_, Some((partition, _))) if partition.0 < self.partitions => partition,
+            _ => PartitionId(0),
+        }
+    }
+
+    /// The handle that an [unborn](Handle::unborn) node got, given the first row that its write got in
+    /// each partition, by ascending partition. Any other handle stays as it is.
+    #[inline]
+    pub fn born(self, node: Handle, first_rows: &[(PartitionId, u64)]) -> Handle {
+        let born = |(partition, place): (PartitionId, u32)| {
+            let at =
+                first_rows.binary_search_by_key(&partition, |&(partition, _)| partition).ok()?;
+            Some(self.handle(partition, first_rows[at].1.saturating_add(place.into())))
+        };
+        node.unborn_place().and_then(born).unwrap_or(node)
     }
 }

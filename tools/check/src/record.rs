@@ -54,7 +54,7 @@ pub struct Import {
     pub merge: bool,
     /// How many partitions it has.
     pub partitions: u32,
-    /// The partition of each imported node.
+    /// The partition of each imported node and, once the load has ended, of each written one.
     pub owners: BTreeMap<i64, PartitionId>,
 }
 
@@ -282,7 +282,8 @@ impl Import {
         Owners::new(self.partitions.max(1)).shard_of(NodeId(id))
     }
 
-    /// The partition that owns a node, imported or written.
+    /// The partition that owns a node. One that was never created would have gone to its shard, or to
+    /// the owner of another node of its write.
     pub fn owner_of(&self, id: i64) -> PartitionId {
         self.owners.get(&id).copied().unwrap_or_else(|| self.shard_of(id))
     }

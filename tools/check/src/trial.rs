@@ -1,15 +1,17 @@
 //! The two ways to make a record: on a local cluster with faults from a seed, or by watching one that
 //! is already running, to which anything may be done meanwhile.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use shoal_client::{Call, Client, Options};
+use shoal_client::{Call, Client, Error, Options};
 use shoal_import::source::Memory;
 use shoal_local::Plan;
+use shoal_types::PartitionId;
 use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Shape, Spec};
 
@@ -67,8 +69,9 @@ impl Trial<'_> {
             std::thread::sleep(CALM);
         })?;
         rig.look_for_panics();
+        let owners = written_owners(&address, &import, &recorder);
         drop(rig);
-        Ok(recorder.finish(import, RETENTION))
+        Ok(recorder.finish(Import { owners, ..import }, RETENTION))
     }
 }
 
@@ -88,7 +91,34 @@ pub fn observe(
     recorder
         .phase("faults from outside", if single_faults { Service::Full } else { Service::Unknown });
     load::run(address, &import, &recorder, || std::thread::sleep(duration))?;
-    Ok(recorder.finish(import, Duration::ZERO))
+    let owners = written_owners(address, &import, &recorder);
+    Ok(recorder.finish(Import { owners, ..import }, Duration::ZERO))
+}
+
+/// The partitions of the imported nodes, and of those that the load has created. If the cluster cannot
+/// say, that is recorded as an incident.
+fn written_owners(
+    address: &str,
+    import: &Import,
+    recorder: &Recorder,
+) -> BTreeMap<i64, PartitionId> {
+    let (mut owners, mut ids) = (import.owners.clone(), recorder.written_ids());
+    ids.retain(|id| !owners.contains_key(id));
+    let found = Client::connect(address, Options::default()).and_then(|client| {
+        loop {
+            match client.owner(&ids, &Call::default()) {
+                Err(Error::UnknownNode { ids: unknown }) => ids.retain(|id| !unknown.contains(id)),
+                found => break found,
+            }
+        }
+    });
+    match found {
+        Ok(found) => owners.extend(ids.into_iter().zip(found)),
+        Err(error) => {
+            recorder.incident(format!("cannot find where the written nodes live: {error}"))
+        }
+    }
+    owners
 }
 
 /// The seed also chooses the rules, and how evenly partitions fall on servers.

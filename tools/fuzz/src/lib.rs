@@ -44,12 +44,15 @@ pub fn replica(dir: &Path, schema: &Schema) -> Replica {
     writer.finish().unwrap().install(dir).unwrap();
 
     let replica = Replica::open(dir).unwrap();
-    let new = Handle::written((100..).map(NodeId).find(is_ours).unwrap());
+    let id = (100..).map(NodeId).find(is_ours).unwrap();
+    let new = schema.owners().handle(PARTITION, NODES.into());
     let old = Handle::imported(2);
     let part = Part {
         entries: vec![(new, old), (old, new)],
         nodes: vec![new, old],
         rows: vec![7; 8],
+        created: vec![id],
+        named: vec![(id, new)],
         ..Part::default()
     };
     replica.apply(Epoch(2), [&part]).unwrap();
@@ -63,7 +66,7 @@ pub fn read_all(replica: &Replica) {
     let Ok(view) = replica.view(replica.applied()) else { return };
     let mut nodes = Vec::new();
     view.scan(0, 1000, &mut nodes).ok();
-    view.locate(&Vec::from_iter((0..120).map(NodeId)), &mut Vec::new()).ok();
+    view.locate(&Vec::from_iter((0..120).map(NodeId)), &mut Vec::new());
     view.append_rows(&nodes, &mut Vec::new()).ok();
     for fanout in [Fanout(3), Fanout(u32::MAX)] {
         view.draw(&nodes, 0, fanout, 1 << 16, &mut Vec::new(), &mut Vec::new()).ok();

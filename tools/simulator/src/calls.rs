@@ -203,7 +203,7 @@ impl Call {
             } else if !work.or_newer && server.has_expired(*epoch, now) {
                 Some(Refusal::Expired)
             } else if work.unknown_in == Some(ask.partition) && !ask.nodes.is_empty() {
-                Some(Refusal::Unknown(vec![Handle::written(NodeId(1))]))
+                Some(Refusal::Unknown(vec![Handle::unlocated(NodeId(1))]))
             } else {
                 None
             };

@@ -3,6 +3,7 @@
 use shoal_types::{Epoch, GraphId, Schema};
 
 use super::{Catalog, invalid};
+use crate::births::Register;
 use crate::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
 
 impl Catalog {
@@ -82,6 +83,7 @@ impl Catalog {
             partitions.iter().fold(0, |nodes, partition| partition.nodes.saturating_add(nodes));
         self.state.edges = edges;
         self.begin_history(id);
+        self.register = Register::new(partitions.iter().map(|it| it.nodes).collect());
         self.clock = self.state.schema().and_then(|schema| Some(schema.timed?.first_clock));
         self.state.log.base = Epoch::IMPORT;
         self.state.horizon = Epoch::IMPORT;

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, Position};
 
+use crate::births::Register;
 use crate::bookmarks::Bookmarks;
 use crate::keys::Keys;
 use crate::retention::{Ages, Checkpoints};
@@ -41,6 +42,7 @@ pub struct Catalog {
     /// The graph's clock, once a graph with times has been imported.
     clock: Option<shoal_types::Time>,
     keys: Keys,
+    register: Register,
     bookmarks: Bookmarks,
     ages: Ages,
     checkpoints: Checkpoints,
@@ -60,6 +62,7 @@ impl Catalog {
         self.state.now = self.state.now.after(entry.elapsed.min(MAX_STEP));
         self.state.fence = self.state.now.before(COMMIT_WINDOW);
         self.ages.advance(&mut self.state, entry.retention);
+        self.register.expire(self.state.now, self.state.fence);
         self.keys.expire(self.state.now);
 
         let mut verdicts: Vec<Verdict> =
@@ -118,17 +121,29 @@ impl Catalog {
                 Ok(self.recall(*key, *contents)?.map_or(Outcome::Done, Outcome::Committed))
             }
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
+            Command::Announce { write, piece, ids } => {
+                self.register.announce(*write, *piece, ids);
+                Ok(Outcome::Done)
+            }
             Command::Commit(_) | Command::MoveClock(_) => Ok(Outcome::Done),
         }
     }
 
     fn commit(&mut self, commit: &Commit, record: &mut EpochRecord) -> Result<Ack, Refusal> {
         self.require_graph()?;
+        let births = self.register.complete(commit.write, &commit.births);
         if let Some(ack) = self.recall(commit.key, commit.contents)? {
             return Ok(ack);
         }
         if commit.write.begun < self.state.fence {
             return Err(Refusal::Fenced);
+        }
+        if let Some(schema) = self.state.schema() {
+            self.register.check(&births, schema)?;
+            let horizon = self.clock.filter(|_| schema.drops_idle()).map(|it| schema.horizon(it));
+            if horizon.is_some_and(|horizon| commit.active_since < horizon) {
+                return Err(Refusal::NodesChanged);
+            }
         }
         let rules = self.state.schema().and_then(|schema| schema.timed);
         if let (Some(times), Some(clock), Some(rules)) = (commit.times, self.clock, rules) {
@@ -153,7 +168,7 @@ impl Catalog {
         let mark = self.state.layout.lineage.mark(record.epoch);
         let ack = Ack { epoch: record.epoch, position: self.position, clock: self.clock, mark };
         self.keys.remember(commit.key, commit.contents, ack, self.state.now);
-        self.state.nodes = self.state.nodes.saturating_add(commit.nodes);
+        self.state.nodes = self.state.nodes.saturating_add(births.ids.len() as u64);
         self.state.edges = self.state.edges.saturating_add(commit.edges);
         let partitions = commit.partitions.clone();
         record.writes.push(WriteRecord {
@@ -161,6 +176,7 @@ impl Catalog {
             position: ack.position,
             partitions,
             clock: ack.clock,
+            first_rows: self.register.add(&births, record.epoch, self.state.now),
         });
         if let Some(times) = commit.times {
             self.advance_clock(times.latest, record);

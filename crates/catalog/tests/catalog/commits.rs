@@ -71,7 +71,7 @@ fn only_the_write_that_touches_a_dead_partition_fails() {
     let record = rig.state().log.after(Epoch::IMPORT).next().unwrap();
     assert_eq!(Vec::from_iter(record.writes_to(PartitionId(0))), [commits[0].write]);
     assert_eq!(record.writes_to(PartitionId(2)).count(), 0);
-    assert_eq!((rig.state().nodes, rig.state().edges), (72, 104));
+    assert_eq!((rig.state().nodes, rig.state().edges), (70, 104));
 }
 
 #[test]

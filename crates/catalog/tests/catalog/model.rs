@@ -176,7 +176,8 @@ impl StoreThenCommit {
             } else {
                 attempt.layout
             },
-            nodes: 0,
+            births: Default::default(),
+            active_since: i64::MAX,
             edges: 1,
             urgent: false,
             bookmark: None,

@@ -135,7 +135,7 @@ impl<'a> Reader<'a> {
                     drop(fetched.take());
                     let epoch = steps.session.epoch;
                     self.cluster
-                        .reading(epoch, || fetch(&mut steps))
+                        .reading(epoch, || steps.locate_at_epoch().and_then(|()| fetch(&mut steps)))
                         .map(|result| fetched = Some(result))
                 }
                 Next::Finish(outcome) => {

@@ -26,6 +26,8 @@ const MERGED_NODES: usize = 256;
 pub struct Scratch {
     /// The handles of the ids that the caller gave.
     pub given: Vec<Handle>,
+    /// The place and id of each of those that can be located only once the epoch has been chosen.
+    unlocated: Vec<(u32, NodeId)>,
     pub pieces: Pieces,
     pub fetcher: Fetcher,
     pub draws: Draws,
@@ -109,10 +111,30 @@ impl Steps<'_> {
             let problem = format!("{id} is not a node's id: ids are never negative");
             return Err(Error::InvalidArgument(problem).into());
         }
-        let Scratch { given, pieces, neighbors: located, .. } = &mut *self.scratch;
-        given.clear();
-        given.extend(ids.iter().map(|&id| Handle::written(NodeId(id))));
-        pieces.deal(self.session.cluster.schema.partitions, (0..).zip(given.iter().copied()));
+        let Scratch { given, unlocated, .. } = &mut *self.scratch;
+        given.resize(ids.len(), Handle::default());
+        unlocated.clear();
+        unlocated.extend((0..).zip(ids.iter().map(|&id| NodeId(id))));
+        self.look_up(work)?;
+        let Scratch { given, unlocated, .. } = &mut *self.scratch;
+        let may_come = work == Work::Locate { or_newer: true };
+        unlocated.retain(|&(place, _)| may_come && given[place as usize].unlocated_id().is_some());
+        Ok(())
+    }
+
+    /// Finds the handles that depend on the epoch, which has now been chosen. They are those of nodes that
+    /// were written lately, and all in a graph that drops idle nodes. The next step reports any that is left.
+    pub fn locate_at_epoch(&mut self) -> Result<(), Stop> {
+        if self.scratch.unlocated.is_empty() {
+            return Ok(());
+        }
+        self.look_up(Work::Locate { or_newer: false })
+    }
+
+    fn look_up(&mut self, work: Work) -> Result<(), Stop> {
+        let Scratch { given, unlocated, pieces, neighbors: located, .. } = &mut *self.scratch;
+        let nodes = unlocated.iter().map(|&(place, id)| (place, Handle::unlocated(id)));
+        pieces.deal(self.session.cluster.schema.partitions, nodes);
         self.session.round(
             Task::new(work, &pieces.nodes),
             &mut |Chunk { partition, nodes, mut body, .. }| {

@@ -165,6 +165,7 @@ fn write(replicas: &[Replica], epochs: u64, random: &mut Random) {
             if replica.wants_compaction() {
                 saving.push(nanoseconds(|| replica.compact(&mut |_| ()).unwrap()));
             }
+            replica.merge(&mut |_| ()).unwrap();
         }
     }
     let mean = applying.iter().sum::<f64>() / applying.len() as f64;
@@ -229,11 +230,11 @@ fn main() {
         nanoseconds(|| replicas[0].compact(&mut |_| ()).unwrap()) / 1e6
     );
     replicas[1..].iter().for_each(|replica| replica.apply(replica.applied().next(), []).unwrap());
-    let folds =
+    let times =
         replicas.iter().map(|replica| nanoseconds(|| replica.compact_fully(&mut |_| ()).unwrap()));
-    println!("fold: {:.0} ms", quantile(folds.collect(), 0.5) / 1e6);
+    println!("full compaction: {:.0} ms", quantile(times.collect(), 0.5) / 1e6);
     write(&replicas, 30, random);
-    read("1 s after a fold", &replicas, &plain, behind(3), random);
+    read("1 s after compaction", &replicas, &plain, behind(3), random);
     read("  20 s back", &replicas, &plain, behind(600), random);
     read("  at the import", &replicas, &plain, Epoch::IMPORT, random);
     report_memory(&replicas[0]);

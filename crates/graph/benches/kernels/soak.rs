@@ -57,6 +57,7 @@ pub fn run(dir: &Path, random: &mut Random) {
             let mut watch = |_| worst = worst.max(share_of_goal(&replica));
             compacting += nanoseconds(|| replica.compact(&mut watch).unwrap());
         }
+        compacting += nanoseconds(|| replica.merge(&mut |_| ()).unwrap());
         if epoch.0 % 16 == 0 {
             compacting += nanoseconds(|| replica.evict(Epoch(epoch.0.saturating_sub(60))));
         }

@@ -1,4 +1,4 @@
-//! Naming, writing, mapping and verifying the files of one replica.
+//! Naming, writing and verifying the files of one replica.
 //!
 //! A file is called `KIND.EPOCH.SERIAL`, is written once, and means nothing until a manifest names it.
 //! One that would be empty is left out.
@@ -10,54 +10,88 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
-use crate::machine::{HUGE_PAGE_BYTES, Mapping};
 use crate::mix;
 use crate::{Damage, Epoch, PartitionId, Schema, StoreError};
+
+/// A file is written this much at a time, from a buffer that stays in the processor's cache.
+const PIECE_BYTES: usize = 256 << 10;
 
 /// A durable file is flushed this often, so that no other fsync on the disk waits behind all of it.
 const FLUSH_BYTES: u64 = 8 << 20;
 
-/// What a file holds. Each module of `disk` explains its own.
+/// What a file holds. The module that reads a kind explains it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Rows,
-    Directory,
-    Nodes,
-    Lists,
-    ListsWide,
-    Members,
-    MembersWide,
-    Written,
-    Past,
-    Marks,
     Versions,
-    Changes,
+    Ids,
+    Directory,
+    Slots,
+    Names,
+    Timeline,
+    Starts,
+    Neighbors,
+    EdgeTimes,
+    EdgeData,
+    Members,
+    PastStarts,
+    PastDegrees,
+    Log,
 }
 
-const KINDS: [(Kind, &str); 12] = [
+const KINDS: [(Kind, &str); 15] = [
     (Kind::Rows, "rows"),
-    (Kind::Directory, "directory"),
-    (Kind::Nodes, "nodes"),
-    (Kind::Lists, "lists"),
-    (Kind::ListsWide, "lists-wide"),
-    (Kind::Members, "members"),
-    (Kind::MembersWide, "members-wide"),
-    (Kind::Written, "written"),
-    (Kind::Past, "past"),
-    (Kind::Marks, "marks"),
     (Kind::Versions, "versions"),
-    (Kind::Changes, "changes"),
+    (Kind::Ids, "ids"),
+    (Kind::Directory, "directory"),
+    (Kind::Slots, "slots"),
+    (Kind::Names, "names"),
+    (Kind::Timeline, "timeline"),
+    (Kind::Starts, "starts"),
+    (Kind::Neighbors, "neighbors"),
+    (Kind::EdgeTimes, "edge-times"),
+    (Kind::EdgeData, "edge-data"),
+    (Kind::Members, "members"),
+    (Kind::PastStarts, "past-starts"),
+    (Kind::PastDegrees, "past-degrees"),
+    (Kind::Log, "log"),
 ];
 
 impl Kind {
     /// The kind of a file, if it has one of our names. Such a name cannot lead out of a folder.
     pub fn of(name: &str) -> Option<Self> {
-        let (word, numbers) = name.split_once('.')?;
-        let (epoch, serial) = numbers.split_once('.')?;
-        let is_number = |text: &str| text.len() <= 20 && text.parse::<u64>().is_ok();
-        let known = KINDS.iter().find(|(_, known)| *known == word)?;
-        (is_number(epoch) && is_number(serial)).then_some(known.0)
+        parse(name).map(|(kind, _)| kind)
     }
+}
+
+/// What the names of the files of one [`FileSet`] have in common.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FileSetName {
+    pub epoch: Epoch,
+    pub serial: u64,
+}
+
+impl FileSetName {
+    /// The name of the set's file of one kind.
+    pub fn of(self, kind: Kind) -> String {
+        let (_, word) =
+            KINDS.iter().find(|(known, _)| *known == kind).expect("every kind has a name");
+        format!("{word}.{}.{}", self.epoch, self.serial)
+    }
+
+    /// That file among `files`, unless it was left out.
+    pub fn find(self, kind: Kind, files: &[FileEntry]) -> Option<&FileEntry> {
+        let name = self.of(kind);
+        files.iter().find(|file| file.name == name)
+    }
+}
+
+fn parse(name: &str) -> Option<(Kind, FileSetName)> {
+    let (word, numbers) = name.split_once('.')?;
+    let (epoch, serial) = numbers.split_once('.')?;
+    let number = |text: &str| text.parse().ok().filter(|_| text.len() <= 20);
+    let (kind, _) = KINDS.iter().find(|(_, known)| *known == word)?;
+    Some((*kind, FileSetName { epoch: Epoch(number(epoch)?), serial: number(serial)? }))
 }
 
 /// One file of a replica.
@@ -79,6 +113,10 @@ impl FileEntry {
 
     pub(crate) fn is(&self, kind: Kind) -> bool {
         Kind::of(&self.name) == Some(kind)
+    }
+
+    pub(crate) fn set(&self) -> FileSetName {
+        parse(&self.name).map(|(_, set)| set).unwrap_or_default()
     }
 
     /// Opens the file, which must be there and of the right length.
@@ -148,29 +186,14 @@ impl Folder {
         Salt(xxh3_64_with_seed(name.as_bytes(), self.identity) as u32)
     }
 
-    /// Maps a file; one that was left out reads as empty.
-    pub fn map(&self, entry: Option<&FileEntry>) -> Result<MappedFile, StoreError> {
-        let Some(entry) = entry else {
-            return Ok(MappedFile {
-                mapping: Mapping::default(),
-                salt: Salt(0),
-                path: self.dir.clone(),
-            });
-        };
-        let path = self.dir.join(&entry.name);
-        let mapping = Mapping::new(&entry.open(&self.dir)?, entry.bytes as usize);
-        let mapping = mapping.map_err(StoreError::at(&path))?;
-        Ok(MappedFile { mapping, salt: self.salt(&entry.name), path })
-    }
-
     /// Removes the files with our kind of name that are not `needed`.
-    pub fn sweep(&self, needed: impl Fn(&str) -> bool) -> Result<(), StoreError> {
+    pub fn sweep(&self, needed: impl Fn(&str, FileSetName) -> bool) -> Result<(), StoreError> {
         for file in fs::read_dir(&self.dir).map_err(StoreError::at(&self.dir))? {
             let file = file.map_err(StoreError::at(&self.dir))?;
             if file
                 .file_name()
                 .to_str()
-                .is_some_and(|name| Kind::of(name).is_some() && !needed(name))
+                .is_some_and(|name| parse(name).is_some_and(|(_, set)| !needed(name, set)))
             {
                 fs::remove_file(file.path()).map_err(StoreError::at(&file.path()))?;
             }
@@ -179,22 +202,7 @@ impl Folder {
     }
 }
 
-/// A file to read in place.
-pub(crate) struct MappedFile {
-    pub mapping: Mapping,
-    pub salt: Salt,
-    path: PathBuf,
-}
-
-impl MappedFile {
-    #[cold]
-    #[inline(never)]
-    pub fn damage_at(&self, offset: usize) -> Damage {
-        Damage::new(&self.path, format!("the checksum fails at byte {offset}"))
-    }
-}
-
-/// The files that one import, checkpoint or fold makes.
+/// The files that one import, checkpoint or step of compaction makes.
 #[derive(Clone)]
 pub(crate) struct FileSet {
     pub folder: Folder,
@@ -206,10 +214,12 @@ pub(crate) struct FileSet {
 }
 
 impl FileSet {
+    pub fn name(&self) -> FileSetName {
+        FileSetName { epoch: self.epoch, serial: self.serial }
+    }
+
     pub fn create(&self, kind: Kind) -> FileWriter {
-        let (_, word) =
-            KINDS.iter().find(|(known, _)| *known == kind).expect("every kind has a name");
-        let name = format!("{word}.{}.{}", self.epoch, self.serial);
+        let name = self.name().of(kind);
         FileWriter {
             salt: self.folder.salt(&name),
             path: self.folder.dir.join(&name),
@@ -222,10 +232,10 @@ impl FileSet {
     }
 }
 
-/// Writes a huge page at a time, which is what makes the kernel cache, and later map, the file in them.
+/// Writes one file, and works out its checksum.
 pub(crate) struct FileWriter {
     pub salt: Salt,
-    pub path: PathBuf,
+    path: PathBuf,
     entry: FileEntry,
     file: Option<File>,
     buffer: Vec<u8>,
@@ -236,7 +246,7 @@ pub(crate) struct FileWriter {
 impl FileWriter {
     #[inline]
     pub fn write(&mut self, mut bytes: &[u8]) -> Result<(), StoreError> {
-        while let Some((fits, rest)) = bytes.split_at_checked(HUGE_PAGE_BYTES - self.buffer.len()) {
+        while let Some((fits, rest)) = bytes.split_at_checked(PIECE_BYTES - self.buffer.len()) {
             self.buffer.extend_from_slice(fits);
             self.drain().map_err(StoreError::at(&self.path))?;
             bytes = rest;

@@ -11,47 +11,19 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::folder::{FileEntry, Kind};
+use super::layout::ListsLayout;
 use crate::envelope::Envelope;
-use crate::machine::{Mapping, memory_bytes};
-use crate::retention::{Retention, TICK_LIMIT};
+use crate::retention::Retention;
 use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
 
 /// Its version stands for the format of every file that it names.
-const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 3 };
+const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 4 };
 
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
 const MAX_BYTES: u64 = 16 << 20;
-const MAX_FILE_BYTES: u64 = (1 << 40) - (1 << 16);
+const MAX_FILE_BYTES: u64 = 1 << 46;
 const MAX_ROW_BYTES: usize = 64 << 20;
-
-/// The most nodes in a partition. It leaves room to count past them in 32 bits.
-pub(crate) const MAX_COUNT: u32 = u32::MAX - (1 << 16);
-
-/// How much a partition holds at some epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Tally {
-    pub nodes: u32,
-    pub entries: u64,
-    pub self_loops: u64,
-}
-
-impl Tally {
-    pub fn edge_ends(&self, schema: &Schema) -> u64 {
-        self.entries + if schema.directed { self.entries } else { self.self_loops }
-    }
-}
-
-/// What the base's files hold.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Layout {
-    pub epoch: Epoch,
-    /// The epochs that can be read from the base and the changes after it.
-    pub kept: Retention,
-    /// The slots below this one hold imported nodes.
-    pub imported: u32,
-    pub tally: Tally,
-}
 
 /// The files that make up one partition at one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +36,7 @@ pub struct Manifest {
     pub epoch: Epoch,
     /// Every file but the manifest itself.
     pub files: Vec<FileEntry>,
-    pub(crate) layout: Layout,
+    pub(crate) lists: ListsLayout,
     /// The epochs that the files of rows can answer for.
     pub(crate) rows_kept: Retention,
     /// No file's serial is greater.
@@ -104,18 +76,10 @@ impl Manifest {
     /// Verifies and fsyncs the files in `dir`, then makes it a replica, atomically. Making the name of
     /// `dir` itself durable is left to the caller.
     pub fn install(&self, dir: &Path) -> Result<(), StoreError> {
-        let fits_in_memory = self.bytes() <= memory_bytes() / 2;
         for entry in &self.files {
             entry.verify(dir)?;
             let file = entry.open(dir)?;
             file.sync_all().map_err(StoreError::at(&dir.join(&entry.name)))?;
-            let is_mapped = !entry.is(Kind::Rows) && !entry.is(Kind::Versions);
-            if is_mapped
-                && fits_in_memory
-                && let Ok(mapping) = Mapping::new(&file, entry.bytes as usize)
-            {
-                mapping.gather();
-            }
         }
         self.draft(dir)?;
         Self::commit(dir)
@@ -126,9 +90,9 @@ impl Manifest {
         self.files.iter().map(|file| file.bytes).sum()
     }
 
-    /// The nodes and the [edge ends](crate::Stats::edge_ends) in the base, which is all of an import.
+    /// The nodes and the [edge ends](crate::Stats::edge_ends) of an import.
     pub fn base_size(&self) -> (u64, u64) {
-        (self.layout.tally.nodes.into(), self.layout.tally.edge_ends(&self.schema))
+        (self.lists.imported.into(), self.lists.totals.entries.edge_ends(&self.schema))
     }
 
     pub(crate) fn files_of(&self, kind: Kind) -> impl DoubleEndedIterator<Item = &FileEntry> {
@@ -154,7 +118,7 @@ impl Manifest {
 
     /// Whether the numbers agree well enough that nothing computed from them overflows.
     pub(crate) fn is_sound(&self) -> bool {
-        let Self { schema, layout, .. } = self;
+        let schema = &self.schema;
         let mut names = HashSet::new();
         let is_plain = |file: &FileEntry| {
             Kind::of(&file.name).is_some() && (1..=MAX_FILE_BYTES).contains(&file.bytes)
@@ -164,12 +128,14 @@ impl Manifest {
             && schema.row_bytes() <= MAX_ROW_BYTES
             && self.files.len() <= 1 << 16
             && self.files.iter().all(|file| is_plain(file) && names.insert(&file.name))
-            && layout.kept.is_sound()
-            && (layout.kept.horizon()..=self.epoch).contains(&layout.epoch)
-            && layout.kept.tick(self.epoch) < TICK_LIMIT
-            && (layout.imported..=MAX_COUNT).contains(&layout.tally.nodes)
+            && schema.attr_bytes() <= MAX_ROW_BYTES
+            && schema
+                .timed
+                .is_none_or(|it| it.row_step > 0 && it.window.is_none_or(|window| window >= 0))
+            && (schema.timed.is_none() || schema.repeats == crate::Repeats::Keep)
+            && self.lists.is_sound(self.epoch)
             && self.rows_kept.is_sound()
             && self.rows_kept.horizon() <= self.epoch
-            && layout.tally.entries.max(layout.tally.self_loops).max(self.serial) < 1 << 60
+            && self.serial < 1 << 60
     }
 }

@@ -1,21 +1,15 @@
 //! What the processor and the kernel can do for us, behind safe functions.
 //!
 //! A read is a few hundred thousand cache misses, so it is quick only if many are in flight at once
-//! (prefetching), few of them also miss the TLB (huge pages), and checking a line costs less than
-//! fetching it (CRC instructions). The crate's `unsafe` is here, but for two calls in `rows::lease`.
+//! (prefetching), and few of them also miss the TLB (huge pages).
+//! The crate's `unsafe` is here, but for two calls in `rows::lease`.
 #![allow(unsafe_code)]
 
-pub(crate) mod crc;
 mod frames;
-mod mapping;
-mod registry;
 mod words;
 
 pub(crate) use frames::{Frame, Frames, Vacant};
-pub(crate) use mapping::Mapping;
-use registry::read_ahead;
 pub use shoal_memory::Memory;
-pub(crate) use shoal_memory::memory_bytes;
 pub(crate) use words::Words;
 
 /// The unit in which memory is fetched.

@@ -1,83 +1,107 @@
 //! Applying one epoch's parts.
 //!
-//! All that can fail comes first and changes nothing: checking the parts, finding slots, and asking the
-//! base about repeats. Then the delta is appended to, which cannot fail, and a new state is published.
+//! All that can fail comes first and changes nothing: checking the parts, and finding their nodes' slots.
+//! Then the rows, the nodes and the tails are appended to, which cannot fail, and a new state is published.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use super::Replica;
-use crate::disk::changes::Changes;
-use crate::disk::manifest::MAX_COUNT;
-use crate::retention::TICK_LIMIT;
+use super::compact::Pacer;
+use crate::disk::log::Record;
+use crate::lists::merge::EntryCount;
+use crate::nodes::When;
 use crate::rows::NewRow;
 use crate::state::State;
-use crate::{Epoch, Handle, NodeId, Part, Repeats, StoreError, Time};
+use crate::{Epoch, Handle, Part, Repeats, Schema, StoreError, Time};
 
 /// How many writings of rows are remembered for [`View::changed_since`](crate::View::changed_since).
 const RECENT_ROWS: usize = 1 << 18;
 
-/// How many nodes ahead of the one in hand the base's records are asked for.
-const AHEAD: usize = 16;
-
 impl Replica {
-    /// Applies the parts of an epoch, in commit order, and makes the epoch readable: all or nothing.
-    ///
-    /// The epoch may be any after [`Replica::applied`]. Those between changed nothing in this partition.
+    /// Applies an epoch that leaves the clock where it was. See [`Replica::apply_at`].
     pub fn apply<'a>(
         &self,
         epoch: Epoch,
         parts: impl IntoIterator<Item = &'a Part>,
     ) -> Result<(), StoreError> {
+        self.apply_at(epoch, Time::MIN, parts)
+    }
+
+    /// Applies the parts of an epoch, in commit order, and makes the epoch readable: all or nothing. The
+    /// parts must have been [placed](Part::place) and [stamped](Part::stamp). `clock` is the graph's clock
+    /// after them.
+    ///
+    /// The epoch may be any after [`Replica::applied`]. Those between changed nothing in this partition,
+    /// and did not move the clock.
+    ///
+    /// If compaction has fallen far behind, this first takes steps of it, so memory stays bounded.
+    pub fn apply_at<'a>(
+        &self,
+        epoch: Epoch,
+        clock: Time,
+        parts: impl IntoIterator<Item = &'a Part>,
+    ) -> Result<(), StoreError> {
+        self.make_room(epoch)?;
         let mut applier = self.applier.lock();
-        let mut state = State::clone(&self.state.load());
-        let tick = state.base.layout.kept.tick(epoch);
-        let mut draft = Draft::new(&state, epoch);
+        let state = self.state.load_full();
+        let mut draft = Draft::new(&state, &applier.vacant, epoch, clock);
         draft.require(epoch > state.applied, || {
             format!("the replica is at epoch {}", state.applied)
         })?;
-        draft.require(tick < TICK_LIMIT, || {
-            "too many epochs have passed without a compaction".into()
-        })?;
-        for part in parts {
-            draft.add_rows(part)?;
-            draft.add_entries(part)?;
-        }
+        parts.into_iter().try_for_each(|part| draft.add(part))?;
         draft.require(self.rows.has_room(epoch, draft.rows.len()), || {
             "the partition has no room for more row versions".into()
         })?;
-        let Draft { mut changes, rows, recent, entries, self_loops, .. } = draft;
-        let repeats = match self.schema.repeats {
-            Repeats::Merge => state.base.holds(&entries)?,
-            Repeats::Keep => vec![false; entries.len()],
-        };
+        let Draft { mut record, rows, recent, mut self_loops, slot_count, .. } = draft;
 
-        changes.lists.reserve_exact(entries.len());
-        changes.neighbors.reserve_exact(entries.len());
-        for (((slot, neighbor), is_loop), is_repeat) in
-            entries.into_iter().zip(self_loops).zip(repeats)
-        {
-            if !is_repeat && applier.appender.admit(slot, neighbor) {
-                changes.lists.push(slot);
-                changes.neighbors.push(neighbor);
-                changes.self_loops += u32::from(is_loop);
-            }
-        }
+        let reused = record.created.len() - (slot_count - state.totals.slots) as usize;
+        let vacant = applier.vacant.len() - reused;
+        applier.vacant.truncate(vacant);
         self.rows.append(epoch, &rows);
-        if !changes.is_empty() {
-            applier.appender.append(&changes, tick);
-            state.tally = applier.appender.tally;
-            state.delta_bytes = applier.appender.bytes();
-            state.unsaved_bytes += changes.bytes();
-            applier.unsaved.push(Arc::new(changes));
+        let (mut nodes, mut totals) = (state.nodes.clone(), state.totals);
+        let is_logged = !record.is_empty() || record.clock > nodes.timeline.last().clock;
+        nodes.apply(&record);
+        if self.schema.repeats == Repeats::Merge {
+            applier.appender.drop_repeats(&mut record);
+            let entries = record.lists.iter().zip(&record.neighbors);
+            self_loops = entries.filter(|&(&slot, &it)| nodes.handle(slot) == it).count() as u64;
         }
-        state.recent.push(&recent);
-        if let Some(last_forgotten) = state.recent.len().checked_sub(RECENT_ROWS + 1) {
-            state.recent_since = state.recent.from(last_forgotten)[0].1;
-            state.recent.skip(last_forgotten + 1);
+        applier.appender.append(&record);
+        let mut unsaved_bytes = 0;
+        if is_logged {
+            totals.slots = slot_count;
+            totals.entries += EntryCount { entries: record.lists.len() as u64, self_loops };
+            totals.logged += record.weight();
+            unsaved_bytes = record.bytes();
+            let record = Arc::new(record);
+            applier.since_step.iter_mut().for_each(|records| records.push(record.clone()));
+            applier.unsaved.push(record);
         }
-        state.applied = epoch;
-        self.state.store(Arc::new(state));
+        self.publish(&mut applier, |state| {
+            (state.applied, state.nodes, state.totals) = (epoch, nodes, totals);
+            state.unsaved_bytes += unsaved_bytes;
+            state.recent.push(&recent);
+            if let Some(last_forgotten) = state.recent.len().checked_sub(RECENT_ROWS + 1) {
+                state.recent_since = state.recent.from(last_forgotten)[0].1;
+                state.recent.skip(last_forgotten + 1);
+            }
+        });
+        Ok(())
+    }
+
+    /// Takes the steps of compaction that cannot wait until after `epoch`.
+    fn make_room(&self, epoch: Epoch) -> Result<(), StoreError> {
+        let mut unpaced = |_| ();
+        let pacer = &mut Pacer::new(&mut unpaced);
+        while self.schedule(|schedule| schedule.required(epoch)).is_some() {
+            self.merge_step(|schedule| schedule.required(epoch), pacer)?;
+        }
+        // On a full disk it is better to go on in memory than to fall behind. The next steps report it.
+        if self.schedule(|schedule| schedule.overdue()).is_some()
+            && !self.step_has_failed.load(std::sync::atomic::Ordering::Relaxed)
+        {
+            let _ = self.merge_step(|schedule| schedule.overdue(), pacer);
+        }
         Ok(())
     }
 }
@@ -85,96 +109,116 @@ impl Replica {
 /// An epoch's changes, while they are being checked.
 struct Draft<'a, 'p> {
     state: &'a State,
-    /// All but the entries.
-    changes: Changes,
-    created: HashMap<Handle, u32>,
+    /// The slots that hold no node, and have not been taken by this epoch. The last goes first.
+    vacant: &'a [u32],
+    slot_count: u32,
+    /// What holds before this epoch.
+    before: When,
+    /// The latest time of any entry so far.
+    latest: Time,
+    record: Record,
     rows: Vec<NewRow<'p>>,
     recent: Vec<(Handle, Epoch)>,
-    /// `(slot, neighbor)`, repeats included.
-    entries: Vec<(u32, Handle)>,
-    /// Whether each entry names its own node.
-    self_loops: Vec<bool>,
+    self_loops: u64,
 }
 
 impl<'a, 'p> Draft<'a, 'p> {
-    fn new(state: &'a State, epoch: Epoch) -> Self {
-        let (created, rows, recent, entries, self_loops) = Default::default();
+    fn new(state: &'a State, vacant: &'a [u32], epoch: Epoch, clock: Time) -> Self {
+        let before = state.nodes.when(state.applied, &state.schema);
         Self {
             state,
-            changes: Changes { epoch, ..Changes::default() },
-            created,
-            rows,
-            recent,
-            entries,
-            self_loops,
+            vacant,
+            slot_count: state.totals.slots,
+            before,
+            latest: before.clock,
+            record: Record { epoch, clock: clock.max(before.clock), ..Record::default() },
+            rows: Vec::new(),
+            recent: Vec::new(),
+            self_loops: 0,
         }
     }
 
-    fn add_rows(&mut self, part: &'p Part) -> Result<(), StoreError> {
-        let (state, schema) = (self.state, &self.state.base.schema);
-        let width = schema.row_bytes();
-        self.require(part.rows.len() == part.nodes.len() * width, || {
-            "its rows are of another width".into()
-        })?;
-        let times = if schema.timed.is_some() { part.nodes.len() } else { 0 };
-        self.require(part.row_times.len() == times, || {
-            "its rows and their times do not agree".into()
-        })?;
-        let most = state.tally.nodes as usize + self.changes.created.len() + part.nodes.len();
-        self.require(most <= MAX_COUNT as usize, || "the partition is full".into())?;
-        self.rows.reserve(part.nodes.len());
-        part.nodes.iter().take(AHEAD).for_each(|&node| self.prefetch(node));
-        for (at, &node) in part.nodes.iter().enumerate() {
-            if let Some(&later) = part.nodes.get(at + AHEAD) {
-                self.prefetch(later);
-            }
-            let known = self.slot_of(node)?;
-            let (slot, id) = match (known, node.written_id()) {
-                (Some(slot), Some(id)) => (slot, id),
-                (Some(slot), None) => (slot, state.node(slot)?.id),
-                (None, Some(id)) if state.base.owners.shard_of(id) == state.base.partition => {
-                    (self.create(id), id)
-                }
-                (None, _) => return Err(self.unknown(node)),
+    fn add(&mut self, part: &'p Part) -> Result<(), StoreError> {
+        self.require(part.fits(&self.state.schema), || "a part does not fit the schema".into())?;
+        let first_new = self.before.rows + self.record.created.len() as u64;
+        for &id in &part.created {
+            let slot = self.vacant.split_off_last().copied().unwrap_or(self.slot_count);
+            self.require(slot < Schema::MAX_PARTITION_NODES, || "the partition is full".into())?;
+            self.slot_count = self.slot_count.max(slot + 1);
+            self.record.created.push((slot, id));
+        }
+        self.add_rows(part, first_new)?;
+        self.add_entries(part)?;
+        self.record.named.extend(&part.named);
+        self.record.active_ids.extend(&part.active_ids);
+        let sources = Vec::from_iter(part.active_sources.iter().map(|&(node, _)| node));
+        let times = part.active_sources.iter().map(|&(_, time)| time);
+        let slots = self.slots_of(&sources)?;
+        self.record.active_slots.extend(slots.into_iter().zip(times));
+        Ok(())
+    }
+
+    /// Adds a part's rows. The rows of this partition from `first_new` on are those that it creates.
+    fn add_rows(&mut self, part: &'p Part, first_new: u64) -> Result<(), StoreError> {
+        let State { schema, nodes, .. } = self.state;
+        let (width, owners) = (schema.row_bytes(), schema.owners());
+        let mut has_row = vec![false; part.created.len()];
+        let slots = self.slots_of(&part.nodes)?;
+        slots.iter().for_each(|&slot| nodes.slots.prefetch_id(slot));
+        for (at, (&node, slot)) in part.nodes.iter().zip(slots).enumerate() {
+            let row = owners.place(node).1;
+            let id = match row.checked_sub(self.before.rows) {
+                Some(new) => self.record.created[new as usize].1,
+                None => nodes.slots.id(slot),
             };
+            let creates = row
+                .checked_sub(first_new)
+                .is_some_and(|new| !std::mem::replace(&mut has_row[new as usize], true));
             let time = part.row_times.get(at).copied().unwrap_or(Time::MIN);
             let bytes = &part.rows[at * width..][..width];
-            self.rows.push(NewRow { slot, id, creates: known.is_none(), time, bytes });
-            self.recent.push((node, self.changes.epoch));
+            self.rows.push(NewRow { slot, id, creates, time, bytes });
+            self.recent.push((node, self.record.epoch));
+            self.record.active_slots.extend(nodes.drops_idle.then_some((slot, time)));
         }
-        Ok(())
+        self.require(!has_row.contains(&false), || "a new node has no row".into())
     }
 
     fn add_entries(&mut self, part: &Part) -> Result<(), StoreError> {
-        self.entries.reserve(part.entries.len());
-        for &(list, neighbor) in &part.entries {
-            let slot = self.slot_of(list)?.ok_or_else(|| self.unknown(list))?;
-            let is_handle = neighbor.index().is_some() || neighbor.written_id().is_some();
-            self.require(is_handle, || format!("{neighbor} is not a handle"))?;
-            self.entries.push((slot, neighbor));
-            self.self_loops.push(list == neighbor);
-        }
+        let (lists, neighbors): (Vec<_>, Vec<_>) = part.entries.iter().copied().unzip();
+        let are_handles = neighbors.iter().all(|&neighbor| neighbor <= Handle::MAX);
+        self.require(are_handles, || "a neighbor is not a handle".into())?;
+        let times = [&[self.latest][..], &part.edges.times, &[self.record.clock]];
+        self.require(times.into_iter().flatten().is_sorted(), || {
+            "its entries are not in order of time".into()
+        })?;
+        self.latest = part.edges.times.last().copied().unwrap_or(self.latest);
+        self.self_loops += part.entries.iter().filter(|(list, it)| list == it).count() as u64;
+        let slots = self.slots_of(&lists)?;
+        self.record.lists.extend(slots);
+        self.record.neighbors.extend(neighbors);
+        self.record.edges.append(&part.edges);
         Ok(())
     }
 
-    fn create(&mut self, id: NodeId) -> u32 {
-        let slot = self.state.tally.nodes + self.changes.created.len() as u32;
-        self.changes.created.push(id);
-        self.created.insert(Handle::written(id), slot);
-        slot
-    }
-
-    #[inline(always)]
-    fn slot_of(&self, node: Handle) -> Result<Option<u32>, StoreError> {
-        Ok(self.state.slot_of(node)?.or_else(|| self.created.get(&node).copied()))
-    }
-
-    fn prefetch(&self, node: Handle) {
-        let base = &*self.state.base;
-        match node.written_id() {
-            Some(id) => base.written.prefetch(id),
-            None => base.nodes.prefetch(base.owners.split(node.0 as u32).1.into()),
+    /// The slot of each node, which must exist or have been created by this epoch so far.
+    fn slots_of(&self, mut handles: &[Handle]) -> Result<Vec<u32>, StoreError> {
+        let (nodes, mut slots) = (&self.state.nodes, Vec::with_capacity(handles.len()));
+        let owners = self.state.schema.owners();
+        let new_slot = |node: Handle| {
+            let row = owners.place(node).1;
+            let new = usize::try_from(row.checked_sub(self.before.rows)?).ok()?;
+            self.record.created.get(new).filter(|_| nodes.handle_of_row(row) == node).map(|it| it.0)
+        };
+        while !handles.is_empty() {
+            let old = handles.iter().take_while(|&&node| new_slot(node).is_none()).count();
+            if let Err(at) = nodes.find(&handles[..old], &self.before, &mut slots) {
+                let problem = format!("the partition has no node with the handle {}", handles[at]);
+                return Err(StoreError::Refused { epoch: self.record.epoch, problem });
+            }
+            slots.extend(handles.get(old).and_then(|&node| new_slot(node)));
+            handles = handles.get(old + 1..).unwrap_or_default();
         }
+        Ok(slots)
     }
 
     #[inline(always)]
@@ -182,14 +226,7 @@ impl<'a, 'p> Draft<'a, 'p> {
         if condition {
             Ok(())
         } else {
-            Err(StoreError::Refused { epoch: self.changes.epoch, problem: problem() })
+            Err(StoreError::Refused { epoch: self.record.epoch, problem: problem() })
         }
-    }
-
-    #[cold]
-    fn unknown(&self, node: Handle) -> StoreError {
-        let problem =
-            format!("partition {} has no node with the handle {node}", self.state.base.partition);
-        StoreError::Refused { epoch: self.changes.epoch, problem }
     }
 }

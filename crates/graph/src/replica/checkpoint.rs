@@ -1,64 +1,76 @@
 //! Making applied epochs durable, at a cost that follows what they changed.
 //!
-//! A checkpoint adds one file of changes and one of row versions.
-//! If nothing changed, it only replaces the manifest. So that
-//! frequent checkpoints do not pile up files, a new file takes in the small ones just before it.
+//! A checkpoint adds one file to the log and one of row versions. If nothing changed, it only replaces
+//! the manifest. So that frequent checkpoints do not pile up files, a new file takes in the small ones
+//! just before it. A checkpoint also records which epochs have expired, after which they may be forgotten.
 
 use std::sync::Arc;
 
 use super::Replica;
-use super::compact::{Compactor, Pacer, SMALL_FILE_BYTES};
-use crate::disk::changes::Changes;
+use super::compact::{Pacer, Saver};
 use crate::disk::folder::{FileSet, Kind};
-use crate::state::State;
-use crate::{FileEntry, Manifest, StoreError};
+use crate::disk::log::Record;
+use crate::nodes::life::Readable;
+use crate::retention::Retention;
+use crate::{Epoch, FileEntry, Manifest, StoreError};
+
+/// A file below this size is joined to the next when the chance comes.
+const SMALL_FILE_BYTES: u64 = 4 << 20;
+
+/// An epoch that is not pinned is kept for at most this many later ones, which is two years of them.
+/// Stripes count back to it in 32 bits.
+const MOST_KEPT_EPOCHS: u64 = 1 << 31;
 
 impl Replica {
-    /// Checkpoints the last epoch applied, and returns the state at that epoch, with all its rows saved.
-    pub(super) fn save(
-        &self,
-        compactor: &mut Compactor,
-        pacer: &mut Pacer,
-    ) -> Result<State, StoreError> {
+    /// Checkpoints the last epoch applied.
+    pub(super) fn save(&self, saver: &mut Saver, pacer: &mut Pacer) -> Result<(), StoreError> {
         let (state, unsaved) = {
             let applier = self.applier.lock();
-            (State::clone(&self.state.load()), applier.unsaved.clone())
+            (self.state.load_full(), applier.unsaved.clone())
         };
-        let mut manifest = Manifest::clone(&self.manifest.load());
-        if manifest.epoch == state.applied {
-            return Ok(state);
+        let (mut manifest, epoch) = (Manifest::clone(&self.manifest.load()), state.applied);
+        let kept = manifest.lists.kept.narrowed(&self.wanted.load(), epoch);
+        let horizon = kept.horizon().max(Epoch(epoch.0.saturating_sub(MOST_KEPT_EPOCHS)));
+        let kept = Retention::new(horizon, kept.pins().iter().copied());
+        if manifest.epoch == epoch && manifest.lists.kept == kept {
+            return Ok(());
         }
-        let set = self.next_files(compactor, state.applied);
-        (manifest.epoch, manifest.serial) = (set.epoch, set.serial);
-        save_changes(&unsaved, &set, &mut manifest.files, pacer)?;
+        let (set, saved_bytes) = (self.next_files(epoch), state.unsaved_bytes);
+        (manifest.epoch, manifest.lists.totals, manifest.lists.kept) =
+            (epoch, state.totals, kept.clone());
+        let readable = Arc::new(Readable::new(kept, &state.nodes.timeline, &self.schema));
+        drop(state);
+        save_log(&unsaved, &set, &mut manifest.files, pacer)?;
         let rows = self.rows.save(&set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
-        self.commit(compactor, manifest)?;
+        self.commit(saver, manifest)?;
         self.rows.adopt(rows);
 
+        self.leftovers.lock().readable.push(Arc::downgrade(&readable));
         let mut applier = self.applier.lock();
-        let mut newest = State::clone(&self.state.load());
         applier.unsaved.drain(..unsaved.len());
-        newest.unsaved_bytes -= state.unsaved_bytes;
-        self.state.store(Arc::new(newest));
-        Ok(state)
+        self.publish(&mut applier, |state| {
+            state.unsaved_bytes -= saved_bytes;
+            state.readable = readable;
+        });
+        Ok(())
     }
 }
 
-fn save_changes(
-    unsaved: &[Arc<Changes>],
+fn save_log(
+    unsaved: &[Arc<Record>],
     set: &FileSet,
     files: &mut Vec<FileEntry>,
     pacer: &mut Pacer,
 ) -> Result<(), StoreError> {
-    let mut file = set.create(Kind::Changes);
+    let mut file = set.create(Kind::Log);
     // Encoding takes about a third off.
-    let bytes = unsaved.iter().map(|changes| changes.bytes() * 2 / 3).sum();
-    for small in take_small(files, Kind::Changes, bytes) {
+    let bytes = unsaved.iter().map(|record| record.bytes() * 2 / 3).sum();
+    for small in take_small(files, Kind::Log, bytes) {
         small.read(&set.folder.dir, &mut |piece| file.write(piece))?;
         pacer.add(small.bytes as usize);
     }
-    for changes in unsaved {
-        let record = changes.encode();
+    for record in unsaved {
+        let record = record.encode();
         file.write(&record)?;
         pacer.add(record.len());
     }

@@ -1,14 +1,16 @@
-//! When to compact, and what the two kinds of compaction share.
+//! Checkpoints and the upkeep of rows, and what they share with [merging](super::merge).
 //!
 //! A *checkpoint* appends what was applied since the last one to the folder, at a cost that follows what
-//! was written. A *fold* rewrites the lists with the delta in them, and forgets what has expired. `footprint`
-//! says when that is worth it.
+//! was written. It takes turns with other changes to the manifest, but never waits for a merge to write.
 
 use std::collections::HashSet;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use super::Replica;
+use super::schedule::Step;
 use crate::disk::folder::FileSet;
+use crate::nodes::life::Readable;
 use crate::{Epoch, Manifest, StoreError};
 
 /// A checkpoint is wanted once this much is in memory only.
@@ -17,21 +19,11 @@ const UNSAVED_BYTES: u64 = 16 << 20;
 /// `pace` is called about this often.
 const PACE_BYTES: u64 = 1 << 20;
 
-/// A file below this size is joined to its neighbors when the chance comes.
-pub(super) const SMALL_FILE_BYTES: u64 = 4 << 20;
-
-/// What only the compacting thread needs.
-pub(super) struct Compactor {
-    /// The last serial used.
-    serial: u64,
+/// The right to replace the manifest.
+#[derive(Default)]
+pub(super) struct Saver {
     /// Manifests that a crash might bring back, because replacing the old one failed halfway.
     in_doubt: Vec<Manifest>,
-}
-
-impl Compactor {
-    pub fn new(manifest: &Manifest) -> Self {
-        Self { serial: manifest.serial, in_doubt: Vec::new() }
-    }
 }
 
 /// What compaction has replaced and others may still be using.
@@ -41,6 +33,8 @@ pub(super) struct Leftovers {
     memory: Vec<Arc<dyn Send + Sync>>,
     /// The files of those that a `Checkpoint` holds must stay.
     manifests: Vec<Weak<Manifest>>,
+    /// What states may be read at, oldest first. A node stays while any that is in use can see it.
+    pub readable: Vec<Weak<Readable>>,
 }
 
 /// Gathers small amounts of work into calls of the caller's `pace`.
@@ -71,60 +65,74 @@ impl Replica {
 
     /// Whether [`Replica::compact`] would free a useful amount of memory or disk.
     pub fn wants_compaction(&self) -> bool {
-        let state = self.state.load();
         let leftovers = self.leftovers.lock();
         self.unsaved_bytes() >= UNSAVED_BYTES
             || self.rows.wants_compaction(&|epoch| self.horizon_at(epoch))
-            || self.is_fold_due(&state)
             || leftovers.memory.iter().any(|memory| Arc::strong_count(memory) == 1)
             || leftovers.manifests.iter().any(|manifest| manifest.strong_count() == 0)
     }
 
-    /// Makes all that has been applied durable, and folds if that is due. It runs beside applying and
+    /// Makes all that has been applied durable, and tidies the files of rows. It runs beside applying and
     /// reading. `pace` is told each amount of work done, in bytes, and may sleep.
     ///
     /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
     pub fn compact(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        self.compact_with(false, pace)
+        self.compact_with(false, &mut Pacer::new(pace))
     }
 
-    /// Compacts with a fold, due or not, which leaves nothing of expired epochs on disk but imported rows.
+    /// Takes every step of compaction, due or not, which leaves nothing of expired epochs on disk but
+    /// imported rows. It needs room for only one stripe at a time.
     pub fn compact_fully(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        self.compact_with(true, pace)
+        let (pacer, mut next) = (&mut Pacer::new(pace), Some(0));
+        self.compact_with(true, pacer)?;
+        while let Some(slot) = next {
+            let choose = |schedule: &super::schedule::Schedule| {
+                let step;
+                (step, next) = schedule.of_slot(slot);
+                Some(step)
+            };
+            self.merge_step(choose, pacer)?;
+        }
+        self.merge_step(|_| Some(Step::Nodes), pacer)?;
+        // Dropping idle nodes leaves more rows to be removed.
+        if self.schema.drops_idle() { self.compact_with(true, pacer) } else { Ok(()) }
     }
 
-    fn compact_with(&self, is_thorough: bool, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        let (mut compactor, mut pacer) = (self.compactor.lock(), Pacer::new(pace));
+    fn compact_with(&self, is_thorough: bool, pacer: &mut Pacer) -> Result<(), StoreError> {
+        let mut saver = self.saver.lock();
         self.free_unused_memory();
-        let compacted = self.save(&mut compactor, &mut pacer).and_then(|saved| {
-            self.compact_rows(&mut compactor, is_thorough, &mut pacer)?;
-            if is_thorough || self.is_fold_due(&saved) {
-                self.fold(&mut compactor, &saved, &mut pacer)
-            } else {
-                Ok(())
-            }
-        });
-        let swept = self.sweep(&compactor);
+        let saved = self.save(&mut saver, pacer);
+        let compacted = saved.and_then(|()| self.compact_rows(&mut saver, is_thorough, pacer));
+        let swept = self.sweep(&saver);
         compacted.and(swept)
     }
 
-    pub(super) fn next_files(&self, compactor: &mut Compactor, epoch: Epoch) -> FileSet {
-        compactor.serial += 1;
-        FileSet { folder: self.folder.clone(), epoch, serial: compactor.serial, durable: true }
+    pub(super) fn next_files(&self, epoch: Epoch) -> FileSet {
+        let serial = self.serial.fetch_add(1, SeqCst) + 1;
+        FileSet { folder: self.folder.clone(), epoch, serial, durable: true }
+    }
+
+    /// The epochs that any view may be for.
+    pub(super) fn oldest_readable(&self) -> Arc<Readable> {
+        let newest = self.state.load().readable.clone();
+        let mut leftovers = self.leftovers.lock();
+        leftovers.readable.retain(|readable| readable.strong_count() > 0);
+        leftovers.readable.iter().find_map(Weak::upgrade).unwrap_or(newest)
     }
 
     /// Makes `manifest` the folder's. Nothing after this may fail, up to publishing the state that fits it.
     pub(super) fn commit(
         &self,
-        compactor: &mut Compactor,
-        manifest: Manifest,
+        saver: &mut Saver,
+        mut manifest: Manifest,
     ) -> Result<(), StoreError> {
+        manifest.serial = self.serial.load(SeqCst);
         manifest.draft(&self.folder.dir)?;
         if let Err(error) = Manifest::commit(&self.folder.dir) {
-            compactor.in_doubt.push(manifest);
+            saver.in_doubt.push(manifest);
             return Err(error);
         }
-        compactor.in_doubt.clear();
+        saver.in_doubt.clear();
         let replaced = self.manifest.swap(Arc::new(manifest));
         self.leftovers.lock().manifests.push(Arc::downgrade(&replaced));
         Ok(())
@@ -136,16 +144,20 @@ impl Replica {
     }
 
     /// Frees the files and the memory that nobody needs any more.
-    pub(super) fn sweep(&self, compactor: &Compactor) -> Result<(), StoreError> {
+    pub(super) fn sweep(&self, saver: &Saver) -> Result<(), StoreError> {
         let mut held = vec![self.manifest.load_full()];
         self.leftovers
             .lock()
             .manifests
             .retain(|manifest| manifest.upgrade().map(|it| held.push(it)).is_some());
-        let manifests = held.iter().map(|manifest| &**manifest).chain(&compactor.in_doubt);
+        let manifests = held.iter().map(|manifest| &**manifest).chain(&saver.in_doubt);
         let needed: HashSet<&str> =
             manifests.flat_map(|it| &it.files).map(|file| &*file.name).collect();
-        let swept = self.folder.sweep(|name| needed.contains(name));
+        // A merge may begin while the folder is being listed, so the mark is read for each file.
+        let swept = self.folder.sweep(|name, set| {
+            needed.contains(name) || set.serial >= self.unswept_from.load(SeqCst)
+        });
+        self.leftovers.lock().readable.retain(|readable| readable.strong_count() > 0);
         self.free_unused_memory();
         swept
     }

@@ -1,8 +1,9 @@
 //! One copy of one partition: a folder, and the epochs applied to it since.
 //!
-//! Three kinds of thread share a replica. Readers load the current state and never wait. The *applier*
-//! appends to the delta and publishes a new state for each epoch. The *compactor* writes files beside
-//! them both, and holds the applier up only to swap in what it has finished.
+//! Four kinds of thread share a replica. Readers load the current state and never wait. The *applier*
+//! appends an epoch and publishes a new state. The *saver* makes checkpoints, and the *merger* rewrites one
+//! stripe of the lists at a time. Both write their files beside the others, and hold the applier up only
+//! to swap in what they have finished.
 //!
 //! Nothing applied is durable here until a compaction: whoever applies parts keeps them until
 //! [`Replica::checkpointed`] has passed them, and applies them again after a restart.
@@ -10,23 +11,27 @@
 mod apply;
 mod checkpoint;
 mod compact;
-mod fold;
-mod footprint;
+mod merge;
 mod rows;
+mod schedule;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
-use self::compact::{Compactor, Leftovers};
-use crate::delta::Appender;
-use crate::delta::pile::Pile;
-use crate::disk::base::{Base, Imported};
-use crate::disk::changes::Changes;
+use self::compact::{Leftovers, Saver};
 use crate::disk::folder::{Folder, Kind};
+use crate::disk::log::Record;
+use crate::lists::appender::Appender;
+use crate::lists::stripe::Stripe;
+use crate::lists::tails::Tails;
+use crate::nodes::Nodes;
+use crate::nodes::life::Readable;
+use crate::pile::Pile;
 use crate::retention::Retention;
 use crate::rows::RowStore;
 use crate::state::State;
@@ -39,13 +44,20 @@ pub struct Replica {
     folder: Folder,
     /// Replaced only by whoever holds `applier`.
     state: ArcSwap<State>,
-    /// Replaced only by whoever holds `compactor`.
+    /// Replaced only by whoever holds `saver`.
     manifest: ArcSwap<Manifest>,
     /// The epochs that the caller wants readable.
     wanted: ArcSwap<Retention>,
     applier: Mutex<Applier>,
     /// Taken before `applier`.
-    compactor: Mutex<Compactor>,
+    saver: Mutex<Saver>,
+    /// Held for a step of merging. Taken before `saver`.
+    merger: Mutex<()>,
+    step_has_failed: AtomicBool,
+    /// The last serial that was used in a file's name.
+    serial: AtomicU64,
+    /// Files from this serial on may be those that a merge is writing.
+    unswept_from: AtomicU64,
     leftovers: Mutex<Leftovers>,
     rows: Arc<RowStore>,
 }
@@ -53,19 +65,23 @@ pub struct Replica {
 struct Applier {
     appender: Appender,
     /// What the epochs after the checkpoint changed, in order.
-    unsaved: Vec<Arc<Changes>>,
+    unsaved: Vec<Arc<Record>>,
+    /// During a step of merging, what the epochs after the step's changed.
+    since_step: Option<Vec<Arc<Record>>>,
+    /// The slots that hold no node. The last is used first.
+    vacant: Vec<u32>,
 }
 
 /// How much a replica holds, at the last epoch applied.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// Imported and written.
+    /// Imported and written. One that was dropped as idle counts until compaction has freed its slot.
     pub nodes: u64,
-    /// In all its lists.
+    /// In all its lists. One that has left the window counts until compaction has come upon it.
     pub entries: u64,
     /// Twice its share of the edges: the sum over all partitions, halved, is the graph's edges.
     pub edge_ends: u64,
-    /// An estimate of the memory that reads of recent epochs use: the rows, the delta, and the files they touch.
+    /// An estimate of the memory that reads of recent epochs use: the rows, the lists and the nodes.
     pub memory_bytes: u64,
     /// In the files of its checkpoint.
     pub disk_bytes: u64,
@@ -93,59 +109,89 @@ impl Checkpoint {
 impl Replica {
     /// Opens the replica in `dir` at its checkpoint, and removes what an unfinished compaction left.
     ///
-    /// It finds files that are missing or of the wrong length. Other damage is found by the read that
-    /// meets it, or by [`Replica::scrub`].
+    /// It reads and checks the files of lists and nodes. Damage to a row is found by the read that meets
+    /// it, or by [`Replica::scrub`].
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
         let manifest = Arc::new(Manifest::read(dir)?);
         // The last process may have died between renaming the manifest and making that durable.
         File::open(dir).and_then(|dir| dir.sync_all()).map_err(StoreError::at(dir))?;
         let Manifest { schema, partition, epoch, .. } = *manifest;
         let folder = Folder::new(dir, &schema, partition);
-        let base = Base::open(&folder, &manifest, Arc::new(Imported::open(&folder, &manifest)?))?;
-        let appender = Self::replay(dir, &manifest, &base)?;
-        let rows = Arc::new(RowStore::open(&folder, &manifest, appender.tally.nodes)?);
+        let layout = &manifest.lists;
+        let (nodes, appender) = Self::load(dir, &manifest)?;
+        let (rows, vacant) =
+            (RowStore::open(&folder, &manifest, nodes.slot_count)?, nodes.vacant());
+        rows.forget(&vacant);
+        let readable = Arc::new(Readable::new(layout.kept.clone(), &nodes.timeline, &schema));
+        let mut leftovers = Leftovers::default();
+        leftovers.readable.push(Arc::downgrade(&readable));
         let state = State {
+            schema,
             applied: epoch,
-            tally: appender.tally,
-            base: Arc::new(base),
-            delta: appender.delta.clone(),
+            totals: layout.totals,
+            lists: appender.lists.clone(),
+            nodes,
+            readable,
+            layout: Arc::new(layout.clone()),
+            filled: appender.filled(),
+            tail_bytes: appender.bytes(),
+            vacant: vacant.len() as u32,
+            unsaved_bytes: 0,
             recent: Pile::default(),
             recent_since: epoch,
-            delta_bytes: appender.bytes(),
-            unsaved_bytes: 0,
         };
         let replica = Self {
             schema,
             partition,
             folder,
             state: ArcSwap::from_pointee(state),
-            wanted: ArcSwap::from_pointee(manifest.layout.kept.clone()),
-            applier: Mutex::new(Applier { appender, unsaved: Vec::new() }),
-            compactor: Mutex::new(Compactor::new(&manifest)),
-            leftovers: Mutex::default(),
-            rows,
+            wanted: ArcSwap::from_pointee(layout.kept.clone()),
+            applier: Mutex::new(Applier {
+                appender,
+                unsaved: Vec::new(),
+                since_step: None,
+                vacant,
+            }),
+            saver: Mutex::default(),
+            merger: Mutex::default(),
+            step_has_failed: false.into(),
+            serial: manifest.serial.into(),
+            unswept_from: u64::MAX.into(),
+            leftovers: Mutex::new(leftovers),
+            rows: Arc::new(rows),
             manifest: ArcSwap::new(manifest),
         };
-        replica.sweep(&replica.compactor.lock())?;
+        replica.sweep(&replica.saver.lock())?;
         Ok(replica)
     }
 
-    /// Rebuilds the delta from the checkpoints since the base.
-    fn replay(dir: &Path, manifest: &Manifest, base: &Base) -> Result<Appender, StoreError> {
-        let (mut appender, mut last) = (Appender::new(base), base.layout.epoch);
-        for file in manifest.files_of(Kind::Changes) {
-            Changes::replay(dir, file, |changes| {
-                let fits = last < changes.epoch
-                    && changes.epoch <= manifest.epoch
-                    && changes.fits(appender.tally);
+    /// Reads the nodes and the stripes, and replays what the log has for them.
+    fn load(dir: &Path, manifest: &Manifest) -> Result<(Nodes, Appender), StoreError> {
+        let Manifest { schema, lists: layout, files, .. } = manifest;
+        let stripes =
+            layout.stripes.iter().map(|(stripe, _)| Stripe::load(dir, schema, stripe, files));
+        let mut appender = Appender::new(schema, stripes.collect::<Result<_, _>>()?, None);
+        let (mut nodes, mut last) = (Nodes::load(dir, manifest)?, Epoch::IMPORT);
+        for file in manifest.files_of(Kind::Log) {
+            Record::replay(dir, file, |record| {
+                let fits = last < record.epoch
+                    && record.epoch <= manifest.epoch
+                    && record.fits(layout.totals.slots, schema)
+                    && appender.has_room(record);
                 if fits {
-                    appender.replay(changes, base.layout.kept.tick(changes.epoch));
-                    last = changes.epoch;
+                    if record.epoch > layout.nodes.epoch {
+                        nodes.apply(record);
+                    }
+                    appender.replay(record);
+                    last = record.epoch;
                 }
                 fits
             })?;
         }
-        Ok(appender)
+        if nodes.slot_count != layout.totals.slots {
+            return Err(Damage::new(dir, "its log and its nodes do not agree").into());
+        }
+        Ok((nodes, appender))
     }
 
     /// The graph's schema.
@@ -171,17 +217,31 @@ impl Replica {
     /// How much it holds.
     pub fn stats(&self) -> Stats {
         let (state, manifest) = (self.state.load(), self.manifest.load());
-        let rows = self.rows.memory();
+        let (rows, entries) =
+            (self.rows.memory(), state.totals.entries.without(state.layout.expired));
         Stats {
-            nodes: state.tally.nodes.into(),
-            entries: state.tally.entries,
-            edge_ends: state.tally.edge_ends(&self.schema),
-            memory_bytes: footprint::list_bytes(&state)
+            nodes: (state.totals.slots - state.vacant).into(),
+            entries: entries.entries,
+            edge_ends: entries.edge_ends(&self.schema),
+            memory_bytes: state.lists.stripe_bytes()
+                + u64::from(state.totals.slots) * Tails::NODE_BYTES
+                + state.tail_bytes
+                + state.nodes.bytes()
                 + state.unsaved_bytes
                 + rows.wanted_bytes
                 + rows.index_bytes,
             disk_bytes: manifest.bytes(),
         }
+    }
+
+    /// For each pin, the bytes of the entries that have left the window and are kept for it, in memory
+    /// and on disk alike. Entries that several pins need count for each. Compaction keeps it up to date.
+    pub fn held_by_pins(&self) -> Vec<(Epoch, u64)> {
+        let mut held = std::collections::BTreeMap::new();
+        for (stripe, _) in &self.state.load().layout.stripes {
+            stripe.held.iter().for_each(|&(pin, bytes)| *held.entry(pin).or_default() += bytes);
+        }
+        held.into_iter().collect()
     }
 
     /// Says which epochs must stay readable: the pins, and all from the horizon on. The others expire at
@@ -195,7 +255,7 @@ impl Replica {
         let state = self.state.load_full();
         if epoch > state.applied {
             Err(ViewError::NotYet)
-        } else if self.wanted.load().holds(epoch) && state.base.layout.kept.holds(epoch) {
+        } else if self.wanted.load().holds(epoch) && state.readable.epochs.holds(epoch) {
             let lease = self.rows.lease(epoch).ok_or(ViewError::Expired)?;
             Ok(View::new(state, epoch, lease))
         } else {

@@ -1,7 +1,7 @@
 //! The upkeep of a replica's feature rows: their memory, and the files of their versions.
 
 use super::Replica;
-use super::compact::{Compactor, Pacer};
+use super::compact::{Pacer, Saver};
 use crate::{Damage, Epoch, Manifest, RowMemory, StoreError, Time};
 
 impl Replica {
@@ -43,7 +43,7 @@ impl Replica {
     /// Drops the row versions that have expired, and rewrites the files that this leaves sparse.
     pub(super) fn compact_rows(
         &self,
-        compactor: &mut Compactor,
+        saver: &mut Saver,
         is_thorough: bool,
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
@@ -51,16 +51,16 @@ impl Replica {
         self.rows.expire(&self.wanted.load());
         self.rows.prune(is_thorough, &|epoch| self.horizon_at(epoch), pace);
         let mut manifest = Manifest::clone(&self.manifest.load());
-        let set = || self.next_files(compactor, self.checkpointed());
+        let set = || self.next_files(self.checkpointed());
         if let Some(file) = self.rows.rewrite(is_thorough, set, &mut manifest, pace)? {
-            self.commit(compactor, manifest)?;
+            self.commit(saver, manifest)?;
             self.rows.adopt(file);
         }
         Ok(())
     }
 
     /// A time that is not after the start of the window at `epoch`.
-    pub(super) fn horizon_at(&self, _epoch: Epoch) -> Time {
-        Time::MIN
+    pub(super) fn horizon_at(&self, epoch: Epoch) -> Time {
+        self.schema.horizon(self.state.load().nodes.timeline.clock_by(epoch))
     }
 }

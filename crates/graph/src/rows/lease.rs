@@ -47,12 +47,6 @@ impl Lease {
         }
         Ok(Some(cell))
     }
-
-    /// Whether the node in a slot had been created by this lease's epoch.
-    #[inline]
-    pub fn exists(&self, slot: u32) -> bool {
-        self.store.index.history(slot).count_at(self.epoch) > 0
-    }
 }
 
 impl RowStore {

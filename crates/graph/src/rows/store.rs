@@ -129,7 +129,7 @@ impl RowStore {
     pub fn open(folder: &Folder, manifest: &Manifest, nodes: u32) -> Result<Self, StoreError> {
         let (schema, kept) = (&manifest.schema, &manifest.rows_kept);
         let (row_bytes, step, imported) =
-            (schema.row_bytes(), step_of(schema), manifest.layout.imported);
+            (schema.row_bytes(), step_of(schema), manifest.lists.imported);
         let ledger = Ledger {
             nodes,
             versions: 0,
@@ -287,6 +287,14 @@ impl RowStore {
             ledger.nodes = ledger.nodes.max(slot + 1);
         }
         ledger.versions += rows.len() as u64;
+    }
+
+    /// Drops all the rows of nodes that no lease can see any more. They must be saved.
+    pub fn forget(&self, slots: &[u32]) {
+        for slots in slots.chunks(super::residency::GROUP) {
+            let ledger = &mut *self.ledger.lock();
+            slots.iter().for_each(|&slot| self.keep_only(ledger, slot, |_| false));
+        }
     }
 
     /// Drops those of a node's versions whose place in its history fails `stays`. They must be saved.

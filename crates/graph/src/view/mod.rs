@@ -13,21 +13,18 @@ mod rows;
 use std::cell::Cell;
 use std::sync::Arc;
 
+pub use self::lists::{Draw, Subgraphs};
 pub use self::rows::Rows;
-use crate::machine::prefetch;
-use crate::retention::Tick;
+use crate::nodes::When;
 use crate::rows::Lease;
 use crate::state::State;
-use crate::{Epoch, Handle, NodeId, ReadError};
+use crate::{Epoch, Handle, NodeId, ReadError, Time};
 
 /// How many nodes are prefetched for together.
 const GROUP: usize = 8;
 
 /// How many nodes lie between two links of a chain.
 const AHEAD: usize = 2 * GROUP;
-
-/// The rows of one chunk push the handles of the next out of the cache.
-const HANDLES_AHEAD: usize = 128;
 
 /// A thread keeps room for this many slots between calls.
 const KEPT_SLOTS: usize = 1 << 16;
@@ -43,82 +40,76 @@ thread_local! {
 #[derive(Clone)]
 pub struct View {
     state: Arc<State>,
-    epoch: Epoch,
-    tick: Tick,
+    when: When,
     lease: Lease,
 }
 
 impl View {
     pub(crate) fn new(state: Arc<State>, epoch: Epoch, lease: Lease) -> Self {
-        Self { tick: state.base.layout.kept.tick(epoch), state, epoch, lease }
+        Self { when: state.nodes.when(epoch, &state.schema), state, lease }
     }
 
     /// The epoch that this view shows.
     pub fn epoch(&self) -> Epoch {
-        self.epoch
+        self.when.epoch
     }
 
-    /// The handle of each id that is of this partition's shard and exists at this epoch.
-    pub fn locate(
-        &self,
-        ids: &[NodeId],
-        handles: &mut Vec<Option<Handle>>,
-    ) -> Result<(), ReadError> {
-        let directory = &self.state.base.imported.directory;
-        let locate = |id: NodeId| match directory.get(id)? {
-            Some(index) => Ok(Some(Handle::imported(index))),
-            None if id.0 < 0 => Ok(None),
-            None => self.slot_of(Handle::written(id)).map(|slot| slot.map(|_| Handle::written(id))),
-        };
-        let work = |ids: &[NodeId]| {
-            ids.iter().try_for_each(|&id| locate(id).map(|found| handles.push(found)))
-        };
-        prefetching(ids, |id| directory.prefetch(id), |_| (), work)
+    /// The latest time committed up to this epoch, or `Time::MIN` if there is none.
+    pub fn clock(&self) -> Time {
+        self.when.clock
+    }
+
+    /// The earliest time of any entry in this epoch. Without a window it is `Time::MIN`.
+    pub fn horizon(&self) -> Time {
+        self.when.horizon
+    }
+
+    /// How many nodes the replica is keeping, for this epoch or any other.
+    pub fn stored_nodes(&self) -> u64 {
+        (self.state.totals.slots - self.state.vacant).into()
+    }
+
+    /// The handle of each id that is of this partition's shard and exists at this epoch. Returns a time
+    /// at or after which each of those has had a row or an edge, which matters if idle nodes are dropped.
+    pub fn locate(&self, ids: &[NodeId], handles: &mut Vec<Option<Handle>>) -> Time {
+        self.locate_at(self.when.epoch, ids, handles)
+    }
+
+    /// As [`View::locate`], for just the nodes that have that handle at `epoch` and at all later ones.
+    pub fn locate_lasting(&self, epoch: Epoch, ids: &[NodeId], handles: &mut Vec<Option<Handle>>) {
+        if self.state.nodes.drops_idle {
+            handles.resize(handles.len() + ids.len(), None);
+        } else {
+            self.locate_at(epoch.min(self.when.epoch), ids, handles);
+        }
+    }
+
+    fn locate_at(&self, epoch: Epoch, ids: &[NodeId], handles: &mut Vec<Option<Handle>>) -> Time {
+        let (directory, mut active_since) = (&*self.state.nodes.directory, Time::MAX);
+        for (at, &id) in ids.iter().enumerate() {
+            directory.prefetch(*ids.get(at + AHEAD).unwrap_or(&id));
+            let life = directory.get(id, epoch, self.when.horizon);
+            active_since = life.map_or(active_since, |life| life.active.min(active_since));
+            handles.push(life.map(|life| life.handle));
+        }
+        active_since
     }
 
     /// The id of each node.
     pub fn ids(&self, nodes: &[Handle], ids: &mut Vec<NodeId>) -> Result<(), ReadError> {
-        let state = &*self.state;
-        let far = |slot: u32| state.base.nodes.prefetch(slot.into());
+        let table = &*self.state.nodes.slots;
         let work = |slots: &[u32]| {
-            for &slot in slots {
-                ids.push(state.node(slot)?.id);
-            }
+            ids.extend(slots.iter().map(|&slot| table.id(slot)));
             Ok(())
         };
-        self.with_slots(nodes, |slots| prefetching(slots, far, |_| (), work))
+        self.with_slots(nodes, |slots| prefetching(slots, |it| table.prefetch_id(it), |_| (), work))
     }
 
     /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no more.
-    /// The order is the same on every replica, and at every epoch.
+    /// The order is that of their rows, so it is the same on every replica.
     pub fn scan(&self, from: u64, limit: usize, nodes: &mut Vec<Handle>) -> Result<(), ReadError> {
-        let (state, base) = (&*self.state, &*self.state.base);
-        for slot in (from..state.tally.nodes.into()).take(limit).map(|slot| slot as u32) {
-            if !self.exists(slot) {
-                break;
-            }
-            let index =
-                base.owners.index_of(base.partition, slot).filter(|_| slot < base.layout.imported);
-            nodes.push(match index {
-                Some(index) => Handle::imported(index),
-                None => Handle::written(state.node(slot)?.id),
-            });
-        }
+        self.state.nodes.scan(&self.when, from, limit, nodes);
         Ok(())
-    }
-
-    /// Whether the node in a slot had been created by this epoch.
-    #[inline(always)]
-    fn exists(&self, slot: u32) -> bool {
-        slot < self.state.base.layout.imported || self.lease.exists(slot)
-    }
-
-    /// The slot of a node that this partition holds at this epoch.
-    fn slot_of(&self, node: Handle) -> Result<Option<u32>, ReadError> {
-        match self.state.slot_of(node)? {
-            Some(slot) if self.exists(slot) => Ok(Some(slot)),
-            _ => Ok(None),
-        }
     }
 
     /// The first step of every kernel: checks the handles, and gives their slots to the rest.
@@ -129,38 +120,12 @@ impl View {
         rest: impl FnOnce(&[u32]) -> Result<(), ReadError>,
     ) -> Result<(), ReadError> {
         let mut slots = SLOTS.take();
-        let result = self.find_slots(nodes, &mut slots).and_then(|()| rest(&slots));
+        let found = self.state.nodes.find(nodes, &self.when, &mut slots);
+        let result = found.map_err(ReadError::Unknown).and_then(|()| rest(&slots));
         slots.clear();
         slots.shrink_to(KEPT_SLOTS);
         SLOTS.set(slots);
         result
-    }
-
-    fn find_slots(&self, nodes: &[Handle], slots: &mut Vec<u32>) -> Result<(), ReadError> {
-        let (state, mut any_written) = (&*self.state, false);
-        slots.resize(nodes.len(), 0);
-        for (at, (&node, slot)) in nodes.iter().zip(&mut *slots).enumerate() {
-            prefetch(nodes.as_ptr().wrapping_add(at + HANDLES_AHEAD));
-            if node.index().is_none() {
-                any_written = true;
-                if let Some(id) = nodes.get(at + AHEAD).and_then(|later| later.written_id()) {
-                    state.base.written.prefetch(id);
-                }
-            }
-            *slot = state.slot_of(node)?.ok_or(ReadError::Unknown(at))?;
-        }
-        // Slots are given out in order of creation, so if the greatest exists then they all do.
-        if any_written
-            && let Some(&greatest) = slots.iter().max()
-            && !self.exists(greatest)
-        {
-            for (at, &slot) in slots.iter().enumerate() {
-                if !self.exists(slot) {
-                    return Err(ReadError::Unknown(at));
-                }
-            }
-        }
-        Ok(())
     }
 }
 

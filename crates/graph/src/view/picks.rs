@@ -1,14 +1,11 @@
-//! Positions in lists, gathered so that their entries can be read together.
-//!
-//! Whether a drawn position is in the base or in a tail is as random as the draw, and a branch on it would
-//! be mispredicted more often than an entry misses the cache. So positions are sorted into the two kinds
-//! without a branch, and each kind is read in a loop of its own.
+//! Positions in lists, gathered so that their entries can be prefetched and read together.
 
-use std::hint::select_unpredictable;
+use std::mem::take;
 
-use crate::disk::base::Node;
-use crate::state::State;
-use crate::{Damage, Handle};
+use crate::lists::list::List;
+use crate::lists::stripe::Stripe;
+use crate::lists::tails::Tails;
+use crate::{EdgeData, Handle, Schema};
 
 /// How many positions are gathered: few enough that their lines stay in the first-level cache.
 pub(super) const CAPACITY: usize = 256;
@@ -17,117 +14,93 @@ pub(super) const CAPACITY: usize = 256;
 const BURST: usize = 30;
 
 pub(super) struct Picks<'a> {
-    state: &'a State,
+    schema: &'a Schema,
     neighbors: &'a mut Vec<Handle>,
-    /// In order of output: a position among the base's entries, or `slot << 32 | position in its tail`.
-    values: [u64; CAPACITY],
-    count: usize,
-    /// Which of the values are in tails, and which are not.
-    in_tails: [u8; CAPACITY],
-    in_base: [u8; CAPACITY],
-    tail_count: usize,
-    /// How many of each kind have been prefetched. The value of such a one in a tail is its address.
-    asked_of_tails: usize,
-    asked_of_base: usize,
+    edges: Option<&'a mut EdgeData>,
+    /// For each pick, in order of output, its stripe and its position there. A pick that is in a tail
+    /// has no stripe, and its position is its place in `in_tails`.
+    picks: Vec<(Option<&'a Stripe>, u64)>,
+    in_tails: Vec<(&'a Tails, u64)>,
+    /// How many of the picks have been prefetched.
+    asked: usize,
 }
 
 impl<'a> Picks<'a> {
-    pub fn new(state: &'a State, neighbors: &'a mut Vec<Handle>) -> Self {
-        let (values, in_tails, in_base) = ([0; CAPACITY], [0; CAPACITY], [0; CAPACITY]);
-        Self {
-            state,
-            neighbors,
-            values,
-            count: 0,
-            in_tails,
-            in_base,
-            tail_count: 0,
-            asked_of_tails: 0,
-            asked_of_base: 0,
-        }
+    pub fn new(
+        schema: &'a Schema,
+        neighbors: &'a mut Vec<Handle>,
+        edges: Option<&'a mut EdgeData>,
+    ) -> Self {
+        let edges = edges.filter(|_| schema.has_edge_data());
+        let picks = Vec::with_capacity(2 * CAPACITY);
+        Self { schema, neighbors, edges, picks, in_tails: Vec::new(), asked: 0 }
     }
 
-    /// Adds `count` positions of a node's list, at most [`CAPACITY`], which `fill` chooses.
+    /// Adds up to [`CAPACITY`] positions of a list.
     #[inline(always)]
-    pub fn add(
-        &mut self,
-        slot: u32,
-        node: Node,
-        count: usize,
-        fill: impl FnOnce(&mut [u64]),
-    ) -> Result<(), Damage> {
-        if self.count + count > CAPACITY {
-            self.read()?;
-        }
-        let (degree, start) = (u64::from(node.degree), node.start);
-        let (values, mut tail_count) = (&mut self.values[self.count..][..count], self.tail_count);
-        fill(values);
-        for (at, value) in (self.count..).zip(values) {
-            let is_in_tail = *value >= degree;
-            let (in_base, in_tail) =
-                (start.wrapping_add(*value), u64::from(slot) << 32 | value.wrapping_sub(degree));
-            *value = select_unpredictable(is_in_tail, in_tail, in_base);
-            self.in_tails[tail_count % CAPACITY] = at as u8;
-            self.in_base[(at - tail_count) % CAPACITY] = at as u8;
-            tail_count += usize::from(is_in_tail);
-        }
-        (self.count, self.tail_count) = (self.count + count, tail_count);
-        if self.count >= self.asked_of_base + self.asked_of_tails + BURST {
+    pub fn add(&mut self, list: &List<'a>, positions: impl Iterator<Item = u64>) {
+        let in_tails = &mut self.in_tails;
+        self.picks.extend(positions.map(|position| match position.checked_sub(list.in_stripe) {
+            None => (Some(list.stripe), list.start + position),
+            Some(in_tail) => {
+                let address = list.tail.address(in_tail);
+                list.tail.tails.prefetch_entry(address);
+                in_tails.push((list.tail.tails, address));
+                (None, in_tails.len() as u64 - 1)
+            }
+        }));
+        if self.picks.len() >= self.asked + BURST {
             self.ask();
         }
-        Ok(())
     }
 
-    /// Adds any number of positions of a node's list.
-    pub fn extend(
-        &mut self,
-        slot: u32,
-        node: Node,
-        mut positions: impl ExactSizeIterator<Item = u64>,
-    ) -> Result<(), Damage> {
-        while positions.len() > 0 {
-            self.add(slot, node, positions.len().min(CAPACITY), |values| {
-                values
-                    .iter_mut()
-                    .zip(&mut positions)
-                    .for_each(|(value, position)| *value = position);
-            })?;
+    /// Adds any number of positions of a list.
+    pub fn extend(&mut self, list: &List<'a>, positions: impl Iterator<Item = u64>) {
+        let mut positions = positions.peekable();
+        while positions.peek().is_some() {
+            self.add(list, positions.by_ref().take(CAPACITY));
         }
-        Ok(())
     }
 
-    /// Prefetches the entries that have not been yet.
+    /// Prefetches the entries that have not been yet, and reads them all if they are enough.
     #[inline(never)]
     fn ask(&mut self) {
-        let (lists, tails) = (&self.state.base.lists, &self.state.delta.tails);
-        let base_count = self.count - self.tail_count;
-        let in_tails = &self.in_tails[self.asked_of_tails..self.tail_count];
-        for &at in in_tails {
-            let value = &mut self.values[usize::from(at)];
-            *value = tails.of((*value >> 32) as u32).address(*value as u32);
+        let new = self.picks[self.asked..].iter();
+        let new = new.filter_map(|&(stripe, position)| Some((stripe?, position)));
+        new.clone().for_each(|(stripe, position)| stripe.prefetch_neighbor(position));
+        if self.edges.is_some() {
+            new.for_each(|(stripe, position)| stripe.prefetch_edge(position));
         }
-        in_tails.iter().for_each(|&at| tails.prefetch_entry(self.values[usize::from(at)]));
-        for &at in &self.in_base[self.asked_of_base..base_count] {
-            lists.prefetch(self.values[usize::from(at)]);
+        self.asked = self.picks.len();
+        if self.asked >= CAPACITY {
+            self.read();
         }
-        (self.asked_of_tails, self.asked_of_base) = (self.tail_count, base_count);
     }
 
-    /// Appends the neighbors at the positions added so far.
-    #[inline(never)]
-    pub fn read(&mut self) -> Result<(), Damage> {
+    /// Appends the entries at all the positions that were added.
+    pub fn finish(mut self) {
         self.ask();
-        let (lists, tails) = (&self.state.base.lists, &self.state.delta.tails);
-        for &at in &self.in_base[..self.asked_of_base] {
-            let value = &mut self.values[usize::from(at)];
-            *value = lists.get(*value)?.0;
+        self.read();
+    }
+
+    fn read(&mut self) {
+        let (picks, in_tails) = (&self.picks[..take(&mut self.asked)], &self.in_tails);
+        self.neighbors.extend(picks.iter().map(|&(stripe, position)| match stripe {
+            Some(stripe) => stripe.neighbor(position),
+            None => in_tails[position as usize].0.neighbor(in_tails[position as usize].1),
+        }));
+        if let Some(edges) = &mut self.edges {
+            for &(stripe, position) in picks {
+                match stripe {
+                    Some(stripe) => stripe.edge(position, self.schema, edges),
+                    None => {
+                        let (tails, address) = in_tails[position as usize];
+                        tails.edge(address, self.schema, edges);
+                    }
+                }
+            }
         }
-        for &at in &self.in_tails[..self.asked_of_tails] {
-            let value = &mut self.values[usize::from(at)];
-            *value = tails.neighbor(*value).0;
-        }
-        self.neighbors.extend(self.values[..self.count].iter().copied().map(Handle));
-        (self.count, self.tail_count, self.asked_of_tails, self.asked_of_base) = (0, 0, 0, 0);
-        Ok(())
+        self.picks.clear();
+        self.in_tails.clear();
     }
 }

@@ -131,12 +131,12 @@ impl View {
         limit: usize,
         changed: &mut Vec<(Handle, Epoch)>,
     ) -> bool {
-        if since >= self.epoch {
+        if since >= self.when.epoch {
             return true;
         }
         let pieces = self.state.recent.pieces().map(|piece| {
             let after = |epoch| piece.partition_point(|&(_, written)| written <= epoch);
-            &piece[after(since)..after(self.epoch)]
+            &piece[after(since)..after(self.when.epoch)]
         });
         let known = since >= self.state.recent_since
             && pieces.clone().map(<[_]>::len).sum::<usize>() <= limit;

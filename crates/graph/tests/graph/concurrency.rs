@@ -94,7 +94,6 @@ fn everything_goes_on_in_the_middle_of_a_compaction() {
     };
     replica.compact_fully(&mut pause).unwrap();
     assert!(pauses >= 4);
-    assert_eq!(replica.checkpointed(), Epoch(2));
     replica.compact(&mut |_| ()).unwrap();
     *replica = Replica::open(dir.path()).unwrap();
     pair.check_all();

@@ -1,4 +1,4 @@
-//! Whatever happens to a file, at rest or while it is mapped, a read is right or an error.
+//! Whatever happens to a file, at rest or while it is in use, a read is right or an error.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -9,9 +9,14 @@ use shoal_graph::*;
 
 use crate::model::{Pair, check_all, copy, schema};
 
-/// A replica with every kind of file: folded with history, and checkpointed since.
+/// A replica with every kind of file but times, which a graph that merges repeats cannot have:
+/// compacted with history, and checkpointed since.
 pub fn with_every_file() -> Pair {
-    let mut pair = Pair::new(schema(5, Repeats::Merge), &[200, 60, 9, 4, 4, 1, 0], 7);
+    let mut pair = Pair::new(
+        Schema { attr_dim: 1, ..schema(5, Repeats::Merge) },
+        &[200, 60, 9, 4, 4, 1, 0],
+        7,
+    );
     for epoch in 0..6 {
         pair.write(2, 4, 40);
         if epoch == 3 {
@@ -22,7 +27,7 @@ pub fn with_every_file() -> Pair {
     let manifest = pair.replica.checkpoint().manifest().clone();
     let kinds: std::collections::HashSet<_> =
         manifest.files.iter().map(|it| it.name.split('.').next()).collect();
-    assert_eq!(kinds.len(), 12);
+    assert_eq!(kinds.len(), 14);
     // Rows in memory are safe from damage to their files, so keep none there.
     pair.replica.limit_row_memory(0);
     pair.replica.evict(Epoch::IMPORT);
@@ -65,8 +70,7 @@ fn a_flipped_bit_is_never_served() {
             }
             flip(&path, bit);
         }
-        // Only applying and folding read the members.
-        assert!(met > 0 || path.to_str().unwrap().contains("members"), "{}", path.display());
+        assert!(met > 0, "{}", path.display());
     }
     pair.check_all();
 }
@@ -104,26 +108,24 @@ fn a_file_that_is_cut_zeroed_shifted_or_missing_is_never_served() {
 }
 
 #[test]
-fn readers_survive_a_file_being_cut_beneath_them() {
-    for kind in ["rows", "lists", "nodes"] {
-        let pair = Pair::new(schema(64, Repeats::Keep), &[20; 2000], 8);
-        pair.replica.limit_row_memory(0);
-        let passes = AtomicUsize::new(0);
-        std::thread::scope(|scope| {
-            let read = || loop {
-                match check_all(&pair.model, &pair.replica) {
-                    Ok(()) => passes.fetch_add(1, Ordering::Relaxed),
-                    Err(error) => return assert!(matches!(error, ReadError::Damaged(_))),
-                };
+fn readers_survive_a_file_of_rows_being_cut_beneath_them() {
+    let pair = Pair::new(schema(64, Repeats::Keep), &[20; 2000], 8);
+    pair.replica.limit_row_memory(0);
+    let passes = AtomicUsize::new(0);
+    std::thread::scope(|scope| {
+        let read = || loop {
+            match check_all(&pair.model, &pair.replica) {
+                Ok(()) => passes.fetch_add(1, Ordering::Relaxed),
+                Err(error) => return assert!(matches!(error, ReadError::Damaged(_))),
             };
-            let readers = [(); 4].map(|()| scope.spawn(read));
-            while passes.load(Ordering::Relaxed) < 4 && !readers.iter().all(|it| it.is_finished()) {
-                std::thread::yield_now();
-            }
-            File::create(pair.dir.path().join(format!("{kind}.1.0"))).unwrap();
-        });
-        assert!(passes.into_inner() >= 4);
-    }
+        };
+        let readers = [(); 4].map(|()| scope.spawn(read));
+        while passes.load(Ordering::Relaxed) < 4 && !readers.iter().all(|it| it.is_finished()) {
+            std::thread::yield_now();
+        }
+        File::create(pair.dir.path().join("rows.1.0")).unwrap();
+    });
+    assert!(passes.into_inner() >= 4);
 }
 
 #[test]
@@ -135,29 +137,25 @@ fn another_graphs_file_is_damage() {
     assert!(read_damaged(&ours, &ours.replica));
 }
 
+/// The lists and the nodes were checked when they were loaded, and are never read from disk again.
 #[test]
-fn compaction_and_applying_never_make_damage_look_sound() {
-    for kind in ["nodes.", "lists.", "lists-wide.", "members.", "marks.", "past."] {
+fn compaction_never_makes_damage_look_sound() {
+    for file in &with_every_file().replica.checkpoint().manifest().files {
         let mut pair = with_every_file();
-        let path = files(pair.dir.path())
-            .into_iter()
-            .find(|it| it.file_name().unwrap().to_str().unwrap().starts_with(kind));
-        flip(path.as_ref().unwrap(), 9);
-        assert!(
-            matches!(pair.replica.compact_fully(&mut |_| ()), Err(StoreError::Damaged(_))),
-            "{kind}"
-        );
-
-        // An apply that meets damage changes nothing, so the same epoch can be applied once it is gone.
-        let (epoch, part) =
-            (pair.replica.applied().next(), pair.model.part(&mut pair.random, 2, 9, 300));
-        let first_try = pair.replica.apply(epoch, [&part]);
-        assert!(first_try.is_err() || kind != "nodes.");
-        flip(&path.unwrap(), 9);
-        first_try.or_else(|_| pair.replica.apply(epoch, [&part])).unwrap();
-        pair.model.apply(epoch, &part);
-        pair.replica.compact_fully(&mut |_| ()).unwrap();
+        flip(&pair.dir.path().join(&file.name), 9);
+        if file.name.starts_with("rows") || file.name.starts_with("versions") {
+            continue;
+        }
+        pair.write(2, 9, 300);
+        let compacted = pair.replica.compact_fully(&mut |_| ());
+        assert!(matches!(compacted, Ok(()) | Err(StoreError::Damaged(_))), "{}", file.name);
         pair.check_all();
+        let is_still_there = pair.replica.checkpoint().manifest().files.contains(file);
+        match Replica::open(pair.dir.path()) {
+            Ok(reopened) if !is_still_there => check_all(&pair.model, &reopened).unwrap(),
+            Err(StoreError::Damaged(_)) if is_still_there => {}
+            other => panic!("{}: {:?}", file.name, other.err()),
+        }
     }
 }
 

@@ -102,7 +102,7 @@ fn only_a_partitions_own_nodes_are_known_to_it() {
     let mut pair = Pair::new(schema(1, Repeats::Keep), &[1, 1], 3);
     let (schema, view) = (pair.model.schema, pair.replica.view(Epoch::IMPORT).unwrap());
     let past_the_end = Handle::imported(schema.owners().index_of(PARTITION, 2).unwrap());
-    let never_written = Handle::written(pair.random.id(&schema));
+    let never_written = schema.owners().handle(crate::model::PARTITION, 1000);
     let strangers = [
         past_the_end,
         never_written,
@@ -118,8 +118,7 @@ fn only_a_partitions_own_nodes_are_known_to_it() {
         assert_eq!(view.ids(&nodes, &mut vec![]), unknown);
     }
     let mut found = Vec::new();
-    view.locate(&[NodeId(-1), NodeId(i64::MIN), NodeId(0), pair.random.id(&schema)], &mut found)
-        .unwrap();
+    view.locate(&[NodeId(-1), NodeId(i64::MIN), NodeId(0), pair.random.id(&schema)], &mut found);
     assert_eq!(found, [None; 4]);
 }
 

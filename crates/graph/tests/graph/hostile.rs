@@ -47,12 +47,12 @@ fn a_part_that_is_changed_cut_or_of_another_version_is_refused() {
 #[test]
 fn a_part_whose_arrays_do_not_add_up_is_refused() {
     let part = |narrow: &[u8], wide: &[u8]| {
-        let body = [&[narrow.len() as u8], narrow, &[wide.len() as u8], wide, &[0; 7]].concat();
+        let body = [&[narrow.len() as u8], narrow, &[wide.len() as u8], wide, &[0; 11]].concat();
         Part::decode(&forged(Part::default().encode(), |bytes| drop(bytes.splice(5.., body))))
     };
     let entries =
         part(&[7, 0, 0, 0, 255, 255, 255, 255], &[9, 0, 0, 0, 0, 0, 0, 128]).unwrap().entries;
-    assert_eq!(entries, [(Handle::imported(7), Handle::written(NodeId(9)))]);
+    assert_eq!(entries, [(Handle::imported(7), Handle::unlocated(NodeId(9)))]);
     for bad in
         [part(&[0; 9], &[]), part(&[0; 4], &[]), part(&[255; 8], &[1; 8]), part(&[0; 8], &[1; 8])]
     {
@@ -63,7 +63,7 @@ fn a_part_whose_arrays_do_not_add_up_is_refused() {
 #[test]
 fn a_manifest_cannot_name_a_file_outside_its_folder() {
     let pair = Pair::new(schema(3, Repeats::Keep), &[1], 1);
-    for name in ["../nodes.1.0", "/nodes.1.0", "nodes.1.0/../../x", "manifest", ""] {
+    for name in ["../ids.1.0", "/ids.1.0", "ids.1.0/../../x", "manifest", ""] {
         let mut manifest = pair.replica.checkpoint().manifest().clone();
         manifest.files[1].name = name.into();
         assert_eq!(Manifest::decode(&manifest.encode()), Err(DecodeError::Malformed));
@@ -83,7 +83,7 @@ fn a_manifest_that_lies_makes_errors_and_no_panic() {
     let (pair, mut random) = (with_every_file(), Random(5));
     let (honest, mut opened) = (pair.replica.checkpoint().manifest().encode(), 0);
     // The schema and the epoch are at the start, and the layout is at the end.
-    for at in (5..14).chain(honest.len() - 24..honest.len() - 8) {
+    for at in (5..14).chain(honest.len() - 80..honest.len() - 8) {
         for value in [0, 1, 3, 127, random.next() as u8 % 128] {
             let bytes = forged(honest.clone(), |bytes| bytes[at] = value);
             let Ok(manifest) = Manifest::decode(&bytes) else { continue };
@@ -111,9 +111,8 @@ fn a_manifest_that_lies_makes_errors_and_no_panic() {
 fn a_part_that_does_not_fit_is_refused_whole() {
     let mut pair = Pair::new(schema(2, Repeats::Merge), &[3, 3], 4);
     let (own, schema) = (pair.model.handles[0], pair.model.schema);
-    let unwritten = Handle::written(pair.random.id(&schema));
-    let foreign =
-        Handle::written((0..).map(NodeId).find(|&id| schema.shard_of(id) != PARTITION).unwrap());
+    let unwritten = schema.owners().handle(PARTITION, 4);
+    let foreign = schema.owners().handle(PartitionId(0), 2);
     let entry = |list, neighbor| Part { entries: vec![(list, neighbor)], ..Part::default() };
     let row = |node, bytes| Part { nodes: vec![node], rows: vec![0; bytes], ..Part::default() };
     let good = pair.model.part(&mut pair.random, 2, 2, 20);
@@ -124,6 +123,8 @@ fn a_part_that_does_not_fit_is_refused_whole() {
         row(foreign, 4),
         row(Handle(0), 4),
         row(own, 5),
+        Part { created: vec![NodeId(5)], ..Part::default() },
+        Part { row_times: vec![0], ..row(own, 4) },
     ];
     for misfit in misfits {
         assert!(matches!(

@@ -1,6 +1,7 @@
 //! A partition kept in the plainest way, every epoch for ever, and a replica beside it to compare.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use shoal_graph::*;
@@ -45,12 +46,25 @@ impl Random {
     }
 }
 
+/// A schema with times, ids and an odd number of attributes.
+pub fn timed_schema(window: Option<i64>, drop_idle: bool) -> Schema {
+    let timed = Timed { window, drop_idle, first_clock: IMPORTED_TIMES, ..Timed::default() };
+    Schema { timed: Some(timed), attr_dim: 3, edge_ids: true, ..schema(2, Repeats::Keep) }
+}
+
+/// Imported entries have times from zero to this.
+const IMPORTED_TIMES: Time = 100;
+
 #[derive(Clone, Default)]
 struct Node {
     id: NodeId,
     list: Vec<(Epoch, Handle)>,
+    /// Of the entries of `list`.
+    edges: EdgeData,
     members: HashSet<Handle>,
     rows: Vec<(Epoch, Vec<u8>)>,
+    /// When it got each row and edge.
+    activity: Vec<(Epoch, Time)>,
 }
 
 #[derive(Clone)]
@@ -60,90 +74,171 @@ pub struct Model {
     pub handles: Vec<Handle>,
     nodes: BTreeMap<Handle, Node>,
     writings: Vec<(Handle, Epoch)>,
+    clocks: Vec<(Epoch, Time)>,
+}
+
+/// Random attributes and ids for entries of these times, as far as the schema has them.
+fn edge_data(schema: &Schema, mut times: Vec<Time>, random: &mut Random) -> EdgeData {
+    let count = times.len();
+    times.sort_unstable();
+    times.retain(|_| schema.timed.is_some());
+    let ids = (0..count).filter(|_| schema.edge_ids).map(|_| random.next() as i64).collect();
+    EdgeData { times, ids, attrs: random.bytes(count * schema.attr_bytes()) }
 }
 
 impl Model {
-    /// Imports nodes of these degrees into `dir`.
-    pub fn import(dir: &Path, schema: Schema, degrees: &[usize], random: &mut Random) -> Self {
-        let mut model =
-            Self { schema, handles: Vec::new(), nodes: BTreeMap::new(), writings: Vec::new() };
-        let mut writer = SegmentWriter::create(dir, &schema, PARTITION).unwrap();
-        let mut shard = Vec::new();
+    /// Imports nodes of these degrees into `dir`, in stripes of about so many bytes.
+    pub fn import(
+        dir: &Path,
+        schema: Schema,
+        degrees: &[usize],
+        stripe_bytes: u64,
+        random: &mut Random,
+    ) -> Self {
+        let clocks = vec![(Epoch::IMPORT, schema.timed.map_or(Time::MIN, |it| it.first_clock))];
+        let mut model = Self {
+            schema,
+            handles: Vec::new(),
+            nodes: BTreeMap::new(),
+            writings: Vec::new(),
+            clocks,
+        };
+        let mut activity = vec![Time::MIN; 3 * degrees.len()];
         for (row, &degree) in degrees.iter().enumerate() {
-            let index = schema.owners().index_of(PARTITION, row as u32).unwrap();
+            let handle = schema.owners().handle(PARTITION, row as u64);
             let (id, bytes) = (random.id(&schema), random.bytes(schema.row_bytes()));
             let mut members = HashSet::new();
-            let mut list: Vec<u32> =
-                (0..degree).map(|_| random.below(2 * degree + 9) as u32).collect();
-            list.retain(|&index| {
-                members.insert(Handle::imported(index)) || schema.repeats == Repeats::Keep
-            });
-            writer.push_list(&list).unwrap();
-            writer.push_node(id, &bytes).unwrap();
-            shard.push((id, index));
-            let list =
-                list.into_iter().map(|index| (Epoch::IMPORT, Handle::imported(index))).collect();
-            model.handles.push(Handle::imported(index));
-            let node = Node { id, list, members, rows: vec![(Epoch::IMPORT, bytes)] };
-            model.nodes.insert(Handle::imported(index), node);
+            let mut list: Vec<_> = (0..degree)
+                .map(|_| (Epoch::IMPORT, Handle(random.below(2 * degree + 9) as u64)))
+                .collect();
+            list.retain(|entry| members.insert(entry.1) || schema.repeats == Repeats::Keep);
+            let times =
+                list.iter().map(|_| random.below(IMPORTED_TIMES as usize + 1) as Time).collect();
+            let edges = edge_data(&schema, times, random);
+            let active = edges.times.last().copied().unwrap_or(Time::MIN);
+            activity[handle.0 as usize] = active;
+            let (rows, activity) = (vec![(Epoch::IMPORT, bytes)], vec![(Epoch::IMPORT, active)]);
+            model.handles.push(handle);
+            model.nodes.insert(handle, Node { id, list, edges, members, rows, activity });
         }
+        let mut writer =
+            SegmentWriter::with_stripes_of(stripe_bytes, dir, &schema, PARTITION).unwrap();
+        writer.set_activity(activity.into());
+        for node in model.nodes.values() {
+            let list = Vec::from_iter(node.list.iter().map(|entry| entry.1.0 as u32));
+            writer.push_list_with(&list, &node.edges).unwrap();
+            writer.push_node(node.id, &node.rows[0].1).unwrap();
+        }
+        let shard =
+            Vec::from_iter(model.nodes.iter().map(|(handle, node)| (node.id, handle.0 as u32)));
         writer.write_directory(&shard).unwrap();
         writer.finish().unwrap().install(dir).unwrap();
         model
     }
 
     /// A part that creates some nodes, rewrites some rows and adds some entries, mostly to the first nodes.
+    /// Its times are a little after the clock.
     pub fn part(&self, random: &mut Random, created: usize, rows: usize, entries: usize) -> Part {
-        let mut nodes: Vec<_> =
-            (0..created).map(|_| Handle::written(random.id(&self.schema))).collect();
-        let known = [&self.handles[..], &nodes].concat();
-        if known.is_empty() {
-            return Part::default();
+        let (schema, now) = (&self.schema, Epoch(u64::MAX));
+        let (mut known, dropped): (Vec<Handle>, Vec<Handle>) =
+            self.handles.iter().partition(|&&node| self.exists(node, now));
+        let mut ids = HashMap::<_, _>::from_iter(known.iter().map(|it| (*it, self.nodes[it].id)));
+        let mut part = Part::default();
+        for row in self.handles.len()..self.handles.len() + created {
+            // Half of the new nodes take the id of one that was dropped, if there is one to take.
+            let old = dropped.get(random.below(2 * dropped.len() + 1)).map(|it| self.nodes[it].id);
+            let id = old
+                .filter(|id| !ids.values().any(|it| it == id))
+                .unwrap_or_else(|| random.id(schema));
+            let handle = schema.owners().handle(PARTITION, row as u64);
+            ids.insert(handle, id);
+            known.push(handle);
+            part.created.push(id);
+            part.named.push((id, handle));
+            part.nodes.push(handle);
         }
-        nodes.extend((0..rows).map(|_| known[random.skewed(known.len())]));
+        if known.is_empty() {
+            return part;
+        }
+        part.nodes.extend((0..rows).map(|_| known[random.skewed(known.len())]));
+        part.rows = random.bytes(part.nodes.len() * schema.row_bytes());
         let mut entry = |_| {
-            let neighbor = match random.below(8) {
-                0 => known[random.below(known.len())],
-                1 => Handle::written(NodeId(i64::MAX - random.below(50) as i64)),
-                2 => Handle::imported(Handle::MAX_INDEX - random.below(50) as u32),
+            let neighbor = match random.below(40) {
+                0..5 => known[random.below(known.len())],
+                5 => Handle(Handle::MAX.0 - random.below(50) as u64),
+                6..10 => Handle::imported(Handle::MAX_INDEX - random.below(50) as u32),
                 _ => Handle::imported(random.skewed(3000) as u32),
             };
             (known[random.skewed(known.len())], neighbor)
         };
-        let entries = (0..entries).map(&mut entry).collect();
-        Part {
-            entries,
-            rows: random.bytes(nodes.len() * self.schema.row_bytes()),
-            nodes,
-            ..Part::default()
+        part.entries = (0..entries).map(&mut entry).collect();
+        let mut times =
+            |count| Vec::from_iter((0..count).map(|_| self.clock(now) + random.skewed(12) as Time));
+        part.row_times = times(if schema.timed.is_some() { part.nodes.len() } else { 0 });
+        part.edges = edge_data(schema, times(entries), random);
+        if schema.drops_idle() {
+            let nodes = part.entries.iter().map(|(list, _)| list).chain(&part.nodes);
+            let times = part.edges.times.iter().chain(&part.row_times);
+            part.active_ids = nodes.map(|node| ids[node]).zip(times.copied()).collect();
         }
+        part
     }
 
     pub fn apply(&mut self, epoch: Epoch, part: &Part) {
         let width = self.schema.row_bytes();
+        for &id in &part.created {
+            let handle = self.schema.owners().handle(PARTITION, self.handles.len() as u64);
+            self.handles.push(handle);
+            self.nodes.insert(handle, Node { id, ..Node::default() });
+        }
         for (at, &handle) in part.nodes.iter().enumerate() {
-            let node = self.nodes.entry(handle).or_insert_with(|| {
-                self.handles.push(handle);
-                Node { id: handle.written_id().unwrap(), ..Node::default() }
-            });
+            let node = self.nodes.get_mut(&handle).unwrap();
             node.rows.push((epoch, part.rows[at * width..][..width].to_vec()));
+            node.activity.extend(part.row_times.get(at).map(|&time| (epoch, time)));
             self.writings.push((handle, epoch));
         }
-        for &(list, neighbor) in &part.entries {
+        for (at, &(list, neighbor)) in part.entries.iter().enumerate() {
             let node = self.nodes.get_mut(&list).unwrap();
             if node.members.insert(neighbor) || self.schema.repeats == Repeats::Keep {
                 node.list.push((epoch, neighbor));
+                node.edges.push_from(&part.edges, at, &self.schema);
+                node.activity.extend(part.edges.times.get(at).map(|&time| (epoch, time)));
             }
+        }
+        let latest = part.edges.times.iter().chain(&part.row_times).max();
+        self.move_clock(epoch, latest.copied().unwrap_or(Time::MIN));
+    }
+
+    pub fn move_clock(&mut self, epoch: Epoch, time: Time) {
+        if time > self.clock(epoch) {
+            self.clocks.push((epoch, time));
         }
     }
 
+    pub fn clock(&self, epoch: Epoch) -> Time {
+        self.clocks.iter().rfind(|clock| clock.0 <= epoch).unwrap().1
+    }
+
+    fn exists(&self, node: Handle, epoch: Epoch) -> bool {
+        let horizon = self.schema.horizon(self.clock(epoch));
+        let is_active = |&(at, time): &(Epoch, Time)| at <= epoch && time >= horizon;
+        self.row(node, epoch).is_some()
+            && (!self.schema.drops_idle() || self.nodes[&node].activity.iter().any(is_active))
+    }
+
+    /// The places in a node's whole list of the entries that an epoch holds, with times in a range.
+    fn entries(&self, node: Handle, epoch: Epoch, times: RangeInclusive<Time>) -> Vec<usize> {
+        let (node, horizon) = (&self.nodes[&node], self.schema.horizon(self.clock(epoch)));
+        let is_in_time = |time: &Time| *time >= horizon && times.contains(time);
+        let is_held = |&at: &usize| {
+            node.list[at].0 <= epoch && node.edges.times.get(at).is_none_or(is_in_time)
+        };
+        (0..node.list.len()).filter(is_held).collect()
+    }
+
     pub fn list(&self, node: Handle, epoch: Epoch) -> Vec<Handle> {
-        self.nodes[&node]
-            .list
-            .iter()
-            .take_while(|entry| entry.0 <= epoch)
-            .map(|entry| entry.1)
-            .collect()
+        let entries = self.entries(node, epoch, Time::MIN..=Time::MAX).into_iter();
+        entries.map(|at| self.nodes[&node].list[at].1).collect()
     }
 
     fn row(&self, node: Handle, epoch: Epoch) -> Option<&[u8]> {
@@ -154,12 +249,16 @@ impl Model {
         self.writings.iter().copied().filter(|&(_, at)| since < at && at <= epoch).collect()
     }
 
+    /// In a graph with a window, the counts are exact only after a full compaction with no old epoch kept.
     pub fn check_stats(&self, stats: Stats) {
+        let now = Epoch(u64::MAX);
+        let lists = self.handles.iter().map(|&own| (own, self.list(own, now)));
         let entries =
-            self.nodes.iter().flat_map(|(own, node)| node.list.iter().map(move |it| *own == it.1));
+            Vec::from_iter(lists.flat_map(|(own, list)| list.into_iter().map(move |it| own == it)));
         let (count, loops) =
-            (entries.clone().count() as u64, entries.filter(|&it| it).count() as u64);
-        assert_eq!((stats.nodes, stats.entries), (self.nodes.len() as u64, count));
+            (entries.len() as u64, entries.iter().filter(|&&it| it).count() as u64);
+        let nodes = self.handles.iter().filter(|&&node| self.exists(node, now)).count();
+        assert_eq!((stats.nodes, stats.entries), (nodes as u64, count));
         assert_eq!(stats.edge_ends, count + loops);
     }
 
@@ -167,7 +266,8 @@ impl Model {
     pub fn check(&self, view: &View) -> Result<(), ReadError> {
         let epoch = view.epoch();
         let (present, absent): (Vec<Handle>, Vec<Handle>) =
-            self.handles.iter().partition(|&&node| self.row(node, epoch).is_some());
+            self.handles.iter().partition(|&&node| self.exists(node, epoch));
+        assert_eq!(view.clock(), self.clock(epoch));
 
         let mut scanned = Vec::new();
         for from in (0..self.handles.len() as u64 + 7).step_by(7) {
@@ -176,11 +276,10 @@ impl Model {
         assert_eq!(scanned, present);
 
         let (ids, mut located): (Vec<_>, _) =
-            (self.handles.iter().map(|it| self.nodes[it].id).collect(), vec![]);
-        view.locate(&ids, &mut located)?;
-        let expected: Vec<_> =
-            present.iter().copied().map(Some).chain(absent.iter().map(|_| None)).collect();
-        assert_eq!(located, expected);
+            (present.iter().chain(&absent).map(|it| self.nodes[it].id).collect(), vec![]);
+        view.locate(&ids, &mut located);
+        let handles = HashMap::<_, _>::from_iter(ids.iter().zip(&present));
+        assert_eq!(located, Vec::from_iter(ids.iter().map(|id| handles.get(id).copied().copied())));
 
         let mut named = Vec::new();
         view.ids(&present, &mut named)?;
@@ -197,7 +296,10 @@ impl Model {
         assert!(packed == expected, "epoch {epoch}");
 
         self.check_lists(view, &present)?;
-        for &node in absent.iter().take(2) {
+        if self.schema.has_edge_data() {
+            self.check_subgraphs(view, &present)?;
+        }
+        for &node in absent.iter().take(2).chain(absent.last()) {
             let nodes = [&present[..], &[node]].concat();
             let drawn = view.draw(&nodes, 0, Fanout(1), usize::MAX, &mut vec![], &mut vec![]);
             for result in
@@ -238,12 +340,62 @@ impl Model {
             }
             assert!(left.is_empty());
         }
+        let mut degrees = Vec::new();
+        view.degrees(nodes, &mut degrees)?;
+        assert_eq!(degrees, Vec::from_iter(lists.iter().map(|list| list.len() as u64)));
         if let Some(whole) = lists.first() {
             let mut paged = Vec::new();
             for from in (0..whole.len() as u64 + 1).step_by(33) {
                 assert_eq!(view.list(nodes[0], from, 33, &mut paged)?, whole.len() as u64);
             }
             assert_eq!(&paged, whole);
+        }
+        Ok(())
+    }
+
+    /// Draws with a seed and a time for each node, in every way, and compares the edge data too.
+    fn check_subgraphs(&self, view: &View, nodes: &[Handle]) -> Result<(), ReadError> {
+        let (epoch, horizon) = (view.epoch(), view.horizon());
+        let mut random = Random(epoch.0);
+        for (fanout, last, window) in [
+            (3, false, Some(20)),
+            (4, true, Some(0)),
+            (300, true, None),
+            (u32::MAX, false, Some(9)),
+        ] {
+            let is_bounded =
+                self.schema.timed.is_some() && (window.is_some() || horizon == Time::MIN);
+            let earliest = horizon.max(0) + window.unwrap_or(0);
+            let span = view.clock().saturating_sub(earliest).max(0) as usize + 3;
+            let until = Vec::from_iter(
+                nodes.iter().filter(|_| is_bounded).map(|_| earliest + random.below(span) as Time),
+            );
+            let seeds = Vec::from_iter(nodes.iter().map(|_| random.next()));
+            let (mut expected, mut drawn) =
+                <((Vec<u32>, Vec<Handle>, EdgeData), (_, _, _))>::default();
+            for (at, handle) in nodes.iter().enumerate() {
+                let times = match until.get(at) {
+                    Some(&until) => window.map_or(Time::MIN, |window| until - window)..=until,
+                    None => Time::MIN..=Time::MAX,
+                };
+                let (node, entries) = (&self.nodes[handle], self.entries(*handle, epoch, times));
+                let (degree, mut positions) = (entries.len() as u64, Vec::new());
+                match last {
+                    true => positions.extend(degree.saturating_sub(fanout.into())..degree),
+                    false => {
+                        draw::positions(seeds[at], node.id, degree, Fanout(fanout), &mut positions)
+                    }
+                }
+                expected.0.push(positions.len() as u32);
+                for entry in positions.into_iter().map(|position| entries[position as usize]) {
+                    expected.1.push(node.list[entry].1);
+                    expected.2.push_from(&node.edges, entry, &self.schema);
+                }
+            }
+            let subgraphs = Some(Subgraphs { seeds: &seeds, until: &until, window, last });
+            let draw = Draw { seed: 0, fanout: Fanout(fanout), limit: usize::MAX, subgraphs };
+            view.draw_with(nodes, draw, &mut drawn.0, &mut drawn.1, Some(&mut drawn.2))?;
+            assert_eq!(drawn, expected, "epoch {epoch}");
         }
         Ok(())
     }
@@ -259,8 +411,17 @@ pub struct Pair {
 
 impl Pair {
     pub fn new(schema: Schema, degrees: &[usize], seed: u64) -> Self {
+        Self::with_stripes_of(32 << 20, schema, degrees, seed)
+    }
+
+    pub fn with_stripes_of(
+        stripe_bytes: u64,
+        schema: Schema,
+        degrees: &[usize],
+        seed: u64,
+    ) -> Self {
         let (dir, mut random) = (tempfile::tempdir().unwrap(), Random(seed));
-        let model = Model::import(dir.path(), schema, degrees, &mut random);
+        let model = Model::import(dir.path(), schema, degrees, stripe_bytes, &mut random);
         Self { replica: Replica::open(dir.path()).unwrap(), model, random, dir }
     }
 
@@ -273,8 +434,29 @@ impl Pair {
 
     pub fn apply(&mut self, part: &Part) {
         let epoch = self.replica.applied().next();
-        self.replica.apply(epoch, [part]).unwrap();
         self.model.apply(epoch, part);
+        self.replica.apply_at(epoch, self.model.clock(epoch), [part]).unwrap();
+    }
+
+    /// Applies an epoch that only moves the clock on.
+    pub fn wait(&mut self, time: Time) {
+        let epoch = self.replica.applied().next();
+        self.model.move_clock(epoch, self.model.clock(epoch) + time);
+        self.replica.apply_at(epoch, self.model.clock(epoch), []).unwrap();
+    }
+
+    /// Takes the steps of compaction that are due, as a server would.
+    pub fn keep_up(&self) {
+        if self.replica.wants_compaction() {
+            self.replica.compact(&mut |_| ()).unwrap();
+        }
+        for step in 0.. {
+            assert!(step < 1000, "steps of compaction never stop being due");
+            if !self.replica.wants_merge() {
+                return;
+            }
+            self.replica.merge(&mut |_| ()).unwrap();
+        }
     }
 
     pub fn check(&self, epoch: Epoch) {

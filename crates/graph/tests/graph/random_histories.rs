@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use shoal_graph::*;
 
-use crate::model::{Pair, copy, schema};
+use crate::model::{Pair, copy, schema, timed_schema};
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -16,7 +16,11 @@ enum Step {
         entries: usize,
     },
     Checkpoint,
-    Fold,
+    CompactFully,
+    /// One step of compaction, if one is due.
+    Merge,
+    /// An epoch that moves the clock on by so much, in a graph that has one.
+    Wait(Time),
     /// Evicts the rows that were replaced so many epochs ago.
     Evict(u64),
     /// Gives the rows memory for so many.
@@ -36,21 +40,34 @@ enum Step {
 fn step() -> impl Strategy<Value = Step> {
     let entries = prop_oneof![3 => 0..20_usize, 1 => 0..600_usize];
     prop_oneof![
-        12 => (0..4_u64, 0..3_usize, 0..4_usize, 0..8_usize, entries).prop_map(
-            |(skipped, parts, created, rows, entries)| Step::Write { skipped: skipped / 3, parts, created, rows, entries }
-        ),
-        2 => Just(Step::Checkpoint),
-        3 => Just(Step::Fold),
-        8 => (0..4_u64).prop_map(Step::Evict),
-        2 => (0..200_u64).prop_map(Step::LimitMemory),
-        1 => Just(Step::Warm),
-        1 => Just(Step::DropViews),
-        2 => (0..8_u64).prop_map(Step::Expire),
-        2 => (0..6_u64).prop_map(Step::Pin),
-        1 => (0..4_usize).prop_map(Step::Unpin),
-        2 => prop_oneof![Just(0), 0..8_u64].prop_map(Step::HoldView),
-        1 => Just(Step::Restart),
-        1 => Just(Step::Copy),
+           12 => (0..4_u64, 0..3_usize, 0..4_usize, 0..8_usize, entries).prop_map(
+               |(skipped, parts, created, rows, entries)| Step::Write { skipped: skipped / 3, parts, created, rows, entries }
+           ),
+           2 => Just(Step::Checkpoint),
+           3 => Just(Step::CompactFully),
+    6 => Just(Step::Merge),
+    2 => (1..60_i64).prop_map(Step::Wait),
+           8 => (0..4_u64).prop_map(Step::Evict),
+           2 => (0..200_u64).prop_map(Step::LimitMemory),
+           1 => Just(Step::Warm),
+           1 => Just(Step::DropViews),
+           2 => (0..8_u64).prop_map(Step::Expire),
+           2 => (0..6_u64).prop_map(Step::Pin),
+           1 => (0..4_usize).prop_map(Step::Unpin),
+           2 => prop_oneof![Just(0), 0..8_u64].prop_map(Step::HoldView),
+           1 => Just(Step::Restart),
+           1 => Just(Step::Copy),
+       ]
+}
+
+fn schemas() -> impl Strategy<Value = Schema> {
+    let dim = prop::sample::select(vec![0, 1, 2, 3, 7, 64, 601]);
+    let repeats = prop::sample::select(vec![Repeats::Keep, Repeats::Merge]);
+    prop_oneof![
+        4 => (dim, repeats).prop_map(|(dim, repeats)| schema(dim, repeats)),
+        1 => Just(Schema { attr_dim: 2, ..schema(1, Repeats::Merge) }),
+        1 => Just(timed_schema(None, false)),
+        4 => (0..80_i64, any::<bool>()).prop_map(|(window, drops)| timed_schema(Some(window), drops)),
     ]
 }
 
@@ -76,11 +93,17 @@ impl Run {
                     Part::decode(&part.encode()).unwrap()
                 };
                 let parts: Vec<_> = (0..parts).map(&mut part).collect();
-                replica.apply(epoch, &parts).unwrap();
+                replica.apply_at(epoch, model.clock(epoch), &parts).unwrap();
                 self.log.push((epoch, parts));
             }
             Step::Checkpoint => replica.compact(&mut |_| ()).unwrap(),
-            Step::Fold => replica.compact_fully(&mut |_| ()).unwrap(),
+            Step::Merge => replica.merge(&mut |_| ()).unwrap(),
+            Step::Wait(_) if model.schema.timed.is_none() => (),
+            Step::Wait(time) => {
+                self.pair.wait(time);
+                self.log.push((applied.next(), Vec::new()));
+            }
+            Step::CompactFully => replica.compact_fully(&mut |_| ()).unwrap(),
             Step::Evict(ago) => replica.evict(Epoch(applied.0.saturating_sub(ago))),
             Step::LimitMemory(rows) => {
                 replica.limit_row_memory(rows * model.schema.row_bytes() as u64)
@@ -108,7 +131,7 @@ impl Run {
         assert_eq!(replica.applied(), self.pair.replica.checkpointed());
         self.opened_at = replica.applied();
         for (epoch, parts) in self.log.iter().filter(|(epoch, _)| *epoch > self.opened_at) {
-            replica.apply(*epoch, parts).unwrap();
+            replica.apply_at(*epoch, self.pair.model.clock(*epoch), parts).unwrap();
         }
         self.pair.replica = replica;
     }
@@ -129,26 +152,28 @@ impl Run {
             assert_eq!(changed, if known { model.writings(since, epoch) } else { Vec::new() });
         }
         self.held.iter().for_each(|view| model.check(view).unwrap());
-        model.check_stats(replica.stats());
+        if model.schema.timed.is_none_or(|timed| timed.window.is_none()) {
+            model.check_stats(replica.stats());
+        }
     }
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(64, |cases| cases.parse().unwrap())))]
+    #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(96, |cases| cases.parse().unwrap())))]
 
     #[test]
     fn a_replica_matches_the_model(
-        dim in prop::sample::select(vec![0, 1, 2, 3, 7, 64, 601]),
-        repeats in prop::sample::select(vec![Repeats::Keep, Repeats::Merge]),
+        schema in schemas(),
+        stripe_bytes in prop::sample::select(vec![600, 6000, 1 << 20]),
         degrees in prop_oneof![Just(vec![]), prop::collection::vec(0..120_usize, 0..6), prop::collection::vec(0..30_usize, 0..150)],
         seed: u64,
         steps in prop::collection::vec(step(), 0..100),
     ) {
-        let pair = Pair::new(schema(dim, repeats), &degrees, seed);
+        let pair = Pair::with_stripes_of(stripe_bytes, schema, &degrees, seed);
         let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
         let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };
         for step in steps {
-            let checks = matches!(step, Step::Fold | Step::Evict(_) | Step::Restart | Step::Copy);
+            let checks = matches!(step, Step::CompactFully | Step::Merge | Step::Evict(_) | Step::Restart | Step::Copy);
             run.take(step);
             if checks {
                 run.check();

@@ -47,7 +47,10 @@ impl Timeline {
     fn write(&mut self) {
         let (epoch, mut part) = (self.replica.applied().next(), Part::default());
         if self.random.below(2) == 0 {
-            self.nodes.push((Handle::written(self.random.id(self.replica.schema())), Vec::new()));
+            let schema = self.replica.schema();
+            part.created.push(self.random.id(schema));
+            self.nodes
+                .push((schema.owners().handle(PARTITION, self.nodes.len() as u64), Vec::new()));
         }
         let count = self.nodes.len();
         for at in [count - 1, self.random.below(count), count - 1 - self.random.below(3)] {

@@ -143,18 +143,16 @@ fn a_hub_made_by_writes_is_exact_at_every_stage_of_its_growth() {
         let hub = pair.write(1, 0, 0).nodes[0];
         for _ in 0..12 {
             let mut neighbor = || match pair.random.below(1 << 20) {
-                number if number % 3 == 0 => Handle::written(NodeId(number as i64)),
+                number if number % 3 == 0 => Handle(Handle::MAX.0 - number as u64),
                 number => Handle::imported(number as u32),
             };
             let entries = (0..80_000).map(|_| (hub, neighbor())).collect();
             pair.apply(&Part { entries, ..Part::default() });
-            if pair.replica.wants_compaction() {
-                pair.replica.compact(&mut |_| ()).unwrap();
-            }
+            pair.keep_up();
         }
         assert!(
-            listed(&pair.replica).iter().any(|name| name.starts_with("lists.")),
-            "no fold came due"
+            listed(&pair.replica).iter().any(|name| name.starts_with("neighbors.")),
+            "no merge came due"
         );
         [3, 8, 14].into_iter().for_each(|epoch| pair.check(Epoch(epoch)));
         pair.model.check_stats(pair.replica.stats());
@@ -240,18 +238,12 @@ fn a_crash_at_any_step_leaves_the_old_replica_or_the_new() {
     }
 }
 
-/// Each file that a compaction writes is in turn made a link to `/dev/full`, which has no space.
+/// Each file that a checkpoint or a rewrite of rows makes is in turn made a link to `/dev/full`, which has no space.
 #[test]
 #[cfg(target_os = "linux")]
 fn a_full_disk_fails_a_compaction_and_nothing_else() {
-    let checkpoint = ["changes.3.2", "versions.3.2", "manifest.new"].map(String::from);
-    let fold = ["nodes", "lists", "lists-wide", "members", "written", "past", "marks"];
-    for name in checkpoint
-        .iter()
-        .cloned()
-        .chain(fold.map(|kind| format!("{kind}.3.4")))
-        .chain(["versions.3.3".into()])
-    {
+    let checkpoint = ["log.3.2", "versions.3.2", "manifest.new"].map(String::from);
+    for name in checkpoint.iter().cloned().chain(["versions.3.3".into()]) {
         let mut pair = Pair::new(schema(3, Repeats::Merge), &[60, 9, 9], 10);
         pair.write(2, 4, 60);
         pair.replica.compact(&mut |_| ()).unwrap();
@@ -283,4 +275,43 @@ fn a_full_disk_fails_a_compaction_and_nothing_else() {
         assert_eq!(pair.replica.applied(), Epoch(4));
         pair.check_all();
     }
+}
+
+/// The same, for each file that a merge of a stripe or a save of the nodes makes.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_full_disk_fails_a_merge_and_nothing_else() {
+    let before_step = |step: usize| {
+        let mut pair = Pair::new(crate::model::timed_schema(Some(90), true), &[60, 9, 9], 10);
+        pair.wait(50);
+        pair.write(2, 4, 60);
+        pair.replica.retain(Epoch(2), &[]);
+        (0..step).for_each(|_| pair.replica.merge(&mut |_| ()).unwrap());
+        pair
+    };
+    let mut failures = 0;
+    for step in 0..2 {
+        let pair = before_step(step);
+        let old = listed(&pair.replica);
+        pair.replica.merge(&mut |_| ()).unwrap();
+        for name in listed(&pair.replica).difference(&old) {
+            let mut pair = before_step(step);
+            std::os::unix::fs::symlink("/dev/full", pair.dir.path().join(name)).unwrap();
+            assert!(
+                matches!(pair.replica.merge(&mut |_| ()), Err(StoreError::Io { .. })),
+                "{name}"
+            );
+            assert_eq!(names(pair.dir.path()), listed(&pair.replica));
+            let reopened = copy(&pair.replica.checkpoint());
+            check_all(&pair.model, &Replica::open(reopened.path()).unwrap()).unwrap();
+
+            pair.write(2, 4, 60);
+            pair.check_all();
+            pair.keep_up();
+            pair.replica = Replica::open(pair.dir.path()).unwrap();
+            pair.check_all();
+            failures += 1;
+        }
+    }
+    assert!(failures >= 9);
 }

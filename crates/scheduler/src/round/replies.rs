@@ -79,11 +79,14 @@ impl Round {
             Refusal::Expired => self.fail(Error::expired(self.terms.epoch)),
             Refusal::TooLarge => self.fail(Error::too_large()),
             // An imported node is in every epoch, so a replica that lacks one is at fault.
-            Refusal::Unknown(nodes) if nodes.first().is_some_and(|n| n.written_id().is_some()) => {
+            Refusal::Unknown(nodes)
+                if nodes.first().is_some_and(|n| n.unlocated_id().is_some()) =>
+            {
                 if !self.left(partition).is_empty() {
                     self.done[partition.index()] = self.left(partition).end;
                     self.pieces_left -= 1;
-                    self.unknown.extend(nodes.iter().filter_map(|node| Some(node.written_id()?.0)));
+                    self.unknown
+                        .extend(nodes.iter().filter_map(|node| Some(node.unlocated_id()?.0)));
                 }
             }
             why => {

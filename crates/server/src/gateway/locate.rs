@@ -14,10 +14,11 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shoal_catalog::State;
 use shoal_protocol::{Error, ServerId};
-use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema};
+use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
 use tokio::time::{Instant, timeout_at};
 
 use super::no_majority;
+use super::placing::Sizes;
 use super::rounds::{Rounds, Traffic};
 use crate::replicas::Replicas;
 use crate::replicas::messages::{Locate, Located};
@@ -31,10 +32,14 @@ const ID_TIME: Duration = Duration::from_nanos(250);
 /// How long a server that failed or was hedged past is asked only if no other can be.
 const SHUNNED: Duration = Duration::from_secs(1);
 
+/// An id's handle and a time at which its node was active, or else an epoch that does not hold the id.
+pub(super) type Answer = Result<(Handle, Time), Epoch>;
+
 /// A gateway's way to the directory, and what it has learnt about who answers.
 pub(super) struct Directory {
     replicas: Arc<Replicas>,
     rounds: Arc<Rounds<Locate>>,
+    pub sizes: Mutex<Sizes>,
     usual_wait: Mutex<Duration>,
     shunned_until: Mutex<BTreeMap<ServerId, Instant>>,
 }
@@ -53,19 +58,25 @@ struct Open {
 impl Directory {
     pub fn new(replicas: Arc<Replicas>, traffic: &Arc<Traffic>) -> Self {
         let rounds = Rounds::new(replicas.clone(), traffic);
-        Self { replicas, rounds, usual_wait: Mutex::default(), shunned_until: Mutex::default() }
+        Self {
+            replicas,
+            rounds,
+            sizes: Mutex::default(),
+            usual_wait: Mutex::default(),
+            shunned_until: Mutex::default(),
+        }
     }
 
-    /// The handle of each id, or `None` if it is in no epoch up to `at_least`.
+    /// Looks up each id, at the epoch `at_least` or a later one.
     pub async fn locate(
         &self,
         schema: &Schema,
         ids: &[NodeId],
         at_least: Epoch,
         deadline: Instant,
-    ) -> Result<Vec<Option<Handle>>, Error> {
+    ) -> Result<Vec<Answer>, Error> {
         let mut open = by_shard(schema, ids);
-        let mut handles = vec![None; ids.len()];
+        let mut handles = vec![Err(at_least); ids.len()];
         let mut calls = FuturesUnordered::new();
         let mut patience = (*self.usual_wait.lock() * HEDGE_FACTOR).clamp(MIN_HEDGE, MAX_HEDGE);
         let work = ID_TIME * ids.len() as u32;
@@ -115,9 +126,13 @@ impl Directory {
                 let answer = answers.next().flatten();
                 let Some(waiting) = open.get_mut(&shard) else { continue };
                 if let Some(answer) =
-                    answer.filter(|answer| waiting.is_settled_by(answer, at_least))
+                    answer.filter(|answer| waiting.is_settled_by(answer, at_least, schema))
                 {
-                    waiting.places.iter().zip(answer.handles).for_each(|(&at, h)| handles[at] = h);
+                    for (&at, handle) in waiting.places.iter().zip(answer.handles) {
+                        handles[at] =
+                            handle.map(|it| (it, answer.active_since)).ok_or(answer.epoch);
+                    }
+                    self.sizes.lock().hear(shard, answer.nodes);
                     open.remove(&shard);
                 } else {
                     waiting.asking.retain(|&asked| asked != server);
@@ -189,9 +204,11 @@ impl Directory {
 }
 
 impl Open {
-    fn is_settled_by(&self, answer: &Located, at_least: Epoch) -> bool {
+    fn is_settled_by(&self, answer: &Located, at_least: Epoch, schema: &Schema) -> bool {
+        // A node that was found at an older epoch is still there, unless idle nodes are dropped.
         answer.handles.len() == self.places.len()
-            && (answer.epoch >= at_least || answer.handles.iter().all(Option::is_some))
+            && (answer.epoch >= at_least
+                || (!schema.drops_idle() && answer.handles.iter().all(Option::is_some)))
     }
 }
 

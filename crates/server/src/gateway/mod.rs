@@ -1,10 +1,12 @@
 //! The gateway: any server takes a write, and sees it through to its acknowledgement.
 //!
 //! 1. [`request`] checks it.
-//! 2. [`locate`] asks the directory where its nodes live, and [`split`] makes a part for each partition.
+//! 2. [`resolve`] asks the directory where its nodes live, [`placing`] chooses partitions for those that
+//!    it creates, and [`split`] makes a part for each partition.
 //! 3. [`store`] sends the parts out, until a majority of each partition's replicas has synced them.
 //! 4. The catalog commits it, which is the only point of decision. If a replica has restarted or moved
 //!    since it gave its receipt, the catalog refuses, and the parts are stored again under a new name.
+//!    If another write has created one of its nodes meanwhile, it begins again at step 2.
 //!
 //! Writes that are under way together make the calls of steps 2 and 3 in [`rounds`], and [`choice`]
 //! tells writers at which servers to meet.
@@ -16,7 +18,9 @@
 pub(crate) mod choice;
 mod locate;
 mod newcomers;
+mod placing;
 pub(crate) mod request;
+mod resolve;
 mod rounds;
 mod split;
 mod store;
@@ -27,11 +31,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_catalog::{Ack, Command, Commit, Outcome, Refusal, State, WriteId};
+use shoal_catalog::{Ack, Births, Command, Commit, Outcome, Refusal, State, WriteId};
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_protocol::proto::WriteRequest;
-use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId, Schema};
+use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -106,19 +110,29 @@ impl Gateway {
         let _under_way = self.traffic.enter(request.urgent);
         let schema = self.schema(deadline).await?;
         let mut write = self.compute(bytes, move || Write::check(request, &schema)).await?;
-        let (handles, created) = match self.resolve(&schema, &write, deadline).await {
-            Err(unknown @ Error::UnknownNode { .. }) => {
-                let name = self.compute(bytes, || write.name()).await;
-                return self.recall(name, deadline).await?.ok_or(unknown);
+        let mut is_retry = false;
+        loop {
+            let resolved = match self.resolve(&schema, &write, is_retry, deadline).await {
+                Err(unknown @ Error::UnknownNode { .. }) => {
+                    let name = self.compute(bytes, move || write.name()).await;
+                    return self.recall(name, deadline).await?.ok_or(unknown);
+                }
+                resolved => resolved?,
+            };
+            let sizes = self.directory.sizes.lock().estimate(schema.partitions);
+            let work = move || {
+                write.set_created(&resolved.created);
+                let homes =
+                    placing::place(&schema, &write, &resolved.found, &resolved.created, sizes);
+                (Split::new(&schema, &write, resolved, &homes), write.name(), write)
+            };
+            let (split, name);
+            (split, name, write) = self.compute(bytes, work).await;
+            if let Some(ack) = self.commit(schema.graph, &split, name, deadline).await? {
+                return Ok(ack);
             }
-            resolved => resolved?,
-        };
-        self.check_first_rows(&schema, &mut write, &created, deadline).await?;
-        let work = move || (Split::new(&schema, &write, &handles), write.name());
-        let (split, name) = self.compute(bytes, work).await;
-        let ack = self.commit(schema.graph, &split, name, created.len() as u64, deadline).await?;
-        self.newcomers.lock().welcome(&created);
-        Ok(ack)
+            is_retry = true;
+        }
     }
 
     fn ports(&self) -> &Ports {
@@ -144,82 +158,6 @@ impl Gateway {
         schema.copied().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
     }
 
-    /// A handle for each of the write's ids, and the nodes that it creates.
-    async fn resolve(
-        &self,
-        schema: &Schema,
-        write: &Write,
-        deadline: Instant,
-    ) -> Result<(Vec<Handle>, Vec<NodeId>), Error> {
-        // Nodes are never removed and the import never changes. So an answer from any epoch settles
-        // an id that was found, and an id that gets its row here.
-        let mut found = self.directory.locate(schema, write.ids(), Epoch(0), deadline).await?;
-        let (mut created, mut absent) = (Vec::new(), Vec::new());
-        for (place, (handle, &id)) in found.iter_mut().zip(write.ids()).enumerate() {
-            match handle {
-                None if self.newcomers.lock().contains(id) => *handle = Some(Handle::written(id)),
-                None if write.has_row(id) => {
-                    created.extend(write.rows().contains(&place).then_some(id));
-                    *handle = Some(Handle::written(id));
-                }
-                None => absent.push(place),
-                Some(_) => {}
-            }
-        }
-        if !absent.is_empty() {
-            let ids: Vec<NodeId> = absent.iter().map(|&place| write.ids()[place]).collect();
-            let handles = self.confirm(schema, &ids, deadline).await?;
-            absent.into_iter().zip(handles).for_each(|(place, handle)| found[place] = Some(handle));
-        }
-        Ok((found.into_iter().flatten().collect(), created))
-    }
-
-    /// Looks again for ids that a replica did not know, since an acknowledged write may have made them.
-    async fn confirm(
-        &self,
-        schema: &Schema,
-        ids: &[NodeId],
-        deadline: Instant,
-    ) -> Result<Vec<Handle>, Error> {
-        let newest = self.ports().catalog.newest_epoch(deadline).await?;
-        let found = self.directory.locate(schema, ids, newest, deadline).await?;
-        let unknown = ids.iter().zip(&found).filter(|(_, handle)| handle.is_none());
-        let mut unknown: Vec<NodeId> = unknown.map(|(&id, _)| id).collect();
-        if unknown.is_empty() {
-            return Ok(found.into_iter().flatten().collect());
-        }
-        // Not even this is said on the word of a partition that has no majority.
-        let asked = Split::touching(unknown.iter().map(|&id| schema.shard_of(id)));
-        let state = self.ports().state();
-        store::store(&self.stores, &state, schema.graph, self.name(&state), &asked, deadline)
-            .await?;
-        unknown.sort_unstable();
-        unknown.dedup();
-        Err(Error::UnknownNode { ids: unknown.into_iter().map(|id| id.0).collect() })
-    }
-
-    /// Sees to it that no edge is earlier than the first row of a node that the write creates.
-    async fn check_first_rows(
-        &self,
-        schema: &Schema,
-        write: &mut Write,
-        maybe_new: &[NodeId],
-        deadline: Instant,
-    ) -> Result<(), Error> {
-        let late_rows = write.times.late_rows(write.ids(), maybe_new);
-        if late_rows.is_empty() {
-            return Ok(());
-        }
-        // The replica that did not know these nodes may have been behind an acknowledged write.
-        let ids: Vec<NodeId> = late_rows.iter().map(|late| late.id).collect();
-        let newest = self.ports().catalog.newest_epoch(deadline).await?;
-        let found = self.directory.locate(schema, &ids, newest, deadline).await?;
-        for (late, _) in late_rows.into_iter().zip(found).filter(|(_, handle)| handle.is_none()) {
-            write.times.creates_node(late);
-        }
-        Ok(())
-    }
-
     /// What became of an earlier write with this key, which counts for more than this one's faults.
     async fn recall(&self, name: request::Name, deadline: Instant) -> Result<Option<Ack>, Error> {
         let recall = Command::Recall { key: name.key_digest(), contents: name.contents };
@@ -229,15 +167,14 @@ impl Gateway {
         }
     }
 
-    /// Stores and commits, again and again if refused.
+    /// Stores and commits, again and again if refused. `None` means that the nodes must be looked up again.
     async fn commit(
         &self,
         graph: GraphId,
         split: &Split,
         name: request::Name,
-        nodes: u64,
         deadline: Instant,
-    ) -> Result<Ack, Error> {
+    ) -> Result<Option<Ack>, Error> {
         loop {
             let state = self.ports().state();
             let write = self.name(&state);
@@ -250,7 +187,8 @@ impl Gateway {
                 partitions: split.parts.keys().copied().collect(),
                 receipts,
                 layout: state.layout.version,
-                nodes,
+                births: self.announce(write, &split.births, deadline).await?,
+                active_since: split.active_since,
                 edges: split.edges,
                 urgent: self.traffic.is_urgent(),
                 bookmark: name.bookmark.clone(),
@@ -258,7 +196,10 @@ impl Gateway {
             };
             let refusal =
                 match self.ports().catalog.propose(Command::Commit(commit), deadline).await {
-                    Ok(Outcome::Committed(ack)) => return Ok(ack),
+                    Ok(Outcome::Committed(ack)) => {
+                        self.newcomers.lock().welcome(&split.unborn, write, ack);
+                        return Ok(Some(ack));
+                    }
                     Ok(other) => unreachable!("a commit was answered with {other:?}"),
                     Err(ProposeError::Refused(refusal)) => refusal,
                     Err(ProposeError::InDoubt(cause)) => {
@@ -269,9 +210,13 @@ impl Gateway {
                     }
                 };
             let partitions = match &refusal {
-                Refusal::KeyReused | Refusal::Bookmark(_) | Refusal::Time(_) => {
+                Refusal::KeyReused
+                | Refusal::Bookmark(_)
+                | Refusal::Time(_)
+                | Refusal::NoMoreRows(_) => {
                     return Err(Error::InvalidArgument(refusal.to_string()));
                 }
+                Refusal::NodesChanged if Instant::now() + RETRY < deadline => return Ok(None),
                 Refusal::Fenced => Vec::new(),
                 Refusal::NotDurable(weak) => weak.iter().copied().map(PartitionId).collect(),
                 _ => return Err(Error::unavailable(refusal.to_string())),
@@ -284,6 +229,23 @@ impl Gateway {
             }
             sleep(RETRY).await;
         }
+    }
+
+    /// Sends the catalog the ids that do not fit in a commit, and returns what is left for that.
+    async fn announce(
+        &self,
+        write: WriteId,
+        births: &Births,
+        deadline: Instant,
+    ) -> Result<Births, Error> {
+        let (pieces, rest) = births.ids.as_chunks::<{ Births::COMMAND_IDS }>();
+        let announce = |(piece, ids): (u32, &[_; _])| {
+            let command = Command::Announce { write, piece, ids: Arc::new(ids.to_vec()) };
+            self.ports().catalog.propose(command, deadline)
+        };
+        let announced = futures::future::try_join_all((0..).zip(pieces).map(announce)).await;
+        announced.map_err(|error| Error::unavailable(format!("nothing was written: {error}")))?;
+        Ok(Births { ids: Arc::new(rest.to_vec()), ..births.clone() })
     }
 
     /// A name for one attempt's parts, which no other attempt of any gateway has.

@@ -1,32 +1,47 @@
 //! The nodes that this gateway's last writes created.
 //!
 //! A writer that creates a node often names it again in its very next write, before any replica of the
-//! directory has applied the first. Finding it then takes a word with the catalog and a second look-up.
-//! But nodes are never removed, so the gateway that saw it committed can simply remember.
+//! directory has applied the first. Finding it would then take a word with the catalog and a second
+//! look-up. But the gateway that saw it committed can work out its handle from the log of epochs.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
-use shoal_types::NodeId;
+use shoal_catalog::{Ack, State, WriteId};
+use shoal_types::{Handle, NodeId, Time};
 
 /// Half a minute of the reference load, where replicas may be two seconds behind.
 const GENERATION: usize = 1 << 15;
 
+#[derive(Clone, Copy)]
+struct Newcomer {
+    /// Its handle in the write that created it.
+    unborn: Handle,
+    write: WriteId,
+    ack: Ack,
+}
+
 #[derive(Default)]
 pub(super) struct Newcomers {
-    young: HashSet<NodeId>,
-    old: HashSet<NodeId>,
+    young: HashMap<NodeId, Newcomer>,
+    old: HashMap<NodeId, Newcomer>,
 }
 
 impl Newcomers {
-    pub fn contains(&self, id: NodeId) -> bool {
-        self.young.contains(&id) || self.old.contains(&id)
+    /// A newcomer's handle and a time at which it was active, if `state` has its write.
+    pub fn get(&self, id: NodeId, state: &State) -> Option<(Handle, Time)> {
+        let Newcomer { unborn, write, ack } = self.young.get(&id).or_else(|| self.old.get(&id))?;
+        // A write whose key had been used before was acknowledged, but is not in the log.
+        let record = state.log.record(ack.epoch)?.writes.iter().find(|it| it.write == *write)?;
+        let handle = state.schema()?.owners().born(*unborn, &record.first_rows);
+        Some((handle, ack.clock.unwrap_or(Time::MAX)))
     }
 
-    /// These were not imported, and a committed write gave them rows.
-    pub fn welcome(&mut self, ids: &[NodeId]) {
+    /// Notes the nodes that an acknowledged write was to create.
+    pub fn welcome(&mut self, nodes: &[(NodeId, Handle)], write: WriteId, ack: Ack) {
         if self.young.len() >= GENERATION {
             self.old = std::mem::take(&mut self.young);
         }
-        self.young.extend(ids.iter().take(GENERATION));
+        let nodes = nodes.iter().take(GENERATION);
+        self.young.extend(nodes.map(|&(id, unborn)| (id, Newcomer { unborn, write, ack })));
     }
 }

@@ -92,11 +92,16 @@ impl Write {
         2 * self.edges..self.ids.len()
     }
 
+    /// Says which nodes it creates, which bears on the times of their rows.
+    pub fn set_created(&mut self, created: &[NodeId]) {
+        self.times.set_created(&self.ids, created);
+    }
+
     pub fn has_row(&self, id: NodeId) -> bool {
         self.sorted_rows.binary_search(&id).is_ok()
     }
 
-    pub fn name(self) -> Name {
+    pub fn name(&self) -> Name {
         let mut hasher = Xxh3::new();
         hasher.update([self.edges as u64, self.ids.len() as u64].as_bytes());
         hasher.update(self.ids.as_bytes());
@@ -107,9 +112,9 @@ impl Write {
             hasher.update(&(field.len() as u64).to_le_bytes());
         }
         Name {
-            key: self.key,
+            key: self.key.clone(),
             contents: hasher.digest128().into(),
-            bookmark: self.bookmark,
+            bookmark: self.bookmark.clone(),
             times: self.times.summary(),
         }
     }

@@ -1,26 +1,48 @@
 //! From one write to a part for each partition that it changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
+use shoal_catalog::Births;
 use shoal_graph::Part;
-use shoal_types::{Handle, PartitionId, Schema};
+use shoal_types::{Handle, NodeId, PartitionId, Schema, Time};
 
 use super::request::Write;
+use super::resolve::Resolved;
 use crate::replicas::SealedPart;
 
 /// A write, ready to be stored.
+#[derive(Default)]
 pub(super) struct Split {
     pub parts: BTreeMap<PartitionId, SealedPart>,
     /// The partitions that must have a majority: those that own its nodes, or were asked about them.
     pub touched: BTreeSet<PartitionId>,
     pub edges: u64,
+    pub births: Births,
+    /// Each node that it creates, with the handle that stands in for it.
+    pub unborn: Vec<(NodeId, Handle)>,
+    /// As [`Resolved::active_since`].
+    pub active_since: Time,
 }
 
 impl Split {
-    /// `handles` has one for each of the write's ids.
-    pub fn new(schema: &Schema, write: &Write, handles: &[Handle]) -> Self {
+    /// `homes` has the partition of each node that the write creates.
+    pub fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
+        let Resolved { found, mut created, looked, active_since } = resolved;
         let owners = schema.owners();
         let mut parts = vec![Part::default(); schema.partitions as usize];
+        let mut unborn = HashMap::with_capacity(created.len());
+        for (&id, &home) in created.iter().zip(homes) {
+            let handle = Handle::unborn(home, parts[home.index()].created.len() as u32);
+            parts[home.index()].created.push(id);
+            parts[owners.shard_of(id).index()].named.push((id, handle));
+            unborn.insert(id, handle);
+        }
+        let handle = |(found, id): (Option<Handle>, &NodeId)| found.unwrap_or_else(|| unborn[id]);
+        let handles = &Vec::from_iter(found.into_iter().zip(write.ids()).map(handle));
+        if schema.drops_idle() {
+            note_activity(schema, write, handles, &mut parts);
+        }
         for (edge, (&src, &dst)) in
             handles[write.src()].iter().zip(&handles[write.dst()]).enumerate()
         {
@@ -50,16 +72,35 @@ impl Split {
             is_touched[owners.of(node).index()] = true;
         }
         let partitions = || (0..).map(PartitionId);
+        let counts = partitions().zip(parts.iter().map(|part| part.created.len() as u32));
+        let counts = counts.filter(|&(_, count)| count > 0).collect();
+        created.sort_unstable();
         let changed = partitions().zip(parts).filter(|(_, part)| !part.is_empty());
         Self {
             parts: changed.map(|(at, part)| (at, SealedPart::new(part.encode()))).collect(),
             touched: partitions().zip(is_touched).filter_map(|(at, is)| is.then_some(at)).collect(),
             edges: write.src().len() as u64,
+            births: Births { ids: Arc::new(created), counts, looked },
+            unborn: unborn.into_iter().collect(),
+            active_since,
         }
     }
 
     /// A write of nothing, which still needs these partitions to have a majority.
     pub fn touching(partitions: impl Iterator<Item = PartitionId>) -> Self {
-        Self { parts: BTreeMap::new(), touched: partitions.collect(), edges: 0 }
+        Self { touched: partitions.collect(), ..Self::default() }
+    }
+}
+
+/// Tells each node's shard of the directory the time of each of its rows and edges. Its owner sees those
+/// times in its own part, except for the sources of directed edges.
+fn note_activity(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
+    let (owners, edge_times) = (schema.owners(), &write.times.edges.times);
+    let times = edge_times.iter().chain(edge_times).chain(&write.times.rows);
+    for (&id, &time) in write.ids().iter().zip(times) {
+        parts[owners.shard_of(id).index()].active_ids.push((id, time));
+    }
+    for (&src, &time) in handles[write.src()].iter().zip(edge_times).filter(|_| schema.directed) {
+        parts[owners.of(src).index()].active_sources.push((src, time));
     }
 }

@@ -20,14 +20,6 @@ pub(crate) struct Times {
     first_row_after_edge: Option<Time>,
 }
 
-/// A row that may create its node, and that is later than one of the node's edges.
-#[derive(Clone, Copy)]
-pub(super) struct LateRow {
-    pub id: NodeId,
-    row: usize,
-    first_edge: Time,
-}
-
 impl Times {
     /// Takes the columns out of a request, unless they are not just those that the graph has.
     pub fn take(request: &mut WriteRequest, schema: &Schema) -> Result<Self, Error> {
@@ -61,39 +53,38 @@ impl Times {
         let times = std::mem::take(&mut request.time);
         let mut row_times = std::mem::take(&mut request.row_time);
         if is_timed && !rows_are_given {
-            // The row may reflect any edge of its write, so it must not be seen before the last.
-            row_times = vec![times.iter().copied().max().unwrap_or(Time::MIN); rows];
+            row_times = vec![last_of(&times); rows];
         }
         let attrs = std::mem::take(&mut request.edge_attr).into();
         let edges = EdgeData { times, attrs, ids: std::mem::take(&mut request.e_id) };
         Ok(Self { edges, rows: row_times, rows_are_given, first_row_after_edge: None })
     }
 
-    /// The rows of `maybe_new` nodes that are later than one of their edges. `ids` holds the edges'
-    /// `src`, then their `dst`, then the ids of the rows.
-    pub(super) fn late_rows(&self, ids: &[NodeId], maybe_new: &[NodeId]) -> Vec<LateRow> {
-        if self.edges.times.is_empty() || maybe_new.is_empty() {
-            return Vec::new();
+    /// Sees to it that no edge is earlier than the first row of a node that the write creates. A time that
+    /// the writer chose is left for the catalog to judge by the clock. Any other is moved back to the node's
+    /// first edge. `ids` holds the edges' `src`, then their `dst`, then the ids of the rows.
+    pub(super) fn set_created(&mut self, ids: &[NodeId], created: &[NodeId]) {
+        // An earlier attempt may have taken other nodes to be new.
+        self.first_row_after_edge = None;
+        if !self.rows_are_given {
+            self.rows.fill(last_of(&self.edges.times));
+        }
+        if self.edges.times.is_empty() || created.is_empty() {
+            return;
         }
         let (ends, rows) = ids.split_at(2 * self.edges.times.len());
-        let mut first_edges: HashMap<_, _> = maybe_new.iter().map(|id| (id, Time::MAX)).collect();
+        let mut first_edges: HashMap<_, _> = created.iter().map(|id| (id, Time::MAX)).collect();
         for (id, &time) in ends.iter().zip(self.edges.times.iter().cycle()) {
             first_edges.entry(id).and_modify(|first| *first = time.min(*first));
         }
-        let late = |(row, id): (usize, &NodeId)| {
-            let first_edge = *first_edges.get(id).filter(|&&first| first < self.rows[row])?;
-            Some(LateRow { id: *id, row, first_edge })
-        };
-        rows.iter().enumerate().filter_map(late).collect()
-    }
-
-    /// Takes note that a late row does create its node. A time that the writer chose is left for the
-    /// catalog to judge by the clock. Any other is moved back to the node's first edge.
-    pub(super) fn creates_node(&mut self, late: LateRow) {
-        if self.rows_are_given {
-            self.first_row_after_edge = self.first_row_after_edge.max(Some(self.rows[late.row]));
-        } else {
-            self.rows[late.row] = late.first_edge;
+        for (id, row_time) in rows.iter().zip(&mut self.rows) {
+            match first_edges.get(id).filter(|&first| first < row_time) {
+                Some(_) if self.rows_are_given => {
+                    self.first_row_after_edge = self.first_row_after_edge.max(Some(*row_time));
+                }
+                Some(&first) => *row_time = first,
+                None => {}
+            }
         }
     }
 
@@ -115,6 +106,12 @@ impl Times {
     fn given_rows(&self) -> &[Time] {
         if self.rows_are_given { &self.rows } else { &[] }
     }
+}
+
+/// The time of a row that was given none. It may reflect any edge of its write, so it must not be seen
+/// before the last.
+fn last_of(edge_times: &[Time]) -> Time {
+    edge_times.iter().copied().max().unwrap_or(Time::MIN)
 }
 
 /// `wanted` is `None` if the graph was imported without the column.

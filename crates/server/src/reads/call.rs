@@ -210,12 +210,14 @@ impl<'a> Call<'a> {
                     max_edges,
                     subgraphs,
                     schema,
+                    asked_epoch: epoch,
                 };
                 let put = |out: &mut _| Answer::with(|answer| answer.put(&view, work, chunk, out));
                 match frames::try_put(out, &Reply::Chunk(partition), put) {
                     Ok(()) => break,
                     Err(ReadError::Unknown(_)) => return Ok(Err(unknown(&view, piece))),
                     Err(ReadError::TooLarge) => {}
+                    Err(ReadError::TimeExpired) => return Ok(Err(Refusal::Expired)),
                     Err(ReadError::Damaged(damage)) => {
                         holdings.damaged(partition, &damage.to_string());
                         return Ok(Err(Refusal::NotServing));

@@ -47,6 +47,8 @@ pub struct Chunk<'a, 'p> {
     /// The seed and the time of each node. Either column is empty if the call does not have it.
     pub subgraphs: Subgraphs<'a>,
     pub schema: &'a Schema,
+    /// The epoch that the call asked for, which for a look-up may be earlier than the view's.
+    pub asked_epoch: Epoch,
 }
 
 impl Answer {
@@ -79,7 +81,17 @@ impl Answer {
         &mut self,
         view: &View,
         work: Work,
-        Chunk { nodes, rows, places, array, dtype, max_edges: room, subgraphs, schema }: Chunk,
+        Chunk {
+            nodes,
+            rows,
+            places,
+            array,
+            dtype,
+            max_edges: room,
+            subgraphs,
+            schema,
+            asked_epoch,
+        }: Chunk,
         out: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
         let Self { ids, located, counts, handles, edges, converted, .. } = self;
@@ -88,11 +100,14 @@ impl Answer {
         handles.clear();
         edges.clear();
         match work {
-            Work::Locate { .. } => {
+            Work::Locate { or_newer } => {
                 located.clear();
-                ids.extend(nodes.iter().map(|node| node.written_id().unwrap_or_default()));
-                view.locate(ids, located)?;
-                // Whether a written node exists depends on the epoch, which is not yet chosen.
+                ids.extend(nodes.iter().map(|node| node.unlocated_id().unwrap_or_default()));
+                if or_newer {
+                    view.locate_lasting(asked_epoch, ids, located);
+                } else {
+                    view.locate(ids, located);
+                }
                 handles.extend(located.iter().zip(nodes).map(|(found, id)| found.unwrap_or(*id)));
                 handles::put(out, handles);
             }

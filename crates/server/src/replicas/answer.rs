@@ -89,7 +89,7 @@ impl Replicas {
 
     async fn locate(&self, Locate { shards }: Locate) -> Vec<Option<Located>> {
         let slots: Vec<_> = shards.iter().map(|(shard, _)| self.slot(*shard)).collect();
-        // The directory is a mapped file, so a look-up may wait for the disk.
+        // A large write has millions of ids, which would hold up the other tasks of this thread.
         let job = move || {
             let shards = slots.into_iter().zip(shards);
             shards.map(|(slot, (_, ids))| locate_in(&*slot?, &ids)).collect()
@@ -173,13 +173,6 @@ fn locate_in(slot: &Slot, ids: &[NodeId]) -> Option<Located> {
     let replica: Arc<Replica> = slot.serving()?;
     let view = replica.view(replica.applied()).ok()?;
     let mut handles = Vec::with_capacity(ids.len());
-    match view.locate(ids, &mut handles) {
-        Ok(()) => Some(Located { epoch: view.epoch(), handles }),
-        Err(error) => {
-            if let shoal_graph::ReadError::Damaged(damage) = error {
-                slot.condemn(&replica, &damage);
-            }
-            None
-        }
-    }
+    let active_since = view.locate(ids, &mut handles);
+    Some(Located { epoch: view.epoch(), handles, active_since, nodes: view.stored_nodes() })
 }

@@ -247,7 +247,7 @@ fn apply(
         let mut parts = Vec::with_capacity(writes.len());
         let records = log.record(*epoch).into_iter().flat_map(|record| &record.writes);
         let records = records.filter(|record| record.partitions.contains(slot.partition));
-        for &WriteRecord { write, clock, .. } in records {
+        for &WriteRecord { write, clock, ref first_rows, .. } in records {
             let stored = || store.get(PartName { write, partition: slot.partition });
             let Some(part) = unsaved.get(&write).cloned().or_else(stored) else { return Ok(()) };
             let refuse = |error: shoal_graph::DecodeError| StoreError::Refused {
@@ -255,12 +255,14 @@ fn apply(
                 problem: error.to_string(),
             };
             let mut part = Part::decode(part.bytes()).map_err(refuse)?;
+            part.place(first_rows, replica.schema());
             if let Some(clock) = clock {
                 part.stamp(clock, replica.schema());
             }
             parts.push(part);
         }
-        replica.apply(*epoch, &parts)?;
+        let clock = log.record(*epoch).and_then(|record| record.new_clock);
+        replica.apply_at(*epoch, clock.unwrap_or(shoal_types::Time::MIN), &parts)?;
         slot.wake_readers();
         unsaved.retain(|write, _| !writes.contains(write));
     }

@@ -66,6 +66,10 @@ pub(crate) struct Located {
     /// A node that was not found may have been written after this.
     pub epoch: Epoch,
     pub handles: Vec<Option<Handle>>,
+    /// Every node that was found has had a row or an edge at this time or later.
+    pub active_since: shoal_types::Time,
+    /// How many nodes the partition owns.
+    pub nodes: u64,
 }
 
 /// Sync these parts, which may be none, and say which replicas are keeping up.

@@ -145,6 +145,7 @@ impl Replicas {
         let mut tasks = JoinSet::new();
         tasks.spawn(appender.run(self.ports.disk.clone()));
         tasks.spawn(self.clone().compact());
+        tasks.spawn(self.clone().merge());
         tasks.spawn(self.clone().reclaim());
         tasks.spawn(self.clone().scrub());
         tasks.spawn(self.clone().tend_space());

@@ -17,6 +17,8 @@ use super::slot::Slot;
 use super::space::Pressure;
 
 const TICK: Duration = Duration::from_millis(500);
+/// After a step of compaction, the next may well be due.
+const BUSY_TICK: Duration = Duration::from_millis(100);
 /// A write is in a checkpoint about this long after its commit, so a restart replays no more. With a
 /// shorter retention time, it is there when its epoch has expired.
 const CHECKPOINT_AGE: Duration = Duration::from_secs(60);
@@ -32,19 +34,38 @@ const RECLAIM_PATIENCE: u32 = 4;
 const RECLAIM_REST: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
+type Step = fn(&Replica, &mut dyn FnMut(u64)) -> Result<(), StoreError>;
+
 impl Replicas {
+    /// Makes checkpoints, and tidies the files of rows.
     pub(super) async fn compact(self: Arc<Self>) {
+        let is_due = |slot: &Slot, replica: &Replica| {
+            self.needs_compaction(&self.ports.state(), slot, replica)
+        };
+        self.take_steps(is_due, Replica::compact).await;
+    }
+
+    /// Merges new entries into the lists. It is a loop of its own so that no checkpoint waits for it.
+    pub(super) async fn merge(self: Arc<Self>) {
+        let is_due = |_: &Slot, replica: &Replica| {
+            replica.applied() > Epoch::IMPORT && replica.wants_merge()
+        };
+        self.take_steps(is_due, Replica::merge).await;
+    }
+
+    async fn take_steps(&self, is_due: impl Fn(&Slot, &Replica) -> bool, step: Step) {
+        let mut rest = TICK;
         loop {
-            sleep(TICK).await;
+            sleep(std::mem::replace(&mut rest, TICK)).await;
             for slot in self.slots() {
-                let Some(replica) = slot.replica() else { continue };
-                if !self.needs_compaction(&self.ports.state(), &slot, &replica) {
-                    continue;
-                }
+                let Some(replica) = slot.replica().filter(|it| is_due(&slot, it)) else { continue };
                 let kept = replica.clone();
-                let job = move |pace: &mut dyn FnMut(u64)| kept.compact(pace);
+                let job = move |pace: &mut dyn FnMut(u64)| step(&kept, pace);
                 match self.ports.disk.paced(Some(COMPACTION_BYTES_PER_S), job).await {
-                    Ok(()) => slot.note(None),
+                    Ok(()) => {
+                        slot.note(None);
+                        rest = if replica.wants_merge() { BUSY_TICK } else { rest };
+                    }
                     Err(StoreError::Damaged(damage)) => slot.condemn(&replica, &damage),
                     Err(error) => {
                         slot.note(Some(format!("cannot compact: {error}")));

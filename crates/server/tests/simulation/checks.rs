@@ -10,7 +10,6 @@ use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, NodeId, PartitionId};
 use tokio::time::Instant;
 
-use crate::model::{Node, handle};
 use crate::world::World;
 
 pub const TIMEOUT: Duration = Duration::from_secs(5);
@@ -140,20 +139,33 @@ impl World {
         view: &shoal_graph::View,
         partition: PartitionId,
     ) -> Result<(), ReadError> {
-        let (model, owners) = (self.model.lock(), self.schema.owners());
-        let nodes = model.at(view.epoch());
-        for (&id, expected) in nodes.iter().filter(|(id, _)| owners.of(handle(**id)) == partition) {
-            let mut node = Node::default();
-            view.list(handle(id), 0, usize::MAX, &mut node.list)?;
-            view.append_rows(&[handle(id)], &mut node.row)?;
-            node.row.drain(..size_of::<i64>());
-            assert_eq!(&node, expected, "node {id} at epoch {}", view.epoch());
-        }
-        let named = model.sent.values().flat_map(|write| &write.ids);
-        for &id in named.filter(|&&id| owners.shard_of(NodeId(id)) == partition) {
+        let (mut model, owners) = (self.model.lock(), self.schema.owners());
+        let (nodes, epoch) = (model.at(view.epoch()), view.epoch());
+        let named: Vec<i64> = model.sent.values().flat_map(|write| write.ids.clone()).collect();
+        for id in named.into_iter().filter(|&id| owners.shard_of(NodeId(id)) == partition) {
             let mut found = Vec::new();
-            view.locate(&[NodeId(id)], &mut found)?;
-            assert_eq!(found, [nodes.contains_key(&id).then(|| handle(id))], "node {id}");
+            view.locate(&[NodeId(id)], &mut found);
+            assert_eq!(found[0].is_some(), nodes.contains_key(&id), "node {id} at epoch {epoch}");
+            found[0].into_iter().for_each(|handle| model.see(id, handle));
+        }
+        let (mut own, mut ids) = (Vec::new(), Vec::new());
+        view.scan(0, usize::MAX, &mut own)?;
+        view.ids(&own, &mut ids)?;
+        for (&handle, &NodeId(id)) in own.iter().zip(&ids) {
+            let (expected, mut list, mut row) = (&nodes[&id], Vec::new(), Vec::new());
+            view.list(handle, 0, usize::MAX, &mut list)?;
+            view.append_rows(&[handle], &mut row)?;
+            assert_eq!(row[size_of::<i64>()..], expected.row, "node {id} at epoch {epoch}");
+            assert_eq!(list.len(), expected.list.len(), "node {id} at epoch {epoch}");
+            model.see(id, handle);
+            expected.list.iter().zip(list).for_each(|(&id, handle)| model.see(id, handle));
+        }
+        for (id, handle) in model.handles.iter().filter(|(id, _)| nodes.contains_key(id)) {
+            assert_eq!(
+                own.contains(handle),
+                owners.of(*handle) == partition,
+                "node {id} at epoch {epoch}"
+            );
         }
         Ok(())
     }

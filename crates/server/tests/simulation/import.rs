@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::checks::TIMEOUT;
 use crate::disk::files_under;
-use crate::model::handle;
+use crate::model::imported;
 use crate::world::{World, schema, simulate};
 
 const FIRST: PartitionId = PartitionId(0);
@@ -51,9 +51,9 @@ impl World {
         let dir = tempfile::tempdir().unwrap();
         let (nodes, owners) = (self.model.lock().at(Epoch::IMPORT), self.schema.owners());
         let mut writer = SegmentWriter::create(dir.path(), &self.schema, partition).unwrap();
-        for (&id, node) in nodes.iter().filter(|(id, _)| owners.of(handle(**id)) == partition) {
+        for (&id, node) in nodes.iter().filter(|(id, _)| owners.of(imported(**id)) == partition) {
             writer.push_node(NodeId(id), &node.row).unwrap();
-            writer.push_list(&node.list.iter().map(|it| it.0 as u32).collect::<Vec<_>>()).unwrap();
+            writer.push_list(&node.list.iter().map(|&id| id as u32).collect::<Vec<_>>()).unwrap();
         }
         let shard = nodes.keys().map(|&id| (NodeId(id), id as u32));
         let shard: Vec<_> = shard.filter(|&(id, _)| owners.shard_of(id) == partition).collect();

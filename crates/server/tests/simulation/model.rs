@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use shoal_catalog::{Ack, Digest};
 use shoal_protocol::proto::WriteRequest;
-use shoal_types::{Epoch, Handle, NodeId, Repeats, Schema};
+use shoal_types::{Epoch, Handle, Repeats, Schema};
 
 /// The import has the nodes below this, in a ring. A node's id is its index.
 pub const IMPORTED: i64 = 24;
@@ -12,7 +12,7 @@ pub const IMPORTED: i64 = 24;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Node {
     pub row: Vec<u8>,
-    pub list: Vec<Handle>,
+    pub list: Vec<i64>,
 }
 
 pub struct Model {
@@ -24,16 +24,19 @@ pub struct Model {
     pub order: Vec<Digest>,
     /// The keys of those whose writers were told that nothing was written.
     pub refused: Vec<Digest>,
+    /// The handle of each node, from the import or from the first replica that was seen to use it.
+    pub handles: BTreeMap<i64, Handle>,
 }
 
-pub fn handle(id: i64) -> Handle {
-    if id < IMPORTED { Handle::imported(id as u32) } else { Handle::written(NodeId(id)) }
+pub fn imported(id: i64) -> Handle {
+    Handle::imported(id as u32)
 }
 
 impl Model {
     pub fn new(schema: Schema) -> Self {
         let (sent, acks, order, refused) = Default::default();
-        Self { schema, sent, acks, order, refused }
+        let handles = (0..IMPORTED).map(|id| (id, imported(id))).collect();
+        Self { schema, sent, acks, order, refused, handles }
     }
 
     /// A write of these edges and rows, whose key and rows no other write has.
@@ -54,12 +57,20 @@ impl Model {
         write
     }
 
+    /// Checks that a node has one handle wherever it is seen, and that no other node has it.
+    pub fn see(&mut self, id: i64, handle: Handle) {
+        match self.handles.insert(id, handle) {
+            Some(known) => assert_eq!(known, handle, "node {id}"),
+            None => assert_eq!(self.handles.values().filter(|&&it| it == handle).count(), 1),
+        }
+    }
+
     pub fn at(&self, epoch: Epoch) -> BTreeMap<i64, Node> {
         let imported = |id: i64| {
             let mut ends = [(id + IMPORTED - 1) % IMPORTED, (id + 1) % IMPORTED];
             let ends = &mut ends[..if self.schema.directed { 1 } else { 2 }];
             ends.sort_unstable();
-            let list = ends.iter().copied().map(handle).collect();
+            let list = ends.to_vec();
             (id, Node { row: id.to_le_bytes().to_vec(), list })
         };
         let mut nodes: BTreeMap<i64, Node> = (0..IMPORTED).map(imported).collect();
@@ -74,8 +85,8 @@ impl Model {
                     &both[..if self.schema.directed || src == dst { 1 } else { 2 }]
                 {
                     let list = &mut nodes.get_mut(&node).expect("an edge's end exists").list;
-                    if self.schema.repeats == Repeats::Keep || !list.contains(&handle(other)) {
-                        list.push(handle(other));
+                    if self.schema.repeats == Repeats::Keep || !list.contains(&other) {
+                        list.push(other);
                     }
                 }
             }

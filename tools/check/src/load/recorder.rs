@@ -42,6 +42,13 @@ impl Recorder {
         }
     }
 
+    /// Every id that a write has tried to give a row, once.
+    pub fn written_ids(&self) -> Vec<i64> {
+        let writes = self.writes.lock();
+        let ids = writes.iter().flat_map(|write| write.contents.ids.iter().copied());
+        Vec::from_iter(std::collections::BTreeSet::from_iter(ids))
+    }
+
     pub fn finish(self, import: Import, retention: Duration) -> Record {
         Record {
             version: record::VERSION,

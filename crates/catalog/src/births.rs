@@ -1,0 +1,139 @@
+//! Creating nodes: giving each its row, and seeing to it that no id is created twice.
+//!
+//! A gateway chooses a partition for each node that its write creates, and the catalog gives out that
+//! partition's next rows when it commits the write. The gateway has found the ids missing from the
+//! directory at some epoch, so the catalog only has to remember which ids were created since.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema};
+
+use crate::{Refusal, Time, WriteId};
+
+/// Ids are remembered for this long, which is well over the lag of any replica that is serving...
+const MEMORY: Duration = Duration::from_secs(10);
+/// ...unless there are more than this. A write that looked before the forgotten ones must look again.
+const MOST_IDS: usize = 1 << 22;
+
+/// The nodes that one write creates.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Births {
+    /// Their ids, ascending. Those that were [announced](crate::Command::Announce) come first, and are
+    /// left out here.
+    pub ids: Arc<Vec<NodeId>>,
+    /// How many of them go to each partition that gets any, by ascending partition.
+    pub counts: Vec<(PartitionId, u32)>,
+    /// An epoch at which none of them existed.
+    pub looked: Epoch,
+}
+
+impl Births {
+    /// The most ids that fit in one command.
+    pub const COMMAND_IDS: usize = 1 << 15;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Created {
+    epoch: Epoch,
+    at: Time,
+    ids: Arc<Vec<NodeId>>,
+}
+
+/// What the catalog knows of all the nodes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Register {
+    /// For each partition, how many rows have been given out.
+    rows: Vec<u64>,
+    /// The pieces of the ids of large writes that have not been committed yet.
+    announced: imbl::OrdMap<(WriteId, u32), Arc<Vec<NodeId>>>,
+    /// Oldest first.
+    recent: imbl::Vector<Created>,
+    recent_ids: usize,
+    /// The last epoch whose ids have been forgotten.
+    forgotten: Epoch,
+}
+
+impl Register {
+    /// For an import whose partitions have so many nodes.
+    pub fn new(rows: Vec<u64>) -> Self {
+        Self { rows, ..Self::default() }
+    }
+
+    pub fn announce(&mut self, write: WriteId, piece: u32, ids: &Arc<Vec<NodeId>>) {
+        self.announced.insert((write, piece), ids.clone());
+    }
+
+    /// The births of a write that is being committed, with the ids that were announced for it.
+    pub fn complete(&mut self, write: WriteId, births: &Births) -> Births {
+        let pieces = (0..).map_while(|piece| self.announced.remove(&(write, piece)));
+        let pieces = Vec::from_iter(pieces.chain([births.ids.clone()]));
+        let ids = pieces.iter().flat_map(|piece| piece.iter().copied()).collect();
+        Births { ids: Arc::new(ids), ..births.clone() }
+    }
+
+    /// Whether the nodes can be created now.
+    pub fn check(&self, births: &Births, schema: &Schema) -> Result<(), Refusal> {
+        let count: u64 = births.counts.iter().map(|&(_, count)| u64::from(count)).sum();
+        if count != births.ids.len() as u64
+            || !births.counts.is_sorted_by(|a, b| a.0 < b.0)
+            || !births.ids.is_sorted_by(|a, b| a < b)
+        {
+            return Err(Refusal::Invalid("the write's new nodes do not add up".into()));
+        }
+        for &(partition, count) in &births.counts {
+            let rows =
+                self.rows.get(partition.index()).map(|rows| rows.saturating_add(count.into()));
+            if rows.is_none_or(|rows| rows > most_rows(schema)) {
+                return Err(Refusal::NoMoreRows(partition.0));
+            }
+        }
+        let mut since = self.recent.iter().rev().take_while(|it| it.epoch > births.looked);
+        let is_stale = count > 0
+            && (births.looked < self.forgotten || since.any(|it| share_any(&it.ids, &births.ids)));
+        if is_stale { Err(Refusal::NodesChanged) } else { Ok(()) }
+    }
+
+    /// Creates nodes that have passed the check, and returns the first new row of each of their partitions.
+    pub fn add(&mut self, births: &Births, epoch: Epoch, now: Time) -> Vec<(PartitionId, u64)> {
+        if !births.ids.is_empty() {
+            self.recent.push_back(Created { epoch, at: now, ids: births.ids.clone() });
+            self.recent_ids += births.ids.len();
+        }
+        let give = |&(partition, count): &(PartitionId, u32)| {
+            let rows = &mut self.rows[partition.index()];
+            (partition, std::mem::replace(rows, *rows + u64::from(count)))
+        };
+        births.counts.iter().map(give).collect()
+    }
+
+    /// No write that began before the `fence` can commit any more.
+    pub fn expire(&mut self, now: Time, fence: Time) {
+        while self.announced.get_min().is_some_and(|((write, _), _)| write.begun < fence) {
+            self.announced = self.announced.without_min().1;
+        }
+        while let Some(oldest) = self.recent.front()
+            && (now.since(oldest.at) > MEMORY || self.recent_ids > MOST_IDS)
+        {
+            self.recent_ids -= oldest.ids.len();
+            self.forgotten = oldest.epoch;
+            self.recent.pop_front();
+        }
+    }
+}
+
+/// The most rows that a partition can give out.
+fn most_rows(schema: &Schema) -> u64 {
+    let of_handles = Handle::MAX.0 / u64::from(schema.partitions);
+    if schema.drops_idle() {
+        of_handles
+    } else {
+        of_handles.min(Schema::MAX_PARTITION_NODES.into())
+    }
+}
+
+fn share_any(a: &[NodeId], b: &[NodeId]) -> bool {
+    let (fewer, more) = if a.len() < b.len() { (a, b) } else { (b, a) };
+    fewer.iter().any(|id| more.binary_search(id).is_ok())
+}

@@ -1,0 +1,89 @@
+//! What the manifest says of a partition's lists and nodes.
+
+use serde::{Deserialize, Serialize};
+
+use super::folder::FileSetName;
+use crate::lists::begins_bucket;
+use crate::lists::merge::EntryCount;
+use crate::lists::stripe::StripeLayout;
+use crate::retention::Retention;
+use crate::{Epoch, Schema, Time};
+
+/// How much a partition has been given, up to some epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    /// How many slots have ever been used.
+    pub slots: u32,
+    /// The entries that were imported or written, whether or not they have left the window.
+    pub entries: EntryCount,
+    /// The weight of all the log's records, including those that have been cut from it.
+    pub logged: u64,
+}
+
+/// The point in the log up to which a stripe, or the files of nodes, need nothing from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub epoch: Epoch,
+    /// [`Totals::logged`] at that epoch.
+    pub logged: u64,
+    /// The clock at that epoch. No later entry is earlier.
+    pub clock: Time,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ListsLayout {
+    /// How many nodes the import gave the partition.
+    pub imported: u32,
+    /// At the manifest's epoch.
+    pub totals: Totals,
+    /// The entries that compaction has found to have left the window.
+    pub expired: EntryCount,
+    /// The epochs that the lists and the nodes can answer for.
+    pub kept: Retention,
+    /// The size that stripes are meant to have.
+    pub stripe_bytes: u64,
+    /// In order of slot.
+    pub stripes: Vec<(StripeLayout, Progress)>,
+    /// That of the files of nodes.
+    pub nodes: Progress,
+    /// No node that was active before this time has been dropped yet, unless only a pin needs it.
+    pub dropped_before: Time,
+}
+
+impl ListsLayout {
+    /// The log is needed only after this point.
+    pub fn oldest(&self) -> Progress {
+        let stripes = self.stripes.iter().map(|(_, progress)| *progress);
+        stripes.chain([self.nodes]).min_by_key(|it| (it.epoch, it.logged)).unwrap_or(self.nodes)
+    }
+
+    /// Whether the numbers agree well enough that nothing computed from them overflows.
+    pub fn is_sound(&self, epoch: Epoch) -> bool {
+        let is_past =
+            |progress: &Progress| progress.epoch <= epoch && progress.logged <= self.totals.logged;
+        let mut end = 0;
+        let follows = |(index, (stripe, progress)): (usize, &(StripeLayout, Progress))| {
+            let FileSetName { epoch: made, .. } = stripe.files;
+            let first =
+                std::mem::replace(&mut end, u64::from(stripe.first) + u64::from(stripe.nodes));
+            first == stripe.first.into()
+                && (index == 0) == (first == 0)
+                && begins_bucket(stripe.first)
+                && (stripe.nodes > 0 || self.stripes.len() == 1)
+                && (1..=8).contains(&stripe.width)
+                && stripe.kept.is_sound()
+                && stripe.kept.horizon() <= self.kept.horizon()
+                && made <= progress.epoch
+                && is_past(progress)
+        };
+        !self.stripes.is_empty()
+            && self.stripes.iter().enumerate().all(follows)
+            && end <= self.totals.slots.into()
+            && (self.imported..=Schema::MAX_PARTITION_NODES).contains(&self.totals.slots)
+            && self.totals.logged < 1 << 60
+            && self.stripe_bytes > 0
+            && self.kept.is_sound()
+            && self.kept.horizon() <= epoch
+            && is_past(&self.nodes)
+    }
+}

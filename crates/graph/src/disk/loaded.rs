@@ -1,0 +1,72 @@
+//! A file that was read whole into memory, and checked once on the way.
+//!
+//! The memory is our own, so the kernel never reads it from the disk again, and reads need no checksum.
+
+use std::io::Read;
+use std::path::Path;
+
+use memmap2::MmapMut;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::folder::FileEntry;
+use crate::machine::prefetch;
+use crate::{Damage, StoreError};
+
+/// Zeros after the file's end, so that a word can be read from any byte of it.
+const PADDING: usize = 8;
+
+/// This much is read at a time, so that it is still in the processor's cache when it is checked.
+const PIECE_BYTES: usize = 256 << 10;
+
+pub(crate) struct Loaded {
+    memory: MmapMut,
+}
+
+impl Loaded {
+    /// Reads a file in `dir`. One that the manifest leaves out is empty.
+    pub fn read(dir: &Path, entry: Option<&FileEntry>) -> Result<Self, StoreError> {
+        let Some(entry) = entry else {
+            return Ok(Self { memory: MmapMut::map_anon(PADDING).map_err(StoreError::at(dir))? });
+        };
+        let (mut file, path) = (entry.open(dir)?, dir.join(&entry.name));
+        let bytes = entry.bytes as usize;
+        let mut memory = MmapMut::map_anon(bytes + PADDING).map_err(StoreError::at(&path))?;
+        // This is only advice: small pages are slower, and as right.
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise(memmap2::Advice::HugePage);
+        let mut hasher = Xxh3Default::new();
+        for piece in memory[..bytes].chunks_mut(PIECE_BYTES) {
+            file.read_exact(piece).map_err(|error| Damage::new(&path, error))?;
+            hasher.update(piece);
+        }
+        if hasher.digest() != entry.checksum {
+            return Err(Damage::new(&path, "its checksum is wrong").into());
+        }
+        // The kernel's copy of the file would only double the memory.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        Ok(Self { memory })
+    }
+
+    #[inline(always)]
+    pub fn bytes(&self) -> &[u8] {
+        &self.memory[..self.memory.len() - PADDING]
+    }
+
+    /// The file as little-endian numbers of `N` bytes.
+    #[inline(always)]
+    pub fn numbers<const N: usize>(&self) -> &[[u8; N]] {
+        self.bytes().as_chunks().0
+    }
+
+    /// The eight bytes from `offset` on, which must be inside the file.
+    #[inline(always)]
+    pub fn word_at(&self, offset: usize) -> u64 {
+        u64::from_le_bytes(*self.memory[offset..].first_chunk().expect("the file is padded"))
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, offset: usize) {
+        prefetch(self.memory.as_ptr().wrapping_add(offset));
+    }
+}

@@ -1,0 +1,95 @@
+//! The log of what each epoch changed in a partition's lists and nodes.
+//!
+//! A checkpoint writes the records of its epochs end to end. Opening a replica replays whatever of them
+//! its stripes and its table of nodes do not hold yet. A file of the log goes once they all hold it.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::folder::FileEntry;
+use super::loaded::Loaded;
+use crate::{Damage, EdgeData, Epoch, Handle, NodeId, Schema, StoreError, Time, packed};
+
+/// What one epoch changed, after its parts were checked and their repeats dropped.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub epoch: Epoch,
+    /// The clock at that epoch.
+    pub clock: Time,
+    /// The slot and the id of each node that was created here, in order of row.
+    pub created: Vec<(u32, NodeId)>,
+    /// The nodes of this shard of the directory that were created, here or elsewhere.
+    pub named: Vec<(NodeId, Handle)>,
+    /// In a graph that drops idle nodes, the ids of this shard that were written to, and when.
+    pub active_ids: Vec<(NodeId, Time)>,
+    /// In such a graph, the slots that got a row or were an edge's source, and when.
+    pub active_slots: Vec<(u32, Time)>,
+    /// The slot of each new entry's list.
+    #[serde(with = "packed::numbers")]
+    pub lists: Vec<u32>,
+    /// The neighbor in each new entry.
+    #[serde(with = "packed::handles")]
+    pub neighbors: Vec<Handle>,
+    pub edges: EdgeData,
+}
+
+impl Record {
+    /// What it costs to replay, in units of one entry.
+    pub fn weight(&self) -> u64 {
+        let nodes = self.created.len() + self.named.len();
+        (16 + 4 * nodes + self.active_ids.len() + self.active_slots.len() + self.lists.len()) as u64
+    }
+
+    /// Whether it changes no list and no node.
+    pub fn is_empty(&self) -> bool {
+        self.weight() == Self::default().weight()
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> u64 {
+        let pairs =
+            self.created.len() + self.named.len() + self.active_ids.len() + self.active_slots.len();
+        (size_of::<Self>() + pairs * 16 + self.lists.len() * 12 + self.edges.bytes()) as u64
+    }
+
+    /// Moves the entries to a record of their own.
+    pub fn take_entries(&mut self) -> Self {
+        Self {
+            lists: std::mem::take(&mut self.lists),
+            neighbors: std::mem::take(&mut self.neighbors),
+            edges: std::mem::take(&mut self.edges),
+            ..Self::default()
+        }
+    }
+
+    /// Whether it can be replayed in a partition that has this many slots.
+    pub fn fits(&self, slots: u32, schema: &Schema) -> bool {
+        let created = self.created.iter().map(|(slot, _)| slot);
+        let active = self.active_slots.iter().map(|(slot, _)| slot);
+        self.lists.len() == self.neighbors.len()
+            && self.edges.fits(self.lists.len(), schema)
+            && self.lists.iter().chain(created).chain(active).all(|&slot| slot < slots)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("plain data always serializes")
+    }
+
+    /// Hands over each record of a file, in order, until one is refused as making no sense.
+    pub fn replay(
+        dir: &Path,
+        file: &FileEntry,
+        mut each: impl FnMut(&Self) -> bool,
+    ) -> Result<(), StoreError> {
+        let loaded = Loaded::read(dir, Some(file))?;
+        let mut left = loaded.bytes();
+        while !left.is_empty() {
+            left = match postcard::take_from_bytes(left) {
+                Ok((record, rest)) if each(&record) => rest,
+                _ => Err(Damage::new(&dir.join(&file.name), "a record makes no sense"))?,
+            };
+        }
+        Ok(())
+    }
+}

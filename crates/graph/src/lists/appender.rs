@@ -1,0 +1,174 @@
+//! Adding entries to the tails, and dropping those that repeat in a graph that merges repeats.
+
+use std::collections::HashSet;
+use std::hash::BuildHasher;
+use std::ops::Range;
+use std::sync::Arc;
+
+use foldhash::fast::RandomState;
+
+use super::tails::{Filled, Tails};
+use super::{Lists, LiveStripe};
+use crate::disk::log::Record;
+use crate::{Epoch, Handle, Repeats, Schema};
+
+/// How many entries ahead of an append its memory is asked for.
+const AHEAD: usize = 16;
+
+/// How many lists are searched for a repeat side by side.
+const SEARCHES: usize = 32;
+
+/// A stripe's set of written entries is in this many pieces, so that growing it never rehashes much.
+const SEEN_SHARDS: usize = 16;
+
+/// What an entry takes in that set, with the room left for others.
+const SEEN_BYTES: u64 = 20;
+
+/// What only the writer needs to know of one stripe's tails.
+struct Written {
+    filled: Filled,
+    /// Their entries, if the graph merges repeats.
+    seen: Vec<HashSet<(u32, Handle), RandomState>>,
+}
+
+/// The right to add to the tails of some stripes.
+pub(crate) struct Appender {
+    schema: Schema,
+    pub lists: Arc<Lists>,
+    /// The slots that it appends to. It passes over entries of any other.
+    slots: Range<u64>,
+    /// For each stripe.
+    written: Vec<Written>,
+    shard_hasher: RandomState,
+}
+
+impl Appender {
+    /// Gives empty tails to stripes that hold the slots from the first one's up to `end`.
+    pub fn new(schema: &Schema, stripes: Vec<super::stripe::Stripe>, end: Option<u32>) -> Self {
+        let shards = if schema.repeats == Repeats::Merge { SEEN_SHARDS } else { 0 };
+        let written =
+            || Written { filled: Filled::default(), seen: vec![HashSet::default(); shards] };
+        let live =
+            |stripe| LiveStripe { stripe: Arc::new(stripe), tails: Arc::new(Tails::new(schema)) };
+        Self {
+            schema: *schema,
+            slots: stripes[0].layout.first.into()..end.map_or(u64::MAX, u64::from),
+            written: stripes.iter().map(|_| written()).collect(),
+            lists: Arc::new(Lists::new(stripes.into_iter().map(live).collect())),
+            shard_hasher: RandomState::default(),
+        }
+    }
+
+    /// Takes over the stripes of `new` in place of a run of its own, and returns what it has dropped.
+    pub fn replace(&mut self, old: Range<usize>, new: Self) -> impl Send + Sync + use<> {
+        let lists = Arc::new(self.lists.replacing(old.clone(), &new.lists.stripes));
+        self.lists = lists;
+        self.written.splice(old, new.written).collect::<Vec<_>>()
+    }
+
+    /// How far each stripe's tails are filled.
+    pub fn filled(&self) -> Arc<[Filled]> {
+        self.written.iter().map(|written| written.filled).collect()
+    }
+
+    /// The memory that grows with what is appended, and that merging gives back.
+    pub fn bytes(&self) -> u64 {
+        let of_stripe = |(live, written): (&LiveStripe, &Written)| {
+            let seen: usize = written.seen.iter().map(HashSet::capacity).sum();
+            live.tails.bytes(&written.filled) + seen as u64 * SEEN_BYTES
+        };
+        self.lists.stripes.iter().zip(&self.written).map(of_stripe).sum()
+    }
+
+    /// Whether the tails that a record is for can take entries of its epoch.
+    pub fn has_room(&self, record: &Record) -> bool {
+        let is_full =
+            |live: &LiveStripe| live.tails.stamp(record.epoch) >= super::tails::MOST_EPOCHS;
+        !self.lists.stripes.iter().any(is_full)
+            || !record.lists.iter().any(|&slot| is_full(self.lists.find(slot).0))
+    }
+
+    /// Removes a record's entries that are in their lists already, or earlier in the record. Those that
+    /// are left must then be appended.
+    pub fn drop_repeats(&mut self, record: &mut Record) {
+        let (is_old, all) = (self.in_stripes(record), record.take_entries());
+        for (index, (&slot, &neighbor)) in all.lists.iter().zip(&all.neighbors).enumerate() {
+            if !is_old[index] && self.see(slot, neighbor) {
+                record.lists.push(slot);
+                record.neighbors.push(neighbor);
+                record.edges.push_from(&all.edges, index, &self.schema);
+            }
+        }
+    }
+
+    /// Appends the entries that the stripes lack, of a record that another appender has had before.
+    pub fn replay(&mut self, record: &Record) {
+        if self.schema.repeats == Repeats::Merge {
+            for (&slot, &neighbor) in record.lists.iter().zip(&record.neighbors) {
+                if self.lacks(slot, record.epoch) {
+                    self.see(slot, neighbor);
+                }
+            }
+        }
+        self.append(record);
+    }
+
+    pub fn append(&mut self, record: &Record) {
+        let slots = record.lists.iter().copied().enumerate();
+        let entries: Vec<_> = slots.filter(|&(_, slot)| self.lacks(slot, record.epoch)).collect();
+        let lists = &*self.lists;
+        let tails = |at: usize| entries.get(at).map(|&(_, slot)| lists.find(slot));
+        (0..2 * AHEAD).filter_map(tails).for_each(|(live, node)| live.tails.prefetch(node));
+        for (at, &(index, slot)) in entries.iter().enumerate() {
+            if let Some((live, node)) = tails(at + 2 * AHEAD) {
+                live.tails.prefetch(node);
+            }
+            if let Some((live, node)) = tails(at + AHEAD) {
+                live.tails.of(node).prefetch_end();
+            }
+            let (live, node) = lists.find(slot);
+            live.tails.push(
+                &mut self.written[lists.index_of(slot)].filled,
+                (node, record.epoch, record.neighbors[index]),
+                (&record.edges, index, &self.schema),
+            );
+        }
+    }
+
+    /// Whether a slot is one of ours, in a stripe that was made before `epoch`.
+    #[inline(always)]
+    fn lacks(&self, slot: u32, epoch: Epoch) -> bool {
+        self.slots.contains(&slot.into()) && self.lists.find(slot).0.stripe.epoch() < epoch
+    }
+
+    /// Notes an entry of a tail, and says whether it is new there.
+    fn see(&mut self, slot: u32, neighbor: Handle) -> bool {
+        let shard = self.shard_hasher.hash_one((slot, neighbor)) as usize % SEEN_SHARDS;
+        self.written[self.lists.index_of(slot)].seen[shard].insert((slot, neighbor))
+    }
+
+    /// For each of a record's entries, whether the stripe holds it. The searches of a group take their
+    /// steps in turn, so that their cache misses overlap.
+    fn in_stripes(&self, record: &Record) -> Vec<bool> {
+        let (mut held, mut searches) = (vec![false; record.lists.len()], Vec::new());
+        for (group, slots) in record.lists.chunks(SEARCHES).enumerate() {
+            let places = slots.iter().map(|&slot| self.lists.find(slot));
+            places.clone().for_each(|(live, node)| live.stripe.prefetch_positions(node));
+            for (index, (live, node)) in (group * SEARCHES..).zip(places) {
+                let positions = live.stripe.positions(node);
+                live.stripe.prefetch_seek(&positions, true);
+                searches.push((index, &*live.stripe, positions));
+            }
+            let mut is_first = true;
+            while !searches.is_empty() {
+                searches.retain_mut(|(index, stripe, positions)| {
+                    held[*index] = stripe.seek(positions, is_first, record.neighbors[*index]);
+                    stripe.prefetch_seek(positions, false);
+                    positions.start < positions.end
+                });
+                is_first = false;
+            }
+        }
+        held
+    }
+}

@@ -1,0 +1,226 @@
+//! Merging the tails of some stripes into new ones, without the entries that no readable epoch holds.
+//!
+//! A merge reads the lists at one epoch, as any reader would, while later epochs are being applied.
+//!
+//! In a graph with a window, each readable epoch holds one range of a list. The merge keeps the union of
+//! those ranges. So an old pin costs its own window, and not everything that was written after it.
+
+use std::ops::Range;
+
+use super::LiveStripe;
+use super::list::List;
+use super::stripe::NARROW_BYTES;
+use super::writer::{ListsWriter, Plan};
+use crate::disk::folder::FileSet;
+use crate::nodes::life::Readable;
+use crate::{EdgeData, Epoch, Handle, Repeats, StoreError};
+
+/// A long list is copied this many entries at a time.
+const PIECE_ENTRIES: u64 = 1 << 14;
+
+/// How many slots ahead of the one in hand the tails are asked for.
+const AHEAD: u32 = 8;
+
+/// A number of entries, and how many of them name their own node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) struct EntryCount {
+    pub entries: u64,
+    pub self_loops: u64,
+}
+
+impl EntryCount {
+    /// See [`Stats::edge_ends`](crate::Stats::edge_ends).
+    pub fn edge_ends(self, schema: &crate::Schema) -> u64 {
+        self.entries.saturating_add(if schema.directed { self.entries } else { self.self_loops })
+    }
+
+    pub fn without(self, other: Self) -> Self {
+        Self {
+            entries: self.entries.saturating_sub(other.entries),
+            self_loops: self.self_loops.saturating_sub(other.self_loops),
+        }
+    }
+}
+
+impl std::ops::AddAssign for EntryCount {
+    fn add_assign(&mut self, other: Self) {
+        self.entries = self.entries.wrapping_add(other.entries);
+        self.self_loops = self.self_loops.wrapping_add(other.self_loops);
+    }
+}
+
+/// The bytes that a neighbor takes, if the handles have no bits but these.
+pub(crate) fn width_for(neighbor_bits: u64) -> u8 {
+    NARROW_BYTES.max((u64::BITS - neighbor_bits.leading_zeros()).div_ceil(8) as u8)
+}
+
+pub(crate) struct Merge<'a> {
+    /// The epoch of the new stripes.
+    epoch: Epoch,
+    plan: &'a Plan,
+    /// The epochs of the plan's `kept`, with their horizons.
+    readable: &'a Readable,
+    /// The entries that have left the window since the old stripes were made.
+    pub expired: EntryCount,
+    marks: Vec<(u32, u64)>,
+    recent: Vec<u32>,
+    neighbors: Vec<Handle>,
+    edges: EdgeData,
+}
+
+/// What a merge needs from its replica.
+pub(crate) trait Merger {
+    /// The files for a further stripe.
+    fn next_files(&mut self) -> FileSet;
+    /// The handle of the node in a slot.
+    fn handle(&self, slot: u32) -> Handle;
+    /// Is told each amount of work done, in bytes, and may sleep.
+    fn pace(&mut self, bytes: usize);
+}
+
+impl<'a> Merge<'a> {
+    pub fn new(epoch: Epoch, plan: &'a Plan, readable: &'a Readable) -> Self {
+        Self {
+            epoch,
+            plan,
+            readable,
+            expired: EntryCount::default(),
+            marks: Vec::new(),
+            recent: Vec::new(),
+            neighbors: Vec::new(),
+            edges: EdgeData::default(),
+        }
+    }
+
+    /// Writes the lists of one old stripe, up to the slot `end`.
+    pub fn add(
+        &mut self,
+        old: &LiveStripe,
+        end: u32,
+        writer: &mut ListsWriter,
+        merger: &mut impl Merger,
+    ) -> Result<(), StoreError> {
+        let first = old.stripe.layout.first;
+        for node in 0..end - first {
+            old.tails.of(node + AHEAD).prefetch_start();
+            writer.begin_list(|| merger.next_files())?;
+            let list = old.list(node, self.epoch);
+            self.write_list(old, node, &list, writer, merger)?;
+            if self.plan.schema.repeats == Repeats::Merge {
+                self.write_members(&list, writer)?;
+            }
+            self.count_expired(&list, || merger.handle(first + node));
+            writer.end_list(&self.marks, &self.recent)?;
+            merger.pace(16 + 4 * self.recent.len());
+        }
+        Ok(())
+    }
+
+    /// Writes the entries that some kept epoch holds, and finds the list's past.
+    fn write_list(
+        &mut self,
+        old: &LiveStripe,
+        node: u32,
+        list: &List,
+        writer: &mut ListsWriter,
+        merger: &mut impl Merger,
+    ) -> Result<(), StoreError> {
+        self.marks.clear();
+        self.recent.clear();
+        if list.len == 0 {
+            return Ok(());
+        }
+        let (kept, stripe) = (&self.plan.kept, &*old.stripe);
+        let live = list.count_before(self.readable.at_oldest);
+        // The old positions below `passed` have been dealt with, and `count` of them were kept.
+        let (mut passed, mut count) = (0, 0);
+        for (index, &pin) in kept.pins().iter().enumerate() {
+            let then = old.list(node, pin);
+            let start = then.count_before(self.readable.at_pins[index]);
+            writer.note_held(index, then.len.min(live).saturating_sub(start));
+            let range = start.max(passed)..then.len.max(passed);
+            (passed, count) = (range.end, count + range.end - range.start);
+            self.copy(list, range, writer, merger)?;
+            self.mark(index as u32, count);
+        }
+        let range = live.max(passed)..list.len;
+        count += range.end - range.start;
+        self.copy(list, range, writer, merger)?;
+        if self.plan.schema.timed.is_some() && live < list.len {
+            writer.note_oldest(list.time(live));
+        }
+
+        let horizon = kept.horizon();
+        let in_tail = list.tail.count_at(horizon)..list.len - list.in_stripe;
+        let of_tail = in_tail.map(|position| old.tails.epoch(list.tail.address(position)));
+        let of_stripe = stripe.past.of(node).after(horizon, &stripe.layout.kept);
+        self.recent.extend(of_stripe.chain(of_tail).map(|epoch| (epoch.0 - horizon.0) as u32));
+        // A pin with no mark at or after it has the degree of the horizon.
+        let at_horizon = count.saturating_sub(self.recent.len() as u64);
+        self.marks.pop_if(|&mut (_, degree)| degree == at_horizon);
+        Ok(())
+    }
+
+    /// Notes the degree at a pin. Of the pins that have one degree, only the last needs a mark.
+    fn mark(&mut self, pin: u32, degree: u64) {
+        self.marks.pop_if(|&mut (_, earlier)| earlier == degree);
+        self.marks.push((pin, degree));
+    }
+
+    #[inline]
+    fn copy(
+        &mut self,
+        list: &List,
+        mut range: Range<u64>,
+        writer: &mut ListsWriter,
+        merger: &mut impl Merger,
+    ) -> Result<(), StoreError> {
+        let (schema, tails) = (&self.plan.schema, list.tail.tails);
+        while !range.is_empty() {
+            let mut end = range.end.min(range.start + PIECE_ENTRIES);
+            if range.start < list.in_stripe {
+                end = end.min(list.in_stripe);
+                writer.copy(list.stripe, list.start + range.start..list.start + end)?;
+            } else {
+                self.neighbors.clear();
+                self.edges.clear();
+                for position in range.start..end {
+                    let address = list.tail.address(position - list.in_stripe);
+                    self.neighbors.push(tails.neighbor(address));
+                    if schema.has_edge_data() {
+                        tails.edge(address, schema, &mut self.edges);
+                    }
+                }
+                writer.push(self.neighbors.iter().copied(), &self.edges)?;
+            }
+            let bytes = (end - range.start) * super::stripe::entry_bytes(schema, self.plan.width);
+            merger.pace(bytes as usize);
+            range.start = end;
+        }
+        Ok(())
+    }
+
+    /// Writes a list's old members and its tail as one ascending run.
+    fn write_members(&mut self, list: &List, writer: &mut ListsWriter) -> Result<(), StoreError> {
+        self.neighbors.clear();
+        self.neighbors.extend((list.in_stripe..list.len).map(|position| list.neighbor(position)));
+        self.neighbors.sort_unstable();
+        let mut new = self.neighbors.iter().copied().peekable();
+        let positions = list.start..list.start + list.in_stripe;
+        let mut old = positions.map(|position| list.stripe.member(position)).peekable();
+        writer.push_members(std::iter::from_fn(|| match (old.peek(), new.peek()) {
+            (Some(earlier), Some(later)) if earlier < later => old.next(),
+            _ => new.next().or_else(|| old.next()),
+        }))
+    }
+
+    fn count_expired(&mut self, list: &List, own: impl FnOnce() -> Handle) {
+        let end = list.count_before(self.plan.horizon);
+        if end > 0 {
+            let (positions, own) = (list.count_before(list.stripe.layout.horizon)..end, own());
+            let entries = positions.end.saturating_sub(positions.start);
+            let self_loops = positions.filter(|&position| list.neighbor(position) == own).count();
+            self.expired += EntryCount { entries, self_loops: self_loops as u64 };
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The neighbor lists of one partition.
+//!
+//! The slots are divided into *stripes* of about 32 MiB. A stripe's lists lie end to end in immutable
+//! columns, as they were at one epoch, and what was written since is in each list's *tail*. So a list
+//! has at most two pieces, and a position leads to its entry by arithmetic. Compaction merges the tails
+//! of one stripe at a time into new columns, and leaves out the entries that no readable epoch holds.
+//!
+//! | module | holds |
+//! | --- | --- |
+//! | `appender` | adding entries to the tails, and dropping repeats |
+//! | `merge` | merging tails into stripes |
+//! | `writer` | writing stripes, for an import or a merge |
+//! | `list` | one node's list at one epoch |
+//! | `stripe`, `past` | a stripe's columns, and its degrees at earlier epochs |
+//! | `tails` | the entries written since a stripe was made |
+//! | `search` | finding a time in many lists at once |
+
+pub(crate) mod appender;
+pub(crate) mod list;
+pub(crate) mod merge;
+mod past;
+pub(crate) mod search;
+pub(crate) mod stripe;
+pub(crate) mod tails;
+pub(crate) mod writer;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use self::stripe::Stripe;
+use self::tails::Tails;
+
+/// Between one power of two and the next, the slots fall into `1 << BUCKET_BITS` buckets.
+const BUCKET_BITS: u32 = 6;
+const BUCKETS: usize = bucket_of(u32::MAX) + 1;
+
+/// A stripe is a run of whole buckets. The first slots have a bucket each and later ones share wider
+/// and wider buckets, which suits an import that numbers its nodes by falling degree.
+#[inline(always)]
+const fn bucket_of(slot: u32) -> usize {
+    let shift = (slot | 1 << BUCKET_BITS).ilog2() - BUCKET_BITS;
+    ((shift << BUCKET_BITS) + (slot >> shift)) as usize
+}
+
+/// Whether a stripe may begin at this slot.
+pub(crate) fn begins_bucket(slot: u32) -> bool {
+    slot == 0 || bucket_of(slot) != bucket_of(slot - 1)
+}
+
+/// A stripe, and what has been written to its lists since it was made.
+#[derive(Clone)]
+pub(crate) struct LiveStripe {
+    pub stripe: Arc<Stripe>,
+    pub tails: Arc<Tails>,
+}
+
+/// All the stripes, in order of slot. The last one also takes the nodes that are created later.
+pub(crate) struct Lists {
+    pub stripes: Vec<LiveStripe>,
+    stripe_of_bucket: Box<[u16; BUCKETS]>,
+}
+
+impl Lists {
+    /// The first stripe must begin at slot zero, and each of the others at a later bucket.
+    pub fn new(stripes: Vec<LiveStripe>) -> Self {
+        let mut stripe_of_bucket = Box::new([0; BUCKETS]);
+        for (index, live) in stripes.iter().enumerate() {
+            stripe_of_bucket[bucket_of(live.stripe.layout.first)..].fill(index as u16);
+        }
+        Self { stripes, stripe_of_bucket }
+    }
+
+    /// The same lists, with a run of stripes replaced by others for the same slots.
+    pub fn replacing(&self, old: Range<usize>, new: &[LiveStripe]) -> Self {
+        Self::new([&self.stripes[..old.start], new, &self.stripes[old.end..]].concat())
+    }
+
+    #[inline(always)]
+    pub fn index_of(&self, slot: u32) -> usize {
+        self.stripe_of_bucket[bucket_of(slot)].into()
+    }
+
+    /// The stripe that holds a slot, and the slot's place in it.
+    #[inline(always)]
+    pub fn find(&self, slot: u32) -> (&LiveStripe, u32) {
+        let live = &self.stripes[self.index_of(slot)];
+        (live, slot - live.stripe.layout.first)
+    }
+
+    /// The memory that the stripes take, without their tails.
+    pub fn stripe_bytes(&self) -> u64 {
+        self.stripes.iter().map(|live| live.stripe.bytes()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buckets_follow_one_another_and_stay_narrow() {
+        let mut first = 0;
+        for slot in 1..1 << 20 {
+            assert_eq!(bucket_of(slot), bucket_of(slot - 1) + usize::from(begins_bucket(slot)));
+            first = if begins_bucket(slot) { slot } else { first };
+            assert!(slot - first <= slot >> BUCKET_BITS);
+        }
+    }
+}

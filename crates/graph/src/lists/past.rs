@@ -1,0 +1,157 @@
+//! The degrees that a stripe's nodes had at the earlier epochs that can still be read.
+//!
+//! Lists only grow, so an earlier list is a prefix and its length says everything. A node that has
+//! gained no entry since the oldest readable epoch has nothing here. Any other has a run of 32-bit words:
+//!
+//! 1. The number of marks.
+//! 2. The marks, each a pin's place among the stripe's pins and the degree then, in two words. A pin
+//!    has a mark only if the list grew between it and the next readable epoch.
+//! 3. For each entry that was written after the retention horizon, how many epochs after.
+
+use crate::Epoch;
+use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
+use crate::disk::loaded::Loaded;
+use crate::error::StoreError;
+use crate::retention::Retention;
+
+const MARK_WORDS: usize = 3;
+
+type Word = [u8; 4];
+
+pub(crate) struct Past {
+    /// Where each node's words start, and then where the last one's end. Empty if no node has any.
+    starts: Loaded,
+    words: Loaded,
+}
+
+/// One node's past.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Growth<'a> {
+    marks: &'a [[Word; MARK_WORDS]],
+    recent: &'a [Word],
+}
+
+impl Past {
+    pub fn new(starts: Loaded, words: Loaded) -> Self {
+        Self { starts, words }
+    }
+
+    pub fn is_sound(&self, nodes: u32) -> bool {
+        [0, nodes as usize + 1].contains(&self.starts.numbers::<8>().len())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (self.starts.bytes().len() + self.words.bytes().len()) as u64
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, node: u32) {
+        self.starts.prefetch(node as usize * 8);
+    }
+
+    /// Prefetches both ends of a node's words: pins are at one, and the newest epochs at the other.
+    #[inline]
+    pub fn prefetch_words(&self, node: u32) {
+        let ends = self.starts.numbers().get(node as usize..node as usize + 2).unwrap_or_default();
+        for (end, back) in ends.iter().zip([0, 1]) {
+            let word = u64::from_le_bytes(*end).wrapping_sub(back) as usize;
+            self.words.prefetch(word.wrapping_mul(size_of::<Word>()));
+        }
+    }
+
+    #[inline]
+    pub fn of(&self, node: u32) -> Growth<'_> {
+        let find = || {
+            let ends = self.starts.numbers().get(node as usize..node as usize + 2)?;
+            let [start, end] = [ends[0], ends[1]].map(|it| u64::from_le_bytes(it) as usize);
+            let (count, words) = self.words.numbers().get(start..end)?.split_first()?;
+            let (marks, recent) =
+                words.split_at_checked(u32::from_le_bytes(*count) as usize * MARK_WORDS)?;
+            Some(Growth { marks: marks.as_chunks().0, recent })
+        };
+        find().unwrap_or_default()
+    }
+}
+
+impl<'a> Growth<'a> {
+    /// The degree at one of the `kept` epochs, of a list that has `degree` entries in the stripe.
+    #[inline]
+    pub fn degree_at(self, epoch: Epoch, kept: &Retention, degree: u64) -> u64 {
+        if epoch < kept.horizon() {
+            let pin = kept.pins().partition_point(|&pin| pin < epoch) as u32;
+            let mark = self.marks.partition_point(|mark| u32::from_le_bytes(mark[0]) < pin);
+            if let Some(&[_, low, high]) = self.marks.get(mark) {
+                let [low, high] = [low, high].map(|half| u64::from(u32::from_le_bytes(half)));
+                return degree.min(high << 32 | low);
+            }
+        }
+        degree.saturating_sub(self.after(epoch, kept).len() as u64)
+    }
+
+    /// The epoch of each entry that was written after both `epoch` and the horizon of `kept`.
+    #[inline]
+    pub fn after(
+        self,
+        epoch: Epoch,
+        kept: &Retention,
+    ) -> impl ExactSizeIterator<Item = Epoch> + use<'a> {
+        let horizon = kept.horizon();
+        let epoch_of =
+            move |word: &Word| Epoch(horizon.0.saturating_add(u32::from_le_bytes(*word).into()));
+        // Most reads are of the newest epochs, which the last entry settles.
+        let first = match self.recent.last() {
+            Some(last) if epoch_of(last) > epoch => {
+                self.recent.partition_point(|word| epoch_of(word) <= epoch)
+            }
+            _ => self.recent.len(),
+        };
+        self.recent[first..].iter().map(epoch_of)
+    }
+}
+
+/// Writes the past of a stripe's nodes, one node after another.
+pub(super) struct PastWriter {
+    starts: FileWriter,
+    words: FileWriter,
+    /// How many nodes came before the first that has a past. Their starts are written when it comes.
+    without: u64,
+    word_count: u64,
+}
+
+impl PastWriter {
+    pub fn new(set: &FileSet) -> Self {
+        let (starts, words) = (set.create(Kind::PastStarts), set.create(Kind::PastDegrees));
+        Self { starts, words, without: 0, word_count: 0 }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.word_count * size_of::<Word>() as u64
+    }
+
+    /// Adds the next node: `(pin, degree)` for each mark, and each recent entry's distance from the horizon.
+    #[inline]
+    pub fn push(&mut self, marks: &[(u32, u64)], recent: &[u32]) -> Result<(), StoreError> {
+        if !marks.is_empty() || !recent.is_empty() {
+            if self.word_count == 0 {
+                (0..=self.without).try_for_each(|_| self.starts.write(&0_u64.to_le_bytes()))?;
+            }
+            self.words.write(&(marks.len() as u32).to_le_bytes())?;
+            for (pin, degree) in marks {
+                self.words.write(&pin.to_le_bytes())?;
+                self.words.write(&degree.to_le_bytes())?;
+            }
+            self.words.write(zerocopy::IntoBytes::as_bytes(recent))?;
+            self.word_count += (1 + marks.len() * MARK_WORDS + recent.len()) as u64;
+        }
+        if self.word_count == 0 {
+            self.without += 1;
+            return Ok(());
+        }
+        self.starts.write(&self.word_count.to_le_bytes())
+    }
+
+    pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<(), StoreError> {
+        self.starts.finish(files)?;
+        self.words.finish(files)
+    }
+}

@@ -1,0 +1,250 @@
+//! The lists of a run of slots, as they were at one epoch.
+//!
+//! Each column is a file of its own, and all are in memory. `docs/storage.md` describes them.
+
+use std::ops::Range;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::past::Past;
+use crate::disk::folder::{FileEntry, FileSetName, Kind};
+use crate::disk::loaded::Loaded;
+use crate::nodes::life::Readable;
+use crate::retention::Retention;
+use crate::{Damage, EdgeData, Epoch, Handle, Repeats, Schema, StoreError, Time};
+
+/// The fewest bytes that a neighbor takes.
+pub(super) const NARROW_BYTES: u8 = 4;
+
+/// A list no longer than this is searched for a neighbor as it is, without its sorted copy.
+const SCAN_ENTRIES: u64 = 16;
+
+/// What the manifest says of a stripe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StripeLayout {
+    /// The name of its files. They hold the lists as of that name's epoch.
+    pub files: FileSetName,
+    /// Its first slot.
+    pub first: u32,
+    /// How many lists it has.
+    pub nodes: u32,
+    /// The bytes that each neighbor takes.
+    pub width: u8,
+    /// The earlier epochs that it can answer for.
+    pub kept: Retention,
+    /// The window's horizon at its epoch. Entries before it have been counted as expired.
+    pub horizon: Time,
+    /// The time of the oldest entry that is kept for an epoch that is not a pin.
+    pub oldest: Time,
+    /// For each pin that needs entries which have left the window, the bytes that those take.
+    pub held: Vec<(Epoch, u64)>,
+}
+
+pub(crate) struct Stripe {
+    pub layout: StripeLayout,
+    pub past: Past,
+    /// Where each list starts among the entries, and then where the last one ends.
+    starts: Loaded,
+    neighbors: Loaded,
+    times: Loaded,
+    /// Each entry's id and then its attributes, as far as the graph has them.
+    data: Loaded,
+    /// Each list again, by ascending handle, if the graph merges repeats.
+    members: Loaded,
+    mask: u64,
+    data_bytes: usize,
+}
+
+/// The width of an entry's id and attributes together.
+pub(super) fn data_bytes(schema: &Schema) -> usize {
+    usize::from(schema.edge_ids) * size_of::<i64>() + schema.attr_bytes()
+}
+
+/// The bytes that an entry takes in all the columns of a stripe.
+pub(crate) fn entry_bytes(schema: &Schema, width: u8) -> u64 {
+    let copies = if schema.repeats == Repeats::Merge { 2 } else { 1 };
+    let time_bytes = if schema.timed.is_some() { size_of::<Time>() } else { 0 };
+    (copies * usize::from(width) + time_bytes + data_bytes(schema)) as u64
+}
+
+impl Stripe {
+    /// The kinds of file that a stripe is made of.
+    pub const KINDS: [Kind; 7] = [
+        Kind::Starts,
+        Kind::Neighbors,
+        Kind::EdgeTimes,
+        Kind::EdgeData,
+        Kind::Members,
+        Kind::PastStarts,
+        Kind::PastDegrees,
+    ];
+
+    /// Reads the stripe's files, which are among `files`, and checks them.
+    pub fn load(
+        dir: &Path,
+        schema: &Schema,
+        layout: &StripeLayout,
+        files: &[FileEntry],
+    ) -> Result<Self, StoreError> {
+        let load = |kind| Loaded::read(dir, layout.files.find(kind, files));
+        let stripe = Self {
+            layout: layout.clone(),
+            past: Past::new(load(Kind::PastStarts)?, load(Kind::PastDegrees)?),
+            starts: load(Kind::Starts)?,
+            neighbors: load(Kind::Neighbors)?,
+            times: load(Kind::EdgeTimes)?,
+            data: load(Kind::EdgeData)?,
+            members: load(Kind::Members)?,
+            mask: u64::MAX >> (64 - 8 * layout.width),
+            data_bytes: data_bytes(schema),
+        };
+        if stripe.is_sound(schema) {
+            Ok(stripe)
+        } else {
+            let path = dir.join(layout.files.of(Kind::Starts));
+            Err(Damage::new(&path, "the columns of its stripe do not agree").into())
+        }
+    }
+
+    /// Whether every list lies inside every column, so that no read can fail.
+    fn is_sound(&self, schema: &Schema) -> bool {
+        let starts = self.starts.numbers().iter().map(|start| u64::from_le_bytes(*start));
+        let width = usize::from(self.layout.width);
+        let holds = |column: &Loaded, is_used: bool, bytes: usize| {
+            self.entries().checked_mul(if is_used { bytes as u64 } else { 0 })
+                == Some(column.bytes().len() as u64)
+        };
+        starts.len() == self.layout.nodes as usize + 1
+            && starts.is_sorted()
+            && holds(&self.neighbors, true, width)
+            && holds(&self.times, schema.timed.is_some(), size_of::<Time>())
+            && holds(&self.data, true, self.data_bytes)
+            && holds(&self.members, schema.repeats == Repeats::Merge, width)
+            && self.past.is_sound(self.layout.nodes)
+    }
+
+    #[inline(always)]
+    pub fn epoch(&self) -> Epoch {
+        self.layout.files.epoch
+    }
+
+    pub fn entries(&self) -> u64 {
+        self.starts.numbers().last().map_or(0, |end| u64::from_le_bytes(*end))
+    }
+
+    /// Whether it holds anything that none of the `readable` epochs needs.
+    pub fn has_needless(&self, readable: &Readable) -> bool {
+        let StripeLayout { kept, oldest, held, .. } = &self.layout;
+        *oldest < readable.at_oldest
+            || held.iter().any(|&(pin, _)| !readable.epochs.holds(pin))
+            || (self.past.bytes() > 0 && *kept != readable.epochs.up_to(self.epoch()))
+    }
+
+    /// The memory that it takes, which is also the size of its files.
+    pub fn bytes(&self) -> u64 {
+        let columns = [&self.starts, &self.neighbors, &self.times, &self.data, &self.members];
+        columns.iter().map(|column| column.bytes().len() as u64).sum::<u64>() + self.past.bytes()
+    }
+
+    #[inline(always)]
+    pub fn prefetch_positions(&self, node: u32) {
+        self.starts.prefetch(node as usize * 8);
+        self.starts.prefetch(node as usize * 8 + 8);
+    }
+
+    /// Where the list of the stripe's `node`th slot is. A node that was created later has none.
+    #[inline(always)]
+    pub fn positions(&self, node: u32) -> Range<u64> {
+        match self.starts.numbers().get(node as usize..node as usize + 2) {
+            Some(&[start, end]) => u64::from_le_bytes(start)..u64::from_le_bytes(end),
+            _ => 0..0,
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_neighbor(&self, position: u64) {
+        self.neighbors.prefetch(self.offset(position));
+    }
+
+    #[inline(always)]
+    pub fn neighbor(&self, position: u64) -> Handle {
+        Handle(self.neighbors.word_at(self.offset(position)) & self.mask)
+    }
+
+    /// The times of some entries, or nothing if the graph has no times.
+    #[inline(always)]
+    pub fn times(&self, positions: Range<u64>) -> &[[u8; 8]] {
+        let positions = positions.start as usize..positions.end as usize;
+        self.times.numbers().get(positions).unwrap_or_default()
+    }
+
+    #[inline(always)]
+    pub fn prefetch_time(&self, position: u64) {
+        self.times.prefetch((position as usize).wrapping_mul(size_of::<Time>()));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_edge(&self, position: u64) {
+        self.prefetch_time(position);
+        self.data.prefetch(position as usize * self.data_bytes);
+    }
+
+    /// Appends an entry's time, attributes and id.
+    #[inline(always)]
+    pub fn edge(&self, position: u64, schema: &Schema, out: &mut EdgeData) {
+        let time = self.times.numbers().get(position as usize);
+        out.times.extend(time.map(|time| Time::from_le_bytes(*time)));
+        let mut data = self.data(position..position + 1);
+        if schema.edge_ids {
+            let (id, attrs) = data.split_first_chunk().expect("the data begin with the id");
+            out.ids.push(i64::from_le_bytes(*id));
+            data = attrs;
+        }
+        out.attrs.extend_from_slice(data);
+    }
+
+    pub(super) fn data(&self, positions: Range<u64>) -> &[u8] {
+        let [start, end] = [positions.start, positions.end].map(|it| it as usize * self.data_bytes);
+        &self.data.bytes()[start..end]
+    }
+
+    pub(super) fn neighbor_bytes(&self, positions: Range<u64>) -> &[u8] {
+        &self.neighbors.bytes()[self.offset(positions.start)..self.offset(positions.end)]
+    }
+
+    #[inline(always)]
+    pub(super) fn member(&self, position: u64) -> Handle {
+        Handle(self.members.word_at(self.offset(position)) & self.mask)
+    }
+
+    /// Prefetches what the next [`Stripe::seek`] in these positions reads.
+    #[inline(always)]
+    pub(super) fn prefetch_seek(&self, positions: &Range<u64>, is_first: bool) {
+        if is_first && positions.end - positions.start <= SCAN_ENTRIES {
+            self.prefetch_neighbor(positions.start);
+            self.prefetch_neighbor(positions.end);
+        } else {
+            self.members.prefetch(self.offset(positions.start.midpoint(positions.end)));
+        }
+    }
+
+    /// One step of the search for `wanted` in a list of a graph that merges repeats. It narrows
+    /// `positions`, which at first are the whole list's, and empties them if it returns true.
+    #[inline(always)]
+    pub(super) fn seek(&self, positions: &mut Range<u64>, is_first: bool, wanted: Handle) -> bool {
+        if is_first && positions.end - positions.start <= SCAN_ENTRIES {
+            return std::mem::take(positions).any(|position| self.neighbor(position) == wanted);
+        }
+        let probe = positions.start.midpoint(positions.end);
+        let order = self.member(probe).cmp(&wanted);
+        positions.start = if order.is_le() { probe + 1 } else { positions.start };
+        positions.end = if order.is_ge() { probe } else { positions.end };
+        order.is_eq()
+    }
+
+    #[inline(always)]
+    fn offset(&self, position: u64) -> usize {
+        position as usize * usize::from(self.layout.width)
+    }
+}

@@ -1,0 +1,276 @@
+//! The *tail* of each of a stripe's lists: the entries that were written since the stripe was made.
+//!
+//! One thread appends and any number read, with no lock between them. Nothing here is ever moved or
+//! changed. Each entry carries its epoch, and a reader ignores those that are later than its own.
+//!
+//! A tail is blocks of 4, 8, 16... entries, so an append takes the same time at any degree and a position
+//! leads to its entry by arithmetic. Each node has a record of 32 bytes, which holds its count, the epoch
+//! of its last entry, and the places of its first five blocks. The places of later blocks lie in a *spine*.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use super::stripe::data_bytes;
+use crate::machine::Words;
+use crate::{EdgeData, Epoch, Handle, Schema, Time};
+
+/// The entries in the first block, and the unit in which the places of blocks are counted.
+const UNIT: u64 = 4;
+const RECORD_WORDS: usize = 4;
+const INLINE_BLOCKS: u32 = 5;
+const INLINE_ENTRIES: u64 = UNIT * ((1 << INLINE_BLOCKS) - 1);
+
+/// A spine has a word for each further block of the longest tail.
+const SPINE_WORDS: u64 = 32;
+
+/// The first word of an entry is its stamp above its neighbor, and that of a record is the last entry's
+/// stamp above the count. A *stamp* is an epoch, counted from just before the first entry's.
+const STAMP_SHIFT: u32 = Handle::BITS;
+const BELOW_STAMP: u64 = (1 << STAMP_SHIFT) - 1;
+
+/// Tails can span fewer epochs than this, which is six days of the busiest catalog.
+pub(crate) const MOST_EPOCHS: u64 = 1 << (u64::BITS - STAMP_SHIFT);
+
+/// Tails with no more entries than this have room for any epoch's, however these fall into blocks.
+pub(crate) const MOST_ENTRIES: u64 = 1 << 30;
+
+static NO_RECORD: [AtomicU64; RECORD_WORDS] = [const { AtomicU64::new(0) }; RECORD_WORDS];
+
+pub(crate) struct Tails {
+    /// For each of the stripe's slots: the stamp and count, then six places of 32 bits, the last the spine's.
+    records: Words,
+    /// The blocks. An entry is its first word, then its time, its id and its attributes, if it has any.
+    entries: Words,
+    spines: Words,
+    /// The epoch that has the stamp zero.
+    origin: AtomicU64,
+    entry_words: u64,
+}
+
+/// How far the writer has filled a [`Tails`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Filled {
+    pub entries: u64,
+    /// Every bit that is set in any neighbor.
+    pub neighbor_bits: u64,
+    units: u64,
+    spines: u64,
+}
+
+/// The block that holds a position, and how far into it.
+#[inline(always)]
+fn block_of(position: u64) -> (u32, u64) {
+    let shifted = position + UNIT;
+    let top = shifted.ilog2();
+    (top - UNIT.ilog2(), shifted ^ (1 << top))
+}
+
+impl Tails {
+    /// What the records take for each node, written to or not.
+    pub const NODE_BYTES: u64 = RECORD_WORDS as u64 * 8;
+
+    pub fn new(schema: &Schema) -> Self {
+        let words = 1 + usize::from(schema.timed.is_some()) + data_bytes(schema).div_ceil(8);
+        let (records, entries, spines) = Default::default();
+        let origin = AtomicU64::new(u64::MAX);
+        Self { records, entries, spines, origin, entry_words: words as u64 }
+    }
+
+    /// The memory that the entries take.
+    pub fn bytes(&self, filled: &Filled) -> u64 {
+        (filled.units * UNIT * self.entry_words + filled.spines * SPINE_WORDS) * 8
+    }
+
+    /// Has the kernel supply the memory for so many records now, so that no append waits for it.
+    pub fn reserve(&self, nodes: u32) {
+        self.records.reserve(u64::from(nodes) * RECORD_WORDS as u64);
+    }
+
+    /// How many epochs the tails would span if they had an entry of this one.
+    #[inline(always)]
+    pub fn stamp(&self, epoch: Epoch) -> u64 {
+        epoch.0.saturating_sub(self.origin.load(Acquire))
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, node: u32) {
+        self.records.prefetch(u64::from(node) * RECORD_WORDS as u64);
+    }
+
+    /// The tail of the stripe's `node`th slot, as it is now.
+    #[inline(always)]
+    pub fn of(&self, node: u32) -> Tail<'_> {
+        let record = self.records.group(node.into()).unwrap_or(&NO_RECORD);
+        Tail { tails: self, record, head: record[0].load(Acquire) }
+    }
+
+    /// Prefetches the entry at an address that [`Tail::address`] gave.
+    #[inline(always)]
+    pub fn prefetch_entry(&self, address: u64) {
+        self.entries.prefetch(address);
+    }
+
+    #[inline(always)]
+    pub fn neighbor(&self, address: u64) -> Handle {
+        Handle(self.entries.get(address) & BELOW_STAMP)
+    }
+
+    pub fn epoch(&self, address: u64) -> Epoch {
+        Epoch(self.origin.load(Acquire) + (self.entries.get(address) >> STAMP_SHIFT))
+    }
+
+    /// The time of an entry, in a graph that has times.
+    #[inline(always)]
+    pub fn time(&self, address: u64) -> Time {
+        self.entries.get(address + 1) as Time
+    }
+
+    /// Appends an entry's time, attributes and id.
+    #[inline]
+    pub fn edge(&self, address: u64, schema: &Schema, out: &mut EdgeData) {
+        let mut words = (address + 1..address + self.entry_words).map(|at| self.entries.get(at));
+        out.times.extend(schema.timed.and_then(|_| words.next()).map(|word| word as Time));
+        out.ids.extend(schema.edge_ids.then(|| words.next()).flatten().map(|word| word as i64));
+        let end = out.attrs.len() + schema.attr_bytes();
+        words.for_each(|word| out.attrs.extend_from_slice(&word.to_le_bytes()));
+        out.attrs.truncate(end);
+    }
+
+    /// Appends an entry, whose other values are the `index`th of `edges`. The count is stored last,
+    /// so whoever sees it sees the entry and its block.
+    #[inline]
+    pub fn push(
+        &self,
+        filled: &mut Filled,
+        (node, epoch, neighbor): (u32, Epoch, Handle),
+        (edges, index, schema): (&EdgeData, usize, &Schema),
+    ) {
+        if filled.entries == 0 {
+            self.origin.store(epoch.0 - 1, Release);
+        }
+        let (tail, stamp) = (self.of(node), self.stamp(epoch));
+        assert!(stamp < MOST_EPOCHS, "the tails were not merged in time");
+        let address = match block_of(tail.count()) {
+            (block, 0) => self.add_block(filled, node, block),
+            _ => tail.address(tail.count()),
+        };
+        self.entries.set(address, stamp << STAMP_SHIFT | neighbor.0);
+        if self.entry_words > 1 {
+            let numbers = edges.times.get(index).into_iter().chain(edges.ids.get(index));
+            let attrs = edges.attrs[index * schema.attr_bytes()..][..schema.attr_bytes()].chunks(8);
+            let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &it| word << 8 | u64::from(it));
+            let words = numbers.map(|&number| number as u64).chain(attrs.map(word));
+            (address + 1..).zip(words).for_each(|(at, word)| self.entries.set(at, word));
+        }
+        let head = stamp << STAMP_SHIFT | (tail.count() + 1);
+        self.records.set(u64::from(node) * RECORD_WORDS as u64, head);
+        filled.entries += 1;
+        filled.neighbor_bits |= neighbor.0;
+    }
+
+    /// Gives a tail its next block, and returns the block's address.
+    fn add_block(&self, filled: &mut Filled, node: u32, block: u32) -> u64 {
+        let set_inline = |index: u32, place: u64| {
+            let word = u64::from(node) * RECORD_WORDS as u64 + 1 + u64::from(index / 2);
+            self.records.set(word, self.records.get(word) | place << (index % 2 * 32));
+        };
+        if block == INLINE_BLOCKS {
+            set_inline(INLINE_BLOCKS, filled.spines);
+            filled.spines += 1;
+        }
+        let place = filled.units;
+        assert!(place <= u32::MAX.into(), "the tails were not merged in time");
+        filled.units += 1 << block;
+        match block.checked_sub(INLINE_BLOCKS) {
+            None => set_inline(block, place),
+            Some(further) => self.spines.set(self.of(node).spine() + u64::from(further), place),
+        }
+        place * UNIT * self.entry_words
+    }
+}
+
+/// One node's written entries at some moment.
+#[derive(Clone, Copy)]
+pub(crate) struct Tail<'a> {
+    pub tails: &'a Tails,
+    record: &'a [AtomicU64; RECORD_WORDS],
+    head: u64,
+}
+
+impl Tail<'_> {
+    #[inline(always)]
+    fn count(&self) -> u64 {
+        self.head & BELOW_STAMP
+    }
+
+    /// How many of the entries existed at `epoch`.
+    #[inline(always)]
+    pub fn count_at(&self, epoch: Epoch) -> u64 {
+        let stamp = self.tails.stamp(epoch);
+        if self.head >> STAMP_SHIFT <= stamp { self.count() } else { self.search(stamp) }
+    }
+
+    /// Where the entry at a position below the count is.
+    #[inline(always)]
+    pub fn address(&self, position: u64) -> u64 {
+        let (block, offset) = block_of(position);
+        let place = match block.checked_sub(INLINE_BLOCKS) {
+            None => self.inline(block),
+            Some(further) => self.tails.spines.get(self.spine() + u64::from(further)),
+        };
+        (place * UNIT + offset) * self.tails.entry_words
+    }
+
+    /// Prefetches what [`Tail::count_at`] and [`Tail::address`] will need beyond the record.
+    #[inline(always)]
+    pub fn prefetch_index(&self, epoch: Epoch) {
+        if self.count() > INLINE_ENTRIES {
+            self.tails.spines.prefetch(self.spine());
+        } else if self.head >> STAMP_SHIFT > self.tails.stamp(epoch) {
+            self.prefetch_end();
+        }
+    }
+
+    /// Prefetches the last entry, beside which the next one most likely goes.
+    #[inline(always)]
+    pub fn prefetch_end(&self) {
+        if let Some(last) = self.count().checked_sub(1) {
+            self.tails.prefetch_entry(self.address(last));
+        }
+    }
+
+    /// Prefetches the first entry, if there is one.
+    #[inline(always)]
+    pub fn prefetch_start(&self) {
+        if self.count() > 0 {
+            self.tails.prefetch_entry(self.address(0));
+        }
+    }
+
+    #[inline(always)]
+    fn inline(&self, index: u32) -> u64 {
+        let word = self.record[1 + index as usize / 2].load(Acquire);
+        u64::from((word >> (index % 2 * 32)) as u32)
+    }
+
+    #[inline(always)]
+    fn spine(&self) -> u64 {
+        self.inline(INLINE_BLOCKS) * SPINE_WORDS
+    }
+
+    /// Gallops back from the end, so the cost follows how far behind the reader is, not the degree.
+    fn search(&self, stamp: u64) -> u64 {
+        let is_later = |at| self.tails.entries.get(self.address(at)) >> STAMP_SHIFT > stamp;
+        // The entries from `high` on are later than the reader, and those before `low` are not.
+        let (mut low, mut high, mut step) = (0, self.count() - 1, 1_u64);
+        while low < high {
+            let probe = high.saturating_sub(step).max(low.midpoint(high));
+            if is_later(probe) {
+                (high, step) = (probe, step.saturating_mul(2));
+            } else {
+                low = probe + 1;
+            }
+        }
+        high
+    }
+}

@@ -1,0 +1,191 @@
+//! Writing lists, in order of slot, as one stripe after another.
+
+use std::ops::Range;
+
+use zerocopy::IntoBytes;
+
+use super::begins_bucket;
+use super::past::PastWriter;
+use super::stripe::{Stripe, StripeLayout, entry_bytes};
+use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
+use crate::retention::Retention;
+use crate::{EdgeData, Epoch, Handle, Schema, StoreError, Time};
+
+/// What the stripes that one writer makes have in common.
+pub(crate) struct Plan {
+    pub schema: Schema,
+    /// A stripe ends at the first bucket after it has this many bytes.
+    pub stripe_bytes: u64,
+    /// The bytes that each neighbor takes.
+    pub width: u8,
+    pub kept: Retention,
+    pub horizon: Time,
+}
+
+/// The stripe that is being written.
+struct Open {
+    layout: StripeLayout,
+    entries: u64,
+    starts: FileWriter,
+    neighbors: FileWriter,
+    times: FileWriter,
+    data: FileWriter,
+    members: FileWriter,
+    past: PastWriter,
+}
+
+pub(crate) struct ListsWriter {
+    plan: Plan,
+    open: Open,
+    done: Vec<StripeLayout>,
+    files: Vec<FileEntry>,
+}
+
+impl Open {
+    fn new(plan: &Plan, first: u32, set: &FileSet) -> Result<Self, StoreError> {
+        let mut starts = set.create(Kind::Starts);
+        starts.write(&0_u64.to_le_bytes())?;
+        Ok(Self {
+            layout: StripeLayout {
+                files: set.name(),
+                first,
+                nodes: 0,
+                width: plan.width,
+                kept: plan.kept.clone(),
+                horizon: plan.horizon,
+                oldest: Time::MAX,
+                held: plan.kept.pins().iter().map(|&pin| (pin, 0)).collect(),
+            },
+            entries: 0,
+            starts,
+            neighbors: set.create(Kind::Neighbors),
+            times: set.create(Kind::EdgeTimes),
+            data: set.create(Kind::EdgeData),
+            members: set.create(Kind::Members),
+            past: PastWriter::new(set),
+        })
+    }
+
+    fn finish(mut self, files: &mut Vec<FileEntry>) -> Result<StripeLayout, StoreError> {
+        for column in [self.starts, self.neighbors, self.times, self.data, self.members] {
+            column.finish(files)?;
+        }
+        self.past.finish(files)?;
+        self.layout.held.retain(|&(_, bytes): &(Epoch, u64)| bytes > 0);
+        Ok(self.layout)
+    }
+}
+
+impl ListsWriter {
+    /// Begins a stripe at the slot `first`, in the files of `set`.
+    pub fn new(plan: Plan, first: u32, set: &FileSet) -> Result<Self, StoreError> {
+        Ok(Self { open: Open::new(&plan, first, set)?, plan, done: Vec::new(), files: Vec::new() })
+    }
+
+    /// The slot of the next list.
+    pub fn slot(&self) -> u32 {
+        self.open.layout.first + self.open.layout.nodes
+    }
+
+    /// Begins the next list. If the stripe is full, that is the first of a new one, in `next_files`.
+    #[inline]
+    pub fn begin_list(&mut self, next_files: impl FnOnce() -> FileSet) -> Result<(), StoreError> {
+        let Self { plan, open, .. } = &*self;
+        if open.layout.nodes > 0 && begins_bucket(self.slot()) {
+            let bytes = open.entries * entry_bytes(&plan.schema, plan.width)
+                + u64::from(open.layout.nodes) * 8
+                + open.past.bytes();
+            if bytes >= plan.stripe_bytes {
+                let next = Open::new(plan, self.slot(), &next_files())?;
+                self.done.push(std::mem::replace(&mut self.open, next).finish(&mut self.files)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds entries to the list.
+    #[inline]
+    pub fn push(
+        &mut self,
+        neighbors: impl ExactSizeIterator<Item = Handle>,
+        edges: &EdgeData,
+    ) -> Result<(), StoreError> {
+        let (open, attr_bytes) = (&mut self.open, self.plan.schema.attr_bytes());
+        open.entries += neighbors.len() as u64;
+        write_handles(&mut open.neighbors, self.plan.width, neighbors)?;
+        open.times.write(edges.times.as_bytes())?;
+        if edges.ids.is_empty() {
+            return open.data.write(&edges.attrs);
+        }
+        for (index, id) in edges.ids.iter().enumerate() {
+            open.data.write(id.as_bytes())?;
+            open.data.write(&edges.attrs[index * attr_bytes..][..attr_bytes])?;
+        }
+        Ok(())
+    }
+
+    /// Adds entries of an older stripe to the list.
+    #[inline]
+    pub fn copy(&mut self, from: &Stripe, positions: Range<u64>) -> Result<(), StoreError> {
+        let (open, width) = (&mut self.open, self.plan.width);
+        open.entries += positions.end - positions.start;
+        if from.layout.width == width {
+            open.neighbors.write(from.neighbor_bytes(positions.clone()))?;
+        } else {
+            write_handles(
+                &mut open.neighbors,
+                width,
+                positions.clone().map(|at| from.neighbor(at)),
+            )?;
+        }
+        open.times.write(from.times(positions.clone()).as_flattened())?;
+        open.data.write(from.data(positions))
+    }
+
+    /// Adds the list's neighbors again, in ascending order, as a graph that merges repeats must.
+    pub fn push_members(
+        &mut self,
+        members: impl Iterator<Item = Handle>,
+    ) -> Result<(), StoreError> {
+        write_handles(&mut self.open.members, self.plan.width, members)
+    }
+
+    /// Notes the time of the list's oldest entry, apart from those that only pins need.
+    #[inline]
+    pub fn note_oldest(&mut self, time: Time) {
+        self.open.layout.oldest = self.open.layout.oldest.min(time);
+    }
+
+    /// Notes that the `pin`th pin needs so many of the list's entries, which have left the window.
+    #[inline]
+    pub fn note_held(&mut self, pin: usize, entries: u64) {
+        self.open.layout.held[pin].1 += entries * entry_bytes(&self.plan.schema, self.plan.width);
+    }
+
+    /// Ends the list, with its [past](super::past).
+    #[inline]
+    pub fn end_list(&mut self, marks: &[(u32, u64)], recent: &[u32]) -> Result<(), StoreError> {
+        self.open.layout.nodes += 1;
+        self.open.starts.write(&self.open.entries.to_le_bytes())?;
+        self.open.past.push(marks, recent)
+    }
+
+    /// Completes the files, adds them to `files`, and returns the stripes.
+    pub fn finish(mut self, files: &mut Vec<FileEntry>) -> Result<Vec<StripeLayout>, StoreError> {
+        self.done.push(self.open.finish(&mut self.files)?);
+        files.append(&mut self.files);
+        Ok(self.done)
+    }
+}
+
+#[inline(always)]
+fn write_handles(
+    file: &mut FileWriter,
+    width: u8,
+    mut handles: impl Iterator<Item = Handle>,
+) -> Result<(), StoreError> {
+    match width {
+        4 => handles.try_for_each(|handle| file.write(&(handle.0 as u32).to_le_bytes())),
+        _ => handles.try_for_each(|handle| file.write(&handle.0.to_le_bytes()[..width.into()])),
+    }
+}

@@ -1,0 +1,112 @@
+//! This partition's shard of the directory, which says where the node with an id lives.
+//!
+//! Imported nodes are in an immutable table, and written ones in a hash table in memory. In a graph that
+//! drops idle nodes all are in the second, because there each node's latest activity is kept beside it.
+
+use std::collections::HashMap;
+
+use foldhash::fast::RandomState;
+use parking_lot::RwLock;
+
+use super::imported::ImportedDirectory;
+use super::life::Life;
+use crate::{Epoch, Handle, NodeId, Time, mix};
+
+/// The hash table is in this many pieces, so that nobody waits long while one grows or is saved.
+pub(super) const PIECES: usize = 256;
+
+/// A life, without its id.
+#[derive(Clone, Copy)]
+struct Entry {
+    handle: Handle,
+    born: Epoch,
+    active: Time,
+}
+
+impl Entry {
+    fn of(self, id: NodeId) -> Life {
+        Life { id, handle: self.handle, born: self.born, active: self.active }
+    }
+}
+
+#[derive(Default)]
+struct Piece {
+    latest: HashMap<NodeId, Entry, RandomState>,
+    /// The earlier lives of ids that were dropped and created anew, oldest first.
+    earlier: HashMap<NodeId, Vec<Entry>, RandomState>,
+}
+
+pub(crate) struct Directory {
+    imported: ImportedDirectory,
+    pieces: Box<[RwLock<Piece>]>,
+}
+
+impl Directory {
+    pub fn new(imported: ImportedDirectory) -> Self {
+        Self { imported, pieces: (0..PIECES).map(|_| RwLock::default()).collect() }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, id: NodeId) {
+        self.imported.prefetch(id);
+    }
+
+    /// The node that has an id at an epoch whose window has this horizon.
+    pub fn get(&self, id: NodeId, epoch: Epoch, horizon: Time) -> Option<Life> {
+        if let Some(handle) = self.imported.get(id) {
+            return Some(Life { id, handle, born: Epoch::IMPORT, active: Time::MAX });
+        }
+        let piece = self.piece(id).read();
+        let entry = match piece.latest.get(&id)? {
+            latest if latest.born <= epoch => latest,
+            _ => piece.earlier.get(&id)?.iter().rfind(|entry| entry.born <= epoch)?,
+        };
+        Some(entry.of(id)).filter(|life| life.exists_at(epoch, horizon))
+    }
+
+    /// Adds a life that is later than any other of its id.
+    pub fn insert(&self, Life { id, handle, born, active }: Life) {
+        let mut piece = self.piece(id).write();
+        if let Some(earlier) = piece.latest.insert(id, Entry { handle, born, active }) {
+            piece.earlier.entry(id).or_default().push(earlier);
+        }
+    }
+
+    /// Notes that the node with this id got a row or an edge.
+    pub fn note_active(&self, id: NodeId, time: Time) {
+        if let Some(entry) = self.piece(id).write().latest.get_mut(&id) {
+            entry.active = entry.active.max(time);
+        }
+    }
+
+    /// Forgets the lives in one piece that are not `needed`.
+    pub(super) fn retain(&self, piece: usize, needed: impl Fn(&Life) -> bool) {
+        let Piece { latest, earlier } = &mut *self.pieces[piece].write();
+        earlier.retain(|&id, entries| {
+            entries.retain(|entry| needed(&entry.of(id)));
+            !entries.is_empty()
+        });
+        latest.retain(|&id, entry| needed(&entry.of(id)) || earlier.contains_key(&id));
+        if latest.len() < latest.capacity() / 4 {
+            latest.shrink_to_fit();
+        }
+    }
+
+    /// The lives in one piece. Those of one id are oldest first.
+    pub(super) fn lives(&self, piece: usize) -> Vec<Life> {
+        let piece = self.pieces[piece].read();
+        let earlier =
+            piece.earlier.iter().flat_map(|(&id, all)| all.iter().map(move |it| it.of(id)));
+        earlier.chain(piece.latest.iter().map(|(&id, entry)| entry.of(id))).collect()
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> u64 {
+        let entries: usize = self.pieces.iter().map(|piece| piece.read().latest.capacity()).sum();
+        (self.imported.0.bytes().len() + entries * (Life::BYTES + 1) * 8 / 7) as u64
+    }
+
+    fn piece(&self, id: NodeId) -> &RwLock<Piece> {
+        &self.pieces[mix(id.0 as u64) as usize % PIECES]
+    }
+}

@@ -1,0 +1,115 @@
+//! Saving a partition's nodes, and loading them.
+//!
+//! The import writes the ids and the directory of its nodes once. Three more files hold the rest as of one
+//! epoch: the lives in the slots, the lives in the directory, and the timeline. Compaction replaces those
+//! in turn with the stripes, and the log has what came later.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use zerocopy::IntoBytes;
+
+use super::Nodes;
+use super::directory::{Directory, PIECES};
+use super::imported::ImportedDirectory;
+use super::life::Life;
+use super::slots::{SlotTable, VACANT};
+use super::timeline::{Moment, Timeline};
+use crate::disk::folder::{FileEntry, FileSet, Kind};
+use crate::disk::loaded::Loaded;
+use crate::{Damage, Manifest, NodeId, StoreError, Time};
+
+/// The kinds of file that compaction replaces.
+pub(crate) const KINDS: [Kind; 3] = [Kind::Slots, Kind::Names, Kind::Timeline];
+
+impl Nodes {
+    /// The nodes at the epoch of the manifest's files of nodes.
+    pub fn load(dir: &Path, manifest: &Manifest) -> Result<Self, StoreError> {
+        let load = |kind| Loaded::read(dir, manifest.files_of(kind).next());
+        let nonsense = || Damage::new(dir, "its files of nodes do not agree");
+        let moments = postcard::from_bytes(load(Kind::Timeline)?.bytes()).ok();
+        let (layout, schema) = (&manifest.lists, &manifest.schema);
+        let mut nodes = Self {
+            owners: schema.owners(),
+            partition: manifest.partition,
+            drops_idle: schema.drops_idle(),
+            imported: layout.imported,
+            slot_count: 0,
+            slots: Arc::default(),
+            table: SlotTable::for_nodes(layout.totals.slots),
+            directory: Arc::new(Directory::new(ImportedDirectory(load(Kind::Directory)?))),
+            scanned: Arc::default(),
+            timeline: moments.and_then(Timeline::new).ok_or_else(nonsense)?,
+        };
+        for id in load(Kind::Ids)?.numbers() {
+            nodes.slots.set_id(nodes.slot_count, NodeId(i64::from_le_bytes(*id)));
+            nodes.slot_count += 1;
+        }
+        let is_whole = nodes.slot_count == nodes.first_saved_slot();
+        Life::all_in(load(Kind::Slots)?.numbers()).for_each(|it| nodes.put(nodes.slot_count, it));
+        Life::all_in(load(Kind::Names)?.numbers()).for_each(|it| nodes.directory.insert(it));
+        let last = nodes.timeline.last();
+        let is_sound = is_whole
+            && last.epoch <= layout.nodes.epoch
+            && (nodes.imported..=layout.totals.slots).contains(&nodes.slot_count)
+            && if nodes.drops_idle {
+                last.nodes < 1 << 48
+            } else {
+                last.nodes == nodes.slot_count.into()
+            };
+        if is_sound { Ok(nodes) } else { Err(nonsense().into()) }
+    }
+
+    /// Writes the nodes as of the epoch of `set`, which is this copy's. `pace` is told each amount written.
+    pub fn save(
+        &self,
+        set: &FileSet,
+        files: &mut Vec<FileEntry>,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<(), StoreError> {
+        let mut slots = set.create(Kind::Slots);
+        for slot in self.first_saved_slot()..self.slot_count {
+            let id = self.slots.id(slot);
+            let life = match self.drops_idle.then(|| self.slots.life(slot)) {
+                // The slot was vacant at that epoch, and has been used since.
+                Some(life) if life.born > set.epoch => VACANT,
+                Some(life) => Life { id, ..life },
+                None => Life { id, active: Time::MAX, ..VACANT },
+            };
+            slots.write(life.as_bytes())?;
+            pace(Life::BYTES);
+        }
+        slots.finish(files)?;
+
+        let mut names = set.create(Kind::Names);
+        for piece in 0..PIECES {
+            let mut lives = self.directory.lives(piece);
+            lives.retain(|life| life.born <= set.epoch);
+            names.write(lives.as_bytes())?;
+            pace(lives.as_bytes().len());
+        }
+        names.finish(files)?;
+        save_timeline(&Vec::from_iter(self.timeline.moments()), set, files)
+    }
+
+    /// About how much [`Nodes::save`] writes, if the directory's shard is as large as the partition.
+    pub fn saved_bytes(&self) -> u64 {
+        let lives = 2 * (self.slot_count - self.first_saved_slot()) as usize;
+        (lives * Life::BYTES + self.timeline.moments().len() * size_of::<Moment>()) as u64
+    }
+
+    /// The slots before this one never change, and their ids are in the import's file.
+    fn first_saved_slot(&self) -> u32 {
+        if self.drops_idle { 0 } else { self.imported }
+    }
+}
+
+pub(crate) fn save_timeline(
+    moments: &[Moment],
+    set: &FileSet,
+    files: &mut Vec<FileEntry>,
+) -> Result<(), StoreError> {
+    let mut file = set.create(Kind::Timeline);
+    file.write(&postcard::to_stdvec(moments).expect("plain data always serializes"))?;
+    file.finish(files)
+}

@@ -1,0 +1,59 @@
+//! When a node exists.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::timeline::Timeline;
+use crate::retention::Retention;
+use crate::{Epoch, Handle, NodeId, Schema, Time};
+
+/// One node, from its creation until it is dropped. An id that is created anew has another life.
+///
+/// A write to a node is accepted only while the node exists. So if `active` has moved on since some epoch,
+/// the node existed then, and the newest value of `active` answers for every earlier epoch too.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Life {
+    pub id: NodeId,
+    pub handle: Handle,
+    pub born: Epoch,
+    /// The time of its latest row or edge. In a graph that keeps idle nodes it is the greatest time.
+    pub active: Time,
+}
+
+impl Life {
+    pub const BYTES: usize = size_of::<Self>();
+
+    /// Whether the node exists at an epoch whose window has this horizon.
+    #[inline(always)]
+    pub fn exists_at(&self, epoch: Epoch, horizon: Time) -> bool {
+        self.born <= epoch && self.active >= horizon
+    }
+
+    /// The lives in a file of them.
+    pub fn all_in(records: &[[u8; Self::BYTES]]) -> impl Iterator<Item = Self> {
+        records.iter().map(|&record| zerocopy::transmute!(record))
+    }
+}
+
+/// The epochs that a replica can still answer for, with the window's horizon at each.
+pub(crate) struct Readable {
+    pub epochs: Retention,
+    /// The window's horizon at each pin.
+    pub at_pins: Vec<Time>,
+    /// The window's horizon at the oldest epoch that is not a pin. Later epochs have later horizons.
+    pub at_oldest: Time,
+}
+
+impl Readable {
+    pub fn new(epochs: Retention, timeline: &Timeline, schema: &Schema) -> Self {
+        let horizon = |epoch| schema.horizon(timeline.at(epoch).clock);
+        let at_pins = epochs.pins().iter().map(|&pin| horizon(pin)).collect();
+        Self { at_pins, at_oldest: horizon(epochs.horizon()), epochs }
+    }
+
+    /// Whether the node exists at any of the epochs, or may at a later one.
+    pub fn needs(&self, life: &Life) -> bool {
+        let first_pin = self.epochs.pins().partition_point(|&pin| pin < life.born);
+        life.active >= *self.at_pins.get(first_pin).unwrap_or(&self.at_oldest)
+    }
+}

@@ -1,0 +1,222 @@
+//! The nodes of one partition, and its shard of the directory.
+//!
+//! A node has an *id*, which is the user's; a *handle*, which is its partition and its *row* there; and a
+//! *slot*, which is where this replica keeps it. Rows are given out in order of creation and never again.
+//!
+//! | module | holds |
+//! | --- | --- |
+//! | `files` | saving the nodes, and loading them |
+//! | `directory`, `imported` | from an id to a handle |
+//! | `slots` | from a handle to a slot, and from a slot to an id |
+//! | `life` | when a node exists |
+//! | `timeline` | the clock and the number of nodes at each epoch |
+
+mod directory;
+pub(crate) mod files;
+pub(crate) mod imported;
+pub(crate) mod life;
+mod slots;
+pub(crate) mod timeline;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use self::directory::{Directory, PIECES};
+use self::life::{Life, Readable};
+use self::slots::{SlotTable, Slots, VACANT};
+use self::timeline::{Moment, Timeline};
+use crate::disk::log::Record;
+use crate::{Epoch, Handle, Owners, PartitionId, Schema, Time};
+
+/// How many handles ahead of the one in hand the tables are asked for.
+const AHEAD: usize = 16;
+
+/// The nodes as of one epoch. A copy is cheap, and shares the tables, which may hold later epochs too.
+#[derive(Clone)]
+pub(crate) struct Nodes {
+    owners: Owners,
+    partition: PartitionId,
+    pub drops_idle: bool,
+    /// How many nodes the import gave it.
+    imported: u32,
+    /// How many slots have ever been used.
+    pub slot_count: u32,
+    pub slots: Arc<Slots>,
+    /// In a graph that drops idle nodes, the slots of the written ones.
+    table: SlotTable,
+    pub directory: Arc<Directory>,
+    pub timeline: Timeline,
+    /// In a graph that drops idle nodes, all those of the epoch that is being scanned, in order.
+    scanned: Arc<Mutex<(Epoch, Arc<[Handle]>)>>,
+}
+
+/// What says which nodes exist at one epoch.
+#[derive(Clone, Copy)]
+pub(crate) struct When {
+    pub epoch: Epoch,
+    pub clock: Time,
+    /// The window's horizon.
+    pub horizon: Time,
+    /// The rows below this one have been given out.
+    pub rows: u64,
+}
+
+impl Nodes {
+    pub fn when(&self, epoch: Epoch, schema: &Schema) -> When {
+        let Moment { clock, nodes, .. } = self.timeline.at(epoch);
+        When { epoch, clock, horizon: schema.horizon(clock), rows: nodes }
+    }
+
+    /// The handle of the node in a slot.
+    pub fn handle(&self, slot: u32) -> Handle {
+        match self.drops_idle {
+            true => self.slots.life(slot).handle,
+            false => self.handle_of_row(slot.into()),
+        }
+    }
+
+    pub fn handle_of_row(&self, row: u64) -> Handle {
+        self.owners.handle(self.partition, row)
+    }
+
+    /// Appends the slot of each node. The error is the place of the first that is not here at that epoch.
+    #[inline(always)]
+    pub fn find(&self, nodes: &[Handle], when: &When, slots: &mut Vec<u32>) -> Result<(), usize> {
+        if self.drops_idle {
+            return self.find_lives(nodes, when, slots);
+        }
+        let is_here = |(partition, row)| partition == self.partition && row < when.rows;
+        let mut all_here = true;
+        slots.extend(nodes.iter().map(|&node| {
+            let (partition, row) = self.owners.place(node);
+            all_here &= is_here((partition, row));
+            row as u32
+        }));
+        if all_here {
+            return Ok(());
+        }
+        Err(nodes.iter().take_while(|&&node| is_here(self.owners.place(node))).count())
+    }
+
+    fn find_lives(&self, nodes: &[Handle], when: &When, slots: &mut Vec<u32>) -> Result<(), usize> {
+        for (at, &node) in nodes.iter().enumerate() {
+            if let Some(&later) = nodes.get(at + 2 * AHEAD)
+                && self.imported_slot(later).is_none()
+            {
+                self.table.prefetch(later);
+            }
+            if let Some(slot) = nodes.get(at + AHEAD).and_then(|&it| self.candidates(it).next()) {
+                self.slots.prefetch_life(slot);
+            }
+            let holds = |&slot: &u32| {
+                let life = self.slots.life(slot);
+                life.handle == node && life.exists_at(when.epoch, when.horizon)
+            };
+            slots.push(self.candidates(node).find(holds).ok_or(at)?);
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn imported_slot(&self, node: Handle) -> Option<u32> {
+        u32::try_from(self.owners.place(node).1).ok().filter(|&row| row < self.imported)
+    }
+
+    #[inline(always)]
+    fn candidates(&self, node: Handle) -> impl Iterator<Item = u32> {
+        let imported = self.imported_slot(node);
+        let written = imported.is_none().then(|| self.table.candidates(node));
+        imported.into_iter().chain(written.into_iter().flatten())
+    }
+
+    /// Appends up to `limit` of the nodes that exist at an epoch, after the first `from`, in order of row.
+    pub fn scan(&self, when: &When, from: u64, limit: usize, nodes: &mut Vec<Handle>) {
+        if !self.drops_idle {
+            return nodes.extend((from..when.rows).take(limit).map(|row| self.handle_of_row(row)));
+        }
+        let (epoch, mut all) = self.scanned.lock().clone();
+        if epoch != when.epoch {
+            let lives = (0..self.slot_count).map(|slot| self.slots.life(slot));
+            let lives = lives.filter(|life| life.exists_at(when.epoch, when.horizon));
+            let mut handles = Vec::from_iter(lives.map(|life| life.handle));
+            handles.sort_unstable();
+            all = handles.into();
+        }
+        let rest = all.get(from as usize..).unwrap_or_default();
+        nodes.extend(rest.iter().take(limit));
+        *self.scanned.lock() =
+            if rest.len() < limit { Default::default() } else { (when.epoch, all) };
+    }
+
+    /// Adds what an epoch changed. Only one thread may, and only to the newest copy.
+    pub fn apply(&mut self, record: &Record) {
+        let (born, mut rows) = (record.epoch, self.timeline.last().nodes);
+        let active = if self.drops_idle { Time::MIN } else { Time::MAX };
+        for &(slot, id) in &record.created {
+            self.put(slot, Life { id, handle: self.handle_of_row(rows), born, active });
+            rows += 1;
+        }
+        for &(id, handle) in &record.named {
+            self.directory.insert(Life { id, handle, born, active });
+        }
+        if self.drops_idle {
+            record.active_ids.iter().for_each(|&(id, time)| self.directory.note_active(id, time));
+            record.lists.iter().take(AHEAD).for_each(|&slot| self.slots.prefetch_life(slot));
+            for (at, (&slot, &time)) in record.lists.iter().zip(&record.edges.times).enumerate() {
+                self.slots.prefetch_life(*record.lists.get(at + AHEAD).unwrap_or(&slot));
+                self.slots.note_active(slot, time);
+            }
+            record.active_slots.iter().for_each(|&(slot, time)| self.slots.note_active(slot, time));
+        }
+        self.timeline.push(Moment { epoch: record.epoch, clock: record.clock, nodes: rows });
+    }
+
+    /// Puts a node in a slot that is vacant, or is the next that was never used.
+    fn put(&mut self, slot: u32, life: Life) {
+        self.slots.set_id(slot, life.id);
+        if self.drops_idle {
+            if self.table.is_full() {
+                self.table = SlotTable::for_nodes(self.slot_count + 1);
+                (0..self.slot_count).for_each(|slot| self.index(slot));
+            }
+            self.slots.set_life(slot, life);
+            self.index(slot);
+        }
+        self.slot_count = self.slot_count.max(slot + 1);
+    }
+
+    fn index(&mut self, slot: u32) {
+        let handle = self.slots.life(slot).handle;
+        if handle != VACANT.handle && self.imported_slot(handle).is_none() {
+            self.table.insert(handle, slot);
+        }
+    }
+
+    /// The slots that hold no node.
+    pub fn vacant(&self) -> Vec<u32> {
+        let slots = 0..if self.drops_idle { self.slot_count } else { 0 };
+        slots.rev().filter(|&slot| self.slots.life(slot).handle == VACANT.handle).collect()
+    }
+
+    /// The slots whose nodes exist at no `readable` epoch, if they were created by `epoch`.
+    pub fn idle(&self, readable: &Readable, epoch: Epoch) -> Vec<u32> {
+        let is_idle = |life: Life| life.born <= epoch && !readable.needs(&life);
+        let slots = 0..if self.drops_idle { self.slot_count } else { 0 };
+        slots.filter(|&slot| is_idle(self.slots.life(slot))).collect()
+    }
+
+    /// Empties slots that [`Nodes::idle`] gave, and forgets the idle nodes of the directory.
+    pub fn drop_idle(&self, slots: &[u32], readable: &Readable, epoch: Epoch) {
+        slots.iter().for_each(|&slot| self.slots.set_life(slot, VACANT));
+        for piece in 0..if self.drops_idle { PIECES } else { 0 } {
+            self.directory.retain(piece, |life| life.born > epoch || readable.needs(life));
+        }
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> u64 {
+        let slot_bytes = if self.drops_idle { 8 + Life::BYTES as u64 } else { 8 };
+        u64::from(self.slot_count) * slot_bytes + self.table.bytes() + self.directory.bytes()
+    }
+}

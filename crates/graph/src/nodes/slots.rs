@@ -1,0 +1,120 @@
+//! Which node is in each slot.
+//!
+//! Ordinarily a node's slot is its row, and nothing but its id is kept. A graph that drops idle nodes uses
+//! their slots again, so that its memory follows the nodes that exist and not all that ever did. Rows are
+//! never used again, so there a hash table leads from a row to its slot. Readers take no lock.
+
+use std::sync::Arc;
+
+use super::life::Life;
+use crate::machine::Words;
+use crate::{Epoch, Handle, NodeId, Time, mix};
+
+/// A slot's life is its handle, its birth and its activity, in half a cache line.
+const LIFE_WORDS: u64 = 4;
+
+/// The life of a slot that holds no node.
+pub(super) const VACANT: Life =
+    Life { id: NodeId(-1), handle: Handle(u64::MAX), born: Epoch(u64::MAX), active: Time::MIN };
+
+#[derive(Default)]
+pub(crate) struct Slots {
+    ids: Words,
+    /// Only in a graph that drops idle nodes.
+    lives: Words,
+}
+
+impl Slots {
+    #[inline(always)]
+    pub fn prefetch_id(&self, slot: u32) {
+        self.ids.prefetch(slot.into());
+    }
+
+    #[inline(always)]
+    pub fn id(&self, slot: u32) -> NodeId {
+        NodeId(self.ids.get(slot.into()) as i64)
+    }
+
+    pub(super) fn set_id(&self, slot: u32, id: NodeId) {
+        self.ids.set(slot.into(), id.0 as u64);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_life(&self, slot: u32) {
+        self.lives.prefetch(u64::from(slot) * LIFE_WORDS);
+    }
+
+    /// The life in a slot, without its id. The words are read in the opposite order to
+    /// [`Slots::set_life`], so whoever sees a new node's activity sees its handle and birth too.
+    #[inline(always)]
+    pub(super) fn life(&self, slot: u32) -> Life {
+        let word = |at| self.lives.get(u64::from(slot) * LIFE_WORDS + at);
+        let (active, born, handle) = (word(2) as Time, Epoch(word(1)), Handle(word(0)));
+        Life { handle, born, active, ..VACANT }
+    }
+
+    pub(super) fn set_life(&self, slot: u32, life: Life) {
+        for (at, word) in (0..).zip([life.handle.0, life.born.0, life.active as u64]) {
+            self.lives.set(u64::from(slot) * LIFE_WORDS + at, word);
+        }
+    }
+
+    #[inline]
+    pub(super) fn note_active(&self, slot: u32, time: Time) {
+        let word = u64::from(slot) * LIFE_WORDS + 2;
+        self.lives.set(word, time.max(self.lives.get(word) as Time) as u64);
+    }
+}
+
+/// From a handle to the slot that it was given. An entry stays when its node is dropped, so the caller
+/// checks the slot's life, and the table is made afresh whenever it is half full.
+#[derive(Clone)]
+pub(super) struct SlotTable {
+    /// Zero, or half of the handle's hash above one more than the slot.
+    words: Arc<Words>,
+    size: u64,
+    used: u64,
+}
+
+impl SlotTable {
+    /// An empty table with room for half as many nodes again as `nodes`, at least.
+    pub fn for_nodes(nodes: u32) -> Self {
+        let size = (3 * u64::from(nodes)).next_power_of_two().max(16);
+        Self { words: Arc::default(), size, used: 0 }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.used >= self.size / 2
+    }
+
+    pub fn bytes(&self) -> u64 {
+        if self.used == 0 { 0 } else { self.size * 8 }
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, handle: Handle) {
+        self.words.prefetch(mix(handle.0) & (self.size - 1));
+    }
+
+    /// The slots that may be a handle's. Nearly always there is only one.
+    #[inline(always)]
+    pub fn candidates(&self, handle: Handle) -> impl Iterator<Item = u32> {
+        let hash = mix(handle.0);
+        let words = (0..self.size).map(move |step| self.words.get(self.place(hash, step)));
+        let ours = words.take_while(|&word| word != 0).filter(move |word| word >> 32 == hash >> 32);
+        ours.map(|word| word as u32 - 1)
+    }
+
+    pub fn insert(&mut self, handle: Handle, slot: u32) {
+        let hash = mix(handle.0);
+        let mut places = (0..self.size).map(|step| self.place(hash, step));
+        let place = places.find(|&place| self.words.get(place) == 0).expect("it is never full");
+        self.words.set(place, hash >> 32 << 32 | u64::from(slot + 1));
+        self.used += 1;
+    }
+
+    #[inline(always)]
+    fn place(&self, hash: u64, step: u64) -> u64 {
+        hash.wrapping_add(step) & (self.size - 1)
+    }
+}

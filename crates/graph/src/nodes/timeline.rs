@@ -1,0 +1,74 @@
+//! The clock and the number of nodes at every epoch that can be read.
+
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+use crate::retention::Retention;
+use crate::{Epoch, Time};
+
+/// What held from one epoch until the next moment's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    pub epoch: Epoch,
+    /// The latest time committed anywhere in the graph.
+    pub clock: Time,
+    /// How many nodes the partition had been given, by the import and by writes.
+    pub nodes: u64,
+}
+
+/// The moments, oldest first. It is never empty, and is cheap to copy.
+#[derive(Clone)]
+pub(crate) struct Timeline(Vector<Moment>);
+
+impl Timeline {
+    /// `None` unless there are some moments, and nothing in them ever goes back.
+    pub fn new(moments: Vec<Moment>) -> Option<Self> {
+        let follows =
+            |a: &Moment, b: &Moment| a.epoch < b.epoch && a.clock <= b.clock && a.nodes <= b.nodes;
+        (!moments.is_empty() && moments.is_sorted_by(follows)).then(|| Self(moments.into()))
+    }
+
+    pub fn last(&self) -> Moment {
+        *self.0.back().expect("a timeline is never empty")
+    }
+
+    /// Adds a later moment, unless nothing has changed.
+    pub fn push(&mut self, moment: Moment) {
+        if (Moment { epoch: moment.epoch, ..self.last() }) != moment {
+            self.0.push_back(moment);
+        }
+    }
+
+    /// The moment that holds at a readable epoch.
+    pub fn at(&self, epoch: Epoch) -> Moment {
+        match self.last() {
+            last if last.epoch <= epoch => last,
+            _ => self.0[self.index_at(epoch)],
+        }
+    }
+
+    /// A time that is not after the clock at any epoch, readable or not.
+    pub fn clock_by(&self, epoch: Epoch) -> Time {
+        Some(self.at(epoch)).filter(|it| it.epoch <= epoch).map_or(Time::MIN, |it| it.clock)
+    }
+
+    /// The same timeline for the epochs in `kept`, without the moments that hold at none of them.
+    pub fn keeping(&self, kept: &Retention) -> Self {
+        let mut recent = self.0.skip(self.index_at(kept.horizon()));
+        for moment in kept.pins().iter().rev().map(|&pin| self.at(pin)) {
+            if recent.front() != Some(&moment) {
+                recent.push_front(moment);
+            }
+        }
+        Self(recent)
+    }
+
+    pub fn moments(&self) -> impl ExactSizeIterator<Item = Moment> {
+        self.0.iter().copied()
+    }
+
+    fn index_at(&self, epoch: Epoch) -> usize {
+        let found = self.0.binary_search_by_key(&epoch, |moment| moment.epoch);
+        found.unwrap_or_else(|later| later.saturating_sub(1))
+    }
+}

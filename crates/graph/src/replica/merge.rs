@@ -1,0 +1,278 @@
+//! One step of compaction: merging the tails of a stripe or two, or saving the nodes.
+//!
+//! A step reads one epoch as any reader would, and writes its files with no lock held. Meanwhile epochs
+//! are applied and checkpoints are made. It then commits the files, brings the new stripes' tails up to
+//! date beside the applier, and holds the applier only to swap them in.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use parking_lot::MutexGuard;
+
+use super::Replica;
+use super::compact::Pacer;
+use super::schedule::{Schedule, Step};
+use crate::disk::folder::{FileSet, Kind};
+use crate::disk::layout::{ListsLayout, Progress};
+use crate::lists::appender::Appender;
+use crate::lists::merge::{EntryCount, Merge, Merger, width_for};
+use crate::lists::stripe::{Stripe, entry_bytes};
+use crate::lists::tails::Filled;
+use crate::lists::writer::{ListsWriter, Plan};
+use crate::lists::{Lists, LiveStripe};
+use crate::nodes::life::Readable;
+use crate::nodes::{self, Nodes};
+use crate::state::State;
+use crate::{Epoch, FileEntry, Handle, StoreError};
+
+/// How often the new tails catch up beside the applier, before the applier is held for the rest.
+const CATCH_UP_ROUNDS: usize = 8;
+
+/// The lists and the nodes at the epoch that a step reads.
+struct Source {
+    progress: Progress,
+    lists: Arc<Lists>,
+    /// How far each stripe's tails were filled then.
+    filled: Vec<Filled>,
+    nodes: Nodes,
+}
+
+/// Serves a merge of stripes.
+struct Work<'a, 'p> {
+    replica: &'a Replica,
+    source: &'a Source,
+    pacer: &'a mut Pacer<'p>,
+}
+
+impl Merger for Work<'_, '_> {
+    fn next_files(&mut self) -> FileSet {
+        self.replica.next_files(self.source.progress.epoch)
+    }
+
+    fn handle(&self, slot: u32) -> Handle {
+        self.source.nodes.handle(slot)
+    }
+
+    #[inline]
+    fn pace(&mut self, bytes: usize) {
+        self.pacer.add(bytes);
+    }
+}
+
+impl Replica {
+    /// Whether [`Replica::merge`] has a step to take.
+    pub fn wants_merge(&self) -> bool {
+        self.schedule(|schedule| schedule.due()).is_some()
+    }
+
+    /// Takes the next step of compacting the lists and the nodes, if one is due. It runs beside reading,
+    /// applying and [`Replica::compact`]. `pace` is told each amount of work done, in bytes, and may sleep.
+    ///
+    /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
+    pub fn merge(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
+        self.merge_step(|schedule| schedule.due(), &mut Pacer::new(pace)).map(drop)
+    }
+
+    pub(super) fn schedule<T>(&self, ask: impl FnOnce(&Schedule) -> T) -> T {
+        let state = self.state.load_full();
+        ask(&Schedule::new(&state, &self.wanted.load()))
+    }
+
+    /// Takes the step that `choose` gives, and says whether it gave one.
+    pub(super) fn merge_step(
+        &self,
+        choose: impl FnOnce(&Schedule) -> Option<Step>,
+        pacer: &mut Pacer,
+    ) -> Result<bool, StoreError> {
+        let _only_step = self.merger.lock();
+        let Some(step) = self.schedule(choose) else { return Ok(false) };
+        let source = self.begin_step();
+        let saved = self.save(&mut self.saver.lock(), pacer);
+        let merged = saved.and_then(|()| {
+            self.unswept_from.store(self.serial.load(SeqCst) + 1, SeqCst);
+            match step {
+                Step::Stripes(run) => self.merge_stripes(run, &source, pacer),
+                Step::Nodes => self.save_nodes(&source, pacer),
+            }
+        });
+        drop(source);
+        self.applier.lock().since_step = None;
+        self.unswept_from.store(u64::MAX, SeqCst);
+        self.step_has_failed.store(merged.is_err(), SeqCst);
+        let swept = self.sweep(&self.saver.lock());
+        merged.and(swept).map(|()| true)
+    }
+
+    fn begin_step(&self) -> Source {
+        let mut applier = self.applier.lock();
+        applier.since_step = Some(Vec::new());
+        let state = self.state.load();
+        let (epoch, clock) = (state.applied, state.nodes.timeline.last().clock);
+        Source {
+            progress: Progress { epoch, logged: state.totals.logged, clock },
+            filled: state.filled.to_vec(),
+            lists: state.lists.clone(),
+            nodes: state.nodes.clone(),
+        }
+    }
+
+    fn merge_stripes(
+        &self,
+        run: Range<usize>,
+        source: &Source,
+        pacer: &mut Pacer,
+    ) -> Result<(), StoreError> {
+        let (old, epoch) = (&source.lists.stripes[run.clone()], source.progress.epoch);
+        let kept = self.state.load().readable.epochs.up_to(epoch);
+        let readable = Readable::new(kept, &source.nodes.timeline, &self.schema);
+        if let [only] = old
+            && source.filled[run.start].entries == 0
+            && !only.stripe.has_needless(&readable)
+        {
+            let layout = self.commit_step(&[], Vec::new(), |layout| {
+                layout.stripes[run.start].1 = source.progress;
+            })?;
+            self.publish(&mut self.applier.lock(), |state| state.layout = layout);
+            return Ok(());
+        }
+
+        let end = source.lists.stripes.get(run.end).map(|next| next.stripe.layout.first);
+        let mut files = Vec::new();
+        let work = &mut Work { replica: self, source, pacer };
+        let (stripes, expired) = self.write_stripes(run.clone(), &readable, work, &mut files)?;
+        let new_layouts = Vec::from_iter(stripes.iter().map(|stripe| stripe.layout.clone()));
+        let appender = Appender::new(&self.schema, stripes, end);
+        // Or the applier would clear a huge page for nearly every entry of its next epochs.
+        appender.lists.stripes.iter().for_each(|live| live.tails.reserve(live.stripe.layout.nodes));
+
+        let names = |live: &LiveStripe| Stripe::KINDS.map(|kind| live.stripe.layout.files.of(kind));
+        let layout =
+            self.commit_step(&Vec::from_iter(old.iter().flat_map(names)), files, |layout| {
+                let new = new_layouts.into_iter().map(|stripe| (stripe, source.progress));
+                layout.stripes.splice(run.clone(), new);
+                layout.expired += expired;
+            })?;
+        self.switch_to(run, appender, layout);
+        for live in old {
+            self.leave(live.stripe.clone());
+            self.leave(live.tails.clone());
+        }
+        Ok(())
+    }
+
+    /// Writes a run of stripes afresh, and loads what it wrote.
+    fn write_stripes(
+        &self,
+        run: Range<usize>,
+        readable: &Readable,
+        work: &mut Work,
+        files: &mut Vec<FileEntry>,
+    ) -> Result<(Vec<Stripe>, EntryCount), StoreError> {
+        let Source { progress, lists, filled, nodes } = work.source;
+        let (old, filled) = (&lists.stripes[run.clone()], &filled[run.clone()]);
+        let widths = old.iter().map(|live| live.stripe.layout.width);
+        let width =
+            widths.chain(filled.iter().map(|it| width_for(it.neighbor_bits))).fold(0, u8::max);
+        let bytes = old.iter().map(|live| live.stripe.bytes()).sum::<u64>()
+            + filled.iter().map(|it| it.entries * entry_bytes(&self.schema, width)).sum::<u64>();
+        // A stripe is split into even parts once it has doubled.
+        let parts = bytes / self.state.load().layout.stripe_bytes;
+        let plan = || Plan {
+            schema: self.schema,
+            stripe_bytes: if parts < 2 { u64::MAX } else { bytes.div_ceil(parts) },
+            width,
+            kept: readable.epochs.clone(),
+            horizon: self.schema.horizon(progress.clock),
+        };
+        let mut writer = ListsWriter::new(plan(), old[0].stripe.layout.first, &work.next_files())?;
+        let plan = plan();
+        let mut merge = Merge::new(progress.epoch, &plan, readable);
+        for index in run {
+            let next = lists.stripes.get(index + 1);
+            let end = next.map_or(nodes.slot_count, |next| next.stripe.layout.first);
+            merge.add(&lists.stripes[index], end, &mut writer, work)?;
+        }
+        let layouts = writer.finish(files)?;
+        let load = |layout| Stripe::load(&self.folder.dir, &self.schema, layout, files);
+        Ok((layouts.iter().map(load).collect::<Result<_, _>>()?, merge.expired))
+    }
+
+    /// Brings the empty tails of new stripes up to the last epoch applied, and publishes them.
+    fn switch_to(&self, old: Range<usize>, mut new: Appender, layout: Arc<ListsLayout>) {
+        let mut applier = self.applier.lock();
+        for round in 0..=CATCH_UP_ROUNDS {
+            let behind = applier.since_step.replace(Vec::new()).unwrap_or_default();
+            let mut replay = || behind.iter().for_each(|record| new.replay(record));
+            if behind.is_empty() || round == CATCH_UP_ROUNDS {
+                replay();
+                break;
+            }
+            MutexGuard::unlocked(&mut applier, replay);
+        }
+        let dropped = applier.appender.replace(old, new);
+        self.publish(&mut applier, |state| state.layout = layout);
+        drop(applier);
+        drop(dropped);
+    }
+
+    /// Drops the nodes that no reader can see any more, and saves the others.
+    fn save_nodes(&self, source: &Source, pacer: &mut Pacer) -> Result<(), StoreError> {
+        let (epoch, in_use) = (source.progress.epoch, self.oldest_readable());
+        // Which nodes are idle is known only for an epoch that the source has reached.
+        let readable =
+            Readable::new(in_use.epochs.up_to(epoch), &source.nodes.timeline, &self.schema);
+        let idle = source.nodes.idle(&readable, epoch);
+        source.nodes.drop_idle(&idle, &readable, epoch);
+        self.rows.forget(&idle);
+        let mut applier = self.applier.lock();
+        applier.vacant.extend(idle.iter().rev());
+        self.publish(&mut applier, |state| {
+            state.nodes.timeline = state.nodes.timeline.keeping(&readable.epochs);
+        });
+        drop(applier);
+
+        let mut nodes = source.nodes.clone();
+        nodes.timeline = nodes.timeline.keeping(&readable.epochs);
+        let mut files = Vec::new();
+        nodes.save(&self.next_files(epoch), &mut files, &mut |bytes| pacer.add(bytes))?;
+        let manifest = self.manifest.load_full();
+        let old = nodes::files::KINDS.into_iter().flat_map(|kind| manifest.files_of(kind));
+        let old = Vec::from_iter(old.map(|file| file.name.clone()));
+        drop(manifest);
+        let layout = self.commit_step(&old, files, |layout| {
+            (layout.nodes, layout.dropped_before) = (source.progress, readable.at_oldest);
+        })?;
+        self.publish(&mut self.applier.lock(), |state| state.layout = layout);
+        Ok(())
+    }
+
+    /// Replaces the `old` files by the `new` in the manifest, and cuts the log that is then not needed.
+    fn commit_step(
+        &self,
+        old: &[String],
+        new: Vec<FileEntry>,
+        edit: impl FnOnce(&mut ListsLayout),
+    ) -> Result<Arc<ListsLayout>, StoreError> {
+        let mut saver = self.saver.lock();
+        let mut manifest = crate::Manifest::clone(&self.manifest.load());
+        edit(&mut manifest.lists);
+        let needless: Epoch = manifest.lists.oldest().epoch;
+        let is_cut = |file: &FileEntry| file.is(Kind::Log) && file.set().epoch <= needless;
+        manifest.files.retain(|file| !old.contains(&file.name) && !is_cut(file));
+        manifest.files.extend(new);
+        let layout = Arc::new(manifest.lists.clone());
+        self.commit(&mut saver, manifest).map(|()| layout)
+    }
+
+    /// Publishes a changed state, with the applier's lists.
+    pub(super) fn publish(&self, applier: &mut super::Applier, change: impl FnOnce(&mut State)) {
+        let mut state = State::clone(&self.state.load());
+        change(&mut state);
+        state.lists = applier.appender.lists.clone();
+        state.filled = applier.appender.filled();
+        state.tail_bytes = applier.appender.bytes();
+        state.vacant = applier.vacant.len() as u32;
+        self.state.store(Arc::new(state));
+    }
+}

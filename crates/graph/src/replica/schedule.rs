@@ -1,0 +1,166 @@
+//! Which step of compaction is due.
+//!
+//! The stripes and the nodes take turns, and the turns are spread evenly over what is written. One round
+//! of turns lasts while a fourteenth of a large partition is written. So about fifteen entries are rewritten
+//! for each that is new, the tails hold a twenty-eighth of the entries, and opening replays no more than that.
+//! A small partition has longer rounds in proportion, because its tails cost little.
+//!
+//! A stripe also gets a turn when it holds much that has left the window, or that only a lost pin needed.
+
+use std::ops::Range;
+
+use crate::disk::layout::Progress;
+use crate::lists::stripe::entry_bytes;
+use crate::lists::tails::{MOST_ENTRIES, MOST_EPOCHS};
+use crate::retention::Retention;
+use crate::state::State;
+use crate::{Epoch, Time};
+
+/// A round lasts while one part in this many of a large partition is written...
+const LARGE_SHARE: u64 = 14;
+/// ...or of a small one, which is one whose tails would then be no more than this on disk.
+const SMALL_SHARE: u64 = 4;
+const SMALL_TAIL_BYTES: u64 = 64 << 20;
+
+/// No round is worth its fsyncs for fewer entries than this.
+const LEAST_ROUND: u64 = 1 << 19;
+
+/// With this many rounds of steps overdue, no more is applied until one has been taken.
+const MOST_ROUNDS: u64 = 3;
+
+/// Entries that have left the window are removed at the latest when they are this part of it older...
+const BUSY_SLACK: i64 = 3;
+/// ...or this part, if the clock has stood still for the whole retention time.
+const QUIET_SLACK: i64 = 8;
+
+#[derive(Clone, Debug)]
+pub(super) enum Step {
+    /// Merging the tails of these stripes.
+    Stripes(Range<usize>),
+    /// Saving the nodes.
+    Nodes,
+}
+
+pub(super) struct Schedule<'a> {
+    state: &'a State,
+    wanted: &'a Retention,
+}
+
+/// A stripe or the nodes, as one of those who take turns.
+#[derive(Clone, Copy)]
+struct Turn {
+    /// Which stripe, or none for the nodes.
+    stripe: Option<usize>,
+    progress: Progress,
+    /// What rewriting it costs, in units of one entry.
+    size: u64,
+}
+
+impl<'a> Schedule<'a> {
+    pub fn new(state: &'a State, wanted: &'a Retention) -> Self {
+        Self { state, wanted }
+    }
+
+    pub fn due(&self) -> Option<Step> {
+        self.full(self.state.applied, 4).or_else(|| self.in_turn()).or_else(|| self.expired())
+    }
+
+    /// A step without which the entries of `epoch` cannot be applied.
+    pub fn required(&self, epoch: Epoch) -> Option<Step> {
+        self.full(epoch, 1)
+    }
+
+    /// A step that is so late that the tails are taking too much memory.
+    pub fn overdue(&self) -> Option<Step> {
+        let oldest = self.oldest();
+        (self.since(oldest.progress) > MOST_ROUNDS * self.round()).then(|| self.step(oldest.stripe))
+    }
+
+    /// The step for the stripe that holds a slot, and the first slot after that step's.
+    pub fn of_slot(&self, slot: u32) -> (Step, Option<u32>) {
+        let run = self.run(self.state.lists.index_of(slot));
+        let next = self.state.lists.stripes.get(run.end).map(|next| next.stripe.layout.first);
+        (Step::Stripes(run), next)
+    }
+
+    /// A stripe whose tails have used one part in `share` of their room.
+    fn full(&self, epoch: Epoch, share: u64) -> Option<Step> {
+        let mut stripes = self.state.lists.stripes.iter().zip(&*self.state.filled);
+        let full = stripes.position(|(live, filled)| {
+            live.tails.stamp(epoch) >= MOST_EPOCHS / share || filled.entries > MOST_ENTRIES / share
+        });
+        full.map(|stripe| self.step(Some(stripe)))
+    }
+
+    fn in_turn(&self) -> Option<Step> {
+        let (oldest, round) = (self.oldest(), self.round());
+        let since_last = self.turns().map(|turn| self.since(turn.progress)).min()?;
+        let share = oldest.size as f64 / self.turns().map(|turn| turn.size).sum::<u64>() as f64;
+        // The oldest waits for its share of a round after the last step, and for no more than a round.
+        let is_due = since_last as f64 >= (round as f64 * share).max(LEAST_ROUND as f64)
+            || self.since(oldest.progress) >= round;
+        is_due.then(|| self.step(oldest.stripe))
+    }
+
+    fn expired(&self) -> Option<Step> {
+        let State { schema, layout, nodes, applied, filled, .. } = self.state;
+        let window = schema.timed?.window?;
+        let horizon = |epoch: Epoch| schema.horizon(nodes.timeline.clock_by(epoch));
+        let horizon_of_oldest = horizon(self.wanted.horizon().min(*applied));
+        let slack = if horizon_of_oldest == horizon(*applied) { QUIET_SLACK } else { BUSY_SLACK };
+        let is_old = |time: Time| time.saturating_add(window / slack) < horizon_of_oldest;
+        let stripe =
+            layout.stripes.iter().zip(&**filled).position(|((stripe, progress), filled)| {
+                is_old(stripe.oldest)
+                    || (filled.entries > 0 && is_old(progress.clock))
+                    || stripe.held.iter().any(|&(pin, _)| !self.wanted.holds(pin))
+            });
+        let has_idle = nodes.drops_idle && is_old(layout.dropped_before);
+        (stripe.is_some() || has_idle).then(|| self.step(stripe))
+    }
+
+    /// How much is written in a round.
+    fn round(&self) -> u64 {
+        let size: u64 = self.turns().map(|turn| turn.size).sum();
+        let small = SMALL_TAIL_BYTES / entry_bytes(&self.state.schema, 4);
+        (size / LARGE_SHARE).max((size / SMALL_SHARE).min(small)).max(LEAST_ROUND)
+    }
+
+    fn since(&self, progress: Progress) -> u64 {
+        self.state.totals.logged - progress.logged
+    }
+
+    fn oldest(&self) -> Turn {
+        self.turns().min_by_key(|turn| turn.progress.logged).expect("the nodes always take turns")
+    }
+
+    fn turns(&self) -> impl Iterator<Item = Turn> {
+        let State { schema, lists, layout, nodes, .. } = self.state;
+        let size = |bytes: u64| 1 + bytes / entry_bytes(schema, 4);
+        let stripes = lists.stripes.iter().zip(&layout.stripes).enumerate();
+        let stripes = stripes.map(move |(index, (live, &(_, progress)))| Turn {
+            stripe: Some(index),
+            progress,
+            size: size(live.stripe.bytes()),
+        });
+        stripes.chain([Turn {
+            stripe: None,
+            progress: layout.nodes,
+            size: size(nodes.saved_bytes()),
+        }])
+    }
+
+    fn step(&self, stripe: Option<usize>) -> Step {
+        stripe.map_or(Step::Nodes, |first| Step::Stripes(self.run(first)))
+    }
+
+    /// A stripe, with those after it that are small enough to be joined to it.
+    fn run(&self, first: usize) -> Range<usize> {
+        let mut bytes = 0;
+        let small = self.state.lists.stripes[first..].iter().take_while(|live| {
+            bytes += live.stripe.bytes();
+            bytes < self.state.layout.stripe_bytes
+        });
+        first..first + small.count().max(1)
+    }
+}

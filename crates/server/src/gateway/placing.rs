@@ -1,0 +1,95 @@
+//! Choosing the partition of each node that a write creates.
+//!
+//! A node goes where most of its first edges lead, so that later draws from it stay in one partition as
+//! often as an imported node's do. One that has no edge yet goes where its id hashes. A partition that has
+//! far more nodes than the others takes no new ones, so that no hub can make it grow without bound.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+
+use shoal_types::{Handle, NodeId, PartitionId, Schema};
+
+use super::request::Write;
+
+/// A partition is full when it has one part in this many more nodes than the mean...
+const SLACK_SHARE: u64 = 5;
+/// ...and this many besides, so that a small graph is not spread evenly by force.
+const SLACK_NODES: u64 = 64;
+
+/// How many nodes each partition has, as this gateway last heard or has made it since.
+#[derive(Default)]
+pub(super) struct Sizes(Vec<Option<u64>>);
+
+impl Sizes {
+    pub fn hear(&mut self, partition: PartitionId, nodes: u64) {
+        self.0.resize(self.0.len().max(partition.index() + 1), None);
+        self.0[partition.index()] = Some(nodes);
+    }
+
+    /// A copy for so many partitions, in which those that have not been heard from are of average size.
+    pub fn estimate(&self, partitions: u32) -> Vec<u64> {
+        let heard = self.0.iter().flatten();
+        let mean = heard.clone().sum::<u64>() / heard.count().max(1) as u64;
+        let size = |partition| self.0.get(partition).copied().flatten().unwrap_or(mean);
+        (0..partitions as usize).map(size).collect()
+    }
+}
+
+/// The partition of each node in `created`. `found` has the handle of each of the write's ids that exists.
+pub(super) fn place(
+    schema: &Schema,
+    write: &Write,
+    found: &[Option<Handle>],
+    created: &[NodeId],
+    mut sizes: Vec<u64>,
+) -> Vec<PartitionId> {
+    if created.is_empty() {
+        return Vec::new();
+    }
+    let (owners, ids) = (schema.owners(), write.ids());
+    let index: HashMap<NodeId, usize> = created.iter().copied().zip(0..).collect();
+    // For each new node, the place among the write's ids of each neighbor, in the order of the edges.
+    let mut neighbors = vec![Vec::new(); created.len()];
+    for (src, dst) in write.src().zip(write.dst()) {
+        for (end, other) in [(src, dst), (dst, src)] {
+            if found[end].is_none() {
+                neighbors[index[&ids[end]]].push(other);
+            }
+        }
+    }
+    let total = sizes.iter().sum::<u64>() + created.len() as u64;
+    let mean = total / sizes.len() as u64;
+    let most = mean + mean / SLACK_SHARE + SLACK_NODES;
+
+    // Nodes that have an old neighbor go first, so that those which have only new ones can follow them.
+    let mut order = Vec::from_iter(0..created.len());
+    order.sort_by_key(|&node| neighbors[node].iter().all(|&other| found[other].is_none()));
+    let mut chosen: Vec<Option<PartitionId>> = vec![None; created.len()];
+    for node in order {
+        let partition_of = |&other: &usize| match found[other] {
+            Some(handle) => Some(owners.of(handle)),
+            None => chosen[index[&ids[other]]],
+        };
+        let has_room = |partition: &PartitionId| sizes[partition.index()] < most;
+        let votes = neighbors[node].iter().filter_map(partition_of).filter(has_room);
+        let partition = commonest(votes)
+            .or(Some(owners.shard_of(created[node])).filter(has_room))
+            .unwrap_or_else(|| smallest(&sizes));
+        sizes[partition.index()] += 1;
+        chosen[node] = Some(partition);
+    }
+    chosen.into_iter().flatten().collect()
+}
+
+/// The partition with the most votes. Of several, the one that got the first.
+fn commonest(votes: impl Iterator<Item = PartitionId>) -> Option<PartitionId> {
+    let mut votes: Vec<(PartitionId, usize)> = votes.zip(0..).collect();
+    votes.sort_unstable();
+    let runs = votes.chunk_by(|a, b| a.0 == b.0);
+    runs.max_by_key(|run| (run.len(), Reverse(run[0].1))).map(|run| run[0].0)
+}
+
+fn smallest(sizes: &[u64]) -> PartitionId {
+    let smallest = (0..).zip(sizes).min_by_key(|&(_, size)| size);
+    PartitionId(smallest.map_or(0, |(partition, _)| partition))
+}

@@ -1,0 +1,90 @@
+//! Finding the nodes that a write names, and which of them it creates.
+//!
+//! The first look is at whichever replicas of the directory answer, however far behind. That is safe,
+//! because the catalog refuses the write if one of its new ids has been created since, or if one of its
+//! nodes may have been dropped as idle. The gateway then looks again, at the newest epoch.
+
+use shoal_protocol::Error;
+use shoal_types::{Epoch, Handle, NodeId, Schema, Time};
+use tokio::time::Instant;
+
+use super::request::Write;
+use super::split::Split;
+use super::{Gateway, store};
+
+/// What the directory said of a write's ids.
+pub(super) struct Resolved {
+    /// For each of the write's ids, its handle, unless the write creates it.
+    pub found: Vec<Option<Handle>>,
+    /// In the order of their rows.
+    pub created: Vec<NodeId>,
+    /// An epoch at which none of those existed.
+    pub looked: Epoch,
+    /// Every node that was found has had a row or an edge at this time or later.
+    pub active_since: Time,
+}
+
+impl Gateway {
+    /// With `is_retry`, nothing that may be out of date is used.
+    pub(super) async fn resolve(
+        &self,
+        schema: &Schema,
+        write: &Write,
+        is_retry: bool,
+        deadline: Instant,
+    ) -> Result<Resolved, Error> {
+        let newest = || self.ports().catalog.newest_epoch(deadline);
+        let (ids, mut looked) = (write.ids(), if is_retry { newest().await? } else { Epoch(0) });
+        let mut answers = self.directory.locate(schema, ids, looked, deadline).await?;
+        let state = self.ports().state();
+        let mut absent = Vec::new();
+        for (place, (answer, &id)) in answers.iter_mut().zip(ids).enumerate() {
+            if answer.is_err() {
+                match self.newcomers.lock().get(id, &state).filter(|_| !is_retry) {
+                    Some(newcomer) => *answer = Ok(newcomer),
+                    None => absent.extend((!write.has_row(id)).then_some(place)),
+                }
+            }
+        }
+        // An acknowledged write may have made the nodes that a replica did not know.
+        if !absent.is_empty() && !is_retry {
+            let again = Vec::from_iter(absent.iter().map(|&place| ids[place]));
+            let again = self.directory.locate(schema, &again, newest().await?, deadline).await?;
+            absent.iter().zip(again).for_each(|(&place, answer)| answers[place] = answer);
+            absent.retain(|&place| answers[place].is_err());
+        }
+        if !absent.is_empty() {
+            return Err(self
+                .unknown(schema, absent.iter().map(|&at| ids[at]).collect(), deadline)
+                .await);
+        }
+        looked = answers.iter().filter_map(|answer| answer.err()).min().unwrap_or(looked);
+        let created = write.rows().filter(|&place| answers[place].is_err());
+        Ok(Resolved {
+            created: created.map(|place| ids[place]).collect(),
+            looked,
+            active_since: answers
+                .iter()
+                .flatten()
+                .map(|&(_, active)| active)
+                .fold(Time::MAX, Time::min),
+            found: answers.iter().map(|answer| answer.ok().map(|(handle, _)| handle)).collect(),
+        })
+    }
+
+    /// The error for ids that the newest epoch does not hold.
+    async fn unknown(&self, schema: &Schema, mut ids: Vec<NodeId>, deadline: Instant) -> Error {
+        // Not even this is said on the word of a partition that has no majority.
+        let asked = Split::touching(ids.iter().map(|&id| schema.shard_of(id)));
+        let state = self.ports().state();
+        let name = self.name(&state);
+        if let Err(error) =
+            store::store(&self.stores, &state, schema.graph, name, &asked, deadline).await
+        {
+            return error;
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        Error::UnknownNode { ids: ids.into_iter().map(|id| id.0).collect() }
+    }
+}
