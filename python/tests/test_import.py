@@ -88,7 +88,10 @@ def test_a_server_with_more_data_than_memory(start_cluster, files, reference):
 
     def file_reads():
         counts = Path(f"/proc/{cluster.servers[0]['pid']}/io").read_text()
-        return int(re.search(r"syscr: (\d+)", counts)[1])
+        calls, direct = (
+            int(re.search(rf"^{key}: (\d+)", counts, re.M)[1]) for key in ("syscr", "read_bytes")
+        )
+        return calls + direct // 512
 
     # No row fits in memory, so each is read from its file every time.
     for _ in range(2):

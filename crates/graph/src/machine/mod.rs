@@ -5,6 +5,8 @@
 //! The crate's `unsafe` is here, but for two calls in `rows::lease`.
 #![allow(unsafe_code)]
 
+#[cfg(target_os = "linux")]
+pub(crate) mod direct;
 mod frames;
 mod words;
 

@@ -18,6 +18,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::version::{Location, Stamp};
 use crate::disk::folder::{FileEntry, FileWriter, Folder, Salt};
 use crate::machine::HUGE_PAGE_BYTES;
+#[cfg(target_os = "linux")]
+use crate::machine::direct;
 use crate::mix;
 use crate::{Damage, Epoch, NodeId, StoreError};
 
@@ -101,6 +103,9 @@ pub(super) struct RowFile {
     pub locations: Range<Location>,
     shape: Shape,
     file: File,
+    /// It is opened when rows first do not fit in memory.
+    #[cfg(target_os = "linux")]
+    direct: std::sync::OnceLock<Option<direct::DirectFile>>,
     salt: Salt,
     path: PathBuf,
 }
@@ -120,7 +125,16 @@ impl RowFile {
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         let (entry, salt) = (entry.clone(), folder.salt(&entry.name));
-        Ok(Self { entry, locations, shape, file, salt, path })
+        Ok(Self {
+            entry,
+            locations,
+            shape,
+            file,
+            #[cfg(target_os = "linux")]
+            direct: Default::default(),
+            salt,
+            path,
+        })
     }
 
     /// The locations in each block.
@@ -161,7 +175,7 @@ impl RowFile {
     }
 
     /// Reads a cell if the kernel has it cached. Otherwise it has the disk start on it, and returns false.
-    pub fn read_or_request(&self, location: Location, cell: &mut [u8]) -> bool {
+    fn read_or_request(&self, location: Location, cell: &mut [u8]) -> bool {
         #[cfg(target_os = "linux")]
         {
             use rustix::io::{ReadWriteFlags, preadv2};
@@ -212,6 +226,38 @@ impl RowFile {
         self.file.read_exact_at(bytes, offset).map_err(|error| self.damage(error))
     }
 }
+
+/// Reads cells into their buffers, without checking them. All are requested before the first is waited for.
+///
+/// With `is_direct` it passes the kernel's cache by, where it can.
+pub(super) fn read_cells(
+    mut cells: Vec<(&RowFile, Location, &mut [u8])>,
+    is_direct: bool,
+) -> Result<(), Damage> {
+    if is_direct {
+        read_directly(&mut cells);
+    }
+    cells.retain_mut(|(file, location, cell)| !file.read_or_request(*location, cell));
+    cells.into_iter().try_for_each(|(file, location, cell)| file.read(location, cell))
+}
+
+/// Leaves in `cells` those that it could not read.
+#[cfg(target_os = "linux")]
+fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>) {
+    let reads = cells.iter().map(|&(file, location, _)| {
+        let direct = file.direct.get_or_init(|| direct::DirectFile::open(&file.path));
+        Some((direct.as_ref()?, file.offset(location)))
+    });
+    let Some(reads) = reads.collect::<Option<Vec<_>>>() else { return };
+    let bytes = cells.first().map_or(0, |cell| cell.2.len());
+    direct::read_many(&reads, bytes, |at, read| {
+        std::mem::take(&mut cells[at].2).copy_from_slice(read)
+    });
+    cells.retain(|cell| !cell.2.is_empty());
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_directly(_: &mut Vec<(&RowFile, Location, &mut [u8])>) {}
 
 pub(super) struct RowFileWriter {
     file: FileWriter,

@@ -5,7 +5,9 @@
 //! short enough that the processor has many cache misses in flight.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
 
+use super::file::read_cells;
 use super::index::History;
 use super::lease::Lease;
 use super::store::RowStore;
@@ -152,7 +154,7 @@ impl<'a> Gathered<'a> {
         }
     }
 
-    /// Reads the misses from disk. All of them are requested before the first is waited for.
+    /// Reads the misses from disk.
     fn fetch(&mut self, lease: &Lease, slots: &[u32]) -> Result<(), Damage> {
         let store = &*lease.store;
         store.count_reads(slots);
@@ -162,12 +164,9 @@ impl<'a> Gathered<'a> {
         let (files, cell_bytes) = (store.files.load_full(), store.shape.cell_bytes);
         let file_of = |miss: &Miss| RowStore::file_at(&files, miss.location);
         self.fetched.resize(self.misses.len() * cell_bytes, 0);
-        let mut requested: Vec<_> =
-            self.misses.iter().zip(self.fetched.chunks_exact_mut(cell_bytes)).collect();
-        requested.retain_mut(|(miss, cell)| !file_of(miss).read_or_request(miss.location, cell));
-        requested
-            .into_iter()
-            .try_for_each(|(miss, cell)| file_of(miss).read(miss.location, cell))?;
+        let cells = self.misses.iter().zip(self.fetched.chunks_exact_mut(cell_bytes));
+        let cells = cells.map(|(miss, cell)| (file_of(miss), miss.location, cell)).collect();
+        read_cells(cells, store.is_crowded.load(Relaxed))?;
 
         let mut rows = Vec::with_capacity(self.misses.len());
         for (miss, bytes) in self.misses.iter().zip(self.fetched.chunks_exact(cell_bytes)) {
