@@ -58,3 +58,14 @@ that to a live replica. It now reads only the manifest.
 
 **Left.** A replica with one damaged file serves nothing until it is repaired, and with no peer it stays
 so. Two replicas damaged in different files are not pieced together; they wait for the third.
+
+## Catching up in bounded memory
+
+A server that had missed 770 MB of rewrites was killed for memory at every start, under a limit of 400 MiB. It applied as fast as it could fetch, while checkpoints ran in the
+background at 128 MiB/s, and what is not in a checkpoint cannot leave memory. Now a replica that holds its share of a quarter of the server's reserve writes a checkpoint before it applies more.
+
+We thought that was all. The test (`crates/cli/tests/small_memory.rs`: 384 MiB missed, a limit of 128 MiB) still failed, with rows at 19 MiB and 104 MiB of freed buffers that glibc kept in
+one heap for each thread. A server that is short of memory now tells the allocator to give large buffers back at once, and the same run peaks at about 90 MiB. Each replica that is catching up still needs
+about 20 MiB for the parts in flight, and a whole epoch must fit.
+
+`shoal check` has this as the fault `memory-limit`. It needs no root, so it does not use a control group: it sets `ulimit -m`, which the server reads, and kills the server if its anonymous memory passes that.
