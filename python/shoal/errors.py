@@ -28,7 +28,8 @@ class Unavailable(Error):
 class WriteInDoubt(Error):
     """The write may or may not be committed. Send it again with `key` until it is acknowledged.
 
-    An `Unavailable` on the way settles nothing.
+    An `Unavailable` on the way settles nothing. `pin` and `unpin` raise it too, with the pin's
+    name as `key`: make the same call again.
     """
 
     key: str

@@ -293,9 +293,6 @@ pub enum Refusal {
     /// The write's times do not fit the graph's clock.
     #[error("{0}")]
     Time(String),
-    /// The table of keys is at its limit.
-    #[error("too many writes in the last hour to remember their keys; send fewer, larger writes")]
-    TooManyKeys,
     /// There is no committed import.
     #[error("the cluster holds no graph yet; run `shoal import` first")]
     NoGraph,

@@ -1,47 +1,272 @@
 //! The keys of recent writes, which make a write that is sent again apply once.
+//!
+//! At 20,000 writes a second the table holds 78 million keys, so it is built like a small log-structured
+//! store. New keys are appended to an open segment, which has its own hash index. A snapshot seals
+//! that segment, and a sealed segment never changes: its bytes are written to disk once, and it is
+//! dropped whole when its last key has expired. No step takes time in proportion to the whole table.
+//!
+//! Members take snapshots at different moments, so their segments differ. No answer depends on that.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shoal_types::{Epoch, Position};
 
-use crate::{Ack, Digest, Refusal, Time};
+use crate::{Digest, Refusal, Time};
 
 /// The hour that is promised, and some slack.
 const LIFETIME: Duration = Duration::from_secs(65 * 60);
 
-/// A thousand writes a second for a lifetime, in about 400 MB. At the limit a write is refused,
-/// since forgetting a key early could apply a write twice.
-const MAX_KEYS: usize = 4_000_000;
+/// So many bytes of a key's digest are kept. At the full rate, two live keys collide once in 10^9 years.
+const KEY_BYTES: usize = 12;
+/// So many bytes of the digest of a write's contents are kept. They only detect a key used twice.
+const CONTENTS_BYTES: usize = 4;
 
+/// A slot of the index is a `u32`: the record's number plus one in these low bits, and a tag above.
+const NUMBER_BITS: u32 = 21;
+/// A segment is sealed when it has this many keys, even if no snapshot has been taken.
+const MAX_SEGMENT_KEYS: usize = 3 << (NUMBER_BITS - 2);
+const MIN_SLOTS: usize = 64;
+
+/// What is remembered of a committed write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Remembered {
+    pub epoch: Epoch,
+    pub position: Position,
+    pub clock: Option<shoal_types::Time>,
+}
+
+/// The keys of writes with consecutive positions. `B` is `Vec<u8>` while it is open, and then `Bytes`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(bound = "B: Default")]
+struct Segment<B> {
+    /// The position of the first write.
+    first: Position,
+    /// Whether each record ends with the graph's clock.
+    has_clocks: bool,
+    /// For each write, its shortened key and contents.
+    #[serde(skip)]
+    records: B,
+    /// A hash table with linear probing, whose size is a power of two.
+    #[serde(skip)]
+    slots: B,
+    /// For each epoch, three `u64`s: the number of its first record, the epoch, and its catalog time.
+    #[serde(skip)]
+    epochs: B,
+}
+
+/// Serializing it leaves out the segments' bytes, which [`Keys::seal`] gives.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Keys {
-    /// The digest of the contents and the first acknowledgement, by the digest of the key.
-    writes: HashMap<Digest, (Digest, Ack)>,
-    /// The same keys, oldest first.
-    ages: VecDeque<(Time, Digest)>,
+    /// Oldest first.
+    sealed: VecDeque<Segment<Bytes>>,
+    #[serde(skip)]
+    open: Segment<Vec<u8>>,
 }
 
 impl Keys {
-    /// The first acknowledgement of a write that has been committed before.
-    pub(crate) fn recall(&self, key: Digest, contents: Digest) -> Result<Option<Ack>, Refusal> {
-        match self.writes.get(&key) {
-            Some(&(first, ack)) if first == contents => Ok(Some(ack)),
-            Some(_) => Err(Refusal::KeyReused),
-            None if self.writes.len() >= MAX_KEYS => Err(Refusal::TooManyKeys),
-            None => Ok(None),
+    /// What became of the write with this key, if there was one within the last hour or so.
+    pub fn recall(
+        &self,
+        key: Digest,
+        contents: Digest,
+        now: Time,
+    ) -> Result<Option<Remembered>, Refusal> {
+        // Each segment costs a cache miss. Touching them all first lets those misses overlap.
+        let touch = |segment: &Segment<Bytes>| segment.slot(hash(&key.0).0);
+        std::hint::black_box(self.sealed.iter().map(touch).fold(0, |all, slot| all | slot));
+
+        let older = || self.sealed.iter().rev().find_map(|segment| segment.find(key));
+        match self.open.find(key).or_else(older) {
+            Some((_, _, at)) if now.since(at) > LIFETIME => Ok(None),
+            Some((first, _, _)) if first != &contents.0[..CONTENTS_BYTES] => {
+                Err(Refusal::KeyReused)
+            }
+            found => Ok(found.map(|(_, write, _)| write)),
         }
     }
 
-    pub(crate) fn remember(&mut self, key: Digest, contents: Digest, ack: Ack, now: Time) {
-        self.writes.insert(key, (contents, ack));
-        self.ages.push_back((now, key));
+    /// Adds a write, whose position must follow that of the last one.
+    pub fn remember(&mut self, key: Digest, contents: Digest, write: Remembered, now: Time) {
+        self.open.push(key, contents, write, now);
+        if self.open.len() == MAX_SEGMENT_KEYS {
+            self.seal();
+        }
     }
 
-    pub(crate) fn expire(&mut self, now: Time) {
-        while let Some(&(_, key)) = self.ages.front().filter(|(at, _)| now.since(*at) > LIFETIME) {
-            self.writes.remove(&key);
-            self.ages.pop_front();
+    pub fn expire(&mut self, now: Time) {
+        while self.sealed.front().is_some_and(|oldest| now.since(oldest.last_time()) > LIFETIME) {
+            self.sealed.pop_front();
+        }
+    }
+
+    /// Seals the open segment, and gives the bytes of all segments without copying them.
+    pub fn seal(&mut self) -> Vec<Bytes> {
+        let Segment { first, has_clocks, records, slots, epochs } = std::mem::take(&mut self.open);
+        if !records.is_empty() {
+            let [records, slots, epochs] =
+                [records, slots, epochs].map(|bytes| Bytes::from(bytes.into_boxed_slice()));
+            self.sealed.push_back(Segment { first, has_clocks, records, slots, epochs });
+        }
+        let parts = self.sealed.iter().flat_map(|it| [&it.records, &it.slots, &it.epochs]);
+        parts.cloned().collect()
+    }
+
+    /// Gives a deserialized table the bytes that [`Keys::seal`] gave. `None` if there are too few.
+    pub fn attach(&mut self, parts: &mut impl Iterator<Item = Bytes>) -> Option<()> {
+        for it in &mut self.sealed {
+            (it.records, it.slots, it.epochs) = (parts.next()?, parts.next()?, parts.next()?);
+        }
+        Some(())
+    }
+}
+
+/// Where a key's probing starts, and its tag. A digest's bytes are already a good hash.
+fn hash(key: &[u8]) -> (usize, u32) {
+    let words = key.as_chunks::<4>().0;
+    (u32::from_le_bytes(words[0]) as usize, u32::from_le_bytes(words[1]) >> NUMBER_BITS)
+}
+
+impl<B: AsRef<[u8]>> Segment<B> {
+    fn record_bytes(&self) -> usize {
+        KEY_BYTES
+            + CONTENTS_BYTES
+            + if self.has_clocks { size_of::<shoal_types::Time>() } else { 0 }
+    }
+
+    fn len(&self) -> usize {
+        self.records.as_ref().len() / self.record_bytes()
+    }
+
+    fn record(&self, number: usize) -> Option<&[u8]> {
+        self.records.as_ref().chunks_exact(self.record_bytes()).nth(number)
+    }
+
+    fn slot_count(&self) -> usize {
+        self.slots.as_ref().len() / size_of::<u32>()
+    }
+
+    /// The slot at this place, which wraps around. Zero is an empty slot.
+    fn slot(&self, place: usize) -> u32 {
+        let slots = self.slots.as_ref().as_chunks().0;
+        slots.get(place & slots.len().wrapping_sub(1)).map_or(0, |slot| u32::from_le_bytes(*slot))
+    }
+
+    fn epochs(&self) -> &[[[u8; 8]; 3]] {
+        self.epochs.as_ref().as_chunks::<8>().0.as_chunks().0
+    }
+
+    fn last_time(&self) -> Time {
+        Time(self.epochs().last().map_or(0, |[_, _, at]| u64::from_le_bytes(*at)))
+    }
+
+    /// The shortened contents of the latest write with this key, what became of it, and when.
+    fn find(&self, key: Digest) -> Option<(&[u8], Remembered, Time)> {
+        let (home, tag) = hash(&key.0);
+        let slots = (home..home + self.slot_count()).map(|place| self.slot(place));
+        let number = slots
+            .take_while(|&slot| slot != 0)
+            .filter(|slot| slot >> NUMBER_BITS == tag)
+            .map(|slot| (slot as usize % (1 << NUMBER_BITS)).wrapping_sub(1))
+            .filter(|&number| {
+                self.record(number).is_some_and(|it| it[..KEY_BYTES] == key.0[..KEY_BYTES])
+            })
+            .max()?;
+        let (contents, clock) = self.record(number)?[KEY_BYTES..].split_at(CONTENTS_BYTES);
+        let later = self.epochs().partition_point(|it| u64::from_le_bytes(it[0]) <= number as u64);
+        let [_, epoch, at] = self.epochs()[later.checked_sub(1)?].map(u64::from_le_bytes);
+        let write = Remembered {
+            epoch: Epoch(epoch),
+            position: Position(self.first.0 + number as u64),
+            clock: clock.try_into().ok().map(shoal_types::Time::from_le_bytes),
+        };
+        Some((contents, write, Time(at)))
+    }
+}
+
+impl Segment<Vec<u8>> {
+    fn push(&mut self, key: Digest, contents: Digest, write: Remembered, now: Time) {
+        if self.records.is_empty() {
+            (self.first, self.has_clocks) = (write.position, write.clock.is_some());
+        }
+        let number = self.len();
+        assert_eq!(self.first.0 + number as u64, write.position.0, "positions are consecutive");
+        self.records.extend(&key.0[..KEY_BYTES]);
+        self.records.extend(&contents.0[..CONTENTS_BYTES]);
+        self.records.extend(write.clock.into_iter().flat_map(shoal_types::Time::to_le_bytes));
+        if self.epochs().last().is_none_or(|it| u64::from_le_bytes(it[1]) != write.epoch.0) {
+            self.epochs
+                .extend([number as u64, write.epoch.0, now.0].map(u64::to_le_bytes).as_flattened());
+        }
+        // The index is at most three quarters full.
+        if 4 * self.len() > 3 * self.slot_count() {
+            self.slots = vec![0; size_of::<u32>() * MIN_SLOTS.max(2 * self.slot_count())];
+            (0..number).for_each(|earlier| self.index(earlier));
+        }
+        self.index(number);
+    }
+
+    fn index(&mut self, number: usize) {
+        let (mut place, tag) = hash(&self.records[number * self.record_bytes()..]);
+        while self.slot(place) != 0 {
+            place += 1;
+        }
+        let place = place & (self.slot_count() - 1);
+        self.slots.as_chunks_mut().0[place] =
+            (tag << NUMBER_BITS | (number as u32 + 1)).to_le_bytes();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn digest(number: u64) -> Digest {
+        Digest::of(&number.to_le_bytes())
+    }
+
+    fn write(number: u64) -> Remembered {
+        Remembered { epoch: Epoch(number / 500), position: Position(number), clock: None }
+    }
+
+    /// The table once refused every write after its first 4,000,000 keys.
+    #[test]
+    fn millions_of_keys_are_kept_in_a_few_bytes_each_and_saved_once() {
+        const KEYS: u64 = 4_200_000;
+        let (mut keys, now) = (Keys::default(), Time(0));
+        (0..KEYS).for_each(|n| keys.remember(digest(n), digest(!n), write(n), now));
+        let before = keys.seal();
+        assert!(before.iter().map(Bytes::len).sum::<usize>() < 24 * KEYS as usize);
+        for n in (0..KEYS).step_by(997) {
+            assert_eq!(keys.recall(digest(n), digest(!n), now), Ok(Some(write(n))));
+            assert_eq!(keys.recall(digest(n), digest(n), now), Err(Refusal::KeyReused));
+            assert_eq!(keys.recall(digest(KEYS + n), digest(n), now), Ok(None));
+        }
+        keys.remember(digest(KEYS), digest(0), write(KEYS), now);
+        assert!(before.iter().zip(keys.seal()).all(|(old, new)| old.as_ptr() == new.as_ptr()));
+    }
+
+    #[test]
+    fn a_key_expires_at_the_same_time_wherever_the_segments_end() {
+        for seal_every in [1, 7, u64::MAX] {
+            let mut keys = Keys::default();
+            let time = |n: u64| Time(0).after(Duration::from_secs(60 * n));
+            let timed = |n| Remembered { epoch: Epoch(n), clock: Some(-(n as i64)), ..write(n) };
+            for n in 1..300 {
+                // Each key is used again once it has expired.
+                keys.expire(time(n));
+                assert_eq!(keys.recall(digest(n % 66), digest(n), time(n)), Ok(None));
+                keys.remember(digest(n % 66), digest(n), timed(n), time(n));
+                let oldest = n.saturating_sub(65).max(1);
+                let recalled = keys.recall(digest(oldest % 66), digest(oldest), time(n));
+                assert_eq!(recalled, Ok(Some(timed(oldest))));
+                if n % seal_every == 0 {
+                    keys.seal();
+                }
+            }
+            assert!(keys.sealed.len() <= 66);
         }
     }
 }

@@ -33,6 +33,10 @@ impl Hedging {
         Self(Duration::from_millis(700) + Duration::from_millis(100) * (bytes >> 20) as u32)
     }
 
+    fn for_small_call(deadline: Deadline) -> Self {
+        Self(Self::for_bytes(0).0.min(deadline.left() / 4))
+    }
+
     pub fn at_least(self, silence: Duration) -> Self {
         Self(self.0.max(silence))
     }
@@ -60,9 +64,26 @@ impl Cluster {
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<R, Error> {
-        let hedging = Hedging(Hedging::for_bytes(0).0.min(deadline.left() / 4));
-        let reply = self.call(deadline, hedging, None, request, send);
+        let reply = self.call(deadline, Hedging::for_small_call(deadline), None, request, send);
         reply.map(|(_, reply)| reply.into_inner()).map_err(|failed| failed.error)
+    }
+
+    /// Makes or removes a pin. If the outcome is not known, the error is [`Error::WriteInDoubt`].
+    pub(crate) fn change_pin<Q: Clone, R>(
+        &self,
+        deadline: Deadline,
+        name: &str,
+        request: Q,
+        send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
+    ) -> Result<(), Error> {
+        match self.call(deadline, Hedging::for_small_call(deadline), None, request, send) {
+            Ok(_) => Ok(()),
+            Err(Failed { error: error @ Error::Unavailable { .. }, in_doubt: true }) => {
+                let cause = format!("it changes the pin of that name; {error}");
+                Err(Error::WriteInDoubt { key: name.to_owned(), cause })
+            }
+            Err(failed) => Err(failed.error),
+        }
     }
 
     /// Gives the reply, and who sent it. A write in the convoy names its `gateway`.

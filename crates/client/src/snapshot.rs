@@ -74,12 +74,10 @@ impl Client {
     /// Lets go of a pin, if there is one of this name.
     pub fn unpin(&self, name: &str, call: &Call) -> Result<(), Error> {
         let name = checked_name("a pin's name", name)?;
-        let request = proto::UnpinRequest { name, nonce: getrandom::u64().ok() };
-        self.cluster
-            .ask(self.deadline(call), request, async |mut graph, request| {
-                graph.unpin(request).await
-            })
-            .map(|proto::UnpinReply {}| ())
+        let request = proto::UnpinRequest { name: name.clone(), nonce: getrandom::u64().ok() };
+        self.cluster.change_pin(self.deadline(call), &name, request, async |mut graph, request| {
+            graph.unpin(request).await
+        })
     }
 }
 
@@ -111,14 +109,19 @@ impl Snapshot {
     }
 
     /// Keeps this epoch readable, across restarts, until the name is unpinned.
+    ///
+    /// After [`Error::WriteInDoubt`] the pin may yet be made: repeat the call until it succeeds.
     pub fn pin(&self, name: &str, call: &Call) -> Result<(), Error> {
         let name = checked_name("a pin's name", name)?;
-        let request = proto::PinRequest { name, epoch: self.epoch.0, nonce: getrandom::u64().ok() };
+        let request = proto::PinRequest {
+            name: name.clone(),
+            epoch: self.epoch.0,
+            nonce: getrandom::u64().ok(),
+        };
         let deadline = self.client.deadline(call);
-        self.client
-            .cluster
-            .ask(deadline, request, async |mut graph, request| graph.pin(request).await)
-            .map(|proto::PinReply {}| ())
+        self.client.cluster.change_pin(deadline, &name, request, async |mut graph, request| {
+            graph.pin(request).await
+        })
     }
 }
 

@@ -13,12 +13,12 @@ use crate::types::{LogId, Raft, Snapshot, Types, Vote};
 use crate::wire::{Call, Enlistment, Envelope, Reply, Request, Response, SnapshotPiece};
 use crate::{founding, handover, lifecycle};
 
-const MAX_SNAPSHOT_BYTES: usize = 4 << 30;
+const MAX_SNAPSHOT_BYTES: usize = 16 << 30;
 
 /// The pieces of a snapshot received so far.
 pub struct PartialSnapshot {
     of: (Vote, Option<LogId>),
-    bytes: Vec<u8>,
+    parts: Vec<Vec<u8>>,
 }
 
 pub async fn answer(member: &Arc<Member>, request: Request) -> Result<Response, String> {
@@ -110,22 +110,30 @@ fn check_floor(member: &Member, request: &VoteRequest<Types>) -> Result<(), Stri
 
 async fn take_piece(member: &Member, raft: &Raft, piece: SnapshotPiece) -> Result<Reply, String> {
     let of = (piece.vote, piece.meta.last_log_id);
-    let bytes = {
+    let parts = {
         let mut memory = member.memory.lock();
         let same = memory.partial_snapshot.take().filter(|partial| partial.of == of);
-        let mut bytes = same.map(|partial| partial.bytes).unwrap_or_default();
-        if piece.offset > bytes.len().min(MAX_SNAPSHOT_BYTES) as u64 {
-            return Err("a piece of the snapshot is missing".into());
+        let mut parts = same.map(|partial| partial.parts).unwrap_or_default();
+        if piece.part == parts.len() {
+            parts.push(Vec::new());
         }
-        bytes.truncate(piece.offset as usize);
-        bytes.extend_from_slice(&piece.bytes);
+        parts.truncate(piece.part.saturating_add(1));
+        let fits = parts.iter().map(Vec::len).sum::<usize>() <= MAX_SNAPSHOT_BYTES;
+        match parts.get_mut(piece.part) {
+            Some(part) if fits && piece.offset <= part.len() => {
+                part.truncate(piece.offset);
+                part.extend_from_slice(&piece.bytes);
+            }
+            _ => return Err("a piece of the snapshot is missing".into()),
+        }
         if !piece.is_last {
-            memory.partial_snapshot = Some(PartialSnapshot { of, bytes });
+            memory.partial_snapshot = Some(PartialSnapshot { of, parts });
             return Ok(Reply::PieceTaken);
         }
-        bytes
+        parts
     };
-    let snapshot = Snapshot { meta: piece.meta, snapshot: bytes.into() };
+    let snapshot =
+        Snapshot { meta: piece.meta, snapshot: parts.into_iter().map(Into::into).collect() };
     let installed = raft.install_full_snapshot(piece.vote, snapshot).await;
     Ok(Reply::SnapshotInstalled(installed.map_err(|error| error.to_string())?.vote))
 }

@@ -16,13 +16,13 @@ use futures::future::BoxFuture;
 /// part of its bytes, and a `replace` the old contents or the new.
 pub trait Disk: Send + Sync + 'static {
     /// A file's contents, or `None` if there is no such file.
-    fn read(&self, name: &'static str) -> BoxFuture<'static, io::Result<Option<Bytes>>>;
+    fn read(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>>;
 
     /// Creates or replaces a file, atomically and durably.
-    fn replace(&self, name: &'static str, contents: Bytes) -> BoxFuture<'static, io::Result<()>>;
+    fn replace(&self, name: &str, contents: Bytes) -> BoxFuture<'static, io::Result<()>>;
 
     /// Adds to the end of an existing file, durably.
-    fn append(&self, name: &'static str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>>;
+    fn append(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>>;
 
     /// A number that stays the same for this disk and, as far as can be arranged, differs for a
     /// copy of it. A member that knows it runs on a copy is not relied on until it has caught up.
@@ -63,7 +63,7 @@ impl Folder {
 }
 
 impl Disk for Folder {
-    fn read(&self, name: &'static str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
+    fn read(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
         self.on_file(name, |path| match fs::read(path) {
             Ok(contents) => Ok(Some(contents.into())),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -71,7 +71,7 @@ impl Disk for Folder {
         })
     }
 
-    fn replace(&self, name: &'static str, contents: Bytes) -> BoxFuture<'static, io::Result<()>> {
+    fn replace(&self, name: &str, contents: Bytes) -> BoxFuture<'static, io::Result<()>> {
         self.on_file(name, move |path| {
             let draft = path.with_extension("draft");
             let written = File::create(&draft).and_then(|mut file| {
@@ -88,7 +88,7 @@ impl Disk for Folder {
         })
     }
 
-    fn append(&self, name: &'static str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+    fn append(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         self.on_file(name, move |path| {
             let mut file = OpenOptions::new().append(true).open(path)?;
             file.write_all(&bytes)?;

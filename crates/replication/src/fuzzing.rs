@@ -2,8 +2,8 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::store::format;
-use crate::store::{Image, Record};
+use crate::store::Record;
+use crate::store::format::{self, Head};
 use crate::wire::{self, Request, Response};
 
 /// Decodes `input` as it is, and again under right checksums.
@@ -15,8 +15,8 @@ pub fn decode(input: &[u8]) {
         return drop(format::parse(Some(input), None));
     };
     let log = [&format::file(&records), rest].concat();
-    let snapshot = format::file(&postcard::from_bytes::<Image>(rest).ok());
-    if let Ok(contents) = format::parse(Some(&log), Some(&snapshot)) {
+    let snapshot = format::file(&postcard::from_bytes::<Head>(rest).ok());
+    if let Ok((contents, _)) = format::parse(Some(&log), Some(&snapshot)) {
         drop((contents.membership(), contents.records()));
     }
 }

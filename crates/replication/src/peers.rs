@@ -99,14 +99,19 @@ impl Peer {
     }
 
     async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote, Failure> {
-        let mut rest = snapshot.snapshot;
-        let mut offset = 0;
-        loop {
-            let bytes = rest.split_to(rest.len().min(SNAPSHOT_PIECE_BYTES));
-            let is_last = rest.is_empty();
+        let mut pieces = Vec::new();
+        for (part, bytes) in snapshot.snapshot.iter().enumerate() {
+            for offset in (0..bytes.len().max(1)).step_by(SNAPSHOT_PIECE_BYTES) {
+                let end = bytes.len().min(offset + SNAPSHOT_PIECE_BYTES);
+                pieces.push((part, offset, bytes.slice(offset..end)));
+            }
+        }
+        let count = pieces.len();
+        for (number, (part, offset, bytes)) in (1..).zip(pieces) {
+            let is_last = number == count;
             let piece = || {
                 let (meta, bytes) = (snapshot.meta.clone(), bytes.clone());
-                Call::Snapshot(SnapshotPiece { vote, meta, offset, bytes, is_last })
+                Call::Snapshot(SnapshotPiece { vote, meta, part, offset, bytes, is_last })
             };
             let mut answer = self.call(piece()).await;
             for _ in 1..PIECE_ATTEMPTS {
@@ -115,17 +120,18 @@ impl Peer {
                 }
             }
             match answer? {
-                (Reply::PieceTaken, _) if !is_last => offset += bytes.len() as u64,
+                (Reply::PieceTaken, _) if !is_last => {}
                 // A snapshot holds only committed entries, so its seal does not matter.
                 (Reply::SnapshotInstalled(vote), _) => return Ok(vote),
-                _ => return Err(self.not_counted()),
+                _ => break,
             }
         }
+        Err(self.not_counted())
     }
 }
 
 impl RaftNetworkV2<Types> for Peer {
-    type SnapshotData = Bytes;
+    type SnapshotData = Vec<Bytes>;
 
     async fn append_entries(
         &mut self,

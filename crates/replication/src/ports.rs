@@ -35,11 +35,15 @@ pub trait StateMachine: Send + Sync + 'static {
     /// function of the state and the command, also for a command that does not decode.
     fn apply(&mut self, index: LogIndex, command: &[u8]) -> Bytes;
 
-    /// The whole state, as of the last command applied.
-    fn snapshot(&self) -> Vec<u8>;
+    /// The whole state as of the last command applied, in one part or more.
+    ///
+    /// The first part is written to disk every time. Each other part has a file of its own, which is
+    /// not written again while later snapshots return the same buffer. So a large state that grows
+    /// by appending can be saved without copying it.
+    fn snapshot(&mut self) -> Vec<Bytes>;
 
     /// Replaces the state with a snapshot, which is never older than what was applied.
-    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()>;
+    fn restore(&mut self, snapshot: &[Bytes]) -> io::Result<()>;
 }
 
 /// Carries one request to the [`Group::handle`](crate::Group::handle) of the server at an address,

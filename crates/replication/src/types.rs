@@ -78,6 +78,6 @@ pub type Entry = alias::EntryOf<Types>;
 pub type Membership = alias::MembershipOf<Types>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
-pub type Snapshot = alias::SnapshotOf<Types, Bytes>;
+pub type Snapshot = alias::SnapshotOf<Types, Vec<Bytes>>;
 pub type Metrics = openraft::RaftMetrics<Types>;
 pub type Raft = openraft::Raft<Types, crate::store::Applier>;

@@ -60,7 +60,9 @@ pub enum Call {
 pub struct SnapshotPiece {
     pub vote: Vote,
     pub meta: SnapshotMeta,
-    pub offset: u64,
+    /// Which of the snapshot's parts this is a piece of, and where in that part it begins.
+    pub part: usize,
+    pub offset: usize,
     pub bytes: Bytes,
     pub is_last: bool,
 }

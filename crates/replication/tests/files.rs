@@ -20,12 +20,13 @@ impl StateMachine for Tape {
         self.0.clone().into()
     }
 
-    fn snapshot(&self) -> Vec<u8> {
-        self.0.clone()
+    fn snapshot(&mut self) -> Vec<Bytes> {
+        let (first, second) = self.0.split_at(self.0.len() / 2);
+        [first, second].map(Bytes::copy_from_slice).into()
     }
 
-    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
-        self.0 = snapshot.to_vec();
+    fn restore(&mut self, snapshot: &[Bytes]) -> io::Result<()> {
+        self.0 = snapshot.concat();
         Ok(())
     }
 }

@@ -14,13 +14,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, Position};
 
 use crate::births::Register;
 use crate::bookmarks::Bookmarks;
-use crate::keys::Keys;
+use crate::keys::{Keys, Remembered};
 use crate::retention::{Ages, Checkpoints};
 use crate::{
     Ack, Command, Commit, Digest, Entry, EpochRecord, Layout, Outcome, Receipt, Refusal, State,
@@ -53,6 +54,22 @@ impl Catalog {
     /// The part that servers mirror.
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    /// The whole catalog as bytes. Every part but the first holds write keys, and is the very same
+    /// buffer in each later snapshot until those keys expire.
+    pub fn snapshot(&mut self) -> Vec<Bytes> {
+        let keys = self.keys.seal();
+        let rest = postcard::to_stdvec(self).expect("the catalog is plain data");
+        [rest.into()].into_iter().chain(keys).collect()
+    }
+
+    /// The catalog that gave this snapshot, unless it is malformed.
+    pub fn from_snapshot(parts: &[Bytes]) -> Option<Self> {
+        let (rest, keys) = parts.split_first()?;
+        let mut catalog: Self = postcard::from_bytes(rest).ok()?;
+        catalog.keys.attach(&mut keys.iter().cloned())?;
+        Some(catalog)
     }
 
     /// Applies the next entry, and answers its commands in their order.
@@ -165,9 +182,9 @@ impl Catalog {
 
         self.position.0 += 1;
         self.extend_history(record.epoch);
-        let mark = self.state.layout.lineage.mark(record.epoch);
-        let ack = Ack { epoch: record.epoch, position: self.position, clock: self.clock, mark };
-        self.keys.remember(commit.key, commit.contents, ack, self.state.now);
+        let write = Remembered { epoch: record.epoch, position: self.position, clock: self.clock };
+        self.keys.remember(commit.key, commit.contents, write, self.state.now);
+        let ack = self.acknowledge(write);
         self.state.nodes = self.state.nodes.saturating_add(births.ids.len() as u64);
         self.state.edges = self.state.edges.saturating_add(commit.edges);
         let partitions = commit.partitions.clone();
@@ -201,8 +218,11 @@ impl Catalog {
 
     /// The first acknowledgement of a write that has been committed before, in the present history.
     fn recall(&self, key: Digest, contents: Digest) -> Result<Option<Ack>, Refusal> {
-        let ack = self.keys.recall(key, contents)?;
-        Ok(ack.map(|ack| Ack { mark: self.state.layout.lineage.mark(ack.epoch), ..ack }))
+        Ok(self.keys.recall(key, contents, self.state.now)?.map(|write| self.acknowledge(write)))
+    }
+
+    fn acknowledge(&self, Remembered { epoch, position, clock }: Remembered) -> Ack {
+        Ack { epoch, position, clock, mark: self.state.layout.lineage.mark(epoch) }
     }
 
     /// The layout, to be changed. Call it only once the command is known to be accepted.

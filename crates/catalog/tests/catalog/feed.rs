@@ -65,8 +65,7 @@ fn a_snapshot_carries_the_keys() {
     let mut rig = Rig::imported(5, 5);
     let commit = rig.stored(&[0], &[0, 1]);
     let ack = rig.commit(&commit);
-    let restored: Catalog =
-        postcard::from_bytes(&postcard::to_stdvec(&rig.catalog).unwrap()).unwrap();
+    let restored = Catalog::from_snapshot(&rig.catalog.snapshot()).unwrap();
     assert_eq!(restored.state(), rig.state());
     rig.catalog = restored;
     assert_eq!(rig.commit(&commit), ack);

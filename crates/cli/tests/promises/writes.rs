@@ -63,3 +63,16 @@ fn a_key_is_applied_once_across_clients_at_the_same_moment_and_across_a_restart(
     service.write(&client, service.nth_write(2));
     service.assert_nothing_is_lost(&client);
 }
+
+/// The servers get the call while they are frozen, and carry it out after its deadline.
+#[test]
+fn a_pin_that_may_yet_be_made_is_in_doubt() {
+    let mut service = Service::start(3);
+    let snapshot = service.client().snapshot(shoal_client::At::Newest, &CALL).unwrap();
+    snapshot.pin("first", &CALL).unwrap();
+    (0..3).for_each(|id| service.cluster.pause(id));
+    let error = snapshot.pin("second", &BRIEFLY).unwrap_err();
+    assert!(matches!(&error, Error::WriteInDoubt { key, .. } if key == "second"), "{error}");
+    (0..3).for_each(|id| service.cluster.resume(id));
+    snapshot.pin("second", &CALL).unwrap();
+}

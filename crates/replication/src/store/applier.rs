@@ -32,7 +32,7 @@ pub struct Applier {
 }
 
 impl RaftStateMachine<Types> for Applier {
-    type SnapshotData = Bytes;
+    type SnapshotData = Vec<Bytes>;
     type SnapshotBuilder = Saver;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
@@ -66,11 +66,11 @@ impl RaftStateMachine<Types> for Applier {
     }
 
     async fn get_snapshot_builder(&mut self) -> Saver {
-        let state = self.machine.state.snapshot().into();
+        let state = self.machine.state.snapshot();
         Saver { image: Image { meta: self.machine.meta.clone(), state }, store: self.store.clone() }
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMeta, state: Bytes) -> io::Result<()> {
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, state: Vec<Bytes>) -> io::Result<()> {
         if self.store.contents().imaged() != meta.last_log_id {
             self.store.save_image(Image { meta: meta.clone(), state: state.clone() }).await?;
         }
@@ -91,7 +91,7 @@ pub struct Saver {
 }
 
 impl RaftSnapshotBuilder<Types> for Saver {
-    type SnapshotData = Bytes;
+    type SnapshotData = Vec<Bytes>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         self.store.save_image(self.image.clone()).await?;

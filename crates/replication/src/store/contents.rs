@@ -19,10 +19,10 @@ pub struct Identity {
 }
 
 /// The state machine as of one entry.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Image {
     pub meta: SnapshotMeta,
-    pub state: Bytes,
+    pub state: Vec<Bytes>,
 }
 
 /// One change. The log file is a sequence of these.

@@ -10,17 +10,26 @@ use std::io;
 
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::contents::{Contents, Image, Record};
-use crate::types::Vote;
+use crate::types::{SnapshotMeta, Vote};
 
 pub const LOG: &str = "log";
 pub const SNAPSHOT: &str = "snapshot";
 
 const FORMAT: &[u8] = b"shoal raft 1";
 const HEADER_BYTES: usize = 24;
+
+/// What the file `snapshot` holds.
+#[derive(Serialize, Deserialize)]
+pub struct Head {
+    pub meta: SnapshotMeta,
+    pub first: Bytes,
+    /// The file number and the checksum of each other part.
+    pub others: Vec<(u32, u64)>,
+}
 
 /// Why the files cannot be used.
 #[derive(Debug)]
@@ -88,20 +97,27 @@ fn payloads(file: &[u8]) -> Result<Vec<&[u8]>, Unreadable> {
     Ok(payloads)
 }
 
-/// Reads both files. Either may be missing.
-pub fn parse(log: Option<&[u8]>, snapshot: Option<&[u8]>) -> Result<Contents, Unreadable> {
+/// Reads both files. Either may be missing. The snapshot then has only its first part, and the file
+/// numbers and checksums of the others are returned beside the contents.
+pub fn parse(
+    log: Option<&[u8]>,
+    snapshot: Option<&[u8]>,
+) -> Result<(Contents, Vec<(u32, u64)>), Unreadable> {
     let garbled = |_| Unreadable::Damaged("a frame that does not decode");
     let mut contents = Contents::default();
     for payload in log.map(payloads).transpose()?.unwrap_or_default() {
         let records: Vec<Record> = postcard::from_bytes(payload).map_err(garbled)?;
         records.into_iter().for_each(|record| contents.apply(record));
     }
-    if let Some(snapshot) = snapshot {
-        contents.image =
-            postcard::from_bytes::<Option<Image>>(payloads(snapshot)?[0]).map_err(garbled)?;
+    let mut other_parts = Vec::new();
+    if let Some(snapshot) = snapshot
+        && let Some(Head { meta, first, others }) =
+            postcard::from_bytes(payloads(snapshot)?[0]).map_err(garbled)?
+    {
+        (contents.image, other_parts) = (Some(Image { meta, state: vec![first] }), others);
     }
     join_log_to_snapshot(&mut contents)?;
-    Ok(contents)
+    Ok((contents, other_parts))
 }
 
 /// The snapshot is written first, so the log may be behind it, but never the other way round.

@@ -13,6 +13,7 @@ mod applier;
 mod contents;
 pub mod format;
 mod log;
+mod snapshot;
 #[cfg(test)]
 mod suite;
 mod writer;
@@ -23,11 +24,11 @@ use std::sync::Arc;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::applier::{Applier, Machine};
 pub use self::contents::{Contents, Identity, Image, Record};
 use self::format::{LOG, SNAPSHOT, Unreadable};
+use self::snapshot::SnapshotFiles;
 use crate::Disk;
 
 /// A disk this far behind is treated as failed. Only a leader can get there, since it does not
@@ -43,8 +44,8 @@ struct Shared {
     disk: Box<dyn Disk>,
     state: Mutex<State>,
     work: Notify,
-    /// Held while the snapshot file is in use. The checksum of what it should hold, once written.
-    snapshot_file: tokio::sync::Mutex<Option<u64>>,
+    /// Held while the snapshot's files are in use.
+    snapshot_files: tokio::sync::Mutex<SnapshotFiles>,
 }
 
 #[derive(Default)]
@@ -75,7 +76,7 @@ impl Store {
             disk: Box::new(disk),
             state: Mutex::default(),
             work: Notify::new(),
-            snapshot_file: tokio::sync::Mutex::default(),
+            snapshot_files: tokio::sync::Mutex::default(),
         }));
         tokio::spawn(writer::run(store.clone()));
         store
@@ -85,7 +86,18 @@ impl Store {
     pub async fn load(&self) -> io::Result<()> {
         let log = self.0.disk.read(LOG).await?;
         let snapshot = self.0.disk.read(SNAPSHOT).await?;
-        match format::parse(log.as_deref(), snapshot.as_deref()) {
+        let parsed = match format::parse(log.as_deref(), snapshot.as_deref()) {
+            Ok((mut contents, named)) => {
+                let parts = self.0.snapshot_files.lock().await.read(&*self.0.disk, &named).await?;
+                let parts = parts.ok_or(Unreadable::Damaged("a damaged part of a snapshot"));
+                parts.map(|parts| {
+                    contents.image.iter_mut().for_each(|image| image.state.extend(parts.clone()));
+                    contents
+                })
+            }
+            Err(unreadable) => Err(unreadable),
+        };
+        match parsed {
             Ok(contents) => self.0.state.lock().contents = contents,
             Err(Unreadable::OtherFormat(error)) => return Err(error),
             Err(Unreadable::Damaged(what)) => {
@@ -168,25 +180,18 @@ impl Store {
         let store = self.clone();
         // A task of its own, so that a cancelled caller cannot leave two writers on the file.
         let saving = tokio::spawn(async move {
-            let mut checksum = store.0.snapshot_file.lock().await;
+            let mut files = store.0.snapshot_files.lock().await;
             if let Some(failure) = store.failure() {
                 return Err(io::Error::other(failure));
             }
             if image.meta.last_log_id >= store.contents().imaged() {
-                let written = store.write_image(Some(&image)).await;
-                *checksum = Some(written.inspect_err(|error| store.fail(error))?);
+                let written = files.write(&*store.0.disk, Some(&image)).await;
+                written.inspect_err(|error| store.fail(error))?;
                 store.contents().image = Some(image);
             }
             Ok(())
         });
         saving.await?
-    }
-
-    async fn write_image(&self, image: Option<&Image>) -> io::Result<u64> {
-        let file = format::file(&image);
-        let checksum = xxh3_64(&file);
-        self.0.disk.replace(SNAPSHOT, file).await?;
-        Ok(checksum)
     }
 
     fn fail(&self, error: &io::Error) {
@@ -206,6 +211,6 @@ impl Store {
         }
         self.0.work.notify_one();
         receiver.await.ok();
-        drop(self.0.snapshot_file.lock().await);
+        drop(self.0.snapshot_files.lock().await);
     }
 }

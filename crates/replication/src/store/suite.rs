@@ -19,11 +19,11 @@ impl StateMachine for Nothing {
         Bytes::new()
     }
 
-    fn snapshot(&self) -> Vec<u8> {
-        Vec::new()
+    fn snapshot(&mut self) -> Vec<Bytes> {
+        vec![Bytes::new()]
     }
 
-    fn restore(&mut self, _: &[u8]) -> io::Result<()> {
+    fn restore(&mut self, _: &[Bytes]) -> io::Result<()> {
         Ok(())
     }
 }

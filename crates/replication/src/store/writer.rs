@@ -3,9 +3,10 @@
 use std::{io, mem};
 
 use tokio::time::{Instant, sleep, timeout_at};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::format::{self, LOG, SNAPSHOT};
+use super::snapshot::is_intact;
 use super::{Due, Record, Store};
 use crate::timing::SCRUB;
 
@@ -92,15 +93,15 @@ impl Writer {
     }
 
     async fn replace_snapshot(&self) -> io::Result<()> {
-        let mut checksum = self.store.0.snapshot_file.lock().await;
+        let mut files = self.store.0.snapshot_files.lock().await;
         let image = self.store.contents().image.clone();
-        *checksum = Some(self.store.write_image(image.as_ref()).await?);
-        Ok(())
+        files.write(&*self.store.0.disk, image.as_ref()).await
     }
 
     async fn scrub(&mut self) {
-        if self.store.0.state.lock().due != Due::BothFiles {
-            verify(&self.store, LOG, self.log_checksum.digest()).await;
+        let is_written = self.store.0.state.lock().due != Due::BothFiles;
+        if is_written && !is_intact(&*self.store.0.disk, LOG, self.log_checksum.digest()).await {
+            repair(&self.store, LOG);
         }
     }
 }
@@ -109,17 +110,14 @@ impl Writer {
 async fn scrub_snapshot(store: &Store) {
     loop {
         sleep(SCRUB).await;
-        if let Some(checksum) = *store.0.snapshot_file.lock().await {
-            verify(store, SNAPSHOT, checksum).await;
+        if !store.0.snapshot_files.lock().await.scrub(&*store.0.disk).await {
+            repair(store, SNAPSHOT);
         }
     }
 }
 
-async fn verify(store: &Store, name: &'static str, checksum: u64) {
-    let file = store.0.disk.read(name).await.ok().flatten();
-    if file.is_none_or(|file| xxh3_64(&file) != checksum) {
-        tracing::warn!("the group's {name} file has changed on the disk, and is written again");
-        store.0.state.lock().due = Due::BothFiles;
-        store.when_durable(Box::new(drop));
-    }
+fn repair(store: &Store, name: &str) {
+    tracing::warn!("the group's {name} has changed on the disk, and is written again");
+    store.0.state.lock().due = Due::BothFiles;
+    store.when_durable(Box::new(drop));
 }

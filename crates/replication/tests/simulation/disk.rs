@@ -25,7 +25,7 @@ struct File {
 
 #[derive(Clone)]
 pub struct Platter {
-    files: BTreeMap<&'static str, File>,
+    files: BTreeMap<String, File>,
     pub birthmark: u64,
     pub failing: bool,
     pub latency_ms: Range<u64>,
@@ -48,15 +48,15 @@ impl SimDisk {
     }
 
     /// Waits as long as an fsync takes, and marks the file synced unless the disk is failing.
-    fn sync(&self, name: &'static str, failed: bool) -> BoxFuture<'static, io::Result<()>> {
-        let disk = self.clone();
+    fn sync(&self, name: &str, failed: bool) -> BoxFuture<'static, io::Result<()>> {
+        let (disk, name) = (self.clone(), name.to_owned());
         let latency = {
             let platter = &mut *self.platter();
             platter.chance.random_range(platter.latency_ms.clone())
         };
         Box::pin(async move {
             tokio::time::sleep(Duration::from_millis(latency)).await;
-            match disk.platter().files.get_mut(name) {
+            match disk.platter().files.get_mut(&name) {
                 Some(file) if !failed => (file.synced, file.replaced) = (file.visible.len(), None),
                 _ => return Err(io::ErrorKind::StorageFull.into()),
             }
@@ -108,24 +108,24 @@ impl Platter {
 }
 
 impl Disk for SimDisk {
-    fn read(&self, name: &'static str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
+    fn read(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>> {
         let contents = self.platter().files.get(name).map(|file| file.visible.clone().into());
         Box::pin(async { Ok(contents) })
     }
 
-    fn replace(&self, name: &'static str, contents: Bytes) -> BoxFuture<'static, io::Result<()>> {
+    fn replace(&self, name: &str, contents: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let mut platter = self.platter();
         let failed = platter.failing;
         if !failed || platter.chance.random_ratio(1, 4) {
             let replaced = Some(Box::new(platter.files.remove(name)));
             let file = File { visible: contents.to_vec(), synced: contents.len(), replaced };
-            platter.files.insert(name, file);
+            platter.files.insert(name.to_owned(), file);
         }
         drop(platter);
         self.sync(name, failed)
     }
 
-    fn append(&self, name: &'static str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+    fn append(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
         let mut platter = self.platter();
         let failed = platter.failing;
         let fits = if failed { platter.chance.random_range(0..=bytes.len()) } else { bytes.len() };

@@ -41,6 +41,8 @@ pub struct Ledger {
     pub padding_bytes: usize,
 }
 
+static UNCHANGING: &[u8] = b"the end of a snapshot";
+
 impl StateMachine for Ledger {
     fn apply(&mut self, _: LogIndex, command: &[u8]) -> Bytes {
         let command = u64::from_le_bytes(command.try_into().unwrap());
@@ -57,12 +59,17 @@ impl StateMachine for Ledger {
         commands.len().to_le_bytes().to_vec().into()
     }
 
-    fn snapshot(&self) -> Vec<u8> {
+    fn snapshot(&mut self) -> Vec<Bytes> {
         let padding = vec![7u8; self.padding_bytes];
-        postcard::to_stdvec(&(padding, &*self.commands.lock())).unwrap()
+        let bytes = Bytes::from(postcard::to_stdvec(&(padding, &*self.commands.lock())).unwrap());
+        // The last part is the same buffer in every snapshot, so it is written only once.
+        let half = bytes.len() / 2;
+        vec![bytes.slice(..half), bytes.slice(half..), Bytes::from_static(UNCHANGING)]
     }
 
-    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
+    fn restore(&mut self, snapshot: &[Bytes]) -> io::Result<()> {
+        let snapshot = snapshot.concat();
+        let snapshot = snapshot.strip_suffix(UNCHANGING).unwrap();
         let (_, restored): (Vec<u8>, Vec<u64>) = postcard::from_bytes(snapshot).unwrap();
         let (mut commands, mut judge) = (self.commands.lock(), self.judge.lock());
         let sound = restored.len() >= commands.len() && judge.history.starts_with(&restored);

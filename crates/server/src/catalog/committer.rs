@@ -17,6 +17,9 @@ use super::wire::{self, Led, Undecided};
 const SPACING: Duration = Duration::from_millis(25);
 /// The same while writers wait for one acknowledgement before they send their next write.
 const URGENT_SPACING: Duration = Duration::from_millis(8);
+/// Each command delays the next entry by this much. That holds all writers together to 40,000 writes
+/// a second, which bounds the table of keys. They wait in one queue, so none can shut out the others.
+const SPACING_PER_COMMAND: Duration = Duration::from_micros(25);
 /// The commits of one round at a gateway arrive within about this, and should make one epoch.
 const STRAGGLERS: Duration = Duration::from_millis(1);
 /// The most time from one entry to the next.
@@ -70,6 +73,7 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
         let elapsed = since.map_or(Duration::ZERO, |(_, at)| now - at);
         let is_urgent = |one: &Waiting| matches!(&one.command, Command::Commit(it) if it.urgent);
         let spacing = if batch.iter().any(is_urgent) { URGENT_SPACING } else { SPACING };
+        let spacing = spacing.max(SPACING_PER_COMMAND * batch.len() as u32);
         if since.is_none() {
             leader = rand::random();
         }

@@ -35,12 +35,12 @@ impl StateMachine for Machine {
         wire::encode(&verdicts)
     }
 
-    fn snapshot(&self) -> Vec<u8> {
-        wire::encode(&self.catalog).into()
+    fn snapshot(&mut self) -> Vec<Bytes> {
+        self.catalog.snapshot()
     }
 
-    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
-        self.catalog = wire::decode(snapshot)?;
+    fn restore(&mut self, snapshot: &[Bytes]) -> io::Result<()> {
+        self.catalog = Catalog::from_snapshot(snapshot).ok_or(io::ErrorKind::InvalidData)?;
         self.show();
         Ok(())
     }

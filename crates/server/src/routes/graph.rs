@@ -18,6 +18,7 @@ use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status};
 
 use super::deadline;
+use crate::catalog::ProposeError;
 use crate::monitoring::METERS;
 use crate::server::Server;
 
@@ -75,17 +76,19 @@ impl Graph for Server {
         let (deadline, PinRequest { name, epoch, nonce }) =
             (deadline(&request), request.into_inner());
         let nonce = nonce.unwrap_or_else(rand::random);
-        let command = Command::Pin { name: checked(name)?, epoch: Epoch(epoch), nonce };
-        self.proposer.propose(command, deadline).await.map_err(Error::from)?;
+        let command = Command::Pin { name: checked(name.clone())?, epoch: Epoch(epoch), nonce };
+        self.change_pin(name, command, deadline).await?;
         Ok(Response::new(PinReply {}))
     }
 
     async fn unpin(&self, request: Request<UnpinRequest>) -> Result<Response<UnpinReply>, Status> {
         self.check_history(request.metadata(), deadline(&request)).await?;
         let (deadline, UnpinRequest { name, nonce }) = (deadline(&request), request.into_inner());
-        let command =
-            Command::Unpin { name: checked(name)?, nonce: nonce.unwrap_or_else(rand::random) };
-        self.proposer.propose(command, deadline).await.map_err(Error::from)?;
+        let command = Command::Unpin {
+            name: checked(name.clone())?,
+            nonce: nonce.unwrap_or_else(rand::random),
+        };
+        self.change_pin(name, command, deadline).await?;
         Ok(Response::new(UnpinReply {}))
     }
 
@@ -141,6 +144,18 @@ impl Graph for Server {
 }
 
 impl Server {
+    async fn change_pin(
+        &self,
+        name: String,
+        command: Command,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        match self.proposer.propose(command, deadline).await {
+            Err(ProposeError::InDoubt(cause)) => Err(Error::WriteInDoubt { key: name, cause }),
+            decided => Ok(decided.map(drop)?),
+        }
+    }
+
     /// Refuses a client of another graph or history, such as one that was once served at this address.
     async fn check_history(&self, headers: &MetadataMap, deadline: Instant) -> Result<(), Error> {
         let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
