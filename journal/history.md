@@ -31,8 +31,8 @@ bit, a cluster that was restarted. No string can be stable in one case and chang
 
 ## Costs
 
-- The shared cache is named by the last branch, so it starts empty after an election that is followed by a write. A cache that kept a mark of its newest epoch
-  could survive that. Elections are rare, so this was left.
+- At first the shared cache was named by the last branch, so every host went cold after an election. Now it is named by the history and holds one word: its
+  newest epoch, with 25 bits of that epoch's branch. A reader whose lineage disagrees moves to another cache.
 - A read carries about 45 more bytes, and a write one more header.
 - A replica does not apply the first epoch of a branch until the lineage file is synced. With a full disk it falls behind at an election.
 

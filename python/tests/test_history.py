@@ -3,6 +3,7 @@
 import pickle
 import shutil
 import signal
+import socket
 import subprocess
 from pathlib import Path
 
@@ -55,14 +56,16 @@ def start(server):
 def kill(cluster, *servers):
     cluster.kill(*servers)
     for server in servers:
-        eventually(lambda server=server: has_ended(cluster.servers[server]["pid"]))
+        eventually(lambda server=server: is_free(cluster.servers[server]["address"]))
 
 
-def has_ended(pid):
+def is_free(address):
+    host, port = address.split(":")
     try:
-        return not any(Path(f"/proc/{pid}/task").glob("*/fd/*"))
+        socket.create_server((host, int(port))).close()
     except OSError:
-        return True
+        return False
+    return True
 
 
 def test_the_history_is_the_same_everywhere_and_outlasts_a_restart(start_cluster, tmp_path):
@@ -72,8 +75,13 @@ def test_the_history_is_the_same_everywhere_and_outlasts_a_restart(start_cluster
     (fetched,) = shoal.Loader(graph, [2], input_nodes=[0])
     assert {it.history for it in [ack, batch, fetched, graph.snapshot()]} == {graph.history}
 
+    cached = cluster.connect(same_host=False)
+    eventually(lambda: cached.sample(IDS, [2]).stats["rows_from_cache"])
+
     stop(cluster)
     cluster.restart_the_dead()
+    cached.write(src=[0], dst=[1])
+    assert cached.sample(IDS, [2]).stats["rows_from_cache"], "a new leader emptied the cache"
     again = cluster.connect(min_epoch=ack.epoch, history=ack.history)
     assert again.write(ids=IDS, x=rows(2)).history == graph.history
     assert value_in(again.snapshot(ack.epoch, history=ack.history)) == 1

@@ -13,6 +13,7 @@
 //! **What is kept** is whatever is expected to be read most often: see [`heat`].
 
 mod heat;
+mod newest;
 mod set;
 mod versions;
 
@@ -27,6 +28,7 @@ use strength_reduce::StrengthReducedU32;
 
 pub use self::heat::Price;
 use self::heat::{Heat, Prospect, Score};
+pub use self::newest::{Agreement, Newest};
 use self::set::{Entry, SET_WORDS, Set, WAYS};
 pub use self::versions::{Version, VersionCache};
 
@@ -87,16 +89,16 @@ struct Words<'a> {
     ids: &'a [AtomicU64],
     /// For each partition, the first and last epoch of the span over which all news has been heard.
     spans: &'a [[AtomicU64; 2]],
+    newest: &'a AtomicU64,
     heat: Heat<'a>,
 }
 
 impl Cache {
     /// A cache that takes no more than `bytes` in all, or `None` if no row fits in that. This user's
-    /// processes share one cache if they give the same graph, size and `shared_as`. That number must
-    /// differ between any two histories that give an epoch different contents.
+    /// processes share one cache if they give the same graph, size and `shared_as`.
     pub fn open(schema: &Schema, bytes: usize, shared_as: Option<u64>) -> io::Result<Option<Self>> {
         let (partitions, row_bytes) = (schema.partitions as usize, schema.row_bytes());
-        let fixed_words = 2 * partitions + Heat::words(partitions);
+        let fixed_words = 1 + 2 * partitions + Heat::words(partitions);
         let set_bytes = size_of::<u64>() * (SET_WORDS + WAYS) + WAYS * row_bytes;
         // A segment is a whole number of huge pages, though only a large one is put on them.
         let usable =
@@ -115,6 +117,11 @@ impl Cache {
         };
         let sets = StrengthReducedU32::new(sets as u32);
         Ok(Some(Self { segment, sets, partitions, owners: schema.owners(), row_bytes }))
+    }
+
+    /// The newest epoch that has been read through this cache.
+    pub fn newest(&self) -> Newest<'_> {
+        Newest(self.words().newest)
     }
 
     /// How many rows it can hold.
@@ -297,11 +304,13 @@ impl Cache {
     fn words(&self) -> Words<'_> {
         let (sets, rest) = self.segment.words().split_at(self.sets.get() as usize * SET_WORDS);
         let (ids, rest) = rest.split_at(self.capacity());
-        let (spans, heat) = rest.split_at(2 * self.partitions);
+        let (spans, rest) = rest.split_at(2 * self.partitions);
+        let (newest, heat) = (&rest[0], &rest[1..]);
         Words {
             sets: sets.as_chunks().0,
             ids,
             spans: spans.as_chunks().0,
+            newest,
             heat: Heat::new(heat, self.capacity()),
         }
     }

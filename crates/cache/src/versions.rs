@@ -51,13 +51,18 @@ impl VersionCache {
     /// processes that give the same `name`, which must stand for one history of one graph.
     pub fn open(name: Option<u64>, bytes: usize, row_bytes: usize) -> io::Result<Option<Self>> {
         let sets = bytes / (SET_WORDS * size_of::<u64>() + WAYS * row_bytes);
-        let (words, rows) = (sets * SET_WORDS, sets * WAYS * row_bytes);
+        let (words, rows) = (sets * SET_WORDS + 1, sets * WAYS * row_bytes);
         let segment = match name {
             _ if rows == 0 => return Ok(None),
             Some(name) => Segment::named(mix(mix(name ^ LAYOUT) ^ rows as u64) | 1, words, rows)?,
             None => Segment::private(words, rows)?,
         };
         Ok(Some(Self { segment, sets, row_bytes }))
+    }
+
+    /// The newest epoch that has been read through this cache.
+    pub fn newest(&self) -> crate::Newest<'_> {
+        crate::Newest(&self.segment.words()[self.sets * SET_WORDS])
     }
 
     /// Starts to bring in what a look-up of this version will read.

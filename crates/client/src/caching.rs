@@ -1,15 +1,15 @@
 //! When the cache is used: it is opened by the first request that could gain from it, and mostly
 //! passed by while it is not gaining anything.
 //!
-//! A cache holds the rows of one lineage. When a new leader of the catalog begins a branch, the client
-//! moves to a new cache, since the old one could hold epochs that a restore has lost.
+//! A cache is named by the graph's history, and outlasts elections. If it turns out to hold epochs
+//! that were lost in a restore that nobody detected, the client moves to another, named by its branch.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use shoal_cache::{Cache, VersionCache};
-use shoal_protocol::ClusterMap;
-use shoal_types::Schema;
+use shoal_cache::{Agreement, Cache, Newest, VersionCache};
+use shoal_protocol::history::Lineage;
+use shoal_types::{Epoch, Schema};
 
 use crate::options::Options;
 use crate::process::lock;
@@ -27,14 +27,43 @@ const USELESS: u32 = 40;
 /// A useless cache still sees one large request in this many, in case things change.
 const TRIED_ONCE_IN: u32 = 16;
 
-/// The cache of one lineage.
-struct Opened {
-    /// The lineage's fingerprint.
-    lineage: u64,
+/// A cache of either kind, which is opened when it is first needed.
+struct Opened<C> {
+    /// The number that it is shared under, if it has been opened.
+    name: Option<u64>,
     /// Where the system gives no shared memory, reads go on without a cache.
-    cache: Option<Arc<Cache>>,
-    /// Whether its memory has been committed.
-    committed: bool,
+    cache: Option<Arc<C>>,
+}
+
+impl<C> Default for Opened<C> {
+    fn default() -> Self {
+        Self { name: None, cache: None }
+    }
+}
+
+impl<C> Opened<C> {
+    /// The cache, if it agrees with the lineage. `open` opens the one of a name.
+    fn get(
+        &mut self,
+        (lineage, epoch): (&Lineage, Epoch),
+        newest: fn(&C) -> Newest,
+        mut open: impl FnMut(u64) -> Option<C>,
+    ) -> Option<Arc<C>> {
+        if self.name.is_none() {
+            let name = lineage.history().0;
+            *self = Self { name: Some(name), cache: open(name).map(Arc::new) };
+        }
+        loop {
+            let (cache, name) = (self.cache.as_ref()?, lineage.fingerprint());
+            match newest(cache).admit(epoch, |epoch| lineage.mark(epoch).branch.nonce) {
+                Agreement::Same => return Some(cache.clone()),
+                Agreement::Different if self.name != Some(name) => {
+                    *self = Self { name: Some(name), cache: open(name).map(Arc::new) };
+                }
+                Agreement::Different | Agreement::Unknown => return None,
+            }
+        }
+    }
 }
 
 /// The size of a cache that the user did not choose. Every trainer on a host arrives at the same
@@ -57,16 +86,19 @@ fn trainer_bytes(graph_bytes: u64, trainers: u64, host_bytes: u64) -> u64 {
 
 /// One process's way to the cache.
 pub struct Caching {
-    opened: Mutex<Option<Opened>>,
-    /// A lineage's fingerprint, and its cache of rows as of a time.
-    past_rows: Mutex<Option<(u64, Option<Arc<VersionCache>>)>>,
+    opened: Mutex<Opened<Cache>>,
+    /// Whether the memory of that cache has been committed.
+    committed: AtomicBool,
+    /// The cache of rows as of a time.
+    past_rows: Mutex<Opened<VersionCache>>,
     /// A moving average of large requests' share of hits, in thousandths. It starts hopeful.
     hit_share: AtomicU32,
 }
 
 impl Default for Caching {
     fn default() -> Self {
-        Self { opened: Mutex::default(), past_rows: Mutex::default(), hit_share: 1000.into() }
+        let (opened, committed, past_rows) = Default::default();
+        Self { opened, committed, past_rows, hit_share: 1000.into() }
     }
 }
 
@@ -76,7 +108,7 @@ impl Caching {
         &self,
         schema: &Schema,
         options: &Options,
-        map: &ClusterMap,
+        reading: (&Lineage, Epoch),
         lookups: usize,
     ) -> Option<Arc<Cache>> {
         let large = lookups >= LARGE_REQUEST;
@@ -84,17 +116,12 @@ impl Caching {
         if lookups == 0 || (useless && fastrand::u32(..TRIED_ONCE_IN) > 0) {
             return None;
         }
-        let lineage = map.lineage.fingerprint();
-        let mut opened = lock(&self.opened);
-        opened.take_if(|opened| opened.lineage != lineage);
-        let opened = opened.get_or_insert_with(|| {
+        let cache = lock(&self.opened).get(reading, Cache::newest, |name| {
+            self.committed.store(false, Relaxed);
             let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(schema, options));
-            let shared_as = options.share_cache.then_some(lineage);
-            let cache = Cache::open(schema, bytes, shared_as).ok().flatten();
-            Opened { lineage, cache: cache.map(Arc::new), committed: false }
-        });
-        let cache = opened.cache.clone()?;
-        if large && !std::mem::replace(&mut opened.committed, true) {
+            Cache::open(schema, bytes, options.share_cache.then_some(name)).ok()?
+        })?;
+        if large && !self.committed.swap(true, Relaxed) {
             let cache = Arc::clone(&cache);
             std::thread::Builder::new().spawn(move || cache.use_huge_pages()).ok();
         }
@@ -106,31 +133,25 @@ impl Caching {
         &self,
         schema: &Schema,
         options: &Options,
-        map: &ClusterMap,
+        reading: (&Lineage, Epoch),
     ) -> Option<Arc<VersionCache>> {
         // Within one step, a dropped node's handle could then pass to a new node.
         if schema.timed.is_some_and(|it| it.drop_idle && it.window < Some(it.row_step)) {
             return None;
         }
-        let (mut opened, lineage) = (lock(&self.past_rows), map.lineage.fingerprint());
-        opened.take_if(|opened| opened.0 != lineage);
-        let open = || {
+        lock(&self.past_rows).get(reading, VersionCache::newest, |name| {
             let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(schema, options));
-            let name =
-                options.share_cache.then_some(lineage ^ shoal_types::mix(schema.dtype as u64));
-            (
-                lineage,
-                VersionCache::open(name, bytes, schema.row_bytes()).ok().flatten().map(Arc::new),
-            )
-        };
-        opened.get_or_insert_with(open).1.clone()
+            let name = name ^ shoal_types::mix(schema.dtype as u64);
+            VersionCache::open(options.share_cache.then_some(name), bytes, schema.row_bytes())
+                .ok()?
+        })
     }
 
     /// The cache, if it is open and the next request is likely to look in it.
-    pub fn in_use(&self, map: &ClusterMap) -> Option<Arc<Cache>> {
-        let (opened, lineage) = (lock(&self.opened), map.lineage.fingerprint());
-        let cache = opened.as_ref().filter(|opened| opened.lineage == lineage)?.cache.clone();
-        cache.filter(|_| self.hit_share.load(Relaxed) >= USELESS)
+    pub fn in_use(&self, (lineage, epoch): (&Lineage, Epoch)) -> Option<Arc<Cache>> {
+        let cache = lock(&self.opened).cache.clone()?;
+        let agreement = cache.newest().admit(epoch, |epoch| lineage.mark(epoch).branch.nonce);
+        (agreement == Agreement::Same && self.hit_share.load(Relaxed) >= USELESS).then_some(cache)
     }
 
     pub fn observe(&self, lookups: usize, hits: usize) {

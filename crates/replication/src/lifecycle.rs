@@ -161,9 +161,9 @@ async fn supervise(member: &Member, raft: &Raft) {
 
 /// Lets the member stand once its log has reached the floor, and serve once its state has.
 fn mind_floor(member: &Member, raft: &Raft, metrics: &Metrics) {
-    let (floor, caught_up) = {
+    let (floor, caught_up, put_back_to) = {
         let memory = member.memory.lock();
-        (memory.floor, memory.caught_up)
+        (memory.floor, memory.caught_up, memory.put_back_to)
     };
     let may_stand = caught_up || member.store.contents().last_log_id() >= floor;
     if may_stand != raft.runtime_config().is_elect_enabled() {
@@ -174,9 +174,13 @@ fn mind_floor(member: &Member, raft: &Raft, metrics: &Metrics) {
     let is_seated = seats.get_node(&metrics.id).is_some();
     if !caught_up && is_seated && metrics.last_applied >= floor.max(*seats.log_id()) {
         member.memory.lock().caught_up = true;
+    }
+    // If all members are copies, each must go on saying so until a majority has seen that and elected
+    // a leader. The slower ones would otherwise wait for a restore.
+    if caught_up && metrics.last_applied > put_back_to {
         let birthmark = member.store.birthmark();
-        let identity = member.store.contents().identity.clone();
-        let copied = identity.filter(|identity| identity.birthmark != birthmark);
+        let is_copy = |identity: &&Identity| identity.birthmark != birthmark;
+        let copied = member.store.contents().identity.as_ref().filter(is_copy).cloned();
         member
             .store
             .note(copied.map(|identity| Record::Identity(Identity { birthmark, ..identity })));

@@ -68,8 +68,9 @@ impl Fetcher {
 
         let (matrix, file) = x.fill(row_bytes);
         let (options, map) = (&session.cluster.options, session.cluster.map.load_full());
+        let reading = (&map.lineage, session.epoch);
         let is_past = time_at.is_some();
-        let open_past = || session.caching().for_past_rows(&schema, options, &map);
+        let open_past = || session.caching().for_past_rows(&schema, options, reading);
         let past_cache = (is_past && !remote.is_empty()).then(open_past).flatten();
         let past_cache = past_cache.as_deref();
         if let Some(time_at) = time_at {
@@ -78,7 +79,7 @@ impl Fetcher {
             self.past.reduce(session, &mut self.pieces, &remote, past_cache, arrays)?;
         }
         let lookups = if is_past { 0 } else { self.count(&remote) };
-        let cache = session.caching().for_request(&schema, options, &map, lookups);
+        let cache = session.caching().for_request(&schema, options, reading, lookups);
         let cache = cache.as_deref();
         if let Some(cache) = cache {
             catch_up(&News { cache, partitions: &remote }, session)?;

@@ -56,8 +56,9 @@ impl Steps<'_> {
         let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![given.len()], Vec::new());
         let mut first = 0;
         let partitions = &self.session.remote_partitions();
+        let map = self.session.cluster.map.load_full();
         let cache =
-            self.session.caching().in_use(&self.session.cluster.map.load()).filter(|_| features);
+            self.session.caching().in_use((&map.lineage, self.session.epoch)).filter(|_| features);
         let cache = cache.as_deref();
         let news = cache.map(|cache| News { cache, partitions });
         for (hop, &fanout) in (1..).zip(fanouts) {

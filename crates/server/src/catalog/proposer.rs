@@ -81,7 +81,7 @@ impl Proposer {
             .await
         {
             // The only refusals of a commit that an earlier copy, still on its way, might escape.
-            Ok(Err(refusal @ (Refusal::Bookmark(_)))) if doubt => {
+            Ok(Err(refusal @ Refusal::Bookmark(_))) if doubt => {
                 Err(ProposeError::InDoubt(refusal.to_string()))
             }
             Ok(verdict) => verdict.map_err(ProposeError::Refused),
