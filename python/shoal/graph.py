@@ -160,6 +160,14 @@ class Reader:
         fields = source.features(ids.tobytes(), times, _checks.seconds("timeout", timeout))
         return Rows(**self._hand_over(fields | {"rows": len(ids)}, dtype))
 
+    def degree(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        """The length of each node's neighbor list, all at one epoch.
+
+        In a directed graph, that is the number of edges that point to the node.
+        """
+        ids, timeout = _checks.ids("ids", ids), _checks.seconds("timeout", timeout)
+        return _view(self._source.degrees(ids.tobytes(), timeout), np.int64)
+
     def created(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The time of each node's first row, or the least int64 if it was imported without one.
 
@@ -254,6 +262,7 @@ class Graph(Reader):
         edge_attr: ArrayLike | None = None,
         e_id: ArrayLike | None = None,
         row_time: Any = None,
+        create_missing: bool = False,
         key: str | None = None,
         timeout: float | None = None,
     ) -> Ack:
@@ -266,6 +275,8 @@ class Graph(Reader):
                 that is earlier than the graph's clock gets the clock as its time: see `Ack.clock`.
             row_time: From when each row holds. By default a row is as late as the write's last
                 edge, except that a new node's first row is as early as that node's first edge.
+            create_missing: Creates each end that does not exist, with a row of zeros. It never
+                replaces a row, not even one that another client is writing at the same moment.
             key: Names the write, so that sending it again applies it once. After Ctrl-C the
                 outcome is not known, and only a write that was given a key can be sent again.
             timeout: Seconds, in place of the connection's.
@@ -290,11 +301,12 @@ class Graph(Reader):
             b"" if e_id is None else _times.int64s("e_id", e_id, len(src)).tobytes(),
             b"" if row_time is None else times("row_time", row_time, len(ids)),
         )
+        key = None if key is None else _checks.text("key", key)
         ack = self._client.write(
             (src.tobytes(), dst.tobytes()),
             (ids.tobytes(), b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype)),
             columns,
-            None if key is None else _checks.text("key", key),
+            (key, _checks.flag("create_missing", create_missing)),
             _checks.seconds("timeout", timeout),
         )
         return Ack(*ack, history=self.history)

@@ -100,15 +100,27 @@ impl Client {
         edges: (&[u8], &[u8]),
         rows: (&[u8], &[u8]),
         columns: (&[u8], &[u8], &[u8], &[u8]),
-        key: Option<&str>,
+        key_and_create_missing: (Option<&str>, bool),
         timeout: Option<f64>,
     ) -> PyResult<(u64, u64, Option<i64>)> {
         let ack = call(py, timeout, |call| {
             let [src, dst, ids] = &[edges.0, edges.1, rows.0].map(call::ids);
             let (time, edge_attr, e_id, row_time) = columns;
+            let (key, create_missing) = key_and_create_missing;
             let [time, e_id, row_time] = &[time, e_id, row_time].map(call::ids);
             self.0.write(
-                &Write { src, dst, ids, x: rows.1, time, edge_attr, e_id, row_time, key },
+                &Write {
+                    src,
+                    dst,
+                    ids,
+                    x: rows.1,
+                    time,
+                    edge_attr,
+                    e_id,
+                    row_time,
+                    create_missing,
+                    key,
+                },
                 call,
             )
         })?;
@@ -212,6 +224,10 @@ impl Source {
             None => self.0.features(&call::ids(ids), call),
         });
         results::rows(py, rows?)
+    }
+
+    fn degrees(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {
+        call(py, timeout, |call| self.0.degrees(&call::ids(ids), call)).map(Buffer::new)
     }
 
     fn created(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {

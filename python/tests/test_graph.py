@@ -2,6 +2,7 @@
 
 import gc
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import ml_dtypes
 import numpy as np
@@ -197,3 +198,44 @@ def test_a_write_to_many_unknown_nodes_names_them_all(graph, new_ids):
     with pytest.raises(shoal.UnknownNode, match="and 995 more") as caught:
         graph.write(src=absent, dst=[0] * 1000)
     assert sorted(caught.value.ids) == absent.tolist()
+
+
+def test_degrees_are_the_lengths_of_the_lists(graph, reference, new_ids):
+    ids = np.tile(reference.ids, 2)
+    assert graph.degree(ids).tolist() == [len(reference._lists[node]) for node in ids.tolist()]
+    (node,) = new_ids(1)
+    graph.write(ids=[node], x=reference.x[:1])
+    before = graph.snapshot()
+    graph.write(src=[node], dst=[node])
+    assert (before.degree([node]), graph.degree([node])) == ([0], [1])
+    with pytest.raises(shoal.UnknownNode):
+        graph.degree(new_ids(1))
+
+
+def test_create_missing_gives_zeros_only_to_ends_without_a_row(graph, new_ids):
+    old, given, first, second = ids = new_ids(4)
+    graph.write(ids=[old], x=[[1] * 6])
+    write = {"src": [old, given, first], "dst": [first, first, second], "key": f"missing:{old}"}
+    write |= {"ids": [given], "x": [[2] * 6]}
+    ack = graph.write(**write, create_missing=True)
+    assert graph.write(**write, create_missing=True) == ack
+    assert graph.features(ids).x[:, 0].tolist() == [1, 2, 0, 0]
+    assert graph.degree(ids).tolist() == [1, 1, 3, 1]
+
+
+def test_create_missing_never_replaces_a_row_that_is_being_written(cluster, new_ids):
+    ids, (a, b, c) = new_ids(100), (cluster.connect() for _ in range(3))
+    with ThreadPoolExecutor(3) as pool:
+        for node in ids:
+            edge = {"src": [node], "dst": [node], "create_missing": True}
+            writes = [(a, edge), (b, {"ids": [node], "x": [[1] * 6]}), (c, edge)]
+            epoch = max(pool.map(lambda write: write[0].write(**write[1]).epoch, writes))
+    graph = cluster.connect(min_epoch=epoch)
+    assert (graph.features(ids).x.min(), set(graph.degree(ids))) == (1, {2})
+
+
+def test_the_rows_that_create_missing_adds_count_towards_the_limit_of_a_write(start_cluster):
+    nodes = {"id": [0], "x": np.ones((1, 4096), np.float32)}
+    graph = shoal.import_graph(start_cluster(1).address, nodes, {"src": [0], "dst": [0]})
+    with pytest.raises(shoal.InvalidArgument, match=r"new nodes.*split it"):
+        graph.write(src=range(5000), dst=range(5000), create_missing=True, timeout=60)

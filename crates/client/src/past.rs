@@ -32,6 +32,13 @@ impl Source {
         Ok(times)
     }
 
+    /// The length of each node's list.
+    pub fn degrees(&self, ids: &[i64], call: &Call) -> Result<Vec<u64>, Error> {
+        let (epoch, degrees) = self.read(call, |reader, wanted| reader.degrees(ids, wanted))?;
+        self.client().advance_to(epoch);
+        Ok(degrees)
+    }
+
     /// The latest time that has been committed. Any one partition can tell it.
     pub fn clock(&self, call: &Call) -> Result<Time, Error> {
         let (deadline, partitions) =

@@ -41,6 +41,8 @@ pub struct Write<'a> {
     pub e_id: &'a [i64],
     /// From when each row holds. It may be left out even if the graph has times.
     pub row_time: &'a [Time],
+    /// Creates each end of an edge that does not exist and is not among `ids`, with a row of zeros.
+    pub create_missing: bool,
     /// Makes it safe to send again. One is made up if none is given.
     pub key: Option<&'a str>,
 }
@@ -131,6 +133,7 @@ impl Client {
             edge_attr: Bytes::copy_from_slice(write.edge_attr),
             e_id: write.e_id.to_vec(),
             row_time: write.row_time.to_vec(),
+            create_missing: write.create_missing,
             bookmark,
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
         };

@@ -34,7 +34,7 @@ pub enum Error {
     },
     /// The epoch does not hold these nodes.
     #[error(
-        "the graph has no node {}: check the id and the epoch, or write its row first",
+        "the graph has no node {}: check the id and the epoch, or create the node first",
         some_of(ids)
     )]
     UnknownNode {

@@ -125,6 +125,8 @@ pub enum Work {
     },
     /// The epoch's clock. A piece has one node, which means nothing.
     Clock,
+    /// The length of each node's list, as a u64.
+    Degrees,
 }
 
 impl Work {
@@ -134,7 +136,7 @@ impl Work {
             Self::Rows | Self::RowsInPlace => {
                 (CHUNK_BYTES / (size_of::<NodeId>() + row_bytes)).clamp(1, CHUNK_NODES)
             }
-            Self::Locate { .. } | Self::Draw { .. } | Self::Ids => CHUNK_NODES,
+            Self::Locate { .. } | Self::Draw { .. } | Self::Ids | Self::Degrees => CHUNK_NODES,
             Self::Scan { .. } | Self::Lists { .. } => CHUNK_NODES,
             Self::RowStarts | Self::Versions { .. } | Self::Clock => CHUNK_NODES,
         }

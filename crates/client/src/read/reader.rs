@@ -102,6 +102,10 @@ impl<'a> Reader<'a> {
         self.read(&[], wanted, |steps| Ok((steps.session.epoch, steps.clock(partition)?)))
     }
 
+    pub fn degrees(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<u64>), Error> {
+        self.read(ids, wanted, |steps| Ok((steps.session.epoch, steps.degrees()?)))
+    }
+
     pub fn handles(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<Handle>), Error> {
         self.read(ids, wanted, |steps| steps.handles())
     }

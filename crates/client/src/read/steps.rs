@@ -2,7 +2,7 @@
 
 use shoal_memory::fetched_ahead;
 use shoal_protocol::limits::{MAX_BATCH_NODES, MAX_IDS};
-use shoal_protocol::reads::Work;
+use shoal_protocol::reads::{self, Work};
 use shoal_protocol::{Error, handles};
 use shoal_types::{Epoch, Fanout, Handle, NodeId};
 
@@ -93,6 +93,21 @@ impl Steps<'_> {
         let (_, x) = fetcher.fetch(&mut self.session, given, true)?;
         let stats = std::mem::take(&mut self.session.stats);
         Ok(Rows { x, epoch: self.session.epoch, lag: self.session.lag(), stats })
+    }
+
+    pub fn degrees(&mut self) -> Result<Vec<u64>, Stop> {
+        let Scratch { given, pieces, .. } = &mut *self.scratch;
+        pieces.deal(self.session.cluster.schema.partitions, (0..).zip(given.iter().copied()));
+        let mut degrees = vec![0; given.len()];
+        let task = Task { confirm: true, ..Task::new(Work::Degrees, &pieces.nodes) };
+        self.session.round(task, &mut |Chunk { partition, nodes, mut body, .. }| {
+            let answers = reads::take_array(&mut body, nodes.len())?;
+            for (&place, &degree) in pieces.places[partition.index()][nodes].iter().zip(answers) {
+                degrees[place as usize] = u64::from_le_bytes(degree);
+            }
+            Ok(())
+        })?;
+        Ok(degrees)
     }
 
     pub fn handles(&mut self) -> Result<(Epoch, Vec<Handle>), Stop> {

@@ -63,7 +63,9 @@ impl<'a> Task<'a> {
     pub fn step(&self, schema: &Schema) -> Step {
         let handles = |count: u32| size_of::<Handle>() * count as usize;
         let (node_bytes, node_cost) = match self.work {
-            Work::Locate { .. } | Work::Ids | Work::Clock => (handles(1), handles(1)),
+            Work::Locate { .. } | Work::Ids | Work::Degrees | Work::Clock => {
+                (handles(1), handles(1))
+            }
             Work::RowStarts => (handles(1), Step::NEIGHBOR_COST),
             Work::Versions { .. } => (schema.row_bytes(), Step::NEIGHBOR_COST + schema.row_bytes()),
             Work::Draw { fanout, .. } => {

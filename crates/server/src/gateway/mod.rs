@@ -36,7 +36,7 @@ use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_protocol::proto::WriteRequest;
 use shoal_types::{Epoch, GraphId, PartitionId, Schema};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::locate::Directory;
@@ -101,12 +101,7 @@ impl Gateway {
     pub async fn write(&self, request: WriteRequest, deadline: Instant) -> Result<Ack, Error> {
         let deadline = deadline.min(Instant::now() + MAX_PATIENCE);
         let bytes = request.checked_size()?;
-        let charge = self.room.acquire_many(bytes.max(SMALLEST_BYTES) as u32);
-        let Ok(_room) = timeout_at(deadline.min(Instant::now() + ADMISSION), charge).await else {
-            return Err(Error::unavailable(
-                "this server is overloaded with writes: send this one again later, or to another",
-            ));
-        };
+        let _room = self.admit(bytes.max(SMALLEST_BYTES), deadline).await?;
         let _under_way = self.traffic.enter(request.urgent);
         let schema = self.schema(deadline).await?;
         let mut write = self.compute(bytes, move || Write::check(request, &schema)).await?;
@@ -119,6 +114,15 @@ impl Gateway {
                 }
                 resolved => resolved?,
             };
+            let zeros = resolved.zero_rows.saturating_mul(schema.row_bytes());
+            let _room_for_zeros = match self.admit_zeros(bytes, zeros, deadline).await {
+                // The nodes may only have seemed to be missing.
+                Err(Error::InvalidArgument(_)) if !is_retry => {
+                    is_retry = true;
+                    continue;
+                }
+                room => room?,
+            };
             let sizes = self.directory.sizes.lock().estimate(schema.partitions);
             let work = move || {
                 write.set_created(&resolved.created);
@@ -127,12 +131,38 @@ impl Gateway {
                 (Split::new(&schema, &write, resolved, &homes), write.name(), write)
             };
             let (split, name);
-            (split, name, write) = self.compute(bytes, work).await;
+            (split, name, write) = self.compute(bytes + zeros, work).await;
             if let Some(ack) = self.commit(schema.graph, &split, name, deadline).await? {
                 return Ok(ack);
             }
             is_retry = true;
         }
+    }
+
+    /// Waits briefly for room among the writes in flight.
+    async fn admit(&self, bytes: usize, deadline: Instant) -> Result<SemaphorePermit<'_>, Error> {
+        let room = self.room.acquire_many(bytes as u32);
+        let room = timeout_at(deadline.min(Instant::now() + ADMISSION), room).await;
+        room.ok().and_then(Result::ok).ok_or_else(|| {
+            Error::unavailable(
+                "this server is overloaded with writes: send this one again later, or to another",
+            )
+        })
+    }
+
+    /// Makes room for the rows of zeros that a write of `bytes` has turned out to need.
+    async fn admit_zeros(
+        &self,
+        bytes: usize,
+        zeros: usize,
+        deadline: Instant,
+    ) -> Result<SemaphorePermit<'_>, Error> {
+        if zeros > MAX_WRITE_BYTES - bytes {
+            return Err(Error::InvalidArgument(format!(
+                "with {zeros} bytes of rows for its new nodes, this write is over the limit of {MAX_WRITE_BYTES}: split it"
+            )));
+        }
+        self.admit((bytes + zeros).saturating_sub(bytes.max(SMALLEST_BYTES)), deadline).await
     }
 
     fn ports(&self) -> &Ports {

@@ -23,6 +23,8 @@ pub(crate) struct Write {
     sorted_rows: Vec<NodeId>,
     pub x: Bytes,
     pub times: Times,
+    /// Whether an end of an edge that does not exist is created, with a row of zeros.
+    pub creates_missing: bool,
 }
 
 /// What the catalog knows a write by.
@@ -42,7 +44,16 @@ impl Name {
 impl Write {
     pub fn check(mut request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
         let times = Times::take(&mut request, schema)?;
-        let WriteRequest { key, src, dst, ids: rows, x, bookmark, .. } = request;
+        let WriteRequest {
+            key,
+            src,
+            dst,
+            ids: rows,
+            x,
+            bookmark,
+            create_missing: creates_missing,
+            ..
+        } = request;
         let bookmark = bookmark.map(check_bookmark).transpose()?;
         if key.is_empty() || key.len() > MAX_NAME_BYTES {
             return invalid(format!("a write's key must have from 1 to {MAX_NAME_BYTES} bytes"));
@@ -72,7 +83,7 @@ impl Write {
         if let Some(pair) = sorted_rows.windows(2).find(|pair| pair[0] == pair[1]) {
             return invalid(format!("node {} has two rows in one write: keep the later", pair[0]));
         }
-        Ok(Self { key, bookmark, ids, edges: src.len(), sorted_rows, x, times })
+        Ok(Self { key, bookmark, ids, edges: src.len(), sorted_rows, x, times, creates_missing })
     }
 
     pub fn ids(&self) -> &[NodeId] {
@@ -106,6 +117,7 @@ impl Write {
         hasher.update([self.edges as u64, self.ids.len() as u64].as_bytes());
         hasher.update(self.ids.as_bytes());
         hasher.update(&self.x);
+        hasher.update(&[self.creates_missing.into()]);
         self.times.hash(&mut hasher);
         for field in self.bookmark.iter().flat_map(|it| [it.name.as_bytes(), &it.from, &it.to]) {
             hasher.update(field);

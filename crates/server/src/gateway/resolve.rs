@@ -16,8 +16,10 @@ use super::{Gateway, store};
 pub(super) struct Resolved {
     /// For each of the write's ids, its handle, unless the write creates it.
     pub found: Vec<Option<Handle>>,
-    /// In the order of their rows.
+    /// Those that have a row in the write, in that order, and then those that get zeros, ascending.
     pub created: Vec<NodeId>,
+    /// How many of those get zeros.
+    pub zero_rows: usize,
     /// An epoch at which none of those existed.
     pub looked: Epoch,
     /// Every node that was found has had a row or an edge at this time or later.
@@ -46,6 +48,12 @@ impl Gateway {
                 }
             }
         }
+        let mut missing = Vec::new();
+        if write.creates_missing {
+            missing.extend(absent.drain(..).map(|place| ids[place]));
+            missing.sort_unstable();
+            missing.dedup();
+        }
         // An acknowledged write may have made the nodes that a replica did not know.
         if !absent.is_empty() && !is_retry {
             let again = Vec::from_iter(absent.iter().map(|&place| ids[place]));
@@ -61,7 +69,8 @@ impl Gateway {
         looked = answers.iter().filter_map(|answer| answer.err()).min().unwrap_or(looked);
         let created = write.rows().filter(|&place| answers[place].is_err());
         Ok(Resolved {
-            created: created.map(|place| ids[place]).collect(),
+            zero_rows: missing.len(),
+            created: created.map(|place| ids[place]).chain(missing).collect(),
             looked,
             active_since: answers
                 .iter()

@@ -28,7 +28,7 @@ pub(super) struct Split {
 impl Split {
     /// `homes` has the partition of each node that the write creates.
     pub fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
-        let Resolved { found, mut created, looked, active_since } = resolved;
+        let Resolved { found, mut created, zero_rows, looked, active_since } = resolved;
         let owners = schema.owners();
         let mut parts = vec![Part::default(); schema.partitions as usize];
         let mut unborn = HashMap::with_capacity(created.len());
@@ -64,6 +64,22 @@ impl Split {
             part.nodes.push(node);
             part.row_times.extend(write.times.rows.get(place));
             part.rows.extend_from_slice(&write.x[place * width..][..width]);
+        }
+        let zeroed = &created[created.len() - zero_rows..];
+        let mut first_edges = vec![Time::MAX; zeroed.len()];
+        if !zeroed.is_empty() {
+            let edge_times = &write.times.edges.times;
+            for (id, &time) in write.ids().iter().zip(edge_times.iter().chain(edge_times)) {
+                if let Ok(at) = zeroed.binary_search(id) {
+                    first_edges[at] = first_edges[at].min(time);
+                }
+            }
+        }
+        for (id, first_edge) in zeroed.iter().zip(first_edges) {
+            let part = &mut parts[owners.of(unborn[id]).index()];
+            part.nodes.push(unborn[id]);
+            part.row_times.extend(schema.timed.map(|_| first_edge));
+            part.rows.resize(part.rows.len() + width, 0);
         }
 
         let mut is_touched = vec![false; parts.len()];

@@ -121,6 +121,11 @@ impl Answer {
                 }
                 reads::put_drawn(out, fanout, counts, handles);
             }
+            Work::Degrees => {
+                let mut degrees = Vec::with_capacity(nodes.len());
+                view.degrees(nodes, &mut degrees)?;
+                out.extend(degrees.iter().flat_map(|degree| degree.to_le_bytes()));
+            }
             Work::Ids => {
                 view.ids(nodes, ids)?;
                 out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
