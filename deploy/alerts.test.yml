@@ -8,8 +8,10 @@ tests:
     input_series:
       - { series: 'shoal_ready{job="shoal", instance="a"}', values: 0x800 }
       - { series: 'shoal_ready{job="shoal", instance="b"}', values: 1x800 }
-      - { series: 'shoal_free_bytes{job="shoal", instance="a"}', values: 4000-1x800 }
-      - { series: 'shoal_free_bytes{job="shoal", instance="b"}', values: 9000-1x800 }
+      - { series: 'shoal_disk_days_left{job="shoal", instance="a"}', values: 9x800 }
+      - { series: 'shoal_disk_days_left{job="shoal", instance="b"}', values: 90x800 }
+      - { series: 'shoal_memory_days_left{job="shoal", instance="a"}', values: 9x800 }
+      - { series: 'shoal_memory_days_left{job="shoal", instance="b"}', values: 90x780 9x20 }
       - { series: 'shoal_damaged_replicas_total{job="shoal", instance="a"}', values: 0x780 1x20 }
       - { series: 'shoal_damaged_replicas_total{job="shoal", instance="b"}', values: 1x800 }
       - { series: 'shoal_read_calls_total{job="shoal", instance="a"}', values: 0+1000x800 }
@@ -22,6 +24,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="ShoalServerNotReady", instance="a"}', value: 1 }
           - { labels: '{alertname="ShoalDiskFilling", instance="a"}', value: 1 }
+          - { labels: '{alertname="ShoalMemoryFilling", instance="a"}', value: 1 }
           - { labels: '{alertname="ShoalDamage", instance="a"}', value: 1 }
           - { labels: '{alertname="ShoalReadsRefused", instance="a"}', value: 1 }
 

@@ -75,12 +75,20 @@ groups:
           action: Free some space, or drain the server. It is not replaced unasked while it answers.
 
       - alert: ShoalDiskFilling
-        expr: predict_linear(shoal_free_bytes{job="shoal"}[6h], 3 * 24 * 3600) < 0
-        for: 6h
+        expr: shoal_disk_days_left{job="shoal"} < 14
+        for: 1h
         labels: { severity: warning }
         annotations:
-          summary: "The disk of {{ $labels.instance }} will be full within three days"
-          action: Add disk or servers, and unpin epochs that nobody needs.
+          summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanize }} days"
+          action: Add disk or servers, and unpin epochs that nobody needs. Writes are refused once it is.
+
+      - alert: ShoalMemoryFilling
+        expr: shoal_memory_days_left{job="shoal"} < 14
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The replicas of {{ $labels.instance }} will outgrow its memory in {{ $value | humanize }} days"
+          action: Add memory or servers. Reads slow down once they do.
 
       - alert: ShoalServerNotReady
         expr: shoal_ready{job="shoal"} == 0

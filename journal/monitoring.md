@@ -16,3 +16,19 @@ writes without it, so nothing in the status said that they had no copy to spare.
 
 One dead server is a warning and not a page, since the cluster replaces it in five minutes. A server that answers but cannot
 write is *not* replaced: a full disk is usually full everywhere soon, and moving its replicas would fill the next.
+
+## Days left
+
+| question | chosen | set aside (reasoned about) |
+| --- | --- | --- |
+| Who forecasts? | Each server, from a sample a minute, so that `shoal status` and the page have it too. | Prometheus alone, which not everybody runs. |
+| From what? | The room that was really left. It counts row versions, pins and other programs' files, and levels off under a window. | The rate of writes times a size for each edge. It would be there from the first minute, and wrong under a window. |
+| Which trend? | Between the medians of the first and the last third of up to a day. | Least squares, which a compaction's second copy pulls about. |
+
+The samples are forgotten when a replica comes or goes, and at a restart. So a forecast is missing for 45 minutes after either.
+
+## The status page
+
+The page is three static files, and draws the same JSON that `shoal status --json` prints. A browser cannot send a token when it first loads a page.
+So the files, which hold no data, are open, and the JSON needs the read token. We set aside a cookie, which the browser would also have sent to every other port of that host.
+At 256 servers a table cannot be read, so each server is one cell and one bar of each chart, in the order of their zones.

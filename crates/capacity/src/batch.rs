@@ -19,6 +19,9 @@ const EDGE_BYTES: f64 = 5.5;
 /// Of all rounds together. Small rounds gather on few servers, and the last asks nearly all.
 const CALLS_A_SERVER: f64 = 3.25;
 
+/// With home seeds, a host holds this much more of what its cache misses than a random host would.
+const HOME_SHARE: f64 = 0.15;
+
 /// For one way of choosing seeds, at each size of [`MEASURED_AT`].
 struct Curves {
     nodes: [f64; 2],
@@ -48,7 +51,8 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub(crate) fn of(Scenario { graph, load, servers, .. }: &Scenario) -> Self {
+    pub(crate) fn of(scenario: &Scenario) -> Self {
+        let Scenario { graph, load, servers, .. } = scenario;
         let curves = if load.home_seeds { HOME } else { SHUFFLED };
         let [small, large] = MEASURED_AT;
         let along = (graph.nodes / small).ln() / (large / small).ln();
@@ -61,8 +65,11 @@ impl Batch {
         let cache_hits = load.cache_hits.unwrap_or(cached.powf(exponent));
 
         let row_bytes = nodes * (1.0 - cache_hits) * (graph.row_bytes + ROW_OVERHEAD_BYTES);
-        let (bytes, calls) =
-            (row_bytes + edges * EDGE_BYTES, CALLS_A_SERVER * f64::from(servers.count));
+        let all_bytes = row_bytes + edges * (EDGE_BYTES + graph.edge_data_bytes);
+        let at_home = if load.home_seeds { HOME_SHARE } else { 0.0 };
+        let remote = (1.0 - scenario.share_held()) * (1.0 - at_home);
+        let bytes = all_bytes * if scenario.beside_servers { remote } else { 1.0 };
+        let calls = CALLS_A_SERVER * f64::from(servers.count);
         Self { nodes, edges, cache_hits, bytes, calls }
     }
 

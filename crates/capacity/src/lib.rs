@@ -31,6 +31,6 @@ impl Scenario {
     /// Works the model out.
     pub fn estimate(&self) -> Estimate {
         let batch = Batch::of(self);
-        Estimate { speed: Speed::of(self, &batch), memory: Memory::of(self), batch }
+        Estimate { speed: Speed::of(self, &batch), memory: Memory::of(self, &batch), batch }
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::Scenario;
+use crate::{Batch, Scenario};
 
 /// A stored row has an id and a checksum, and is padded.
 const ROW_HEAD_BYTES: f64 = 12.0;
@@ -16,6 +16,8 @@ const UNFOLDED: f64 = 1.0 / 16.0;
 const NODES_AN_EDGE: f64 = 1.0 / 200.0;
 /// A server needs room for a fourth replica, so that it can stand in for a dead one.
 const SPARE: f64 = 4.0 / 3.0;
+/// A trainer holds the batch that it trains on, and two in flight.
+const BATCHES_HELD: f64 = 3.0;
 const DAY_S: f64 = 86_400.0;
 
 /// One server's memory.
@@ -25,31 +27,61 @@ pub struct Memory {
     pub replicas_bytes: f64,
     /// With room to stand in for a dead server.
     pub needed_bytes: f64,
-    /// What new edges and nodes add to that.
+    /// What the trainers on its machine take, with their shared cache.
+    pub trainers_bytes: f64,
+    /// What new edges and nodes add to its need at first.
     pub growth_bytes_per_day: f64,
+    /// With a window: its need once the imported edges have all left.
+    pub after_window_bytes: Option<f64>,
+    /// The longest window of these writes that fits beside the imported nodes.
+    pub longest_window_days: Option<f64>,
     /// Until it no longer fits: zero if it never did, and `None` if it always will.
     pub days_until_full: Option<f64>,
 }
 
 impl Memory {
-    pub(crate) fn of(scenario: &Scenario) -> Self {
-        let Scenario { graph, load, server_memory_bytes, .. } = *scenario;
+    pub(crate) fn of(scenario: &Scenario, batch: &Batch) -> Self {
+        let Scenario { graph, load, servers, trainers, .. } = *scenario;
         let row_bytes =
             ((graph.row_bytes + ROW_HEAD_BYTES) / ROW_ALIGNMENT_BYTES).ceil() * ROW_ALIGNMENT_BYTES;
         let held = |nodes: f64, edges: f64| {
             let structure = nodes * NODE_BYTES + 2.0 * edges * ENTRY_BYTES;
-            scenario.share_held() * (nodes * row_bytes + structure * (1.0 + UNFOLDED))
+            let edge_data = 2.0 * edges * graph.edge_data_bytes;
+            scenario.share_held() * (nodes * row_bytes + (structure + edge_data) * (1.0 + UNFOLDED))
         };
         let replicas_bytes = held(graph.nodes, graph.edges);
         let needed_bytes = SPARE * replicas_bytes;
+        let batches = BATCHES_HELD * f64::from(trainers.count.div_ceil(servers.count));
+        let beside = load.cache_bytes + batches * batch.nodes * graph.row_bytes;
+        let trainers_bytes = if scenario.beside_servers { beside } else { 0.0 };
+        let limit_bytes = scenario.server_memory_bytes - trainers_bytes;
+
         let edges_per_day = load.edges_per_s * DAY_S;
-        let growth_bytes_per_day = SPARE * held(edges_per_day * NODES_AN_EDGE, edges_per_day);
-        let room_bytes = server_memory_bytes - needed_bytes;
-        let days_until_full = if room_bytes < 0.0 {
-            Some(0.0)
-        } else {
-            (edges_per_day > 0.0).then(|| room_bytes / growth_bytes_per_day)
+        let new_nodes = SPARE * held(edges_per_day * NODES_AN_EDGE, 0.0);
+        let written = new_nodes + SPARE * held(0.0, edges_per_day);
+        let expiring = graph.window_days.map_or(0.0, |days| SPARE * held(0.0, graph.edges / days));
+        let growth_bytes_per_day = written - expiring;
+        let after_window_bytes =
+            graph.window_days.map(|days| needed_bytes + growth_bytes_per_day * days);
+
+        let days_to_fill = |from: f64, rate: f64| (rate > 0.0).then(|| (limit_bytes - from) / rate);
+        let days_until_full = match graph.window_days.zip(after_window_bytes) {
+            _ if needed_bytes > limit_bytes => Some(0.0),
+            Some((days, bytes)) if bytes <= limit_bytes => {
+                let later = if graph.drop_idle { 0.0 } else { new_nodes };
+                days_to_fill(bytes, later).map(|more| days + more)
+            }
+            _ => days_to_fill(needed_bytes, growth_bytes_per_day),
         };
-        Self { replicas_bytes, needed_bytes, growth_bytes_per_day, days_until_full }
+        let longest_window_days = days_to_fill(SPARE * held(graph.nodes, 0.0), written);
+        Self {
+            replicas_bytes,
+            needed_bytes,
+            trainers_bytes,
+            growth_bytes_per_day,
+            after_window_bytes,
+            longest_window_days: longest_window_days.filter(|&days| days > 0.0),
+            days_until_full,
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! What the model is told.
 
-/// A graph, a load, and the machines for them. Servers and trainers are on separate machines.
+/// A graph, a load, and the machines for them.
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// What is stored.
@@ -11,6 +11,8 @@ pub struct Scenario {
     pub servers: Machines,
     /// A trainer's share of its host.
     pub trainers: Machines,
+    /// Whether trainers run on the servers' machines, and share their cores, memory and links.
+    pub beside_servers: bool,
     /// Of each server.
     pub server_memory_bytes: f64,
     /// What using the network costs a machine.
@@ -26,6 +28,12 @@ pub struct Graph {
     pub edges: f64,
     /// The width of a row.
     pub row_bytes: f64,
+    /// The width of an edge's time, attributes and id together.
+    pub edge_data_bytes: f64,
+    /// How long an edge is kept, if not for ever. The imported edges are spread evenly over that time.
+    pub window_days: Option<f64>,
+    /// Whether nodes leave with the window too. Only the nodes that writes create are taken to.
+    pub drop_idle: bool,
 }
 
 /// Batches of 1,024 seeds with fanouts 15, 10, 5, and writes in the reference workload's mix.

@@ -17,6 +17,8 @@ const WRITTEN_EDGE_S: f64 = 3e-6;
 const WRITE_CALLS_PER_S: f64 = 250.0;
 /// Batches wait for their slowest server, so the scarcest resource is never quite used up.
 const USABLE: f64 = 0.78;
+/// A core that serves and trains has other work while it waits.
+const USABLE_BESIDE: f64 = 0.95;
 
 /// What can run out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -47,7 +49,7 @@ pub struct Speed {
     /// To all trainers together.
     pub batches_per_s: f64,
     /// Lowest first, so the first is the bottleneck.
-    pub ceilings: [Ceiling; 4],
+    pub ceilings: Vec<Ceiling>,
     /// What each server then sends.
     pub server_bytes_per_s: f64,
     /// What each trainer then receives.
@@ -70,16 +72,26 @@ impl Speed {
 
         let (server_count, trainer_count) = (f64::from(servers.count), f64::from(trainers.count));
         let read_cores = (servers.cores - write_cores).max(0.0);
-        let mut ceilings = [
-            (Resource::ServerCores, server_count * read_cores / server_s),
-            (Resource::ServerLinks, server_count * servers.link_bytes_per_s / batch.bytes),
-            (Resource::TrainerCores, trainer_count * trainers.cores / trainer_s),
-            (Resource::TrainerLinks, trainer_count * trainers.link_bytes_per_s / batch.bytes),
-        ]
-        .map(|(resource, batches_per_s)| Ceiling { resource, batches_per_s });
+        let links = (Resource::ServerLinks, server_count * servers.link_bytes_per_s / batch.bytes);
+        let (usable, limits) = if scenario.beside_servers {
+            let cores = server_count * read_cores / (server_s + trainer_s);
+            (USABLE_BESIDE, vec![(Resource::ServerCores, cores), links])
+        } else {
+            let limits = vec![
+                (Resource::ServerCores, server_count * read_cores / server_s),
+                links,
+                (Resource::TrainerCores, trainer_count * trainers.cores / trainer_s),
+                (Resource::TrainerLinks, trainer_count * trainers.link_bytes_per_s / batch.bytes),
+            ];
+            (USABLE, limits)
+        };
+        // With three servers or fewer beside the trainers, no byte crosses a link.
+        let limits = limits.into_iter().filter(|(_, batches_per_s)| batches_per_s.is_finite());
+        let mut ceilings: Vec<_> =
+            limits.map(|(resource, batches_per_s)| Ceiling { resource, batches_per_s }).collect();
         ceilings.sort_by(|one, other| one.batches_per_s.total_cmp(&other.batches_per_s));
 
-        let batches_per_s = USABLE * ceilings[0].batches_per_s;
+        let batches_per_s = usable * ceilings[0].batches_per_s;
         let bytes_per_s = batches_per_s * batch.bytes;
         Self {
             batches_per_s,

@@ -23,6 +23,7 @@ mod serve;
 mod server;
 mod status;
 mod tables;
+mod text;
 mod up;
 
 use std::ffi::OsString;

@@ -1,11 +1,11 @@
 //! `shoal plan`: what a cluster would need and deliver, by a model.
 
-use std::fmt::Write as _;
-
 use bytesize::ByteSize;
 use clap::value_parser;
 use indicatif::DecimalBytes;
-use shoal_capacity::{Estimate, Graph, Load, Machines, Network, Resource, Scenario};
+use shoal_capacity::{Estimate, Graph, Load, Machines, Memory, Network, Resource, Scenario};
+
+use crate::text::labelled;
 
 const GBIT_BYTES: f64 = 1e9 / 8.0;
 
@@ -23,6 +23,21 @@ pub struct Args {
     /// Rows are float16 or bfloat16.
     #[arg(long)]
     half: bool,
+    /// Edges have times.
+    #[arg(long)]
+    time: bool,
+    /// Edges are kept for this long, such as 14d. Implies --time.
+    #[arg(long, value_name = "TIME")]
+    window: Option<humantime::Duration>,
+    /// Nodes leave once their edges have left the window.
+    #[arg(long, requires = "window")]
+    drop_idle: bool,
+    /// Each edge has this many float32 attributes.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    edge_attr: u32,
+    /// Each edge has an id.
+    #[arg(long)]
+    edge_id: bool,
     /// Print the estimate as JSON.
     #[arg(long)]
     json: bool,
@@ -49,6 +64,10 @@ pub struct Args {
     /// Servers, each on a machine of its own.
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Hardware")]
     servers: u32,
+    /// Trainers run on the servers' machines. The cores, memory and link of a server are then its
+    /// whole machine's, and --cache is the one that the machine's trainers share.
+    #[arg(long, conflicts_with_all = ["trainer_cores", "trainer_gbit"], help_heading = "Hardware")]
+    beside_servers: bool,
     /// Each server's cores.
     #[arg(long, value_name = "N", default_value = "32", value_parser = positive, help_heading = "Hardware")]
     server_cores: f64,
@@ -82,8 +101,16 @@ impl Args {
         let row_bytes = f64::from(self.dim) * if self.half { 2.0 } else { 4.0 };
         let machines =
             |count, cores, gbit| Machines { count, cores, link_bytes_per_s: gbit * GBIT_BYTES };
+        let numbers = u32::from(self.time || self.window.is_some()) + u32::from(self.edge_id);
         Scenario {
-            graph: Graph { nodes: self.nodes, edges: self.edges, row_bytes },
+            graph: Graph {
+                nodes: self.nodes,
+                edges: self.edges,
+                row_bytes,
+                edge_data_bytes: 8.0 * f64::from(numbers) + 4.0 * f64::from(self.edge_attr),
+                window_days: self.window.map(|window| window.as_secs_f64() / 86_400.0),
+                drop_idle: self.drop_idle,
+            },
             load: Load {
                 edges_per_s: self.edges_per_second.into(),
                 cache_bytes: self.cache.as_u64() as f64,
@@ -93,6 +120,7 @@ impl Args {
             },
             servers: machines(self.servers, self.server_cores, self.server_gbit),
             trainers: machines(self.trainers, self.trainer_cores, self.trainer_gbit),
+            beside_servers: self.beside_servers,
             server_memory_bytes: self.server_memory.as_u64() as f64,
             network: Network {
                 core_bytes_per_s: self.core_moves.as_u64() as f64,
@@ -104,68 +132,66 @@ impl Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     anyhow::ensure!(args.core_moves.as_u64() > 0, "--core-moves must be more than zero");
+    anyhow::ensure!(args.window.is_none_or(|time| !time.is_zero()), "--window must not be zero");
     let estimate = args.scenario().estimate();
     if args.json {
         println!("{}", serde_json::to_string_pretty(&estimate)?);
     } else {
-        print!("{}", describe(&estimate)?);
+        print!("{}", describe(&estimate));
     }
     Ok(())
 }
 
-fn describe(Estimate { batch, speed, memory }: &Estimate) -> Result<String, std::fmt::Error> {
-    let size = |bytes: f64| DecimalBytes(bytes as u64);
-    let mut text =
-        String::from("Modelled, not measured: docs/planning.md says how far to trust it.\n\n");
-    writeln!(
-        text,
-        "a batch    {:.0} nodes, {:.0}% of them cached; {} and {:.0} calls over the network",
-        batch.nodes,
-        100.0 * batch.cache_hits,
-        size(batch.bytes),
-        batch.calls
-    )?;
-    writeln!(
-        text,
-        "speed      {:.0} batches/s, limited by {}",
-        speed.batches_per_s,
-        name(speed.ceilings[0].resource)
-    )?;
-    for ceiling in &speed.ceilings {
-        writeln!(
-            text,
-            "           {:>7.0} would use up {}",
-            ceiling.batches_per_s,
-            name(ceiling.resource)
-        )?;
+fn describe(Estimate { batch, speed, memory }: &Estimate) -> String {
+    let (hits, bytes) = (100.0 * batch.cache_hits, size(batch.bytes));
+    let gbit = |bytes_per_s: f64| format!("{:.1} Gbit/s", bytes_per_s / GBIT_BYTES);
+    let (sent, received) = (gbit(speed.server_bytes_per_s), gbit(speed.trainer_bytes_per_s));
+    let bottleneck = name(speed.ceilings[0].resource);
+    let mut lines = vec![
+        ("a batch", format!("{:.0} nodes, {hits:.0}% of them cached", batch.nodes)),
+        ("", format!("{bytes} and {:.0} calls over the network", batch.calls)),
+        ("speed", format!("{:.0} batches/s, limited by {bottleneck}", speed.batches_per_s)),
+    ];
+    lines.extend(speed.ceilings.iter().map(|ceiling| {
+        ("", format!("{:.0} would use up {}", ceiling.batches_per_s, name(ceiling.resource)))
+    }));
+    lines.push(("network", format!("{sent} out of each server, {received} into each trainer")));
+    lines.push(("writes", format!("{:.2} cores of each server", speed.write_cores)));
+    lines.extend(describe_memory(memory));
+    let text: String = lines.iter().map(|(label, text)| labelled(label, text)).collect();
+    format!("Modelled, not measured: docs/planning.md says how far to trust it.\n\n{text}")
+}
+
+fn describe_memory(memory: &Memory) -> Vec<(&'static str, String)> {
+    let (held, needed) = (size(memory.replicas_bytes), size(memory.needed_bytes));
+    let mut lines =
+        vec![("memory", format!("{held} a server; {needed} with room to stand in for a dead one"))];
+    if memory.trainers_bytes > 0.0 {
+        lines.push(("", format!("{} more for its trainers", size(memory.trainers_bytes))));
     }
-    writeln!(
-        text,
-        "network    {:.1} Gbit/s out of each server, {:.1} into each trainer",
-        speed.server_bytes_per_s / GBIT_BYTES,
-        speed.trainer_bytes_per_s / GBIT_BYTES
-    )?;
-    writeln!(text, "writes     {:.2} cores of each server", speed.write_cores)?;
-    writeln!(
-        text,
-        "memory     {} a server, and {} with room to stand in for a dead one",
-        size(memory.replicas_bytes),
-        size(memory.needed_bytes)
-    )?;
-    match memory.days_until_full {
-        None => {}
-        Some(0.0) => writeln!(
-            text,
-            "           That does not fit, so the first bottleneck is the disks, and the speed far \
-             lower: add servers or memory"
-        )?,
-        Some(days) => writeln!(
-            text,
-            "growth     {} a day on each server, which fills it in {days:.1} days",
-            size(memory.growth_bytes_per_day)
-        )?,
+    if let Some(bytes) = memory.after_window_bytes {
+        lines.push(("", format!("{} once the window holds only new edges", size(bytes))));
     }
-    Ok(text)
+    lines.push((
+        "full",
+        match memory.days_until_full {
+            None => "never".to_owned(),
+            Some(0.0) => {
+                "at once, so reads wait for the disks and are slower than above: add servers \
+                      or memory"
+                    .to_owned()
+            }
+            Some(days) => format!("in {days:.1} days"),
+        },
+    ));
+    if let Some(days) = memory.longest_window_days {
+        lines.push(("window", format!("at most {days:.1} days of these writes fit in memory")));
+    }
+    lines
+}
+
+fn size(bytes: f64) -> DecimalBytes {
+    DecimalBytes(bytes as u64)
 }
 
 fn name(resource: Resource) -> &'static str {

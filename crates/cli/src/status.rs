@@ -1,23 +1,22 @@
 //! `shoal status`: how a cluster is doing, and what to do about it.
 
-use std::fmt::Write as _;
 use std::io::{IsTerminal, Write as _};
 use std::time::Duration;
 
-use indicatif::{HumanBytes, HumanCount};
-use shoal_client::admin::{Admin, ClusterStatus, ServerStatus};
+use bytesize::ByteSize;
+use indicatif::HumanCount;
+use shoal_client::admin::{Admin, ClusterStatus, ServerState, ServerStatus, Standing};
 use shoal_protocol::Dialer;
 
 use crate::cluster::Cluster;
+use crate::text::{hanging, labelled, table};
 
 const WATCH_EVERY: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
-const HEADINGS: [&str; 11] = [
-    "server", "address", "state", "standing", "catalog", "replicas", "cores", "reads/s", "memory",
-    "disk", "free",
-];
+const HEADINGS: [&str; 9] =
+    ["id", "address", "zone", "state", "replicas", "cores", "reads/s", "memory", "free"];
 /// So many columns hold words, and the rest numbers.
-const WORDS: usize = 5;
+const WORDS: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,11 +33,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
     let render = |status: &ClusterStatus| {
-        anyhow::Ok(if args.json {
-            serde_json::to_string(status)? + "\n"
-        } else {
-            describe(status)?
-        })
+        anyhow::Ok(if args.json { serde_json::to_string(status)? + "\n" } else { describe(status) })
     };
     let mut out = std::io::stdout();
     if !args.watch {
@@ -57,70 +52,76 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn describe(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
-    let mut text = String::new();
-    writeln!(text, "health    {}", if status.healthy { "healthy" } else { "NOT HEALTHY" })?;
-    match &status.schema {
-        Some(schema) => {
-            let (nodes, edges) = (HumanCount(status.nodes), HumanCount(status.edges));
-            let (dim, dtype, partitions) = (schema.dim, word(&schema.dtype), schema.partitions);
-            writeln!(
-                text,
-                "graph     {nodes} nodes, {edges} edges, rows of {dim} {dtype}, {partitions} partitions"
-            )?;
-            let lag = status.lag.map_or("unknown".into(), |lag| format!("{lag:.1} s"));
-            writeln!(
-                text,
-                "epoch     {} (lag {lag}); the oldest retained is {}",
-                status.epoch, status.horizon
-            )?;
-        }
-        None if status.catalog.majority => {
-            writeln!(text, "graph     none yet: `shoal import` loads one")?
-        }
-        None => writeln!(text, "graph     unknown")?,
-    }
+fn describe(status: &ClusterStatus) -> String {
+    let mut text = labelled("health", if status.healthy { "healthy" } else { "NOT HEALTHY" });
+    text += &describe_graph(status);
     for (name, epoch) in &status.pins {
-        writeln!(text, "pin       {name:?} at epoch {epoch}")?;
+        text += &labelled("pin", &format!("{name:?} at epoch {epoch}"));
+    }
+    let least = |of: fn(&ServerStatus) -> Option<f64>| {
+        status.servers.iter().filter_map(of).min_by(f64::total_cmp)
+    };
+    let forecasts =
+        [("memory", least(|it| it.days_left.memory)), ("disk", least(|it| it.days_left.disk))];
+    for (resource, days) in forecasts.into_iter().filter_map(|(name, days)| Some((name, days?))) {
+        text +=
+            &labelled(resource, &format!("full in {days:.1} days, on the first server to fill"));
     }
 
-    let rows = status.servers.iter().map(|server| cells(server, status));
-    let rows = Vec::from_iter([HEADINGS.map(String::from)].into_iter().chain(rows));
-    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    for row in &rows {
-        let pad = |(column, cell): (usize, &String)| match width(column) {
-            width if column < WORDS => format!("{cell:<width$}"),
-            width => format!("{cell:>width$}"),
-        };
-        write!(text, "\n{}", Vec::from_iter(row.iter().enumerate().map(pad)).join("  "))?;
+    let rows = status.servers.iter().map(|server| cells(server, status).into());
+    let rows = Vec::from_iter([HEADINGS.map(String::from).into()].into_iter().chain(rows));
+    text = text + "\n" + &table(&rows, WORDS);
+    if !status.problems.is_empty() {
+        text.push('\n');
+        text.extend(status.problems.iter().map(|problem| hanging("- ", problem)));
     }
-    text.push('\n');
-    for problem in &status.problems {
-        write!(text, "\n- {problem}")?;
-    }
-    Ok(if status.problems.is_empty() { text } else { text + "\n" })
+    text
+}
+
+fn describe_graph(status: &ClusterStatus) -> String {
+    let Some(schema) = &status.schema else {
+        let known = status.catalog.majority;
+        return labelled(
+            "graph",
+            if known { "none yet: `shoal import` loads one" } else { "unknown" },
+        );
+    };
+    let (nodes, edges) = (HumanCount(status.nodes), HumanCount(status.edges));
+    let (dim, dtype, partitions) = (schema.dim, word(&schema.dtype), schema.partitions);
+    let size =
+        format!("{nodes} nodes, {edges} edges, rows of {dim} {dtype}, {partitions} partitions");
+    let lag = status.lag.map_or("unknown".into(), |lag| format!("{lag:.1} s"));
+    let epochs = format!("{} (lag {lag}); the oldest retained is {}", status.epoch, status.horizon);
+    labelled("graph", &size) + &labelled("epoch", &epochs)
 }
 
 fn cells(server: &ServerStatus, status: &ClusterStatus) -> [String; HEADINGS.len()] {
-    let seat = match server.id {
-        id if status.catalog.leader == Some(id) => "leader",
-        id if status.catalog.members.contains(&id) => "member",
-        _ => "",
+    let state = match (server.state, server.standing) {
+        (ServerState::Up, Standing::Serving) if status.catalog.leader == Some(server.id) => {
+            "leader".to_owned()
+        }
+        (ServerState::Up, Standing::Serving) if status.catalog.members.contains(&server.id) => {
+            "member".to_owned()
+        }
+        (ServerState::Up, Standing::Draining) | (_, Standing::Lost) => word(&server.standing),
+        (state, _) => word(&state),
     };
-    let bytes = |bytes| if bytes == 0 { "-".to_owned() } else { HumanBytes(bytes).to_string() };
     [
         server.id.to_string(),
         server.address.clone(),
-        word(&server.state),
-        word(&server.standing),
-        seat.to_owned(),
+        server.zone.clone().unwrap_or_default(),
+        state,
         server.replicas.to_string(),
         format!("{:.1}", server.cores_busy),
         format!("{:.0}", server.reads_per_s),
-        bytes(server.memory_bytes),
-        bytes(server.disk_bytes),
-        bytes(server.free_bytes),
+        size(server.memory_bytes),
+        size(server.free_bytes),
     ]
+}
+
+/// As `df -h` writes it.
+fn size(bytes: u64) -> String {
+    if bytes == 0 { "-".to_owned() } else { ByteSize(bytes).display().iec_short().to_string() }
 }
 
 /// A value under the name that the JSON gives it.

@@ -52,3 +52,29 @@ fn writes_fill_memory_and_a_graph_may_never_fit() {
     let ratio = number(&days("--edges-per-second 1000")) / number(&days("--edges-per-second 2000"));
     assert!((ratio - 2.0).abs() < 1e-9);
 }
+
+#[test]
+fn a_window_that_fits_stops_the_growth_and_edge_data_shortens_it() {
+    let memory = |more: &str| plan(&format!("{L} {more}"))["memory"].clone();
+    let longest = number(&memory("--time")["longest_window_days"]);
+    let with_window =
+        |days: f64, more| memory(&format!("--window {}h {more}", (days * 24.0) as u64));
+    assert_eq!(with_window(longest * 0.99, "--drop-idle")["days_until_full"], Value::Null);
+    assert!(number(&with_window(longest * 0.99, "")["days_until_full"]) > longest * 0.99);
+    assert!(
+        number(&with_window(longest * 1.01, "--drop-idle")["days_until_full"]) < longest * 1.01
+    );
+    assert!(
+        number(&memory("--time --edge-attr 4 --edge-id")["longest_window_days"]) < longest / 2.0
+    );
+}
+
+#[test]
+fn beside_servers_it_expects_the_bytes_that_the_full_size_had_and_fits_a_terminal() {
+    let arguments = "--nodes 50e6 --edges 1e9 --dim 64 --cache 768MB --servers 64 --trainers 192 \
+                     --home-seeds --beside-servers --server-memory 1GB --window 2d";
+    assert!((38e6..46e6).contains(&number(&plan(arguments)["batch"]["bytes"])));
+    let words = Vec::from_iter(["plan"].into_iter().chain(arguments.split_whitespace()));
+    let text = String::from_utf8(common::shoal(&words).stdout).expect("text");
+    assert!(text.contains("its trainers") && text.lines().all(|line| line.len() <= 80), "{text}");
+}

@@ -68,10 +68,26 @@ pub struct ServerStatus {
     pub reads_per_s: f64,
     /// What its replicas need in memory, to answer without reading the disk.
     pub memory_bytes: u64,
+    /// What its replicas may use. Beyond that they are read from disk, more slowly.
+    pub memory_limit_bytes: u64,
     /// What its replicas hold on disk.
     pub disk_bytes: u64,
     /// What is left on its disk.
     pub free_bytes: u64,
+    /// How long its memory and its disk will last.
+    pub days_left: DaysLeft,
+    /// Seconds: how long its slowest serving replica has left an epoch unapplied.
+    pub lag: f64,
+}
+
+/// The days until a server is full, if it goes on growing as it has for up to a day. None if it is not
+/// growing, or has held its replicas for under 45 minutes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DaysLeft {
+    /// Until its replicas no longer fit in memory, and reads slow down.
+    pub memory: Option<f64>,
+    /// Until its disk is down to its reserve, and it refuses writes.
+    pub disk: Option<f64>,
 }
 
 /// Whether a server answers.
@@ -122,6 +138,8 @@ pub struct ReplicaStatus {
     pub state: ReplicaState,
     /// The newest epoch that it holds, or zero.
     pub epoch: Epoch,
+    /// While it is being copied from its peers, the share of its bytes that has arrived.
+    pub copied: Option<f64>,
 }
 
 /// How a replica is doing.

@@ -5,10 +5,13 @@ use std::collections::BTreeSet;
 use shoal_catalog::Standing;
 use shoal_protocol::majority;
 use shoal_protocol::status::{
-    ClusterStatus, PartitionStatus, ReplicaState, ServerState, ServerStatus,
+    ClusterStatus, DaysLeft, PartitionStatus, ReplicaState, ServerState, ServerStatus,
 };
 
 use super::survey::Survey;
+
+/// A server that will be full sooner than this is named.
+const WARNING_DAYS: f64 = 14.0;
 
 pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     let mut problems = Vec::new();
@@ -35,6 +38,8 @@ pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     problems.extend(status.servers.iter().filter_map(|server| of_server(server, status)));
 
     problems.extend(of_zones(status, survey));
+    problems.extend(of_growth(status, "memory", |days| days.memory));
+    problems.extend(of_growth(status, "disk", |days| days.disk));
 
     let seats = survey.seats();
     for (id, report) in &survey.reports {
@@ -69,6 +74,23 @@ pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
         problems.extend((count > 0).then(|| format!("{count} of the replicas are {doing}")));
     }
     problems
+}
+
+/// Names the server that will be the first to run out of a resource, if that is soon.
+fn of_growth(
+    status: &ClusterStatus,
+    resource: &str,
+    of: fn(DaysLeft) -> Option<f64>,
+) -> Option<String> {
+    let forecasts = status.servers.iter().filter_map(|it| Some((of(it.days_left)?, it.id)));
+    let (days, id) = forecasts.min_by(|one, other| one.0.total_cmp(&other.0))?;
+    let when =
+        if days > 0.0 { format!("will be full in {days:.1} days") } else { "is full".into() };
+    (days < WARNING_DAYS).then(|| {
+        format!(
+            "the {resource} of server {id} {when}: add servers, or remove pins that nobody needs"
+        )
+    })
 }
 
 /// Names the zones whose loss would stop a partition or the catalog.

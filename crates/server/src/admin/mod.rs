@@ -26,10 +26,7 @@ use crate::server::Server;
 #[tonic::async_trait]
 impl Admin for Server {
     async fn status(&self, _: Request<StatusRequest>) -> Result<Response<StatusReply>, Status> {
-        let json = serde_json::to_string(&self.survey().await.status());
-        Ok(Response::new(StatusReply {
-            json: json.map_err(|cause| Status::internal(cause.to_string()))?,
-        }))
+        Ok(Response::new(StatusReply { json: self.status_as_json().await }))
     }
 
     async fn change(
@@ -70,6 +67,10 @@ impl Admin for Server {
 }
 
 impl Server {
+    pub(crate) async fn status_as_json(&self) -> String {
+        serde_json::to_string(&self.survey().await.status()).expect("a status is plain data")
+    }
+
     async fn add(&self, address: String, deadline: Instant) -> Result<ServerId, Error> {
         if port_of(&address).is_none() {
             return Err(Error::InvalidArgument(format!(

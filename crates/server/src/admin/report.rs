@@ -8,6 +8,7 @@ use shoal_types::{Epoch, PartitionId};
 use tokio::time::{Instant, sleep};
 
 use crate::monitoring::Vitals;
+use crate::replicas;
 use crate::server::Server;
 
 /// How long a report waits for replicas to apply an epoch, so that a status counts the last write.
@@ -22,6 +23,7 @@ pub(crate) struct Report {
     /// From the leader: each seat's address, and whether it votes and keeps up.
     pub seats: Option<Vec<(String, bool)>>,
     pub replicas: Vec<ReplicaReport>,
+    pub memory_limit_bytes: u64,
     pub free_bytes: u64,
     /// Writes are refused once no more than this is free.
     pub reserve_bytes: u64,
@@ -37,6 +39,8 @@ pub(crate) struct ReplicaReport {
     /// What keeps it from working, as a sentence for an operator.
     pub trouble: Option<String>,
     pub applied: Epoch,
+    /// While it is being copied, the share of its bytes that has arrived.
+    pub copied: Option<f64>,
     pub nodes: u64,
     pub entries: u64,
     /// Summed over all partitions, twice the graph's edges.
@@ -65,6 +69,7 @@ impl Server {
             waiting,
             seats: (status.standing == Standing::Leader).then(|| seats.collect()),
             replicas: self.serving.get().map(|serving| serving.replicas()).unwrap_or_default(),
+            memory_limit_bytes: replicas::memory_limit_bytes(),
             free_bytes: self.folder.free_bytes(),
             reserve_bytes,
             vitals,

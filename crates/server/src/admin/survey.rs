@@ -124,6 +124,7 @@ impl Survey {
         let sum = |of: fn(&ReplicaReport) -> u64| {
             report.map_or(0, |report| report.replicas.iter().map(of).sum())
         };
+        let serving = report.iter().flat_map(|it| &it.replicas).filter(|replica| replica.serving);
         ServerStatus {
             id,
             address: address.to_owned(),
@@ -143,8 +144,15 @@ impl Survey {
             cores_busy: report.map_or(0.0, |report| report.vitals.cores_busy),
             reads_per_s: report.map_or(0.0, |report| report.vitals.reads_per_s),
             memory_bytes: sum(|replica| replica.memory_bytes),
+            memory_limit_bytes: report.map_or(0, |report| report.memory_limit_bytes),
             disk_bytes: sum(|replica| replica.disk_bytes),
             free_bytes: report.map_or(0, |report| report.free_bytes),
+            days_left: report.map(|report| report.vitals.days_left).unwrap_or_default(),
+            lag: serving
+                .map(|replica| self.backlog(replica))
+                .max()
+                .unwrap_or_default()
+                .as_secs_f64(),
         }
     }
 
@@ -158,7 +166,8 @@ impl Survey {
                 Some(report) if report.serving => ReplicaState::Behind,
                 _ => ReplicaState::CatchingUp,
             };
-            ReplicaStatus { server, state, epoch: report.map_or(Epoch(0), |report| report.applied) }
+            let epoch = report.map_or(Epoch(0), |report| report.applied);
+            ReplicaStatus { server, state, epoch, copied: report.and_then(|report| report.copied) }
         };
         let (nodes, entries) =
             self.foremost(id).map_or((0, 0), |report| (report.nodes, report.entries));
@@ -185,12 +194,13 @@ impl Survey {
     }
 
     fn keeps_up(&self, replica: &ReplicaReport) -> bool {
-        let log = &self.state.log;
-        let recent = log
-            .after(replica.applied)
-            .next()
-            .is_none_or(|next| self.state.now.since(next.at) < BEHIND);
-        recent && log.covers(replica.partition, replica.applied)
+        self.backlog(replica) < BEHIND && self.state.log.covers(replica.partition, replica.applied)
+    }
+
+    /// The age of the oldest epoch that a replica has not applied.
+    fn backlog(&self, replica: &ReplicaReport) -> Duration {
+        let next = self.state.log.after(replica.applied).next();
+        next.map_or(Duration::ZERO, |next| self.state.now.since(next.at))
     }
 
     /// A partition's most advanced serving replica.

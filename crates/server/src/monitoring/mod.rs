@@ -4,6 +4,7 @@
 //! ([`Vitals`]). Everything else on the `/metrics` page is read from the mirror and the replicas at the
 //! moment of the scrape, so it cannot go stale. No metric holds an id, a key or a feature.
 
+mod forecast;
 mod meters;
 mod page;
 mod vitals;

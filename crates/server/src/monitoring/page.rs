@@ -33,12 +33,13 @@ impl Server {
         text
     }
 
-    fn gauges(&self, state: &State, report: &Report) -> [(&'static str, f64, &'static str); 14] {
+    fn gauges(&self, state: &State, report: &Report) -> [(&'static str, f64, &'static str); 16] {
         let (layout, newest) = (&state.layout, state.newest());
         let leads = self.member.group().status().standing == Standing::Leader;
         let silent = layout.roster().filter(|(_, server)| server.silent_since.is_some()).count();
         let moves = layout.placements().iter().filter(|placed| placed.moving.is_some()).count();
         let (resident, private) = resident_bytes().unwrap_or_default();
+        let days_left = report.vitals.days_left;
         let failing = report.vitals.disk_trouble.is_some();
         [
             ("ready", self.unreadiness().is_none().into(), "Whether /ready says so"),
@@ -53,6 +54,12 @@ impl Server {
             ("disk_failing", failing.into(), "Whether the disk fails or is nearly full"),
             ("free_bytes", report.free_bytes as f64, "Left on the data folder's disk"),
             ("reserve_bytes", report.reserve_bytes as f64, "What must stay free for writes"),
+            ("disk_days_left", days_left.disk.unwrap_or(f64::INFINITY), "Until writes are refused"),
+            (
+                "memory_days_left",
+                days_left.memory.unwrap_or(f64::INFINITY),
+                "Until reads slow down",
+            ),
             ("resident_bytes", resident as f64, "In memory"),
             ("private_bytes", private as f64, "In memory, apart from mapped files"),
         ]

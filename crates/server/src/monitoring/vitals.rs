@@ -1,4 +1,4 @@
-//! How busy this process is, and whether its disk works.
+//! How busy this process is, how soon it will be full, and whether its disk works.
 //!
 //! The disk is tried with a write of its own. A server whose disk refuses writes goes on serving reads,
 //! and its partitions go on taking writes without it, so nothing else would show that they have no
@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use shoal_protocol::status::DaysLeft;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::METERS;
+use super::forecast::{self, Forecast};
 use crate::server::Server;
 
 const EVERY: Duration = Duration::from_secs(2);
@@ -26,12 +28,13 @@ pub(crate) struct Vitals {
     pub reads_per_s: f64,
     /// What went wrong with the last trial write.
     pub disk_trouble: Option<String>,
+    pub days_left: DaysLeft,
 }
 
 impl Server {
     /// Keeps the vitals up to date, for ever.
     pub(crate) async fn take_vitals(self: Arc<Self>) {
-        tokio::join!(self.measure_load(), self.try_disk());
+        tokio::join!(self.measure_load(), self.try_disk(), self.forecast());
     }
 
     async fn measure_load(&self) {
@@ -41,6 +44,27 @@ impl Server {
             let (seconds, mut vitals) = (began.elapsed().as_secs_f64(), self.vitals.lock());
             vitals.cores_busy = cpu_time().saturating_sub(cpu).as_secs_f64() / seconds;
             vitals.reads_per_s = (METERS.read_calls.get() - reads) as f64 / seconds;
+        }
+    }
+
+    async fn forecast(&self) {
+        let (mut memory, mut disk, mut held) =
+            (Forecast::default(), Forecast::default(), Vec::new());
+        loop {
+            sleep(forecast::EVERY).await;
+            let report = self.report();
+            // A replica that comes or goes is a step, and says nothing about growth.
+            let now = Vec::from_iter(
+                report.replicas.iter().map(|it| (it.partition, it.copied.is_some())),
+            );
+            if now != held {
+                (memory, disk, held) = (Forecast::default(), Forecast::default(), now);
+            }
+            let needed = report.replicas.iter().map(|replica| replica.memory_bytes).sum();
+            memory.record(report.memory_limit_bytes.saturating_sub(needed));
+            disk.record(report.free_bytes.saturating_sub(report.reserve_bytes));
+            let days_left = DaysLeft { memory: memory.days_left(), disk: disk.days_left() };
+            self.vitals.lock().days_left = days_left;
         }
     }
 

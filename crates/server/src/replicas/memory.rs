@@ -35,6 +35,12 @@ fn reserve_bytes(memory: Memory) -> u64 {
     (memory.total_bytes / 10).clamp(160 << 20, 8 << 30).min(memory.total_bytes / 2)
 }
 
+/// The most memory that this server's replicas can have.
+pub(crate) fn memory_limit_bytes() -> u64 {
+    let memory = Memory::now();
+    memory.total_bytes - reserve_bytes(memory)
+}
+
 /// Divides `budget` in proportion to what each replica wants, and what is over equally.
 fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
     let total: u64 = wanted.iter().sum();

@@ -46,6 +46,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use self::folder::Home;
 use self::lineage::LineageFile;
 pub use self::live::Threads;
+pub(crate) use self::memory::memory_limit_bytes;
 pub use self::parts::{Appender, PartName, PartStore, SealedPart};
 pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
 use self::slot::Slot;

@@ -40,12 +40,14 @@ pub(super) struct Slot {
     pub vacated: Notify,
     loans: Mutex<Vec<(Arc<Checkpoint>, Instant)>>,
     trouble: Mutex<Option<String>>,
+    /// While a copy is under way, the share of its bytes that has arrived.
+    pub copied: Mutex<Option<f64>>,
 }
 
 impl Slot {
     pub fn new(graph: GraphId, partition: PartitionId, home: Home) -> Self {
-        let (tenant, advanced, vacated, loans, trouble) = Default::default();
-        Self { graph, partition, home, tenant, advanced, vacated, loans, trouble }
+        let (tenant, advanced, vacated, loans, trouble, copied) = Default::default();
+        Self { graph, partition, home, tenant, advanced, vacated, loans, trouble, copied }
     }
 
     /// The replica, however far behind. What it holds is right, so peers may copy it.
@@ -92,6 +94,7 @@ impl Slot {
             partition: self.partition,
             serving: self.serving().is_some(),
             trouble: self.trouble.lock().clone(),
+            copied: *self.copied.lock(),
             applied: replica.map(|replica| replica.applied()).unwrap_or_default(),
             nodes: stats.nodes,
             entries: stats.entries,
@@ -105,6 +108,7 @@ impl Slot {
         let former = self.tenant.lock().replace(Tenant { replica, floor });
         self.wake_readers();
         self.note(None);
+        *self.copied.lock() = None;
         drop(former);
     }
 

@@ -106,6 +106,13 @@ impl Transfer<'_> {
         Ok(piece)
     }
 
+    fn report_progress(&self, file: &FileEntry, offset: u64) {
+        let manifest = &self.staging.manifest;
+        let earlier = manifest.files.iter().take_while(|&earlier| earlier != file);
+        let copied = earlier.map(|earlier| earlier.bytes).sum::<u64>() + offset;
+        *self.slot.copied.lock() = Some(copied as f64 / manifest.bytes() as f64);
+    }
+
     async fn write(
         &self,
         file: &FileEntry,
@@ -119,6 +126,7 @@ impl Transfer<'_> {
             let written = self.replicas.ports.disk.behind_reads(job).await;
             written.map_err(|error| format!("cannot write {}: {error}", file.name))?;
             offset += bytes;
+            self.report_progress(file, offset);
         }
         Ok(())
     }

@@ -15,6 +15,8 @@ use crate::keys::{Keys, Shown};
 fn needed(path: &str) -> Option<Right> {
     Some(match path {
         "/health" | "/ready" => return None,
+        _ if super::status_page::is_file(path) => return None,
+        "/status.json" => Right::Read,
         "/metrics" | "/shoal.v1.Graph/Resolve" | "/shoal.v1.Admin/Status" => Right::Read,
         "/shoal.v1.Graph/Write" | "/shoal.v1.Graph/Pin" | "/shoal.v1.Graph/Unpin" => Right::Write,
         "/shoal.v1.Graph/Describe" => Right::Read,

@@ -8,6 +8,7 @@ mod catalog;
 mod graph;
 mod guard;
 mod pages;
+mod status_page;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,7 +37,7 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_PATIENCE: Duration = Duration::from_secs(600);
 
 pub(crate) fn of(server: &Arc<Server>, keys: Keys) -> Routes {
-    let pages = axum::Router::new()
+    let pages = status_page::routes()
         .route("/health", get(pages::health))
         .route("/ready", get(pages::ready))
         .route("/metrics", get(pages::metrics))
