@@ -80,7 +80,7 @@ impl Memory {
             trainers_bytes,
             growth_bytes_per_day,
             after_window_bytes,
-            longest_window_days: longest_window_days.filter(|&days| days > 0.0),
+            longest_window_days: longest_window_days.filter(|&days| graph.timed && days > 0.0),
             days_until_full,
         }
     }

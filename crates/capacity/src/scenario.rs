@@ -30,6 +30,8 @@ pub struct Graph {
     pub row_bytes: f64,
     /// The width of an edge's time, attributes and id together.
     pub edge_data_bytes: f64,
+    /// Whether edges have times, without which there can be no window.
+    pub timed: bool,
     /// How long an edge is kept, if not for ever. The imported edges are spread evenly over that time.
     pub window_days: Option<f64>,
     /// Whether nodes leave with the window too. Only the nodes that writes create are taken to.

@@ -101,13 +101,15 @@ impl Args {
         let row_bytes = f64::from(self.dim) * if self.half { 2.0 } else { 4.0 };
         let machines =
             |count, cores, gbit| Machines { count, cores, link_bytes_per_s: gbit * GBIT_BYTES };
-        let numbers = u32::from(self.time || self.window.is_some()) + u32::from(self.edge_id);
+        let timed = self.time || self.window.is_some();
+        let numbers = u32::from(timed) + u32::from(self.edge_id);
         Scenario {
             graph: Graph {
                 nodes: self.nodes,
                 edges: self.edges,
                 row_bytes,
                 edge_data_bytes: 8.0 * f64::from(numbers) + 4.0 * f64::from(self.edge_attr),
+                timed,
                 window_days: self.window.map(|window| window.as_secs_f64() / 86_400.0),
                 drop_idle: self.drop_idle,
             },

@@ -56,7 +56,8 @@ fn describe(status: &ClusterStatus) -> String {
     let mut text = labelled("health", if status.healthy { "healthy" } else { "NOT HEALTHY" });
     text += &describe_graph(status);
     for (name, epoch) in &status.pins {
-        text += &labelled("pin", &format!("{name:?} at epoch {epoch}"));
+        let held = ByteSize(status.pin_bytes.get(name).copied().unwrap_or(0));
+        text += &labelled("pin", &format!("{name:?} at epoch {epoch}, which holds back {held}"));
     }
     let least = |of: fn(&ServerStatus) -> Option<f64>| {
         status.servers.iter().filter_map(of).min_by(f64::total_cmp)

@@ -26,6 +26,9 @@ pub struct ClusterStatus {
     pub horizon: Epoch,
     /// The epochs that are kept by name.
     pub pins: BTreeMap<String, Epoch>,
+    /// For each pin, the expired data that all replicas together keep for it. What several pins need counts
+    /// for each of them.
+    pub pin_bytes: BTreeMap<String, u64>,
     /// The graph's shape, once it is imported.
     pub schema: Option<Schema>,
     /// The catalog's members.

@@ -47,6 +47,8 @@ pub(crate) struct ReplicaReport {
     pub edge_ends: u64,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    /// The bytes that it keeps only for each pinned epoch.
+    pub held_by_pins: Vec<(Epoch, u64)>,
 }
 
 impl Server {

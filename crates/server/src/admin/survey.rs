@@ -86,6 +86,12 @@ impl Survey {
             lag: self.lag.map(|lag| lag.as_secs_f64()),
             horizon: state.horizon,
             pins: state.layout.pins.clone(),
+            pin_bytes: state
+                .layout
+                .pins
+                .iter()
+                .map(|(name, &at)| (name.clone(), self.held_by(at)))
+                .collect(),
             schema: state.schema().copied().filter(|_| !partitions.is_empty()),
             catalog: CatalogStatus {
                 leader: self.leader.as_deref().and_then(|leader| self.server_at(leader)),
@@ -191,6 +197,13 @@ impl Survey {
             (nodes, edge_ends) = (nodes + report.nodes, edge_ends + report.edge_ends);
         }
         Some((nodes, edge_ends / 2))
+    }
+
+    /// The bytes that all replicas together keep for a pinned epoch.
+    fn held_by(&self, pin: Epoch) -> u64 {
+        let replicas = self.reports.values().flat_map(|report| &report.replicas);
+        let held = replicas.flat_map(|replica| &replica.held_by_pins);
+        held.filter(|&&(epoch, _)| epoch == pin).map(|(_, bytes)| bytes).sum()
     }
 
     fn keeps_up(&self, replica: &ReplicaReport) -> bool {

@@ -95,6 +95,7 @@ impl Slot {
             serving: self.serving().is_some(),
             trouble: self.trouble.lock().clone(),
             copied: *self.copied.lock(),
+            held_by_pins: replica.as_ref().map(|it| it.held_by_pins()).unwrap_or_default(),
             applied: replica.map(|replica| replica.applied()).unwrap_or_default(),
             nodes: stats.nodes,
             entries: stats.entries,

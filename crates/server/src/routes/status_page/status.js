@@ -135,7 +135,8 @@ function draw(status) {
   drawCharts(sorted.flatMap(([, servers]) => servers));
   drawPartitions(status.partitions);
   drawList("repairs", repairs(status.partitions));
-  drawList("pins", Object.entries(status.pins).map(([name, epoch]) => [`${name}: graph epoch ${count(epoch)}`]));
+  const pin = ([name, epoch]) => [`${name}: graph epoch ${count(epoch)}, which holds back ${bytes(status.pin_bytes[name])}`];
+  drawList("pins", Object.entries(status.pins).map(pin));
 }
 
 function showHealth(text, state) {
