@@ -1,0 +1,109 @@
+#!/bin/bash
+# What one machine does in a benchmark on separate machines. Run the same command on all at once:
+#
+#   machine.sh import                   start the servers and import the graph
+#   machine.sh stop                     kill the servers
+#   machine.sh run LABEL [ARGUMENTS]    start the servers cold, make one run, and stop them
+#   machine.sh tcp                      measure bare TCP from the servers' machines to the trainers'
+#   machine.sh serve                    start this machine's servers again, after a fault
+#
+# ARGUMENTS go to `shoal bench conductor`. The environment says the rest:
+#
+#   SHOAL       the binary, with shoal-tools beside it
+#   KEYS        the folder that `shoal keys` made
+#   WORK        a folder for this machine's data and logs
+#   HOSTS       the servers' machines, separated by spaces
+#   CONDUCTOR   the machine that imports, conducts and writes
+#   NAME        this machine's name
+#   TRAINERS    how many trainers there are in all, and TRAINERS_HERE how many on this machine
+#   GRAPH       the generator's arguments, such as --nodes 50000000 --edges 1000000000 --seed 1
+#   Optional: PORT, SERVERS_PER_HOST, ZONES, WATCHERS, SERVE (more arguments) and IMPORT (more arguments).
+set -u
+read -ra hosts <<<"$HOSTS"
+port=${PORT:-7400} per_host=${SERVERS_PER_HOST:-1} trainers_here=${TRAINERS_HERE:-0}
+conductor=$CONDUCTOR:$((port + 90)) logs=$WORK/logs
+mkdir -p "$logs"
+ulimit -n "$(ulimit -Hn)"
+
+index= addresses=()
+for at in "${!hosts[@]}"; do
+    [ "${hosts[at]}" = "$NAME" ] && index=$at
+    for ((n = 0; n < per_host; n++)); do addresses+=("${hosts[at]}:$((port + n))"); done
+done
+SHOAL_CLUSTER=$(IFS=,; echo "${addresses[*]}") SHOAL_TOKEN=$(cat "$KEYS/admin.token")
+export SHOAL_CLUSTER SHOAL_TOKEN SHOAL_TLS_CA=$KEYS/ca.pem
+
+start_servers() {
+    [ -n "$index" ] || return 0
+    : >"$WORK/pids"
+    for ((n = 0; n < per_host; n++)); do
+        "$SHOAL" serve --listen "0.0.0.0:$((port + n))" --advertise "$NAME:$((port + n))" \
+            --data "$WORK/data-$n" --cluster "$SHOAL_CLUSTER" --keys "$KEYS/server" \
+            ${ZONES:+--zone "zone-$((index % ZONES))"} ${SERVE:-} >>"$WORK/server-$n.log" 2>&1 &
+        echo $! >>"$WORK/pids"
+    done
+}
+
+stop_servers() {
+    [ -n "$index" ] || return 0
+    xargs kill -KILL <"$WORK/pids"
+    for pid in $(cat "$WORK/pids"); do tail --pid "$pid" --sleep-interval 0.1 -f /dev/null; done
+} 2>/dev/null
+
+until_healthy() {
+    until "$SHOAL" status >/dev/null 2>&1; do sleep 1; done
+}
+
+run() {
+    local roles=()
+    role() {
+        "$SHOAL" bench "$@" --join "$conductor" --logs "$logs" >>"$WORK/roles.log" 2>&1 &
+        roles+=($!)
+    }
+    start_servers
+    if [ "$NAME" = "$CONDUCTOR" ]; then
+        # The other machines keep their servers until this port closes, for the last writes' sake.
+        "$SHOAL" bench tcp-source --listen "0.0.0.0:$((port + 92))" &
+        local beacon=$!
+        until_healthy
+        role writer
+        role writer
+        "$SHOAL" bench conductor --listen "0.0.0.0:$((port + 90))" --cluster "$SHOAL_CLUSTER" \
+            --logs "$logs" --size L $GRAPH --trainers "$TRAINERS" --writers 2 \
+            --watchers "${WATCHERS:-${#hosts[@]}}" --label "$@"
+    fi
+    # The import puts partition p on server p, so that is the home of the trainers beside it.
+    for ((n = 0; n < trainers_here; n++)); do
+        role trainer ${index:+--home $((index * per_host + n % per_host))}
+    done
+    [ -z "$index" ] || role watcher $(cat "$WORK/pids")
+    wait "${roles[@]}"
+    [ "$NAME" != "$CONDUCTOR" ] || kill "$beacon"
+    while (: <"/dev/tcp/$CONDUCTOR/$((port + 92))") 2>/dev/null; do sleep 0.5; done
+    stop_servers
+}
+
+import() {
+    start_servers
+    if [ "$NAME" = "$CONDUCTOR" ]; then
+        "$SHOAL" import --generate payments $GRAPH ${IMPORT:-} && until_healthy
+        "$SHOAL" status --json >"$WORK/status.json"
+    fi
+}
+
+tcp() {
+    local sources
+    sources=$(printf "%s:$((port + 91))\n" "${hosts[@]}" | grep -v "^$NAME:" | paste -sd,)
+    [ -z "$index" ] || timeout 40 "$SHOAL" bench tcp-source --listen "0.0.0.0:$((port + 91))" &
+    sleep 8
+    for ((n = 0; n < trainers_here; n++)); do
+        "$SHOAL" bench tcp-pull --from "$sources" "$@" >>"$WORK/tcp.jsonl" &
+    done
+    wait
+}
+
+case $1 in
+import | run | tcp) "$@" ;;
+serve) start_servers ;;
+stop) stop_servers ;;
+esac
