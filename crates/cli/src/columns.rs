@@ -19,6 +19,16 @@ pub struct Args {
     /// The column of the node that each edge ends at.
     #[arg(long, value_name = "COLUMN", default_value = "dst")]
     dst: String,
+    /// The edges' column of times: integers or timestamps. If the nodes have it too, a node is listed
+    /// once for each version of its row.
+    #[arg(long, value_name = "COLUMN")]
+    time: Option<String>,
+    /// The columns of the edges' attributes, named as the features are.
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    edge_attr: Vec<String>,
+    /// The column of your own int64 id for each edge.
+    #[arg(long, value_name = "COLUMN")]
+    edge_id: Option<String>,
     /// Round values that the graph's type cannot hold exactly, such as most float64 values.
     #[arg(long)]
     round: bool,
@@ -34,6 +44,9 @@ impl Args {
             features: self.features.clone(),
             src: self.src.clone(),
             dst: self.dst.clone(),
+            time: self.time.clone(),
+            edge_attr: self.edge_attr.clone(),
+            edge_id: self.edge_id.clone(),
             casts: Casts { round: self.round, fill_nulls: self.fill_nulls },
             ..Columns::default()
         }
@@ -42,11 +55,13 @@ impl Args {
 
 /// Says which columns are not being read.
 pub fn report_left_out(tables: &Tables) {
-    for (table, names) in
-        [("nodes", tables.unread_node_columns()), ("edges", tables.unread_edge_columns())]
-    {
+    for (table, names, flags) in [
+        ("nodes", tables.unread_node_columns(), "--features"),
+        ("edges", tables.unread_edge_columns(), "--time or --edge-attr"),
+    ] {
         if !names.is_empty() {
-            eprintln!("note: these columns of the {table} are left out: {}", names.join(", "));
+            let names = names.join(", ");
+            eprintln!("note: these columns of the {table} are left out: {names} (see {flags})");
         }
     }
 }

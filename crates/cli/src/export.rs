@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use shoal_client::{At, Call, Client, Epoch, Error, Options, PartitionId, Snapshot};
-use shoal_types::Repeats;
+use shoal_types::{Repeats, Schema};
 
 use crate::cluster::Cluster;
 use crate::tables;
@@ -67,17 +67,39 @@ pub fn run(args: Args) -> Result<()> {
 
     let (schema, [nodes_at, edges_at]) = (client.schema(), TABLES.map(|it| args.out.join(it)));
     println!(
-        "Wrote {nodes} nodes and {edges} edges of epoch {}. Import them with:",
+        "Wrote {nodes} {} and {edges} edges of epoch {}. Import them with:",
+        if schema.timed.is_some() { "versions of nodes" } else { "nodes" },
         snapshot.epoch()
     );
     println!(
-        "shoal import --cluster ADDRS --nodes {} --edges {}{}{}",
+        "shoal import --cluster ADDRS --nodes {} --edges {}{}",
         nodes_at.display(),
         edges_at.display(),
-        if schema.directed { " --directed" } else { "" },
-        if schema.repeats == Repeats::Merge { " --repeats merge" } else { "" },
+        import_flags(&schema),
     );
     Ok(())
+}
+
+/// The options that give an import of the files the same rules as this graph has.
+fn import_flags(schema: &Schema) -> String {
+    let number = |flag: &str, value: Option<i64>| value.map(|value| format!("{flag} {value}"));
+    let flags = [
+        schema.directed.then(|| "directed".to_owned()),
+        (schema.repeats == Repeats::Merge).then(|| "repeats merge".to_owned()),
+        (schema.attr_dim > 0).then(|| format!("edge-attr {}", tables::EDGE_ATTR)),
+        schema.edge_ids.then(|| format!("edge-id {}", tables::EDGE_ID)),
+    ];
+    let time_flags = schema.timed.into_iter().flat_map(|timed| {
+        [
+            Some(format!("time {}", tables::TIME)),
+            number("window", timed.window),
+            timed.drop_idle.then(|| "drop-idle".to_owned()),
+            number("row-step", Some(timed.row_step).filter(|&step| step != 1)),
+            number("max-late", timed.max_late),
+            number("max-jump", timed.max_jump),
+        ]
+    });
+    flags.into_iter().chain(time_flags).flatten().map(|flag| format!(" --{flag}")).collect()
 }
 
 /// For the calls to the catalog, which an export can do without.
@@ -145,14 +167,16 @@ fn write(snapshot: &Snapshot, out: &Path) -> Result<[u64; 2]> {
     let counts = [AtomicU64::new(0), AtomicU64::new(0)];
     let write_file = |(partition, table): (u32, usize)| {
         let pages: Box<dyn Iterator<Item = _>> = match table {
-            0 => Box::new(snapshot.nodes(PartitionId(partition)).map(|page| {
-                let page = page?;
-                tables::nodes(page.ids.to_vec(), &page.x, schema.dim, schema.dtype)
-            })),
-            _ => Box::new(snapshot.edges(PartitionId(partition)).map(|page| {
-                let page = page?;
-                tables::edges(page.src, page.dst)
-            })),
+            0 => Box::new(
+                snapshot
+                    .nodes(PartitionId(partition))
+                    .map(|page| tables::node_page(page?, &schema)),
+            ),
+            _ => Box::new(
+                snapshot
+                    .edges(PartitionId(partition))
+                    .map(|page| tables::edge_page(page?, &schema)),
+            ),
         };
         let counted = pages.inspect(|page| {
             let rows = page.as_ref().map_or(0, |page| page.num_rows() as u64);
@@ -170,6 +194,7 @@ fn write(snapshot: &Snapshot, out: &Path) -> Result<[u64; 2]> {
     let about = serde_json::json!({
         "version": 1, "epoch": snapshot.epoch(), "nodes": nodes, "edges": edges,
         "dim": schema.dim, "dtype": schema.dtype, "directed": schema.directed, "repeats": schema.repeats,
+        "time": schema.timed, "edge_dim": schema.attr_dim, "edge_ids": schema.edge_ids,
     });
     let description = out.join("export.json");
     fs::write(&description, format!("{about:#}\n"))?;

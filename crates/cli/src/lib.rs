@@ -7,6 +7,7 @@
 #[macro_use]
 extern crate anstream;
 
+mod clock;
 mod cluster;
 mod columns;
 mod companion;
@@ -53,6 +54,8 @@ enum Command {
     Ingest(ingest::Args),
     /// Write one epoch as Parquet: a backup, or the input of another import.
     Export(export::Args),
+    /// Show a graph's clock, or move it on after a gap in the writes.
+    Clock(clock::Args),
     /// Run one server.
     Serve(serve::Args),
     /// Make a cluster's certificates and tokens.
@@ -83,6 +86,7 @@ impl Command {
             Self::Import(args) => import::run(args),
             Self::Ingest(args) => ingest::run(args),
             Self::Export(args) => export::run(args),
+            Self::Clock(args) => clock::run(args),
             Self::Serve(args) => serve::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Generate(args) => generate::run(args),

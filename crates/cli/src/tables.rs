@@ -5,13 +5,22 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use arrow_array::types::{
+    TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType,
+};
 use arrow_array::{
     ArrayRef, FixedSizeListArray, Float16Array, Float32Array, Int64Array, RecordBatch, UInt16Array,
 };
 use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
-use shoal_types::Dtype;
+use shoal_client::{EdgePage, NodePage};
+use shoal_types::{Dtype, Schema, Time, TimeUnit};
+
+/// The columns that `shoal export` writes times and edge data to, and that `shoal ingest` looks in.
+pub const TIME: &str = "time";
+pub const EDGE_ATTR: &str = "edge_attr";
+pub const EDGE_ID: &str = "e_id";
 
 /// Row groups are what readers share out, so each stays small.
 const GROUP_BYTES: usize = 16 << 20;
@@ -30,6 +39,57 @@ pub fn create_folder(folder: &Path) -> Result<()> {
 
 /// Nodes, from their ids and their rows of `dim` little-endian features.
 pub fn nodes(ids: Vec<i64>, rows: &[u8], dim: u32, dtype: Dtype) -> Result<RecordBatch> {
+    let x = lists(rows, ids.len(), dim, dtype)?;
+    Ok(RecordBatch::try_from_iter([("id", column(ids)), ("x", x)])?)
+}
+
+/// A page of a graph's nodes, with the times of their rows if it has any.
+pub fn node_page(page: NodePage, schema: &Schema) -> Result<RecordBatch> {
+    let time = schema.timed.map(|timed| (TIME, times(page.time, timed.unit)));
+    with_columns(&nodes(page.ids, &page.x, schema.dim, schema.dtype)?, [time])
+}
+
+/// A page of a graph's edges, with whatever data it keeps about them.
+pub fn edge_page(page: EdgePage, schema: &Schema) -> Result<RecordBatch> {
+    let attrs = lists(&page.edge_attr, page.src.len(), schema.attr_dim, Dtype::Float32)?;
+    let more = [
+        schema.timed.map(|timed| (TIME, times(page.time, timed.unit))),
+        (schema.attr_dim > 0).then_some((EDGE_ATTR, attrs)),
+        schema.edge_ids.then(|| (EDGE_ID, column(page.e_id))),
+    ];
+    with_columns(&edges(page.src, page.dst)?, more)
+}
+
+fn with_columns<'a>(
+    table: &RecordBatch,
+    more: impl IntoIterator<Item = Option<(&'a str, ArrayRef)>>,
+) -> Result<RecordBatch> {
+    let fields = table.schema_ref().fields().iter().zip(table.columns());
+    let own = fields.map(|(field, column)| (field.name().clone(), column.clone(), false));
+    let more =
+        more.into_iter().flatten().map(|(name, column)| (name.to_owned(), column, name == TIME));
+    Ok(RecordBatch::try_from_iter_with_nullable(own.chain(more))?)
+}
+
+/// A row that has no time gets a null.
+fn times(times: Vec<Time>, unit: Option<TimeUnit>) -> ArrayRef {
+    let times = Int64Array::from_iter(times.into_iter().map(|it| (it != Time::MIN).then_some(it)));
+    match unit {
+        None => Arc::new(times),
+        Some(TimeUnit::Millis) => {
+            Arc::new(times.reinterpret_cast::<TimestampMillisecondType>().with_timezone_utc())
+        }
+        Some(TimeUnit::Micros) => {
+            Arc::new(times.reinterpret_cast::<TimestampMicrosecondType>().with_timezone_utc())
+        }
+        Some(TimeUnit::Nanos) => {
+            Arc::new(times.reinterpret_cast::<TimestampNanosecondType>().with_timezone_utc())
+        }
+    }
+}
+
+/// So many lists of `dim` little-endian numbers each.
+fn lists(rows: &[u8], count: usize, dim: u32, dtype: Dtype) -> Result<ArrayRef> {
     let narrow = || rows.as_chunks().0.iter().copied().map(u16::from_le_bytes);
     let features: ArrayRef = match dtype {
         Dtype::Float32 => Arc::new(Float32Array::from_iter_values(
@@ -42,8 +102,13 @@ pub fn nodes(ids: Vec<i64>, rows: &[u8], dim: u32, dtype: Dtype) -> Result<Recor
         Dtype::Bfloat16 => Arc::new(UInt16Array::from_iter_values(narrow())),
     };
     let item = Arc::new(Field::new_list_field(features.data_type().clone(), true));
-    let x = FixedSizeListArray::try_new(item, dim.try_into()?, features, None)?;
-    Ok(RecordBatch::try_from_iter([("id", column(ids)), ("x", Arc::new(x))])?)
+    Ok(Arc::new(FixedSizeListArray::try_new_with_length(
+        item,
+        dim.try_into()?,
+        features,
+        None,
+        count,
+    )?))
 }
 
 /// Edges, from the ids at their ends.

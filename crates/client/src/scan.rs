@@ -4,11 +4,11 @@
 //! nothing on a server in between. No page is large, however long a list is. A scan that may outlast
 //! the retention time needs its epoch pinned.
 
-use shoal_protocol::Error;
-use shoal_types::{Handle, PartitionId};
+use shoal_protocol::{Error, edge_data};
+use shoal_types::{Handle, PartitionId, Time};
 
 use crate::read::Reader;
-use crate::{Buffer, Call, Snapshot};
+use crate::{Call, Snapshot};
 
 /// The most rows, in bytes, and the most nodes and list entries that one page asks for.
 const PAGE_BYTES: usize = 4 << 20;
@@ -16,11 +16,15 @@ const PAGE_NODES: usize = 16 << 10;
 const PAGE_ENTRIES: usize = 1 << 20;
 
 /// Some of a partition's nodes.
+#[derive(Default)]
 pub struct NodePage {
     /// Their ids.
-    pub ids: Buffer<i64>,
+    pub ids: Vec<i64>,
     /// A row for each, end to end.
-    pub x: Buffer<u8>,
+    pub x: Vec<u8>,
+    /// In a graph with times, a node is listed once for each version of its row, and this says from
+    /// when each holds. It is [`Time::MIN`] for a row that was imported without a time.
+    pub time: Vec<Time>,
 }
 
 /// Some edges.
@@ -29,6 +33,12 @@ pub struct EdgePage {
     pub src: Vec<i64>,
     /// Where each ends.
     pub dst: Vec<i64>,
+    /// Their times, if the graph has any.
+    pub time: Vec<Time>,
+    /// Their attributes, as little-endian float32.
+    pub edge_attr: Vec<u8>,
+    /// Their ids, if the graph has any.
+    pub e_id: Vec<i64>,
 }
 
 impl Snapshot {
@@ -37,9 +47,12 @@ impl Snapshot {
         let size = PAGE_BYTES.div_ceil(self.client().schema().row_bytes().max(1)).min(PAGE_NODES);
         let mut scan = Scan::new(self, partition, size);
         until_error(move || {
+            if self.client().schema().timed.is_some() {
+                return scan.next_versions();
+            }
             let Some(nodes) = scan.next_nodes()? else { return Ok(None) };
             let (ids, x) = scan.reader().describe(self.epoch(), &nodes, true)?;
-            Ok(Some(NodePage { ids, x }))
+            Ok(Some(NodePage { ids: ids.to_vec(), x: x.to_vec(), time: Vec::new() }))
         })
     }
 
@@ -81,7 +94,7 @@ struct Scan<'a> {
     page_nodes: usize,
     /// How many nodes have been scanned, unless that is all of them.
     scanned: Option<u64>,
-    /// The nodes whose lists may go on past `position`.
+    /// The nodes whose lists, or versions, may go on past `position`.
     open: Vec<Handle>,
     position: u64,
 }
@@ -104,32 +117,78 @@ impl<'a> Scan<'a> {
         Ok(Some(nodes))
     }
 
+    /// Takes the nodes that are still open, or else the next ones.
+    fn take_open(&mut self) -> Result<Option<Vec<Handle>>, Error> {
+        if self.open.is_empty() {
+            self.position = 0;
+            return self.next_nodes();
+        }
+        Ok(Some(std::mem::take(&mut self.open)))
+    }
+
+    /// Reads the same stretch of the versions of every open node, as [`Scan::next_edges`] reads lists.
+    fn next_versions(&mut self) -> Result<Option<NodePage>, Error> {
+        let Some(nodes) = self.take_open()? else { return Ok(None) };
+        let (epoch, limit) = (self.snapshot.epoch(), self.page_nodes / nodes.len().max(1));
+        // One more shows whether there are more, and whether the last was replaced at its own time.
+        let versions = self.reader().versions(
+            epoch,
+            self.partition,
+            &nodes,
+            self.position,
+            limit as u32 + 1,
+        )?;
+        self.position += limit as u64;
+        let (ids, _) = self.reader().describe(epoch, &nodes, false)?;
+
+        let record_bytes = size_of::<Time>() + self.snapshot.client().schema().row_bytes();
+        let mut records =
+            versions.records.chunks_exact(record_bytes).filter_map(<[u8]>::split_first_chunk);
+        let mut page = NodePage::default();
+        for ((&node, &id), &count) in nodes.iter().zip(ids.iter()).zip(&versions.counts) {
+            let own: Vec<_> = records.by_ref().take(count as usize).collect();
+            for (at, &(time, row)) in own.iter().enumerate().take(limit) {
+                if own.get(at + 1).is_none_or(|next| next.0 != time) {
+                    page.ids.push(id);
+                    page.time.push(Time::from_le_bytes(*time));
+                    page.x.extend_from_slice(row);
+                }
+            }
+            self.open.extend((own.len() > limit).then_some(node));
+        }
+        Ok(Some(page))
+    }
+
     /// Reads the same stretch of every open list. As the short ones end, the stretch grows.
     fn next_edges(&mut self) -> Result<Option<EdgePage>, Error> {
-        if self.open.is_empty() {
-            let Some(nodes) = self.next_nodes()? else { return Ok(None) };
-            (self.open, self.position) = (nodes, 0);
-        }
-        let (epoch, nodes) = (self.snapshot.epoch(), std::mem::take(&mut self.open));
+        let Some(nodes) = self.take_open()? else { return Ok(None) };
+        let (epoch, schema) = (self.snapshot.epoch(), self.snapshot.client().schema());
         let limit = (PAGE_ENTRIES / nodes.len().max(1)) as u32;
         let entries = self.reader().lists(epoch, self.partition, &nodes, self.position, limit)?;
         self.position += u64::from(limit);
 
-        let directed = self.snapshot.client().schema().directed;
+        let (widths, mut columns) = (edge_data::widths(&schema), [const { Vec::new() }; 3]);
         let (mut neighbors, mut ends, mut listed_at) =
-            (entries.neighbors.iter(), nodes.clone(), vec![]);
+            (entries.neighbors.iter().enumerate(), nodes.clone(), vec![]);
         for (place, (&node, &count)) in nodes.iter().zip(&entries.counts).enumerate() {
             // An undirected edge is listed at both ends, and taken from the one with the lesser handle.
-            for &neighbor in neighbors.by_ref().take(count as usize) {
-                if directed || node <= neighbor {
+            for (entry, &neighbor) in neighbors.by_ref().take(count as usize) {
+                if schema.directed || node <= neighbor {
                     ends.push(neighbor);
                     listed_at.push(place);
+                    for ((kept, all), width) in columns.iter_mut().zip(&entries.columns).zip(widths)
+                    {
+                        kept.extend_from_slice(&all[entry * width..][..width]);
+                    }
                 }
             }
             self.open.extend((count == limit).then_some(node));
         }
         let (ids, _) = self.reader().describe(epoch, &ends, false)?;
         let dst = listed_at.into_iter().map(|place| ids[place]).collect();
-        Ok(Some(EdgePage { src: ids[nodes.len()..].to_vec(), dst }))
+        let [time, edge_attr, e_id] = columns;
+        let [time, e_id] = [time, e_id]
+            .map(|bytes| bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes).collect());
+        Ok(Some(EdgePage { src: ids[nodes.len()..].to_vec(), dst, time, edge_attr, e_id }))
     }
 }

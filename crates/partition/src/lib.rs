@@ -9,6 +9,9 @@
 //! 4. `layout` numbers each partition's rows by descending degree, which fixes the handles.
 //! 5. `segments` sorts lists and rows by partition and row, and writes one partition after another.
 //!
+//! Times and other edge data stay out of steps 2 to 4: `edge_data` only checks them in step 2, and
+//! step 5 reads the edges again to fetch them.
+//!
 //! The first four make a [`Plan`], and have then found all that can be wrong with the input. The
 //! fifth can be asked for any subset of the partitions.
 //!
@@ -20,6 +23,8 @@
 
 mod adjacency;
 mod assign;
+mod buckets;
+mod edge_data;
 mod error;
 mod layout;
 mod nodes;
@@ -31,6 +36,7 @@ mod scratch;
 mod segments;
 pub mod source;
 mod spill;
+mod time_options;
 mod workers;
 
 pub use error::{Error, Result};
@@ -39,3 +45,4 @@ pub use plan::Plan;
 pub use progress::{Progress, Silent, Step};
 pub use report::{Hub, PartitionReport, Report};
 pub use segments::Built;
+pub use time_options::{Span, TimeOptions};

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use shoal_types::mix;
+use shoal_types::{Time, mix};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::options::Budget;
@@ -21,13 +21,18 @@ pub(crate) struct Nodes {
     pub ids: Vec<i64>,
     /// The sum of [`digest`] over the input.
     pub digest: u64,
+    /// By rank, the time of each node's first row and how many rows it has. Empty if rows have no times.
+    first_times: Vec<Time>,
+    versions: Vec<u32>,
+    /// The latest time of any row.
+    pub latest_time: Time,
 }
 
 impl Nodes {
     pub fn read(source: &dyn Source, budget: Budget, progress: &dyn Progress) -> Result<Self> {
         let shape = source.shape();
         progress.begin(Step::ReadNodes, shape.nodes);
-        let ids = Mutex::new(Vec::with_capacity(shape.nodes as usize));
+        let read = Mutex::new((Vec::with_capacity(shape.nodes as usize), Vec::new()));
         let read_chunk = |sum: &mut u64, chunk| {
             source.read_nodes(chunk, &mut |run| {
                 if let Some(at) = run.ids.iter().position(|&id| id < 0) {
@@ -35,46 +40,92 @@ impl Nodes {
                     return Err(Error::input(run.place.after(at), problem, "Use ids from 0 up"));
                 }
                 *sum = sum.wrapping_add(digest(&run, shape.row_bytes()));
-                ids.lock().extend_from_slice(run.ids);
+                let (ids, timed_ids) = &mut *read.lock();
+                match run.time {
+                    [] => ids.extend_from_slice(run.ids),
+                    times => timed_ids.extend(run.ids.iter().copied().zip(times.iter().copied())),
+                }
                 progress.advance(run.ids.len() as u64);
                 Ok(())
             })
         };
         let sums = workers::run(budget.threads, shape.node_chunks, || 0, read_chunk)?;
-        let mut ids = ids.into_inner();
+        let (mut ids, mut timed_ids) = read.into_inner();
         ids.par_sort_unstable();
+        timed_ids.par_sort_unstable();
         if let Some(pair) = ids.par_windows(2).find_first(|pair| pair[0] == pair[1]) {
-            return Err(listed_twice(source, pair[0]));
+            return Err(listed_twice(source, pair[0], Time::MIN));
         }
-        Ok(Self { ids, digest: sums.into_iter().fold(0, u64::wrapping_add) })
+        if let Some(pair) = timed_ids.par_windows(2).find_first(|pair| pair[0] == pair[1]) {
+            return Err(listed_twice(source, pair[0].0, pair[0].1));
+        }
+        let (mut first_times, mut versions) = (Vec::new(), Vec::new());
+        for rows in timed_ids.chunk_by(|a, b| a.0 == b.0) {
+            ids.push(rows[0].0);
+            first_times.push(rows[0].1);
+            versions.push(rows.len() as u32);
+        }
+        ids.shrink_to_fit();
+        let latest_time = timed_ids.iter().fold(Time::MIN, |latest, row| latest.max(row.1));
+        let digest = sums.into_iter().fold(0, u64::wrapping_add);
+        Ok(Self { ids, digest, first_times, versions, latest_time })
+    }
+
+    /// Whether rows have times, so that a node may have several.
+    pub fn have_times(&self) -> bool {
+        !self.versions.is_empty()
+    }
+
+    /// How many rows a node has.
+    pub fn versions(&self, rank: u32) -> usize {
+        self.versions.get(rank as usize).map_or(1, |&versions| versions as usize)
+    }
+
+    /// The time of a node's first row.
+    pub fn first_time(&self, rank: u32) -> Time {
+        self.first_times.get(rank as usize).copied().unwrap_or(Time::MIN)
     }
 
     pub fn save(&self, scratch: &Scratch) -> Result<()> {
         scratch.save("ids", &self.ids)?;
+        scratch.save("first-times", &self.first_times)?;
+        scratch.save("versions", &self.versions)?;
+        scratch.save("latest-row", &[self.latest_time])?;
         scratch.save("digest", &[self.digest])
     }
 
     pub fn load(scratch: &Scratch) -> Option<Self> {
-        Some(Self { digest: *scratch.load("digest")?.first()?, ids: scratch.load("ids")? })
+        Some(Self {
+            digest: *scratch.load("digest")?.first()?,
+            ids: scratch.load("ids")?,
+            first_times: scratch.load("first-times")?,
+            versions: scratch.load("versions")?,
+            latest_time: *scratch.load("latest-row")?.first()?,
+        })
     }
 }
 
 /// Sums to the same over the same nodes, however they are ordered and cut into runs.
 pub(crate) fn digest(run: &NodeRun<'_>, row_bytes: usize) -> u64 {
     let row = |at: usize| &run.x[at * row_bytes..][..row_bytes];
-    let digests = run.ids.iter().enumerate().map(|(at, &id)| xxh3_64_with_seed(row(at), id as u64));
+    let name = |at: usize| run.ids[at] as u64 ^ mix(run.time_of(at) as u64);
+    let digests = (0..run.ids.len()).map(|at| xxh3_64_with_seed(row(at), name(at)));
     digests.fold(0, u64::wrapping_add)
 }
 
 /// Reads the input again to say where, since the table of ids does not remember.
-fn listed_twice(source: &dyn Source, id: i64) -> Error {
+fn listed_twice(source: &dyn Source, id: i64, time: Time) -> Error {
     let mut first = None;
     let mut look = |run: NodeRun<'_>| {
-        for at in (0..run.ids.len()).filter(|&at| run.ids[at] == id) {
+        for at in (0..run.ids.len()).filter(|&at| run.ids[at] == id && run.time_of(at) == time) {
             let place = run.place.after(at);
             if let Some(first) = first.replace(place.to_string()) {
                 let problem = format!("node {id} is listed twice, first at {first}");
-                return Err(Error::input(place, problem, "Keep one row for each node"));
+                let remedy = match run.time {
+                    [] => "Keep one row for each node",
+                    _ => "Keep one row for each node and time",
+                };
+                return Err(Error::input(place, problem, remedy));
             }
         }
         Ok(())

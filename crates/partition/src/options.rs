@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use shoal_types::Repeats;
 
 use crate::source::Shape;
-use crate::{Error, Result};
+use crate::{Error, Result, TimeOptions};
 
 /// How nodes are given their partitions.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,6 +36,8 @@ pub struct Options {
     pub directed: bool,
     /// What becomes of repeated edges.
     pub repeats: Repeats,
+    /// How times are treated, if the edges have any.
+    pub time: TimeOptions,
     /// How nodes are given their partitions.
     pub partitioner: Partitioner,
     /// What the partitioner keeps even.
@@ -61,6 +63,7 @@ impl Default for Options {
         Self {
             directed: false,
             repeats: Repeats::Keep,
+            time: TimeOptions::default(),
             partitioner: Partitioner::default(),
             balanced: Balanced::All,
             batch_edges: Self::USUAL_BATCH_EDGES,

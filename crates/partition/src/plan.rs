@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use shoal_types::{GraphId, Handle, NodeId, PartitionId, Schema};
+use shoal_types::{GraphId, Handle, NodeId, PartitionId, Schema, Timed};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zerocopy::IntoBytes;
 
@@ -24,6 +24,7 @@ pub struct Plan<'a> {
     pub(crate) graph: Adjacency,
     pub(crate) layout: Layout,
     pub(crate) scratch: Scratch,
+    timed: Option<Timed>,
     report: Report,
     fingerprint: u64,
 }
@@ -37,6 +38,7 @@ impl<'a> Plan<'a> {
         progress: &dyn Progress,
     ) -> Result<Self> {
         check_size(source, partitions)?;
+        let rules = options.time.rules(source.shape().edge_data, options.repeats)?;
         let budget = Budget::new(options, source.shape(), partitions)?;
         if let Partitioner::Given(name) = &options.partitioner {
             // So that a mistyped name is not found only after the edges have been sorted.
@@ -60,8 +62,20 @@ impl<'a> Plan<'a> {
         let report = Report::new(&graph, &nodes.ids, &assignment.labels, &weights, partitions)?;
         let layout = Layout::new(&graph, &assignment, partitions)?;
 
-        let mut plan =
-            Self { source, options, budget, nodes, graph, layout, scratch, report, fingerprint: 0 };
+        let first_clock = nodes.latest_time.max(graph.edge_data.latest_time);
+        let timed = rules.map(|rules| Timed { first_clock, ..rules });
+        let mut plan = Self {
+            source,
+            options,
+            budget,
+            nodes,
+            graph,
+            layout,
+            scratch,
+            timed,
+            report,
+            fingerprint: 0,
+        };
         let mut digest = Xxh3::with_seed(plan.nodes.digest);
         // Another release may lay the same graph out in other bytes.
         digest.update(env!("CARGO_PKG_VERSION").as_bytes());
@@ -81,7 +95,10 @@ impl<'a> Plan<'a> {
             directed,
             repeats,
             communities: self.layout.communities,
-            imported_nodes: shape.nodes,
+            imported_nodes: self.nodes.ids.len() as u64,
+            timed: self.timed,
+            attr_dim: shape.edge_data.attr_dim,
+            edge_ids: shape.edge_data.ids,
             ..Schema::plain(graph, partitions, shape.dim, shape.dtype)
         }
     }
@@ -144,7 +161,7 @@ fn sort(
         progress.note("going on from the edges that an earlier run sorted");
         return Ok((nodes, graph));
     }
-    let graph = adjacency::build(source, &nodes.ids, options, budget, scratch, progress)?;
+    let graph = adjacency::build(source, &nodes, options, budget, scratch, progress)?;
     graph.save(scratch)?;
     Ok((nodes, graph))
 }

@@ -14,7 +14,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::{Error, Result};
 
 /// Seeds the checksums. Change it with the format or the meaning of any checkpoint.
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 /// How many imports of the same input may run at once on one machine.
 const MAX_TWINS: usize = 256;
 /// The folder for what no later run can use.

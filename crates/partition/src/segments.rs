@@ -8,19 +8,22 @@
 
 use std::fs;
 use std::io;
-use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use shoal_graph::{Manifest, SegmentWriter};
-use shoal_types::{GraphId, NodeId, Owners, PartitionId, Schema};
+use shoal_graph::{EdgeData, Manifest, SegmentWriter};
+use shoal_types::{GraphId, NodeId, PartitionId, Schema, Time};
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::adjacency::find_ends;
+use crate::buckets::{Buckets, Records};
+use crate::edge_data::{EntryFormat, Summary};
 use crate::nodes::{self, Ranks};
 use crate::spill::{Spill, stretches};
 use crate::{Error, Plan, Progress, Result, Step, workers};
 
-/// A row's number in front of its record, and its place in the table that sorts a bucket.
-const RECORD_EXTRA_BYTES: u64 = 12;
 /// An id and a handle.
 const DIRECTORY_RECORD_BYTES: usize = 12;
 
@@ -37,7 +40,11 @@ impl Plan<'_> {
     /// About how large a partition's files are, and so how much memory a replica wants.
     pub fn bytes(&self, partition: PartitionId) -> u64 {
         let load = self.report().partitions[partition.index()];
-        SegmentWriter::expected_bytes(&self.schema(GraphId::default()), load.nodes, load.entries)
+        let (schema, members) =
+            (self.schema(GraphId::default()), &self.layout.members[partition.index()]);
+        let later_rows: usize = members.iter().map(|&rank| self.nodes.versions(rank) - 1).sum();
+        SegmentWriter::expected_bytes(&schema, load.nodes, load.entries)
+            + (later_rows * (schema.row_bytes() + size_of::<Time>())) as u64
     }
 
     /// Builds these partitions, several at once, and hands each to `deliver` as soon as it is whole.
@@ -75,10 +82,24 @@ impl Plan<'_> {
 struct Wave<'a> {
     plan: &'a Plan<'a>,
     schema: Schema,
-    lists: Buckets,
-    rows: Buckets,
+    lists: Buckets<'a>,
+    rows: Buckets<'a>,
     /// A bucket for each partition.
     directories: Spill,
+    /// If idle nodes are to be dropped, the time of each node's latest row or edge, by handle.
+    activity: Arc<Vec<Time>>,
+}
+
+/// The latest time so far of each node, by handle. It is empty if nobody needs to know.
+struct Activity(Vec<AtomicI64>);
+
+impl Activity {
+    #[inline]
+    fn note(&self, handle: u32, time: Time) {
+        if let Some(latest) = self.0.get(handle as usize).filter(|it| it.load(Relaxed) < time) {
+            latest.fetch_max(time, Relaxed);
+        }
+    }
 }
 
 impl<'a> Wave<'a> {
@@ -88,38 +109,57 @@ impl<'a> Wave<'a> {
         partitions: &[PartitionId],
         progress: &dyn Progress,
     ) -> Result<Self> {
-        let row_bytes = schema.row_bytes();
-        let wave = Self {
+        let Plan { graph, nodes, layout, budget, scratch, source, .. } = plan;
+        let (format, row_bytes) = (EntryFormat::of(&schema), schema.row_bytes());
+        // A plain list is one record. A list with edge data has a record for each entry.
+        let list = move |rank| match graph.entries(rank) as usize {
+            count if schema.has_edge_data() => Records { count, bytes_each: format.bytes() },
+            count => Records { count: 1, bytes_each: count * size_of::<u32>() },
+        };
+        let bytes_each = row_bytes + if nodes.have_times() { size_of::<Time>() } else { 0 };
+        let rows = move |rank| Records { count: nodes.versions(rank), bytes_each };
+        let (members, buffer_bytes) = (&layout.members[..], budget.buffer_bytes);
+        let mut wave = Self {
+            activity: Arc::default(),
             plan,
             schema,
-            lists: Buckets::new(plan, "lists", partitions, |rank| list_bytes(plan, rank))?,
-            rows: Buckets::new(plan, "rows", partitions, |_| row_bytes)?,
-            directories: Spill::create(
-                plan.scratch.passing("directories"),
-                schema.partitions as usize,
-            )?,
+            lists: Buckets::new(scratch.passing("lists"), members, partitions, buffer_bytes, list)?,
+            rows: Buckets::new(scratch.passing("rows"), members, partitions, buffer_bytes, rows)?,
+            directories: Spill::create(scratch.passing("directories"), schema.partitions as usize)?,
         };
-        let node_work = row_bytes as u64 * plan.nodes.ids.len() as u64;
-        progress.begin(Step::Scatter, 4 * plan.graph.work() + node_work);
-        wave.scatter_lists(progress)?;
-        wave.scatter_nodes(progress)?;
+        let (shape, known) = (source.shape(), Ranks::new(&nodes.ids));
+        let drops_idle = schema.timed.is_some_and(|timed| timed.drop_idle);
+        let handles =
+            layout.handles.iter().max().filter(|_| drops_idle).map_or(0, |&last| last as usize + 1);
+        let activity = Activity((0..handles).map(|_| Time::MIN.into()).collect());
+        let node_work = row_bytes as u64 * shape.nodes;
+        if schema.has_edge_data() {
+            progress.begin(Step::Scatter, format.bytes() as u64 * shape.edges + node_work);
+            wave.scatter_edges(&known, &activity, progress)?;
+        } else {
+            progress.begin(Step::Scatter, 4 * graph.work() + node_work);
+            wave.scatter_lists(progress)?;
+        }
+        wave.scatter_nodes(&known, &activity, progress)?;
+        wave.activity = Arc::new(activity.0.into_iter().map(AtomicI64::into_inner).collect());
         Ok(wave)
     }
 
     fn scatter_lists(&self, progress: &dyn Progress) -> Result<()> {
         let Plan { graph, layout, budget, .. } = self.plan;
-        let owners = self.schema.owners();
-        let state = || (self.lists.spill.writer(budget.buffer_bytes), Vec::new(), Vec::new());
+        let state = || (self.lists.writer(budget.buffer_bytes), Vec::new(), Vec::new());
         let blocks = graph.blocks();
         let states =
             workers::run(budget.threads, blocks.len(), state, |(writer, buffer, list), at| {
                 for node in graph.read(&blocks[at], buffer)? {
                     let handle = layout.handles[node.rank as usize];
-                    let Some((bucket, row)) = self.lists.find(owners, handle) else { continue };
-                    list.clear();
-                    list.push(row);
-                    list.extend(node.list.iter().map(|&other| layout.handles[other as usize]));
-                    writer.room(bucket, list.as_bytes().len())?.extend_from_slice(list.as_bytes());
+                    if let Some(record) =
+                        self.lists.begin_record(writer, handle, size_of_val(node.list))?
+                    {
+                        list.clear();
+                        list.extend(node.list.iter().map(|&other| layout.handles[other as usize]));
+                        record.extend_from_slice(list.as_bytes());
+                    }
                 }
                 progress.advance(4 * blocks[at].work());
                 Ok(())
@@ -127,30 +167,80 @@ impl<'a> Wave<'a> {
         states.into_iter().try_for_each(|(writer, ..)| writer.finish())
     }
 
-    fn scatter_nodes(&self, progress: &dyn Progress) -> Result<()> {
-        let Plan { source, layout, budget, .. } = self.plan;
+    /// Reads the edges again, since the sorted lists do not hold their data.
+    fn scatter_edges(
+        &self,
+        known: &Ranks<'_>,
+        activity: &Activity,
+        progress: &dyn Progress,
+    ) -> Result<()> {
+        let Plan { source, nodes, graph, layout, budget, .. } = self.plan;
+        let (format, shape) = (EntryFormat::of(&self.schema), source.shape());
+        let state =
+            || (self.lists.writer(budget.buffer_bytes), [Vec::new(), Vec::new()], Summary::EMPTY);
+        let states = workers::run(budget.threads, shape.edge_chunks, state, |state, chunk| {
+            let (writer, ends, summary) = state;
+            source.read_edges(chunk, &mut |run| {
+                find_ends(known, &run, ends).map_err(|_| Error::changed())?;
+                summary.add(&run, ends, shape.edge_data, nodes)?;
+                for (edge, (&src, &dst)) in ends[0].iter().zip(&ends[1]).enumerate() {
+                    if let Some(&time) = run.data.times.get(edge) {
+                        activity.note(layout.handles[src as usize], time);
+                        activity.note(layout.handles[dst as usize], time);
+                    }
+                    let lists = if self.schema.directed || src == dst { 1 } else { 2 };
+                    for &(node, neighbor) in &[(dst, src), (src, dst)][..lists] {
+                        let handle = layout.handles[node as usize];
+                        if let Some(record) =
+                            self.lists.begin_record(writer, handle, format.bytes())?
+                        {
+                            format.put(record, run.data, edge, neighbor);
+                        }
+                    }
+                }
+                progress.advance((format.bytes() * run.src.len()) as u64);
+                Ok(())
+            })
+        })?;
+        let mut all = Summary::EMPTY;
+        for (writer, _, summary) in states {
+            writer.finish()?;
+            all = all.and(summary);
+        }
+        if all == graph.edge_data { Ok(()) } else { Err(Error::changed()) }
+    }
+
+    fn scatter_nodes(
+        &self,
+        known: &Ranks<'_>,
+        activity: &Activity,
+        progress: &dyn Progress,
+    ) -> Result<()> {
+        let Plan { source, nodes, layout, budget, .. } = self.plan;
         let (owners, row_bytes) = (self.schema.owners(), self.schema.row_bytes());
-        let known = Ranks::new(&self.plan.nodes.ids);
         let state = || {
-            let rows = self.rows.spill.writer(budget.buffer_bytes / 4 * 3);
-            (rows, self.directories.writer(budget.buffer_bytes / 4), Vec::new(), 0u64)
+            let rows = self.rows.writer(budget.buffer_bytes / 4 * 3);
+            (rows, self.directories.writer(budget.buffer_bytes / 4), Vec::new(), Vec::new(), 0u64)
         };
         let chunks = source.shape().node_chunks;
         let states = workers::run(budget.threads, chunks, state, |state, chunk| {
-            let (rows, directories, handles, digest) = state;
+            let (rows, directories, ranks, handles, digest) = state;
             source.read_nodes(chunk, &mut |run| {
                 *digest = digest.wrapping_add(nodes::digest(&run, row_bytes));
-                known.find(run.ids, handles).map_err(|_| Error::changed())?;
-                handles.iter_mut().for_each(|rank| *rank = layout.handles[*rank as usize]);
+                known.find(run.ids, ranks).map_err(|_| Error::changed())?;
+                handles.clear();
+                handles.extend(ranks.iter().map(|&rank| layout.handles[rank as usize]));
                 for (at, (&id, &handle)) in run.ids.iter().zip(&*handles).enumerate() {
-                    let x = &run.x[at * row_bytes..][..row_bytes];
-                    if let Some((bucket, row)) = self.rows.find(owners, handle) {
-                        let record = rows.room(bucket, 4 + row_bytes)?;
-                        record.extend_from_slice(row.as_bytes());
-                        record.extend_from_slice(x);
+                    activity.note(handle, run.time_of(at));
+                    let time = run.time.get(at).map_or(&[][..], IntoBytes::as_bytes);
+                    if let Some(record) =
+                        self.rows.begin_record(rows, handle, time.len() + row_bytes)?
+                    {
+                        record.extend_from_slice(time);
+                        record.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
                     }
                     let shard = owners.shard_of(NodeId(id));
-                    if self.rows.has(shard) {
+                    if self.rows.has(shard) && run.time_of(at) == nodes.first_time(ranks[at]) {
                         let record = directories.room(shard.index(), DIRECTORY_RECORD_BYTES)?;
                         record.extend_from_slice(id.as_bytes());
                         record.extend_from_slice(handle.as_bytes());
@@ -161,39 +251,41 @@ impl<'a> Wave<'a> {
             })
         })?;
         let mut digest = 0u64;
-        for (rows, directories, _, sum) in states {
+        for (rows, directories, .., sum) in states {
             rows.finish()?;
             directories.finish()?;
             digest = digest.wrapping_add(sum);
         }
-        if digest == self.plan.nodes.digest { Ok(()) } else { Err(Error::changed()) }
+        if digest == nodes.digest { Ok(()) } else { Err(Error::changed()) }
     }
 
     fn write(&self, partition: PartitionId, dir: &Path, buffer: &mut Vec<u32>) -> Result<Manifest> {
-        let (plan, failed) = (self.plan, Error::scratch(dir));
-        let members = &plan.layout.members[partition.index()];
+        let (Plan { nodes, layout, .. }, failed) = (self.plan, Error::scratch(dir));
         fs::create_dir_all(dir).map_err(&failed)?;
         let mut segment = SegmentWriter::create(dir, &self.schema, partition).map_err(&failed)?;
+        segment.set_activity(Arc::clone(&self.activity));
 
-        let row_bytes = self.schema.row_bytes();
-        self.rows.drain(
-            partition,
-            buffer,
-            |_| row_bytes,
-            |row, x| {
-                segment.push_node(NodeId(plan.nodes.ids[members[row] as usize]), x).map_err(&failed)
-            },
-        )?;
-        self.lists.drain(
-            partition,
-            buffer,
-            |row| list_bytes(plan, members[row]),
-            |_, list| {
+        self.rows.drain(partition, buffer, |rank, records| {
+            let id = NodeId(nodes.ids[rank as usize]);
+            if !nodes.have_times() {
+                return segment.push_node(id, records).map_err(&failed);
+            }
+            let records = records.chunks_exact(size_of::<Time>() + self.schema.row_bytes());
+            let mut versions: Vec<_> = records.flat_map(Time::read_from_prefix).collect();
+            versions.sort_unstable_by_key(|&(time, _)| time);
+            segment.push_node_versions(id, versions.into_iter()).map_err(&failed)
+        })?;
+        let (mut neighbors, mut data) = (Vec::new(), EdgeData::default());
+        self.lists.drain(partition, buffer, |_, records| {
+            if !self.schema.has_edge_data() {
                 let list =
-                    <[u32]>::ref_from_bytes(list).map_err(|_| io::ErrorKind::InvalidData.into());
-                list.and_then(|list| segment.push_list(list)).map_err(&failed)
-            },
-        )?;
+                    <[u32]>::ref_from_bytes(records).map_err(|_| io::ErrorKind::InvalidData.into());
+                return list.and_then(|list| segment.push_list(list)).map_err(&failed);
+            }
+            EntryFormat::of(&self.schema).sort(records, &mut neighbors, &mut data);
+            neighbors.iter_mut().for_each(|rank| *rank = layout.handles[*rank as usize]);
+            segment.push_list_with(&neighbors, &data).map_err(&failed)
+        })?;
         *buffer = Vec::new();
 
         let mut directory = Vec::new();
@@ -209,81 +301,5 @@ impl<'a> Wave<'a> {
         directory.sort_unstable();
         segment.write_directory(&directory).map_err(&failed)?;
         segment.finish().map_err(&failed)
-    }
-}
-
-fn list_bytes(plan: &Plan<'_>, rank: u32) -> usize {
-    4 * plan.graph.entries(rank) as usize
-}
-
-/// A record for each row of some partitions: the row's number, then bytes whose count is known.
-struct Buckets {
-    spill: Spill,
-    /// The rows of each bucket.
-    rows: Vec<Range<usize>>,
-    /// The buckets of each partition, if it is in the wave.
-    of: Vec<Option<Range<usize>>>,
-}
-
-impl Buckets {
-    fn new(
-        plan: &Plan<'_>,
-        name: &str,
-        partitions: &[PartitionId],
-        bytes_of_rank: impl Fn(u32) -> usize,
-    ) -> Result<Self> {
-        let (mut rows, mut of) = (Vec::new(), vec![None; plan.layout.members.len()]);
-        for partition in partitions {
-            let members = plan.layout.members[partition.index()].iter();
-            let sizes = members.map(|&rank| bytes_of_rank(rank) as u64 + RECORD_EXTRA_BYTES);
-            let first = rows.len();
-            rows.extend(stretches(sizes, plan.budget.buffer_bytes as u64));
-            of[partition.index()] = Some(first..rows.len());
-        }
-        Ok(Self { spill: Spill::create(plan.scratch.passing(name), rows.len())?, rows, of })
-    }
-
-    fn has(&self, partition: PartitionId) -> bool {
-        self.of[partition.index()].is_some()
-    }
-
-    /// A node's bucket and row, if it is in the wave.
-    #[inline]
-    fn find(&self, owners: Owners, handle: u32) -> Option<(usize, u32)> {
-        let (partition, row) = owners.split(handle);
-        let buckets = self.of[partition.index()].clone()?;
-        let before = self.rows[buckets.clone()].partition_point(|rows| rows.end <= row as usize);
-        Some((buckets.start + before, row))
-    }
-
-    /// Hands over a partition's records by row, and deletes them. `buffer` is of words, to align lists.
-    fn drain(
-        &self,
-        partition: PartitionId,
-        buffer: &mut Vec<u32>,
-        bytes_of_row: impl Fn(usize) -> usize,
-        mut each: impl FnMut(usize, &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        for bucket in self.of[partition.index()].clone().unwrap_or_default() {
-            let rows = self.rows[bucket].clone();
-            let mut starts = vec![0; rows.len() + 1];
-            (0..rows.len())
-                .for_each(|at| starts[at + 1] = starts[at] + bytes_of_row(rows.start + at));
-            let words = starts[rows.len()].div_ceil(4);
-            buffer.reserve_exact(words.saturating_sub(buffer.len()));
-            buffer.resize(words, 0);
-            let sorted = buffer.as_mut_bytes();
-            let place = |row: usize| starts[row - rows.start]..starts[row - rows.start + 1];
-            self.spill.read(bucket, |mut records| {
-                while let Ok((row, rest)) = u32::read_from_prefix(records) {
-                    let (place, bytes) = (place(row as usize), rest);
-                    records = &bytes[place.len()..];
-                    sorted[place.clone()].copy_from_slice(&bytes[..place.len()]);
-                }
-            })?;
-            self.spill.remove(bucket);
-            rows.clone().try_for_each(|row| each(row, &sorted[place(row)]))?;
-        }
-        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 mod bars;
 mod settle;
 mod summary;
+mod time;
 
 use std::path::PathBuf;
 
@@ -60,6 +61,9 @@ pub struct Args {
     /// The type to keep the features in [default: float32, unless they have a narrow type already].
     #[arg(long, help_heading = "Columns")]
     dtype: Option<DtypeArg>,
+
+    #[command(flatten)]
+    time: time::Args,
 
     /// The most memory to use.
     #[arg(long, value_name = "SIZE", default_value = "4GiB", help_heading = "Resources")]
@@ -159,6 +163,7 @@ impl Args {
                 RepeatsArg::Keep => Repeats::Keep,
                 RepeatsArg::Merge => Repeats::Merge,
             },
+            time: self.time.options(),
             partitioner: match (&self.assignment, self.partitioner) {
                 (Some(table), _) => Partitioner::Given(table.clone()),
                 (None, PartitionerArg::Locality) => Partitioner::Locality,

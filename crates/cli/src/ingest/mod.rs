@@ -12,14 +12,14 @@ mod progress;
 use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use shoal_client::{Bookmark, Call, Client, Error, Options, Write};
+use shoal_client::{Ack, Bookmark, Call, Client, Error, Options, Schema, Write};
 use shoal_import::source::{Columns, Tables};
 
 use self::progress::{Backlog, Progress};
 use crate::cluster::Cluster;
-use crate::columns;
+use crate::{columns, tables};
 
 /// How much of the input is read ahead, in records of a row each.
 const AHEAD_BYTES: usize = 16 << 20;
@@ -29,7 +29,9 @@ const RETRY: Duration = Duration::from_millis(200);
 #[command(
     after_help = r#"With neither --nodes nor --edges, it reads lines of JSON from standard input:
   {"id": 17, "x": [0.5, 1.0]}     creates a node, or replaces its row
-  {"src": 17, "dst": 42}          adds an edge"#
+  {"src": 17, "dst": 42}          adds an edge
+If the graph has them, an edge also needs "time", "edge_attr" and "e_id", and a row may have "time".
+Those are also the default names of the columns."#
 )]
 pub struct Args {
     #[command(flatten)]
@@ -119,22 +121,33 @@ impl Ingest {
     ) -> Result<Progress> {
         let style = ProgressStyle::with_template("{human_pos} records")?;
         let (bar, mut failing_since) = (ProgressBar::no_length().with_style(style), None);
+        let (max_jump, mut late) = (self.client.schema().timed.and_then(|it| it.max_jump), 0);
         loop {
             backlog
                 .pass_over(progress)
                 .with_context(|| format!("cannot go on with {:?}", self.name))?;
             bar.set_position(progress.records);
-            let Some(batch) = backlog.next_batch(progress) else {
+            let Some(batch) = backlog.next_batch(progress, max_jump) else {
                 bar.finish_and_clear();
+                if late > 0 {
+                    eprintln!(
+                        "warning: {late} records were earlier than the graph's clock, and got the \
+                         clock as their time. History must be imported, or come in order of time"
+                    );
+                }
                 return Ok(progress);
             };
             // The input has been checked by now, so a run with the wrong files cannot spoil the order.
             if let Some(order) = order.take() {
                 self.save_order(&order)?;
             }
-            let Err(error) = self.send(&batch.write(), progress, batch.progress) else {
-                (progress, failing_since) = (batch.progress, None);
-                continue;
+            let error = match self.send(&batch.write(), progress, batch.progress) {
+                Ok(ack) => {
+                    late += ack.clock.map_or(0, |clock| batch.count_late(clock));
+                    (progress, failing_since) = (batch.progress, None);
+                    continue;
+                }
+                Err(error) => error,
             };
             let found = self.progress()?;
             if found != progress {
@@ -146,9 +159,9 @@ impl Ingest {
         }
     }
 
-    fn send(&self, write: &Write, from: Progress, to: Progress) -> Result<(), Error> {
+    fn send(&self, write: &Write, from: Progress, to: Progress) -> Result<Ack, Error> {
         let bookmark = Bookmark { name: &self.name, from: &from.encode(), to: &to.encode() };
-        self.client.write_and_move(write, &bookmark, &Call::default()).map(drop)
+        self.client.write_and_move(write, &bookmark, &Call::default())
     }
 
     fn progress(&self) -> Result<Progress> {
@@ -174,11 +187,7 @@ impl Ingest {
         columns: Columns,
         written: Progress,
     ) -> Result<(Tables, Vec<order::File>)> {
-        let source = Tables::open_any(
-            nodes,
-            edges,
-            Columns { dtype: Some(self.client.schema().dtype), ..columns },
-        )?;
+        let source = Tables::open_any(nodes, edges, for_graph(columns, &self.client.schema())?)?;
         columns::report_left_out(&source);
         let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
         Ok((source, order::arrange(files, &self.saved_order()?, written.records)))
@@ -228,4 +237,23 @@ impl Ingest {
         }
         is_passing
     }
+}
+
+/// Completes the user's choice of columns with what the graph needs.
+fn for_graph(mut columns: Columns, schema: &Schema) -> Result<Columns> {
+    ensure!(
+        columns.time.is_none() || schema.timed.is_some(),
+        "this graph was imported without --time, so it cannot keep times"
+    );
+    if let Some(timed) = schema.timed {
+        columns.time.get_or_insert_with(|| tables::TIME.into());
+        columns.time_unit = timed.unit;
+    }
+    if schema.attr_dim > 0 && columns.edge_attr.is_empty() {
+        columns.edge_attr.push(tables::EDGE_ATTR.into());
+    }
+    if schema.edge_ids {
+        columns.edge_id.get_or_insert_with(|| tables::EDGE_ID.into());
+    }
+    Ok(Columns { dtype: Some(schema.dtype), ..columns })
 }

@@ -5,13 +5,13 @@ use std::collections::hash_map::{Entry, HashMap};
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result, ensure};
-use shoal_client::Write;
+use shoal_client::{Time, Write};
 
 use super::input::Record;
 
 /// No further record joins a write of this size.
 const WRITE_BYTES: usize = 1 << 20;
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// The first so many records of an input. This is what the bookmark holds.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -47,6 +47,8 @@ pub struct Backlog {
     passed: Progress,
     /// False while `passed` has records that were left out of the input, and so a wrong digest.
     is_checked: bool,
+    /// The latest time among them.
+    latest: Option<Time>,
 }
 
 /// The next records, as one write.
@@ -56,20 +58,30 @@ pub struct Batch {
     dst: Vec<i64>,
     ids: Vec<i64>,
     x: Vec<u8>,
+    time: Vec<Time>,
+    edge_attr: Vec<u8>,
+    e_id: Vec<i64>,
+    row_time: Vec<Time>,
     /// Once it is committed.
     pub progress: Progress,
 }
 
 impl Batch {
     pub fn write(&self) -> Write<'_> {
-        Write { src: &self.src, dst: &self.dst, ids: &self.ids, x: &self.x, ..Write::default() }
+        let Self { src, dst, ids, x, time, edge_attr, e_id, row_time, .. } = self;
+        Write { src, dst, ids, x, time, edge_attr, e_id, row_time, ..Write::default() }
+    }
+
+    /// How many of its records are earlier than `clock`.
+    pub fn count_late(&self, clock: Time) -> usize {
+        self.time.iter().chain(&self.row_time).filter(|&&time| time < clock).count()
     }
 }
 
 impl Backlog {
     pub fn new(arrivals: Receiver<Record>, left_out: u64) -> Self {
         let passed = Progress { records: left_out, digest: 0 };
-        Self { arrivals, held: VecDeque::new(), passed, is_checked: left_out == 0 }
+        Self { arrivals, held: VecDeque::new(), passed, is_checked: left_out == 0, latest: None }
     }
 
     /// Drops the records that are in the graph, and checks that they are the ones that were written.
@@ -83,7 +95,9 @@ impl Backlog {
             let record = self.held.pop_front().or_else(|| self.arrivals.recv().ok());
             let short =
                 || format!("the input ends before the {count} records that are in the graph");
-            self.passed.add(&record.with_context(short)?);
+            let record = record.with_context(short)?;
+            self.passed.add(&record);
+            self.latest = self.latest.max(record.time());
         }
         ensure!(
             !self.is_checked || self.passed == written,
@@ -96,32 +110,54 @@ impl Backlog {
     }
 
     /// Waits for a record, and takes those that are at hand. `None` at the end of the input.
-    pub fn next_batch(&mut self, progress: Progress) -> Option<Batch> {
+    ///
+    /// A batch ends early rather than move the clock by more than `max_jump`, or lose a row's version.
+    pub fn next_batch(&mut self, progress: Progress, max_jump: Option<i64>) -> Option<Batch> {
         if self.held.is_empty() {
             self.held.push_back(self.arrivals.recv().ok()?);
         }
         let (mut batch, mut rows) = (Batch { progress, ..Batch::default() }, HashMap::new());
+        let mut latest = self.latest;
+        let reach = self.latest.zip(max_jump).map(|(latest, jump)| latest.saturating_add(jump));
         for place in 0.. {
             if place == self.held.len() {
                 self.held.extend(self.arrivals.try_recv());
             }
-            let bytes = size_of::<i64>() * (2 * batch.src.len() + batch.ids.len()) + batch.x.len();
+            let bytes = size_of::<i64>() * (2 * batch.src.len() + batch.ids.len())
+                + batch.x.len()
+                + batch.edge_attr.len();
             let Some(record) = self.held.get(place).filter(|_| bytes < WRITE_BYTES) else { break };
+            // The first time of an input goes alone, so that later batches know how far they may reach.
+            let is_too_far = max_jump.is_some() && record.time() > reach;
+            // A write's rows have times either all or none.
+            let is_first_time = latest.is_none() && record.time().is_some();
+            if place > 0 && (is_too_far || is_first_time) {
+                break;
+            }
             match record {
-                Record::Edge { src, dst } => {
+                Record::Edge { src, dst, time, attr, e_id } => {
                     batch.src.push(*src);
                     batch.dst.push(*dst);
+                    batch.time.extend(time);
+                    batch.edge_attr.extend_from_slice(attr);
+                    batch.e_id.extend(e_id);
                 }
-                // A write has one row for a node, and no epoch could have shown the earlier one.
-                Record::Row { id, x } => match rows.entry(*id) {
-                    Entry::Occupied(at) => batch.x[*at.get()..][..x.len()].copy_from_slice(x),
-                    Entry::Vacant(at) => {
+                // A row without a time of its own is as late as what came before it.
+                Record::Row { id, x, time } => match (rows.entry(*id), time.or(latest)) {
+                    (Entry::Vacant(at), time) => {
                         at.insert(batch.x.len());
                         batch.ids.push(*id);
                         batch.x.extend_from_slice(x);
+                        batch.row_time.extend(time);
                     }
+                    // A write has one row for a node, and no epoch could have shown the earlier one.
+                    (Entry::Occupied(at), None) => {
+                        batch.x[*at.get()..][..x.len()].copy_from_slice(x)
+                    }
+                    (Entry::Occupied(_), Some(_)) => break,
                 },
             }
+            latest = latest.max(record.time());
             batch.progress.add(record);
         }
         Some(batch)

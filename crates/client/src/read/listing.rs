@@ -1,14 +1,15 @@
 //! The steps of a [scan](crate::Snapshot::nodes): a partition's nodes, and their whole lists.
 
-use shoal_protocol::Error;
+use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{self, Work};
+use shoal_protocol::{Error, edge_data};
 use shoal_scheduler::Wanted;
-use shoal_types::{Epoch, Fanout, Handle, PartitionId};
+use shoal_types::{Epoch, Fanout, Handle, PartitionId, Time};
 
 use super::fetch::Fetcher;
 use super::reader::Reader;
 use super::session::{Session, Stop};
-use super::task::{Chunk, Task};
+use super::task::{Chunk, Sink, Task};
 use crate::buffer::Buffer;
 
 /// Some entries of each of a run of lists.
@@ -16,6 +17,16 @@ use crate::buffer::Buffer;
 pub struct Entries {
     pub counts: Vec<u32>,
     pub neighbors: Vec<Handle>,
+    /// The bytes of their times, attributes and ids.
+    pub columns: [Vec<u8>; 3],
+}
+
+/// Some versions of each of a run of rows.
+#[derive(Default)]
+pub struct Versions {
+    pub counts: Vec<u32>,
+    /// Each version's time and then its row.
+    pub records: Vec<u8>,
 }
 
 impl Reader<'_> {
@@ -48,6 +59,40 @@ impl Reader<'_> {
         })
     }
 
+    /// Up to `limit` versions, after the first `from`, of the rows of some of a partition's nodes.
+    pub fn versions(
+        self,
+        epoch: Epoch,
+        partition: PartitionId,
+        nodes: &[Handle],
+        from: u64,
+        limit: u32,
+    ) -> Result<Versions, Error> {
+        self.read(&[], Wanted::Exactly(epoch), |steps| {
+            let record_bytes = size_of::<Time>() + steps.session.schema.row_bytes();
+            let mut all = Versions::default();
+            ask_one(
+                &mut steps.session,
+                partition,
+                nodes,
+                Work::Versions { from, limit },
+                &mut |Chunk { nodes, mut body, .. }| {
+                    let Versions { mut counts, mut records } = Versions::default();
+                    for _ in nodes {
+                        let count = u32::from_le_bytes(reads::take_array(&mut body, 1)?[0]);
+                        let taken = body.split_off(..count as usize * record_bytes);
+                        records.extend_from_slice(taken.ok_or(Malformed("versions too short"))?);
+                        counts.push(count);
+                    }
+                    all.counts.append(&mut counts);
+                    all.records.append(&mut records);
+                    Ok(())
+                },
+            )?;
+            Ok(all)
+        })
+    }
+
     /// The ids of any nodes, and their rows if `features`.
     pub fn describe(
         self,
@@ -68,16 +113,30 @@ fn entries(
     work: Work,
     limit: u32,
 ) -> Result<Entries, Stop> {
-    let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
-    pieces[partition.index()] = nodes.to_vec();
-    let mut all = Entries::default();
-    let task = Task { confirm: true, ..Task::new(work, &pieces) };
-    session.round(task, &mut |Chunk { nodes, body, .. }| {
-        let Entries { mut counts, mut neighbors } = Entries::default();
+    let (schema, mut all) = (session.cluster.schema, Entries::default());
+    ask_one(session, partition, nodes, work, &mut |Chunk { nodes, body, .. }| {
+        let (mut counts, mut neighbors) = (Vec::new(), Vec::new());
         reads::take_drawn(body, Fanout(limit), nodes.len(), &mut counts, &mut neighbors)?;
+        let edges = if matches!(work, Work::Lists { .. }) { neighbors.len() } else { 0 };
+        for (column, values) in all.columns.iter_mut().zip(edge_data::take(body, edges, &schema)?) {
+            column.extend_from_slice(values);
+        }
         all.counts.append(&mut counts);
         all.neighbors.append(&mut neighbors);
         Ok(())
     })?;
     Ok(all)
+}
+
+/// Runs a round that has work for one partition alone.
+pub fn ask_one(
+    session: &mut Session,
+    partition: PartitionId,
+    nodes: &[Handle],
+    work: Work,
+    sink: &mut Sink,
+) -> Result<(), Stop> {
+    let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
+    pieces[partition.index()] = nodes.to_vec();
+    session.round(Task { confirm: true, ..Task::new(work, &pieces) }, sink)
 }

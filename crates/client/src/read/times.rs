@@ -4,6 +4,7 @@ use shoal_protocol::Error;
 use shoal_protocol::reads::{self, Work};
 use shoal_types::{Handle, PartitionId, Schema, Time, Timed};
 
+use super::listing::ask_one;
 use super::past_rows::row_starts;
 use super::session::Stop;
 use super::steps::{Scratch, Steps};
@@ -93,13 +94,16 @@ impl Steps<'_> {
 
     /// The epoch's clock, which every partition knows.
     pub fn clock(&mut self, partition: PartitionId) -> Result<Time, Stop> {
-        let mut pieces = vec![Vec::new(); self.session.cluster.schema.partitions as usize];
-        pieces[partition.index()].push(Handle::imported(0));
-        let (task, mut clock) =
-            (Task { confirm: true, ..Task::new(Work::Clock, &pieces) }, Time::MIN);
-        self.session.round(task, &mut |Chunk { mut body, .. }| {
-            reads::take_array(&mut body, 1).map(|time| clock = Time::from_le_bytes(time[0]))
-        })?;
+        let (any, mut clock) = ([Handle::imported(0)], Time::MIN);
+        ask_one(
+            &mut self.session,
+            partition,
+            &any,
+            Work::Clock,
+            &mut |Chunk { mut body, .. }| {
+                reads::take_array(&mut body, 1).map(|time| clock = Time::from_le_bytes(time[0]))
+            },
+        )?;
         Ok(clock)
     }
 

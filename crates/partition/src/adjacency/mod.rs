@@ -18,10 +18,11 @@ use rayon::prelude::*;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::edge_data::Summary;
 use crate::scratch::Scratch;
 use crate::{Error, Result};
 
-pub(crate) use sort::build;
+pub(crate) use sort::{build, find_ends};
 
 /// The neighbors of consecutive nodes.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
@@ -63,6 +64,8 @@ pub(crate) struct Adjacency {
     degrees: Vec<u32>,
     /// The length of each node's list, or nothing if that is its degree.
     lengths: Vec<u32>,
+    /// Of the times and other data of the edges, which are not kept here.
+    pub edge_data: Summary,
 }
 
 impl Adjacency {
@@ -125,11 +128,13 @@ impl Adjacency {
         for table in [self.blocks.as_bytes(), self.degrees.as_bytes(), self.lengths.as_bytes()] {
             digest.update(table);
         }
+        digest.update(self.edge_data.as_bytes());
     }
 
     pub fn save(&self, scratch: &Scratch) -> Result<()> {
         scratch.save("degrees", &self.degrees)?;
         scratch.save("lengths", &self.lengths)?;
+        scratch.save("edge-data", &[self.edge_data])?;
         scratch.save("blocks", &self.blocks)
     }
 
@@ -140,6 +145,7 @@ impl Adjacency {
             blocks: scratch.load("blocks")?,
             degrees: scratch.load("degrees")?,
             lengths: scratch.load("lengths")?,
+            edge_data: *scratch.load("edge-data")?.first()?,
         };
         let check = |buffer: &mut Vec<u32>, block| saved.read(block, buffer).map(drop);
         saved.blocks.par_iter().try_for_each_init(Vec::new, check).ok()?;

@@ -13,7 +13,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use super::{Adjacency, Block};
-use crate::nodes::Ranks;
+use crate::edge_data::Summary;
+use crate::nodes::{Nodes, Ranks};
 use crate::options::Budget;
 use crate::scratch::Scratch;
 use crate::source::{EdgeRun, Source};
@@ -25,28 +26,35 @@ const BLOCK_NEIGHBORS: usize = 1 << 19;
 
 pub(crate) fn build(
     source: &dyn Source,
-    ids: &[i64],
+    nodes: &Nodes,
     options: &Options,
     budget: Budget,
     scratch: &Scratch,
     progress: &dyn Progress,
 ) -> Result<Adjacency> {
+    let (ids, shape) = (&nodes.ids[..], source.shape());
     let format = Format::new(ids.len());
     let spill = Spill::create(scratch.passing("edges"), format.buckets())?;
-    progress.begin(Step::ReadEdges, source.shape().edges);
+    progress.begin(Step::ReadEdges, shape.edges);
+    let mut edge_data = Summary::EMPTY;
     {
         let ranks = Ranks::new(ids);
-        let state = || (spill.writer(budget.buffer_bytes), [Vec::new(), Vec::new()]);
-        let chunks = source.shape().edge_chunks;
-        let states = workers::run(budget.threads, chunks, state, |(writer, ends), chunk| {
+        let state =
+            || (spill.writer(budget.buffer_bytes), [Vec::new(), Vec::new()], Summary::EMPTY);
+        let chunks = shape.edge_chunks;
+        let states = workers::run(budget.threads, chunks, state, |(writer, ends, data), chunk| {
             source.read_edges(chunk, &mut |run| {
                 find_ends(&ranks, &run, ends)?;
+                data.add(&run, ends, shape.edge_data, nodes)?;
                 format.spill(ends, options.directed, writer)?;
                 progress.advance(run.src.len() as u64);
                 Ok(())
             })
         })?;
-        states.into_iter().try_for_each(|(writer, _)| writer.finish())?;
+        for (writer, _, data) in states {
+            writer.finish()?;
+            edge_data = edge_data.and(data);
+        }
     }
 
     progress.begin(Step::SortEdges, (0..format.buckets()).map(|at| spill.bytes(at)).sum());
@@ -57,6 +65,7 @@ pub(crate) fn build(
         blocks: Vec::new(),
         degrees: vec![0; ids.len()],
         lengths: vec![0; if options.directed { ids.len() } else { 0 }],
+        edge_data,
     });
     workers::run(budget.threads, format.buckets(), Vec::new, |buffer, number| {
         let bucket = Bucket { spill: &spill, format, number, repeats: options.repeats };
@@ -74,7 +83,12 @@ pub(crate) fn build(
     Ok(graph)
 }
 
-fn find_ends(ranks: &Ranks<'_>, run: &EdgeRun<'_>, [src, dst]: &mut [Vec<u32>; 2]) -> Result<()> {
+/// Replaces the two vectors with the ranks of the edges' ends.
+pub(crate) fn find_ends(
+    ranks: &Ranks<'_>,
+    run: &EdgeRun<'_>,
+    [src, dst]: &mut [Vec<u32>; 2],
+) -> Result<()> {
     let missing = [("src", run.src, src), ("dst", run.dst, dst)]
         .into_iter()
         .filter_map(|(end, ids, found)| ranks.find(ids, found).err().map(|at| (at, end, ids[at])));

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_graph::ReadError;
+use shoal_graph::{ReadError, Subgraphs};
 use shoal_memory::Destination;
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::handles;
@@ -12,7 +12,7 @@ use shoal_protocol::reads::{self, Read, Refusal, Reply, Report, Work};
 use shoal_types::{PartitionId, Schema};
 
 use super::admission::{self, Transfer};
-use super::chunk::{Answer, Chunk, Subgraphs, unknown};
+use super::chunk::{Answer, Chunk, unknown};
 use super::holdings::At;
 use super::pool::yield_now;
 use super::shared::{Buffers, Shared};
@@ -153,7 +153,7 @@ impl<'a> Call<'a> {
         array: &Option<Arc<Destination>>,
         Buffers { nodes: piece, places, seeds, times, out, .. }: &mut Buffers,
     ) -> io::Result<Result<(), Refusal>> {
-        let Read { work, epoch, patience, .. } = *self.read;
+        let Read { work, epoch, patience, per_node, .. } = *self.read;
         let dtype = self.read.dtype.unwrap_or(schema.dtype);
         let row_bytes = Schema { dtype, ..*schema }.row_bytes();
         let at = match work {
@@ -169,7 +169,7 @@ impl<'a> Call<'a> {
             return Ok(Err(Refusal::Behind));
         }
         // A client asks for the clock first, so only a broken one gets this far.
-        if !times.is_empty() {
+        if work != Work::RowStarts && times.iter().any(|&time| time < view.horizon()) {
             return Ok(Err(Refusal::Expired));
         }
         let array = array.as_deref().map(|array| (array, row_bytes));
@@ -185,11 +185,18 @@ impl<'a> Call<'a> {
         let mut places = places.chunks(work.chunk_nodes(row_bytes));
         let flush_bytes =
             if work == Work::RowsInPlace { FLUSH_IN_PLACE_BYTES } else { FLUSH_BYTES };
-        let mut rows = view.rows(piece);
+        let mut rows =
+            if per_node.times { view.rows_as_of(piece, times) } else { view.rows(piece) };
+        let mut times = times.chunks(work.chunk_nodes(row_bytes));
         let mut seeds = seeds.chunks(work.chunk_nodes(row_bytes));
         for nodes in piece.chunks(work.chunk_nodes(row_bytes)) {
             let places = places.next().unwrap_or_default();
-            let subgraphs = Subgraphs { seeds: seeds.next().unwrap_or_default() };
+            let subgraphs = Subgraphs {
+                seeds: seeds.next().unwrap_or_default(),
+                until: times.next().unwrap_or_default(),
+                window: per_node.window,
+                last: per_node.last,
+            };
             // Flushing before a chunk, not after, lets the last one travel with the report.
             if out.len() >= flush_bytes {
                 self.flush(out).await?;

@@ -1,12 +1,13 @@
 //! Reading the answer for one chunk of nodes from a view, and encoding it. Nothing here waits.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
-use shoal_graph::{EdgeData, ReadError, Rows, View};
+use shoal_graph::{Draw, EdgeData, ReadError, Rows, Subgraphs, View};
 use shoal_memory::{Destination, fetch_ahead};
 use shoal_protocol::reads::{self, Refusal, Work};
 use shoal_protocol::{edge_data, handles};
-use shoal_types::{Dtype, Epoch, Fanout, Handle, NodeId, Schema};
+use shoal_types::{Dtype, Epoch, Fanout, Handle, NodeId, Schema, Time};
 use zerocopy::IntoBytes;
 
 use super::admission::weight;
@@ -113,12 +114,16 @@ impl Answer {
             }
             Work::Draw { seed, fanout } => {
                 counts.clear();
-                if subgraphs.seeds.is_empty() {
-                    view.draw(nodes, seed, fanout, max_edges, counts, handles)?;
-                }
-                for (&node, &seed) in nodes.iter().zip(subgraphs.seeds) {
-                    view.draw(&[node], seed, fanout, max_edges - handles.len(), counts, handles)?;
-                }
+                let subgraphs = Some(subgraphs).filter(|it| !it.seeds.is_empty());
+                let (draw, edges) =
+                    (Draw { seed, fanout, limit: max_edges, subgraphs }, Some(&mut *edges));
+                view.draw_with(
+                    nodes,
+                    draw,
+                    counts,
+                    handles,
+                    edges.filter(|_| schema.has_edge_data()),
+                )?;
                 reads::put_drawn(out, fanout, counts, handles);
             }
             Work::Degrees => {
@@ -160,13 +165,30 @@ impl Answer {
                 for &node in nodes {
                     let before = handles.len();
                     let limit = (limit as usize).min(max_edges + 1 - before);
-                    view.list(node, from, limit, handles)?;
+                    view.list_with(node, from, limit, handles, Some(edges))?;
                     within(max_edges, handles)?;
                     counts.push((handles.len() - before) as u32);
                 }
                 reads::put_drawn(out, Fanout(limit), counts, handles);
             }
-            Work::RowStarts | Work::Versions { .. } | Work::Clock => {}
+            Work::RowStarts => {
+                let mut ranges = Vec::with_capacity(nodes.len());
+                view.row_ranges(&nodes[..subgraphs.until.len()], subgraphs.until, &mut ranges)?;
+                out.extend(view.clock().to_le_bytes());
+                out.extend(ranges.iter().flat_map(|range| range.start().to_le_bytes()));
+            }
+            Work::Versions { from, limit } => {
+                let room = room / weight(size_of::<Time>() + schema.row_bytes());
+                put_versions(
+                    view,
+                    nodes,
+                    from..from.saturating_add(limit.into()),
+                    room,
+                    (schema.dtype, dtype),
+                    out,
+                )?;
+            }
+            Work::Clock => out.extend(view.clock().to_le_bytes()),
         }
         for column in [edges.times.as_bytes(), &edges.attrs, edges.ids.as_bytes()] {
             out.extend_from_slice(column);
@@ -175,10 +197,33 @@ impl Answer {
     }
 }
 
-/// What each node takes from the subgraph that it is in.
-#[derive(Clone, Copy)]
-pub struct Subgraphs<'a> {
-    pub seeds: &'a [u64],
+/// Appends the `wanted` versions of each node's row, unless they are more than `room` in all.
+fn put_versions(
+    view: &View,
+    nodes: &[Handle],
+    wanted: Range<u64>,
+    room: usize,
+    (stored, asked): (Dtype, Dtype),
+    out: &mut Vec<u8>,
+) -> Result<(), ReadError> {
+    let mut total = 0;
+    for &node in nodes {
+        let (count_at, before, mut numbers) = (out.len(), total, 0..);
+        out.extend(0u32.to_le_bytes());
+        view.row_versions(node, view.horizon(), |time, row| {
+            if numbers.next().is_some_and(|number| wanted.contains(&number)) && total <= room {
+                total += 1;
+                out.extend(time.to_le_bytes());
+                stored.convert(row, asked, out);
+            }
+        })?;
+        if total > room {
+            return Err(ReadError::TooLarge);
+        }
+        out[count_at..][..size_of::<u32>()]
+            .copy_from_slice(&((total - before) as u32).to_le_bytes());
+    }
+    Ok(())
 }
 
 fn within(max_edges: usize, handles: &[Handle]) -> Result<(), ReadError> {

@@ -1,0 +1,65 @@
+//! `shoal clock`: shows a graph's clock, and moves it on after a real gap in the writes.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use shoal_client::{Call, Source, Time, TimeUnit};
+
+use crate::cluster::Cluster;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// Move the clock forward to this time: a number in the graph's unit or, for timestamps, a time in
+    /// UTC such as 2025-03-01T00:00:00Z. It can never be moved back.
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    move_to: Option<String>,
+    /// Move it even if that makes every edge leave the window.
+    #[arg(long, requires = "move_to")]
+    force: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let client = shoal_client::Client::connect(&args.cluster.addresses, Default::default())?;
+    let (schema, call) = (client.schema(), Call::default());
+    let unit = schema.timed.and_then(|timed| timed.unit);
+    let mut clock = Source::Live(client.clone()).clock(&call)?;
+    if let Some(to) = &args.move_to {
+        let to = parse_time(to, unit)?;
+        ensure!(
+            args.force || schema.horizon(to) <= clock,
+            "every edge would leave the window for good, since the clock is at {}. Check the time's \
+             unit, and add --force if that is what you want",
+            show(clock, unit)
+        );
+        clock = client.move_clock(to, &call)?;
+    }
+    println!("clock    {}", show(clock, unit));
+    if schema.horizon(clock) > Time::MIN {
+        println!("horizon  {}", show(schema.horizon(clock), unit));
+    }
+    Ok(())
+}
+
+/// A number in the graph's unit or, if its times are timestamps, a date and time in UTC.
+pub fn parse_time(text: &str, unit: Option<TimeUnit>) -> Result<Time> {
+    let Some(unit) = unit.filter(|_| text.parse::<Time>().is_err()) else {
+        return text.parse().with_context(|| format!("the time {text:?} is not a whole number"));
+    };
+    let since =
+        humantime::parse_rfc3339_weak(text).ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    since.and_then(|since| unit.at(since.as_nanos() as i128)).with_context(|| {
+        format!(
+            "{text:?} is neither a number of {unit} nor a time in UTC such as 2025-03-01T00:00:00Z"
+        )
+    })
+}
+
+fn show(time: Time, unit: Option<TimeUnit>) -> String {
+    let nanos = unit.and_then(|unit| u64::try_from(time.checked_mul(unit.nanos())?).ok());
+    match nanos.map(|nanos| UNIX_EPOCH + Duration::from_nanos(nanos)) {
+        Some(moment) => format!("{time} ({})", humantime::format_rfc3339(moment)),
+        None => time.to_string(),
+    }
+}

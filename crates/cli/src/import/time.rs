@@ -1,0 +1,32 @@
+//! The options of `shoal import` for a graph with times.
+
+use shoal_import::partition::{Span, TimeOptions};
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Time")]
+pub struct Args {
+    /// Keep only the edges that are at most this much older than the latest time. Each length of time
+    /// is a number in the unit of the times or, for timestamps, a duration such as 30d.
+    #[arg(long, value_name = "N", requires = "time")]
+    window: Option<Span>,
+    /// Also drop a node once its row and all its edges have left the window.
+    #[arg(long, requires = "window")]
+    drop_idle: bool,
+    /// Keep one version of each row for every step of this length [default: 1].
+    #[arg(long, value_name = "N", requires = "time")]
+    row_step: Option<Span>,
+    /// Refuse a write that is later than this [default: 7d for timestamps, else no limit].
+    #[arg(long, value_name = "N", requires = "time")]
+    max_late: Option<Span>,
+    /// Refuse a write that is further ahead than this [default: 7d for timestamps, else no limit].
+    #[arg(long, value_name = "N", requires = "time")]
+    max_jump: Option<Span>,
+}
+
+impl Args {
+    pub fn options(&self) -> TimeOptions {
+        let Self { window, drop_idle, row_step, max_late, max_jump } = *self;
+        TimeOptions { window, row_step, max_late, max_jump, drop_idle }
+    }
+}

@@ -1,0 +1,116 @@
+//! Sorting records by partition and row, on disk, when it is known how many bytes each row has.
+
+use std::ops::Range;
+use std::path::PathBuf;
+
+use shoal_types::{Owners, PartitionId};
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::Result;
+use crate::spill::{Spill, SpillWriter, stretches};
+
+/// A row's number in front of its record, and its place in the table that sorts a bucket.
+const RECORD_EXTRA_BYTES: u64 = 12;
+
+/// What each node has, by its rank: some records of one size.
+#[derive(Clone, Copy)]
+pub(crate) struct Records {
+    pub count: usize,
+    pub bytes_each: usize,
+}
+
+/// The records of the nodes of some partitions. A bucket holds a stretch of one partition's rows.
+pub(crate) struct Buckets<'a> {
+    spill: Spill,
+    owners: Owners,
+    /// Each partition's ranks, by row.
+    members: &'a [Vec<u32>],
+    records_of: Box<dyn Fn(u32) -> Records + Sync + 'a>,
+    /// The rows of each bucket.
+    rows: Vec<Range<usize>>,
+    /// The buckets of each partition, if it is one of those wanted.
+    of: Vec<Option<Range<usize>>>,
+}
+
+impl<'a> Buckets<'a> {
+    /// Buckets in `dir` that each fit in `buffer_bytes`, unless a single row does not.
+    pub fn new(
+        dir: PathBuf,
+        members: &'a [Vec<u32>],
+        wanted: &[PartitionId],
+        buffer_bytes: usize,
+        records_of: impl Fn(u32) -> Records + Sync + 'a,
+    ) -> Result<Self> {
+        let (mut rows, mut of) = (Vec::new(), vec![None; members.len()]);
+        for partition in wanted {
+            let records = members[partition.index()].iter().map(|&rank| records_of(rank));
+            let sizes = records.map(|it| (it.count * it.bytes_each) as u64 + RECORD_EXTRA_BYTES);
+            let first = rows.len();
+            rows.extend(stretches(sizes, buffer_bytes as u64));
+            of[partition.index()] = Some(first..rows.len());
+        }
+        let (spill, owners) = (Spill::create(dir, rows.len())?, Owners::new(members.len() as u32));
+        Ok(Self { spill, owners, members, records_of: Box::new(records_of), rows, of })
+    }
+
+    pub fn has(&self, partition: PartitionId) -> bool {
+        self.of[partition.index()].is_some()
+    }
+
+    /// One thread's way in.
+    pub fn writer(&self, buffer_bytes: usize) -> SpillWriter<'_> {
+        self.spill.writer(buffer_bytes)
+    }
+
+    /// Where to append one of a node's records, unless its partition is not wanted.
+    #[inline]
+    pub fn begin_record<'w>(
+        &self,
+        writer: &'w mut SpillWriter<'_>,
+        handle: u32,
+        bytes: usize,
+    ) -> Result<Option<&'w mut Vec<u8>>> {
+        let (partition, row) = self.owners.split(handle);
+        let Some(buckets) = self.of[partition.index()].clone() else { return Ok(None) };
+        let before = self.rows[buckets.clone()].partition_point(|rows| rows.end <= row as usize);
+        let record = writer.room(buckets.start + before, size_of_val(&row) + bytes)?;
+        record.extend_from_slice(row.as_bytes());
+        Ok(Some(record))
+    }
+
+    /// Hands over each rank of a partition, by row, with all its records in no particular order, and
+    /// deletes them. `buffer` is of words, so that lists are aligned.
+    pub fn drain(
+        &self,
+        partition: PartitionId,
+        buffer: &mut Vec<u32>,
+        mut each: impl FnMut(u32, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let members = &self.members[partition.index()];
+        for bucket in self.of[partition.index()].clone().unwrap_or_default() {
+            let rows = self.rows[bucket].clone();
+            let (mut total, mut ends) = (0, Vec::with_capacity(rows.len()));
+            // Each row's end begins at its start, and moves on with every record.
+            for records in members[rows.clone()].iter().map(|&rank| (self.records_of)(rank)) {
+                ends.push((total, records.bytes_each));
+                total += records.count * records.bytes_each;
+            }
+            buffer.reserve_exact(total.div_ceil(4).saturating_sub(buffer.len()));
+            buffer.resize(total.div_ceil(4), 0);
+            let sorted = buffer.as_mut_bytes();
+            self.spill.read(bucket, |mut records| {
+                while let Ok((row, rest)) = u32::read_from_prefix(records) {
+                    let (end, bytes) = &mut ends[row as usize - rows.start];
+                    sorted[*end..][..*bytes].copy_from_slice(&rest[..*bytes]);
+                    (*end, records) = (*end + *bytes, &rest[*bytes..]);
+                }
+            })?;
+            self.spill.remove(bucket);
+            let mut start = 0;
+            for (&rank, (end, _)) in members[rows].iter().zip(ends) {
+                each(rank, &sorted[std::mem::replace(&mut start, end)..end])?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! The times, attributes and ids of edges: checking them, and putting a list that has them in order.
+
+use shoal_graph::EdgeData;
+use shoal_types::{Schema, Time, Timed, mix};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::nodes::Nodes;
+use crate::source::{EdgeColumns, EdgeRun};
+use crate::{Error, Result};
+
+/// What is remembered of the edge data between the two times that it is read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub(crate) struct Summary {
+    /// The same for the same edges, however they are ordered and cut into runs.
+    digest: u64,
+    pub latest_time: Time,
+}
+
+impl Summary {
+    pub const EMPTY: Self = Self { digest: 0, latest_time: Time::MIN };
+
+    /// Checks the data of some edges, whose ends have these ranks, and adds it.
+    pub fn add(
+        &mut self,
+        run: &EdgeRun<'_>,
+        ends: &[Vec<u32>; 2],
+        columns: EdgeColumns,
+        nodes: &Nodes,
+    ) -> Result<()> {
+        if columns == EdgeColumns::default() {
+            return Ok(());
+        }
+        let EdgeData { times, attrs, ids } = run.data;
+        let (edges, attr_bytes) = (run.src.len(), columns.attr_dim as usize * size_of::<f32>());
+        let wanted = [columns.time.into(), attr_bytes, columns.ids.into()].map(|each| each * edges);
+        if [times.len(), attrs.len(), ids.len()] != wanted {
+            let problem = "the times, attributes or ids are not as many as the edges";
+            return Err(Error::input(run.place, problem, "Give one for each edge"));
+        }
+        for (at, &time) in times.iter().enumerate() {
+            if !Timed::is_valid(time) {
+                return Err(Error::input(run.place.after(at), "the time is missing", "Give one"));
+            }
+            let mut ranks = ends.iter().map(|ranks| ranks[at]);
+            if let Some(rank) = ranks.find(|&rank| time < nodes.first_time(rank)) {
+                let (id, first) = (nodes.ids[rank as usize], nodes.first_time(rank));
+                let problem =
+                    format!("the edge's time is {time}, and node {id} has no row before {first}");
+                let remedy = "Give the node a row that is as early as its first edge";
+                return Err(Error::input(run.place.after(at), problem, remedy));
+            }
+            self.latest_time = self.latest_time.max(time);
+        }
+        for at in 0..edges {
+            let numbers = [run.src.get(at), run.dst.get(at), times.get(at), ids.get(at)];
+            let seed = numbers.into_iter().flatten().fold(0, |seed, &it| mix(!seed ^ it as u64));
+            let digest = xxh3_64_with_seed(&attrs[at * attr_bytes..][..attr_bytes], seed);
+            self.digest = self.digest.wrapping_add(digest);
+        }
+        Ok(())
+    }
+
+    /// The summary of the edges of both.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            digest: self.digest.wrapping_add(other.digest),
+            latest_time: self.latest_time.max(other.latest_time),
+        }
+    }
+}
+
+/// How an entry of a list is spilled: its time, its neighbor's rank, its id and its attributes, less
+/// whatever the graph does not have.
+#[derive(Clone, Copy)]
+pub(crate) struct EntryFormat {
+    time_bytes: usize,
+    id_bytes: usize,
+    attr_bytes: usize,
+}
+
+/// An entry, with its fields in the order that decides its place in a list.
+type Entry<'a> = (Option<Time>, u32, Option<i64>, &'a [u8]);
+
+impl EntryFormat {
+    pub fn of(schema: &Schema) -> Self {
+        Self {
+            time_bytes: if schema.timed.is_some() { size_of::<Time>() } else { 0 },
+            id_bytes: if schema.edge_ids { size_of::<i64>() } else { 0 },
+            attr_bytes: schema.attr_bytes(),
+        }
+    }
+
+    pub fn bytes(self) -> usize {
+        self.time_bytes + size_of::<u32>() + self.id_bytes + self.attr_bytes
+    }
+
+    /// Appends the entry for one of the edges of `data`.
+    #[inline]
+    pub fn put(self, out: &mut Vec<u8>, data: &EdgeData, edge: usize, neighbor: u32) {
+        out.extend_from_slice(data.times.get(edge).map_or(&[], IntoBytes::as_bytes));
+        out.extend_from_slice(neighbor.as_bytes());
+        out.extend_from_slice(data.ids.get(edge).map_or(&[], IntoBytes::as_bytes));
+        out.extend_from_slice(&data.attrs[edge * self.attr_bytes..][..self.attr_bytes]);
+    }
+
+    /// Puts one list's entries in order, and replaces `neighbors` and `data` with them.
+    pub fn sort(self, entries: &[u8], neighbors: &mut Vec<u32>, data: &mut EdgeData) {
+        let mut sorted: Vec<Entry> =
+            entries.chunks_exact(self.bytes()).map(|it| self.take(it)).collect();
+        sorted.sort_unstable();
+        neighbors.clear();
+        data.clear();
+        for (time, neighbor, id, attrs) in sorted {
+            data.times.extend(time);
+            neighbors.push(neighbor);
+            data.ids.extend(id);
+            data.attrs.extend_from_slice(attrs);
+        }
+    }
+
+    fn take(self, entry: &[u8]) -> Entry<'_> {
+        let (time, rest) = entry.split_at(self.time_bytes);
+        let (neighbor, rest) = u32::read_from_prefix(rest).expect("an entry has a neighbor");
+        let (id, attrs) = rest.split_at(self.id_bytes);
+        (Time::read_from_bytes(time).ok(), neighbor, i64::read_from_bytes(id).ok(), attrs)
+    }
+}
