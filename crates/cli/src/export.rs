@@ -12,7 +12,6 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use shoal_client::{At, Call, Client, Epoch, Error, Options, PartitionId, Snapshot};
-use shoal_types::{Repeats, Schema};
 
 use crate::cluster::Cluster;
 use crate::tables;
@@ -75,31 +74,9 @@ pub fn run(args: Args) -> Result<()> {
         "shoal import --cluster ADDRS --nodes {} --edges {}{}",
         nodes_at.display(),
         edges_at.display(),
-        import_flags(&schema),
+        tables::import_flags(&schema),
     );
     Ok(())
-}
-
-/// The options that give an import of the files the same rules as this graph has.
-fn import_flags(schema: &Schema) -> String {
-    let number = |flag: &str, value: Option<i64>| value.map(|value| format!("{flag} {value}"));
-    let flags = [
-        schema.directed.then(|| "directed".to_owned()),
-        (schema.repeats == Repeats::Merge).then(|| "repeats merge".to_owned()),
-        (schema.attr_dim > 0).then(|| format!("edge-attr {}", tables::EDGE_ATTR)),
-        schema.edge_ids.then(|| format!("edge-id {}", tables::EDGE_ID)),
-    ];
-    let time_flags = schema.timed.into_iter().flat_map(|timed| {
-        [
-            Some(format!("time {}", tables::TIME)),
-            number("window", timed.window),
-            timed.drop_idle.then(|| "drop-idle".to_owned()),
-            number("row-step", Some(timed.row_step).filter(|&step| step != 1)),
-            number("max-late", timed.max_late),
-            number("max-jump", timed.max_jump),
-        ]
-    });
-    flags.into_iter().chain(time_flags).flatten().map(|flag| format!(" --{flag}")).collect()
 }
 
 /// For the calls to the catalog, which an export can do without.

@@ -7,15 +7,19 @@ use anyhow::Result;
 use arrow_array::RecordBatch;
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
-use shoal_types::Dtype;
-use shoal_workload::{Graph, Shape, Spec};
+use shoal_client::{EdgePage, NodePage};
+use shoal_types::{Dtype, GraphId, Schema, Timed};
+use shoal_workload::{Graph, RowVersions, Shape, Spec, Timeline};
 
+use crate::generator::WithTimes;
 use crate::tables;
 
 /// About how large a file is, and how much of it is made at a time.
 const FILE_BYTES: u64 = 128 << 20;
 const PIECE_BYTES: u64 = 4 << 20;
 const ID_BYTES: u64 = 8;
+/// Each day's new rows get a file of their own, numbered from here.
+const FIRST_DAY_FILE: u64 = 90_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,13 +37,20 @@ pub struct Args {
     /// The same seed gives the same graph.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Give the graph times.
+    #[arg(long, value_name = "WHICH")]
+    with_times: Option<WithTimes>,
     /// Gets the folders `nodes` and `edges`.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { graph: shape, nodes, edges, dim, seed, out } = args;
+    let Args { graph: shape, nodes, edges, dim, seed, with_times, out } = args;
+    let timeline = with_times.map(Timeline::from);
+    let timed = timeline.map(|it| Timed { row_step: it.day, ..Timed::default() });
+    let attr_dim = timeline.map_or(0, |timeline| timeline.attr_dim);
+    let schema = Schema { timed, attr_dim, ..Schema::plain(GraphId(0), 1, dim, Dtype::Float32) };
     let graph = Graph::new(Spec { shape, nodes, edges, dim, seed })?;
     let folders = [out.join("nodes"), out.join("edges")];
     folders.iter().try_for_each(|folder| tables::create_folder(folder))?;
@@ -66,17 +77,33 @@ pub fn run(args: Args) -> Result<()> {
     };
     write(&folders[0], nodes, ID_BYTES + graph.spec().row_bytes() as u64, &|places| {
         let ids: Vec<i64> = graph.node_ids(places).collect();
-        let rows = graph.rows(&ids);
-        tables::nodes(ids, &rows, dim, Dtype::Float32)
+        let (x, time) = (graph.rows(&ids), vec![0; ids.len()]);
+        tables::node_page(NodePage { ids, x, time }, &schema)
     })?;
+    if let Some(timeline) = timeline.filter(|timeline| timeline.rewrites) {
+        (0..Timeline::DAYS).into_par_iter().try_for_each(|day| {
+            let rewritten = timeline.rewritten_on(&graph, day);
+            let pieces =
+                rewritten.chunks(PIECE_BYTES as usize / graph.spec().row_bytes()).map(|nodes| {
+                    let RowVersions { ids, time, x } = timeline.new_rows(&graph, day, nodes);
+                    tables::node_page(NodePage { ids, x, time }, &schema)
+                });
+            tables::write_file(&folders[0], FIRST_DAY_FILE + day, pieces).map(drop)
+        })?;
+    }
     write(&folders[1], edges, 2 * ID_BYTES, &|places| {
-        let (src, dst) = graph.edge_ids(places).unzip();
-        tables::edges(src, dst)
+        let (src, dst) = graph.edge_ids(places.clone()).unzip();
+        let data = timeline.map(|it| it.edge_data(&graph, places)).unwrap_or_default();
+        let page = EdgePage { src, dst, time: data.time, edge_attr: data.attr, e_id: data.e_id };
+        tables::edge_page(page, &schema)
     })?;
     bar.finish_and_clear();
 
     let [nodes_at, edges_at] = folders.each_ref().map(|folder| folder.display());
     println!("Wrote {nodes} nodes and {edges} edges. Import them with:");
-    println!("shoal import --cluster ADDRS --nodes {nodes_at} --edges {edges_at}");
+    println!(
+        "shoal import --cluster ADDRS --nodes {nodes_at} --edges {edges_at}{}",
+        tables::import_flags(&schema)
+    );
     Ok(())
 }

@@ -14,6 +14,7 @@ mod companion;
 mod down;
 mod export;
 mod generate;
+mod generator;
 mod import;
 mod ingest;
 mod keys;

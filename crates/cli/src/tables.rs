@@ -15,7 +15,7 @@ use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use shoal_client::{EdgePage, NodePage};
-use shoal_types::{Dtype, Schema, Time, TimeUnit};
+use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit};
 
 /// The columns that `shoal export` writes times and edge data to, and that `shoal ingest` looks in.
 pub const TIME: &str = "time";
@@ -38,7 +38,7 @@ pub fn create_folder(folder: &Path) -> Result<()> {
 }
 
 /// Nodes, from their ids and their rows of `dim` little-endian features.
-pub fn nodes(ids: Vec<i64>, rows: &[u8], dim: u32, dtype: Dtype) -> Result<RecordBatch> {
+fn nodes(ids: Vec<i64>, rows: &[u8], dim: u32, dtype: Dtype) -> Result<RecordBatch> {
     let x = lists(rows, ids.len(), dim, dtype)?;
     Ok(RecordBatch::try_from_iter([("id", column(ids)), ("x", x)])?)
 }
@@ -112,7 +112,7 @@ fn lists(rows: &[u8], count: usize, dim: u32, dtype: Dtype) -> Result<ArrayRef> 
 }
 
 /// Edges, from the ids at their ends.
-pub fn edges(src: Vec<i64>, dst: Vec<i64>) -> Result<RecordBatch> {
+fn edges(src: Vec<i64>, dst: Vec<i64>) -> Result<RecordBatch> {
     Ok(RecordBatch::try_from_iter([("src", column(src)), ("dst", column(dst))])?)
 }
 
@@ -145,4 +145,26 @@ pub fn write_file(
     };
     write().with_context(|| format!("cannot write {}", path.display()))?;
     Ok(path)
+}
+
+/// The options that give an import of the files the same rules as this graph has.
+pub fn import_flags(schema: &Schema) -> String {
+    let number = |flag: &str, value: Option<i64>| value.map(|value| format!("{flag} {value}"));
+    let flags = [
+        schema.directed.then(|| "directed".to_owned()),
+        (schema.repeats == Repeats::Merge).then(|| "repeats merge".to_owned()),
+        (schema.attr_dim > 0).then(|| format!("edge-attr {}", EDGE_ATTR)),
+        schema.edge_ids.then(|| format!("edge-id {}", EDGE_ID)),
+    ];
+    let time_flags = schema.timed.into_iter().flat_map(|timed| {
+        [
+            Some(format!("time {}", TIME)),
+            number("window", timed.window),
+            timed.drop_idle.then(|| "drop-idle".to_owned()),
+            number("row-step", Some(timed.row_step).filter(|&step| step != 1)),
+            number("max-late", timed.max_late),
+            number("max-jump", timed.max_jump),
+        ]
+    });
+    flags.into_iter().chain(time_flags).flatten().map(|flag| format!(" --{flag}")).collect()
 }

@@ -273,7 +273,7 @@ impl<'a> Wave<'a> {
             let records = records.chunks_exact(size_of::<Time>() + self.schema.row_bytes());
             let mut versions: Vec<_> = records.flat_map(Time::read_from_prefix).collect();
             versions.sort_unstable_by_key(|&(time, _)| time);
-            segment.push_node_versions(id, versions.into_iter()).map_err(&failed)
+            segment.push_node_versions(id, versions).map_err(&failed)
         })?;
         let (mut neighbors, mut data) = (Vec::new(), EdgeData::default());
         self.lists.drain(partition, buffer, |_, records| {

@@ -7,20 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use indicatif::{ProgressBar, ProgressStyle};
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use shoal_oracle::{History, Oracle, Write, rounded};
 use shoal_types::Dtype;
 use shoal_workload::{Graph, Seeds};
 
 use crate::logs::{Log, Run, Verdict};
-use crate::plan::{BATCH_SIZE, FANOUTS};
-
-/// Writes that are made again at once, on all cores, before they are applied in order.
-const WRITES_AT_ONCE: usize = 256;
+use crate::plan::BATCH_SIZE;
+use crate::recompute::{Case, Written, recompute};
 
 /// One of several equal parts of a run's batches, written as `2/8`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -86,9 +82,22 @@ pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
             runs.iter_mut().filter(|run| run.conductor.graph == import).collect();
         let graph = Graph::new(runs[0].plan().spec)?;
         eprintln!("check: building the oracle");
-        let oracle = Oracle::new(history(&graph, &runs, dtype)?);
-        for run in runs.iter_mut().filter(|run| wanted(run) && run.plan().dtype == dtype) {
-            let verdict = judge(run, share, &graph, &oracle)?;
+        let (writes, timed) = (acknowledged(&runs)?, runs[0].plan().timed);
+        runs.retain(|run| wanted(run) && run.plan().dtype == dtype);
+        let mut cases = Vec::new();
+        for (index, run) in runs.iter().enumerate() {
+            cases.extend(cases_of(run, index, share, &graph)?);
+        }
+        let wrong = recompute(&graph, timed, dtype, &writes, &mut cases)?;
+        for (index, run) in runs.into_iter().enumerate() {
+            let mut own = wrong.iter().filter(|(run, _)| *run == index).map(|(_, what)| what);
+            let checked = cases.iter().filter(|case| case.run == index).count() as u64;
+            let verdict = Verdict {
+                share,
+                checked,
+                wrong: own.clone().count() as u64,
+                first_wrong: own.next().cloned(),
+            };
             Log::Verdict(verdict.clone()).save(run.plan().run, logs)?;
             run.verdicts.insert(share, verdict);
         }
@@ -96,87 +105,55 @@ pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
     Ok(())
 }
 
-fn history(graph: &Graph, runs: &[&mut Run], dtype: Dtype) -> Result<History> {
+/// The acknowledged writes of all the runs, in the order of their positions.
+fn acknowledged(runs: &[&mut Run]) -> Result<Vec<Written>> {
     let mut writes = Vec::new();
     for run in runs {
         let streams = run.plan().streams();
         for log in run.streams() {
             let stream =
                 *streams.get(log.stream).context("a writer's log does not fit its plan")?;
-            writes.extend(log.acks.iter().zip(0..).map(|(&ack, number)| (ack, stream, number)));
+            writes.extend(log.acks.iter().zip(0..).map(|(&ack, number)| Written {
+                ack,
+                stream,
+                number,
+                place: number * streams.len() as u64 + log.stream as u64,
+            }));
         }
     }
-    writes.sort_by_key(|(ack, ..)| ack.position);
+    writes.sort_by_key(|write| write.ack.position);
     for pair in writes.windows(2) {
-        let (earlier, later) = (pair[0].0, pair[1].0);
+        let (earlier, later) = (pair[0].ack, pair[1].ack);
         ensure!(
             earlier.position < later.position && earlier.epoch <= later.epoch,
             "the cluster acknowledged writes out of order: {earlier:?} and {later:?}"
         );
     }
     ensure!(
-        writes.first().is_none_or(|(ack, ..)| ack.epoch > 1),
+        writes.first().is_none_or(|write| write.ack.epoch > 1),
         "a write was acknowledged in the import's epoch"
     );
 
-    let mut history = History::generated_as(graph, dtype);
-    for chunk in writes.chunks(WRITES_AT_ONCE) {
-        let made = chunk.par_iter().map(|(ack, stream, number)| {
-            let write = stream.write(graph, *number);
-            (ack, rounded(write.rows(graph), dtype), write)
-        });
-        for (ack, x, write) in made.collect::<Vec<_>>() {
-            history
-                .apply(
-                    ack.epoch,
-                    &Write { src: &write.src, dst: &write.dst, ids: &write.ids, x: &x },
-                )
-                .with_context(|| {
-                    format!("write {} was put before one acknowledged earlier", write.key)
-                })?;
-        }
-    }
-    Ok(history)
+    Ok(writes)
 }
 
-fn judge(run: &Run, share: Share, graph: &Graph, oracle: &Oracle) -> Result<Verdict> {
+/// A share of the batches of the run with this `index`.
+fn cases_of(run: &Run, index: usize, share: Share, graph: &Graph) -> Result<Vec<Case>> {
     let mut seeds = BTreeMap::new();
     for (&rank, trainer) in &run.trainers {
         let own = Seeds::new(graph, &trainer.pool, BATCH_SIZE, run.plan().trainer_key(rank));
-        seeds.insert(rank, own.context("a trainer's log does not fit its plan")?);
+        seeds.insert(rank, Arc::new(own.context("a trainer's log does not fit its plan")?));
     }
-    let held = run
-        .attempts()
-        .filter_map(|(rank, phase, one)| Some((rank, phase, one.number, one.held()?)));
-    let batches: Vec<_> = held.skip(share.index as usize).step_by(share.count as usize).collect();
-
-    eprintln!("check: recomputing {} batches of {}", batches.len(), run.plan().label);
-    let style = ProgressStyle::with_template("{bar:40} {pos}/{len}, {eta} left")?;
-    let bar = ProgressBar::new(batches.len() as u64).with_style(style);
-    let wrong = batches.par_iter().filter_map(|&(rank, phase, number, held)| {
-        let mut ids = seeds[&rank].ids(graph, number);
-        ids.truncate(phase.seeds());
-        let right = oracle.sample(held.epoch, &ids, &FANOUTS, held.seed);
-        bar.inc(1);
-        let difference = match right {
-            Ok(right) if right.digest().0 == held.digest => return None,
-            Ok(right) => format!(
-                "it has {} nodes and {} edges, and should have {} and {}",
-                held.nodes,
-                held.edges,
-                right.n_id.len(),
-                right.edge_index.len() / 2
-            ),
-            Err(unknown) => unknown.to_string(),
-        };
-        Some(format!("batch {number} of trainer {rank}, at epoch {}: {difference}", held.epoch))
+    let cases = run.attempts().filter_map(|(rank, phase, attempt)| {
+        let (held, number) = (attempt.held()?.clone(), attempt.number);
+        Some(Case {
+            run: index,
+            rank,
+            number,
+            seeds: seeds[&rank].clone(),
+            size: phase.seeds(),
+            held,
+        })
     });
-    let wrong: Vec<String> = wrong.collect();
-    bar.finish_and_clear();
-    Ok(Verdict {
-        share,
-        checked: batches.len() as u64,
-        wrong: wrong.len() as u64,
-        first_wrong: wrong.into_iter().next(),
-    })
+    Ok(cases.skip(share.index as usize).step_by(share.count as usize).collect())
 }

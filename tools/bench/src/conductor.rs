@@ -69,6 +69,12 @@ fn survey(plan: &Plan) -> Result<ConductorLog> {
         found => found?,
     };
     ensure!(schema.row_bytes() == plan.spec.row_bytes(), remedy);
+    let rules = plan.timed.map(|timed| (timed.rules(&graph).window, timed.timeline().attr_dim));
+    ensure!(
+        schema.timed.map(|timed| (timed.window, schema.attr_dim)) == rules,
+        "the graph's times do not fit the run: import it with {:?}",
+        plan.timed.map(|timed| timed.import_flags(&graph)).unwrap_or_default().join(" ")
+    );
     Ok(ConductorLog {
         plan: plan.clone(),
         graph: schema.graph.0,

@@ -15,11 +15,13 @@ mod conductor;
 mod link;
 pub mod logs;
 mod plan;
+mod recompute;
 mod report;
 pub mod roles;
 mod stage;
 pub mod tcp;
 mod time;
+mod timed;
 
 pub use check::{Share, check};
 pub use conductor::conduct;
@@ -27,3 +29,4 @@ pub use plan::{PhaseKind, Plan, SeedKind, Size, Writes};
 pub use report::{Report, timeline};
 pub use stage::Stage;
 pub use time::Moment;
+pub use timed::Timed;

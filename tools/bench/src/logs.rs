@@ -150,6 +150,8 @@ pub enum Outcome {
 pub struct Held {
     pub epoch: u64,
     pub seed: u64,
+    /// The time up to which its seeds' times were drawn, in the timed variant.
+    pub clock: i64,
     pub digest: u64,
     pub lag: Duration,
     pub nodes: u64,

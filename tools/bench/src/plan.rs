@@ -10,6 +10,7 @@ use shoal_workload::random::derive;
 use shoal_workload::{Spec, Stream, WriteMix};
 
 use crate::Moment;
+use crate::timed::Timed;
 
 /// Seeds in a batch.
 pub(crate) const BATCH_SIZE: u32 = 1024;
@@ -142,6 +143,8 @@ pub struct Plan {
     pub cluster: String,
     /// The graph that they hold.
     pub spec: Spec,
+    /// How it uses time, if it has any.
+    pub timed: Option<Timed>,
     /// Trainer processes.
     pub trainers: u32,
     /// The Python in which trainers take their batches from a loader, if they do.

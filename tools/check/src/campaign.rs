@@ -29,6 +29,8 @@ pub struct Campaign {
     pub kinds: Vec<Fault>,
     /// How many faults a trial has.
     pub faults: usize,
+    /// Whether the graphs have times.
+    pub timed: bool,
     /// See [`judge`](crate::judge()).
     pub slack: Duration,
 }
@@ -70,6 +72,7 @@ impl Campaign {
             servers,
             kinds: &self.kinds,
             faults: self.faults,
+            timed: self.timed,
         };
         let record = trial.run()?;
         let mut run = Run::of(&record, self.slack)?;

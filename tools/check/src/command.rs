@@ -15,6 +15,9 @@ pub struct Args {
     /// Chooses the graph, the load and the faults.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Give the graph times and edge data, and read about the past. Odd seeds have a window.
+    #[arg(long)]
+    time: bool,
     /// Added to every limit on time, for a machine too small or too busy to keep them.
     #[arg(long, default_value = "0s")]
     slack: humantime::Duration,
@@ -98,7 +101,7 @@ fn observe(
     slack: Duration,
 ) -> anyhow::Result<Run> {
     let Running { duration, single_faults, .. } = args.running;
-    let record = crate::observe(address, args.seed, duration.into(), single_faults)?;
+    let record = crate::observe(address, args.seed, duration.into(), single_faults, args.time)?;
     keep.map(|path| record.save(path)).transpose()?;
     Run::of(&record, slack)
 }
@@ -114,6 +117,7 @@ fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Ve
         servers: local.servers.iter().copied().map(usize::from).collect(),
         kinds: if local.only.is_empty() { Fault::ALL.to_vec() } else { local.only.clone() },
         faults: local.faults,
+        timed: args.time,
         slack,
     };
     campaign.run(|run| eprintln!("{}", run.headline()))

@@ -15,6 +15,7 @@ mod judge;
 mod load;
 pub mod record;
 mod report;
+mod timed;
 mod trial;
 
 pub use campaign::Campaign;

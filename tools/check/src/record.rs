@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, NodeId, Owners, PartitionId, Position};
 use shoal_workload::{Graph, Spec, Version, fill_row};
 
+use crate::timed::Columns;
+pub use crate::timed::{Past, TimeRules};
+
 /// The version of the file format.
 pub const VERSION: u32 = 1;
 
@@ -52,6 +55,8 @@ pub struct Import {
     pub directed: bool,
     /// Whether repeated edges are merged.
     pub merge: bool,
+    /// Set if it has times, edge data and versions of rows.
+    pub time: Option<TimeRules>,
     /// How many partitions it has.
     pub partitions: u32,
     /// The partition of each imported node and, once the load has ended, of each written one.
@@ -159,9 +164,9 @@ pub enum At {
 }
 
 /// What a read asked.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Question {
-    /// Distinct ids.
+    /// Distinct ids, unless they have times.
     pub seeds: Vec<i64>,
     /// With none, only the seeds' rows are asked for, through `features`.
     pub fanouts: Vec<i32>,
@@ -169,6 +174,8 @@ pub struct Question {
     pub seed: u64,
     /// Whether rows were asked for.
     pub features: bool,
+    /// Set if it was asked as of a time.
+    pub past: Option<Past>,
 }
 
 /// A batch, in short.
@@ -184,6 +191,8 @@ pub struct Answer {
     pub whole: u64,
     /// How many of its rows came from a cache.
     pub rows_from_cache: u64,
+    /// The most by which one of its edges is later than the time that its seed allows, if any is.
+    pub too_late_by: Option<i64>,
 }
 
 /// One write, however often it was sent.
@@ -195,6 +204,8 @@ pub struct Write {
     pub key: String,
     /// What it holds.
     pub contents: Contents,
+    /// In a graph with times, about when its edges and rows happened.
+    pub time: Option<i64>,
     /// Whether one of its edges leads to no node, so that all of it must be refused.
     pub dangling: bool,
     /// In order, and at least one.
@@ -219,6 +230,8 @@ pub struct Ack {
     pub epoch: Epoch,
     /// Its place in the order of all writes.
     pub position: Position,
+    /// The graph's clock just before that.
+    pub clock: Option<i64>,
 }
 
 /// An error.
@@ -238,6 +251,7 @@ pub enum Kind {
     WriteInDoubt,
     UnknownNode(Vec<i64>),
     EpochExpired,
+    TimeExpired,
     InvalidArgument,
     Other,
 }
@@ -306,6 +320,12 @@ impl Contents {
 }
 
 impl Write {
+    /// The times and edge data that go with these contents, which are its own or nearly so.
+    pub(crate) fn columns(&self, Contents { src, ids, version, .. }: &Contents) -> Columns {
+        let columns = self.time.map(|time| Columns::new(time, *version, src.len(), ids.len()));
+        columns.unwrap_or_default()
+    }
+
     /// The attempt that was first acknowledged, and what it was told.
     pub fn ack(&self) -> Option<(Call, Ack)> {
         self.attempts
@@ -336,10 +356,8 @@ impl From<shoal_protocol::Error> for Failure {
             Error::UnknownNode { ids } => Kind::UnknownNode(ids),
             Error::EpochExpired(_) => Kind::EpochExpired,
             Error::InvalidArgument(_) => Kind::InvalidArgument,
-            Error::TimeExpired(_)
-            | Error::OtherHistory(_)
-            | Error::Unauthorized(_)
-            | Error::Interrupted => Kind::Other,
+            Error::TimeExpired(_) => Kind::TimeExpired,
+            Error::OtherHistory(_) | Error::Unauthorized(_) | Error::Interrupted => Kind::Other,
         };
         Self { kind, message }
     }

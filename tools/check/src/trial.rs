@@ -9,15 +9,17 @@ use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use shoal_client::{Call, Client, Error, Options};
-use shoal_import::source::Memory;
+use shoal_import::partition::Span;
+use shoal_import::source::{GeneratedWithTimes, Memory};
 use shoal_local::Plan;
 use shoal_types::PartitionId;
 use shoal_types::{Dtype, Repeats};
-use shoal_workload::{Shape, Spec};
+use shoal_workload::{Graph, Shape, Spec};
 
 use crate::faults::{self, Rig};
 use crate::load::{self, Recorder};
 use crate::record::{Contents, Import, Service};
+use crate::timed::{TIMELINE, TimeRules};
 use crate::{Fault, Record};
 
 /// Short, so that epochs expire and logs are cut many times in a run.
@@ -42,6 +44,8 @@ pub struct Trial<'a> {
     pub kinds: &'a [Fault],
     /// How many faults, one after another.
     pub faults: usize,
+    /// Whether the graph has times.
+    pub timed: bool,
 }
 
 impl Trial<'_> {
@@ -55,7 +59,7 @@ impl Trial<'_> {
         let recorder = Recorder::new();
         let mut rig = Rig::start(plan, &recorder, random)?;
         let address = rig.address().to_owned();
-        let import = import(&address, self.seed, self.servers)?;
+        let import = import(&address, self.seed, self.servers, self.timed)?;
         rig.prepare()?;
         load::run(&address, &import, &recorder, || {
             let harmed = blows.into_iter().try_for_each(|blow| {
@@ -85,8 +89,9 @@ pub fn observe(
     seed: u64,
     duration: Duration,
     single_faults: bool,
+    timed: bool,
 ) -> anyhow::Result<Record> {
-    let import = import(address, seed, address.split(',').count())?;
+    let import = import(address, seed, address.split(',').count(), timed)?;
     let recorder = Recorder::new();
     recorder
         .phase("faults from outside", if single_faults { Service::Full } else { Service::Unknown });
@@ -122,12 +127,13 @@ fn written_owners(
 }
 
 /// The seed also chooses the rules, and how evenly partitions fall on servers.
-fn import(address: &str, seed: u64, servers: usize) -> anyhow::Result<Import> {
+fn import(address: &str, seed: u64, servers: usize, timed: bool) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let mut import = Import {
         graph: Spec { shape: Shape::Payments, nodes: 3000, edges: 20_000, dim, seed },
         directed: seed % 4 == 3,
-        merge: seed % 7 >= 5,
+        merge: seed % 7 >= 5 && !timed,
+        time: timed.then(|| TimeRules::of(seed)),
         partitions: servers as u32 + (seed % 3) as u32,
         owners: Default::default(),
     };
@@ -142,7 +148,16 @@ fn import(address: &str, seed: u64, servers: usize) -> anyhow::Result<Import> {
     };
     options.build.directed = import.directed;
     options.build.repeats = if import.merge { Repeats::Merge } else { Repeats::Keep };
-    shoal_import::import(address, &source, &options).context("cannot import the graph")?;
+    let imported = match import.time {
+        Some(TimeRules { window, row_step }) => {
+            options.build.time.window = window.map(Span::Ticks);
+            options.build.time.row_step = Some(Span::Ticks(row_step));
+            let source = GeneratedWithTimes::new(Graph::new(import.graph)?, TIMELINE);
+            shoal_import::import(address, &source, &options)
+        }
+        None => shoal_import::import(address, &source, &options),
+    };
+    imported.context("cannot import the graph")?;
     let ids = source.ids;
     let owners = Client::connect(address, Options::default())?.owner(&ids, &Call::default())?;
     import.owners = ids.into_iter().zip(owners).collect();

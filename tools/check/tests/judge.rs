@@ -21,7 +21,7 @@ fn call(client: usize, began: u64) -> Call {
 }
 
 fn ack(epoch: u64) -> Ack {
-    Ack { epoch: Epoch(epoch), position: Position(epoch) }
+    Ack { epoch: Epoch(epoch), position: Position(epoch), clock: None }
 }
 
 fn failure(kind: Kind) -> Failure {
@@ -32,12 +32,20 @@ fn failure(kind: Kind) -> Failure {
 /// reads it at 25 s.
 fn honest() -> Record {
     let graph = Spec { shape: Shape::Flat, nodes: 200, edges: 2000, dim: 2, seed: 1 };
-    let import = Import { graph, directed: false, merge: false, partitions: 1, owners: [].into() };
+    let import = Import {
+        graph,
+        directed: false,
+        merge: false,
+        time: None,
+        partitions: 1,
+        owners: [].into(),
+    };
     let node = import.contents().unwrap().ids[0];
     let write = |n: u64| Write {
         writer: 0,
         key: n.to_string(),
         contents: Contents { src: vec![node], dst: vec![node], ids: vec![node], version: n },
+        time: None,
         dangling: false,
         attempts: vec![Attempt { call: call(0, 10 * n), altered: false, outcome: Ok(ack(n + 1)) }],
     };
@@ -53,7 +61,8 @@ fn honest() -> Record {
         overwritten: Vec::new(),
         writes: vec![write(1), write(2)],
     };
-    let question = Question { seeds: vec![node], fanouts: vec![3], seed: 1, features: true };
+    let question =
+        Question { seeds: vec![node], fanouts: vec![3], seed: 1, features: true, past: None };
     for (call, epoch) in [(call(0, 15), 2), (call(1, 25), 3)] {
         let outcome = Ok(answer(&record, &question, epoch));
         record.reads.push(Read {
@@ -79,6 +88,7 @@ fn answer(record: &Record, question: &Question, epoch: u64) -> Answer {
     let whole = batch.digest().0;
     batch.rows.clear();
     Answer {
+        too_late_by: None,
         epoch: Epoch(epoch),
         lag: seconds(1),
         structure: batch.digest().0,

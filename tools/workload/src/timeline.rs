@@ -17,8 +17,12 @@ use crate::{Graph, Node, Version, Write, fill_row};
 pub struct Timeline {
     /// The length of a day, which is also the row step. A short day gives many edges the same time.
     pub day: i64,
-    /// Whether edges have ids as well as attributes.
+    /// Float32 attributes on each edge.
+    pub attr_dim: u32,
+    /// Whether edges have ids.
     pub edge_ids: bool,
+    /// Whether nodes get new rows during the imported days.
+    pub rewrites: bool,
 }
 
 /// The times, attributes and ids of some edges.
@@ -45,12 +49,12 @@ pub struct RowVersions {
 
 impl Timeline {
     /// The reference workload's, which counts milliseconds.
-    pub const REFERENCE: Self = Self { day: 86_400_000, edge_ids: false };
+    pub const REFERENCE: Self =
+        Self { day: 86_400_000, attr_dim: 2, edge_ids: false, rewrites: true };
+    /// Times and nothing else: what a window needs.
+    pub const TIMES_ALONE: Self = Self { attr_dim: 0, rewrites: false, ..Self::REFERENCE };
     /// How many days the import covers.
     pub const DAYS: u64 = 30;
-    /// Float32 attributes on each edge.
-    pub const ATTR_DIM: u32 = 2;
-    const ATTR_BYTES: usize = Self::ATTR_DIM as usize * size_of::<f32>();
 
     /// The end of the imported days.
     pub fn span(self) -> i64 {
@@ -79,8 +83,9 @@ impl Timeline {
 
     fn describe(self, time: Vec<i64>, names: impl Iterator<Item = i64>, of: Version) -> EdgeData {
         let mut e_id: Vec<i64> = names.collect();
-        let mut attr = vec![0; e_id.len() * Self::ATTR_BYTES];
-        for (&name, attr) in e_id.iter().zip(attr.chunks_exact_mut(Self::ATTR_BYTES)) {
+        let attr_bytes = self.attr_dim as usize * size_of::<f32>();
+        let mut attr = vec![0; e_id.len() * attr_bytes];
+        for (&name, attr) in e_id.iter().zip(attr.chunks_exact_mut(attr_bytes.max(1))) {
             fill_row(name, of, attr);
         }
         if !self.edge_ids {
@@ -105,7 +110,7 @@ impl Timeline {
         let mut chosen = Vec::new();
         // In a very skewed graph, random edges may never reach that many nodes.
         for turn in 0..4 * nodes {
-            if chosen.len() as u64 == nodes / 10 {
+            if chosen.len() as u64 == nodes / 10 || !self.rewrites {
                 break;
             }
             let (src, dst) = graph.draw_edge(&mut random);

@@ -11,13 +11,14 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use shoal_import::partition::{self, Balanced, Partitioner};
-use shoal_import::source::{Columns, Generated, Source, Tables};
+use shoal_import::source::{Columns, Generated, GeneratedWithTimes, Source, Tables};
 use shoal_import::{Options, Share};
 use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
 use crate::cluster::Cluster;
 use crate::columns;
+use crate::generator::WithTimes;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -90,6 +91,9 @@ pub struct Args {
     /// Chooses the ids and the edges.
     #[arg(long, default_value = "0", requires = "generate", help_heading = "Generator")]
     seed: u64,
+    /// Give the graph times.
+    #[arg(long, value_name = "WHICH", requires = "generate", help_heading = "Generator")]
+    with_times: Option<WithTimes>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -133,7 +137,10 @@ impl Args {
             .context("with --generate, --nodes must be a number")?;
         let edges = self.edges.parse().context("with --generate, --edges must be a number")?;
         let spec = Spec { shape, nodes, edges, dim: self.dim, seed: self.seed };
-        Ok(Box::new(Generated(Graph::new(spec)?)))
+        Ok(match self.with_times {
+            Some(which) => Box::new(GeneratedWithTimes::new(Graph::new(spec)?, which.into())),
+            None => Box::new(Generated(Graph::new(spec)?)),
+        })
     }
 
     fn tables(&self) -> anyhow::Result<Tables> {

@@ -8,19 +8,19 @@ use shoal_import::partition::{Span, TimeOptions};
 pub struct Args {
     /// Keep only the edges that are at most this much older than the latest time. Each length of time
     /// is a number in the unit of the times or, for timestamps, a duration such as 30d.
-    #[arg(long, value_name = "N", requires = "time")]
+    #[arg(long, value_name = "N")]
     window: Option<Span>,
     /// Also drop a node once its row and all its edges have left the window.
     #[arg(long, requires = "window")]
     drop_idle: bool,
     /// Keep one version of each row for every step of this length [default: 1].
-    #[arg(long, value_name = "N", requires = "time")]
+    #[arg(long, value_name = "N")]
     row_step: Option<Span>,
     /// Refuse a write that is later than this [default: 7d for timestamps, else no limit].
-    #[arg(long, value_name = "N", requires = "time")]
+    #[arg(long, value_name = "N")]
     max_late: Option<Span>,
     /// Refuse a write that is further ahead than this [default: 7d for timestamps, else no limit].
-    #[arg(long, value_name = "N", requires = "time")]
+    #[arg(long, value_name = "N")]
     max_jump: Option<Span>,
 }
 

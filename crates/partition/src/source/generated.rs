@@ -100,7 +100,7 @@ impl Source for GeneratedWithTimes {
             edge_data: EdgeColumns {
                 time: true,
                 time_unit: None,
-                attr_dim: Timeline::ATTR_DIM,
+                attr_dim: self.timeline.attr_dim,
                 ids: self.timeline.edge_ids,
             },
             ..plain

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use shoal_workload::Graph;
 use workload::Workload;
 
 use crate::check::{Share, check};
@@ -195,6 +196,9 @@ fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
     let mut import: Vec<_> =
         args.partitioner.iter().map(|name| format!("--partitioner={name}")).collect();
     import.push(format!("--partitions={}", args.partitions.unwrap_or(servers)));
+    if let Some(timed) = plan.timed {
+        import.extend(timed.import_flags(&Graph::new(plan.spec)?));
+    }
     plan.cluster = match &args.cluster {
         Some(cluster) => cluster.clone(),
         None => stage.start_cluster(servers, args.zones.unwrap_or(0), &plan.spec, &import)?,

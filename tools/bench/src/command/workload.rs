@@ -10,6 +10,7 @@ use clap::value_parser;
 use shoal_workload::{Graph, Shape, Spec, WriteMix};
 
 use crate::plan::{PhaseKind, Plan, SeedKind, Size, Writes};
+use crate::timed::Timed;
 
 /// One trainer alone gives its figures soon.
 const LONE_PHASE: Duration = Duration::from_secs(5);
@@ -35,6 +36,12 @@ pub struct Workload {
     /// The graph's seed. Use a new one for each comparison.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// The timed variant: edges have times and attributes, and seeds are sampled as of a time.
+    #[arg(long, conflicts_with_all = ["python", "dtype"])]
+    timed: bool,
+    /// Give the edges times, and keep only about this many of the latest.
+    #[arg(long, value_name = "EDGES", conflicts_with_all = ["timed", "python", "dtype"])]
+    window: Option<u64>,
 
     /// Trainer processes [default: 5, 16 or 200, by --size].
     #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
@@ -137,6 +144,7 @@ impl Workload {
                 .unwrap_or_else(|| "unknown".to_owned()),
             cluster: String::new(),
             spec,
+            timed: self.window.map(Timed::WindowEdges).or(self.timed.then_some(Timed::AsOf)),
             trainers: self.trainers.unwrap_or(self.size.processes().1),
             python: self.python.clone(),
             watchers: 0,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use shoal_client::{Batch, Call, Client, Sample};
+use shoal_client::{Batch, Call, Client, EdgeValues, Sample, Subgraphs, TimeRules};
 use shoal_oracle::{Parts, digest};
 use shoal_workload::{Graph, Seeds};
 
@@ -136,14 +136,14 @@ impl Trainer<'_> {
         let number = self.first_number + turn;
         let mut seeds = self.seeds.ids(&self.graph, number);
         seeds.truncate(phase.seeds());
-        let sample = Sample {
-            seeds: &seeds,
-            fanouts: &FANOUTS,
-            seed: self.seeds.seed(number),
-            features: true,
-            ..Sample::default()
-        };
         let due = self.wait_for(phase, turn)?;
+        let (seed, timed, graph_clock) =
+            (self.seeds.seed(number), self.session.part.plan.timed, self.graph_clock(due));
+        let times = timed.and_then(|timed| timed.input_times(seed, seeds.len(), graph_clock));
+        let subgraphs = times.as_ref().map_or(Subgraphs::Shared, |(times, window)| {
+            Subgraphs::AsOf(times, TimeRules { window: Some(*window), ..TimeRules::default() })
+        });
+        let sample = Sample { seeds: &seeds, fanouts: &FANOUTS, seed, features: true, subgraphs };
 
         let Session { part, clock, .. } = self.session;
         let asked = clock.now();
@@ -162,7 +162,7 @@ impl Trainer<'_> {
                         *log.bytes_by_server.entry(server.0).or_default() += bytes;
                     }
                 }
-                Outcome::Held(summarize(&batch, sample.seed))
+                Outcome::Held(summarize(&batch, graph_clock))
             }
             Some(Err(error)) => failed(&error, log),
             None => Outcome::Skipped,
@@ -188,6 +188,14 @@ impl Trainer<'_> {
         Some(Attempt { number, due, asked, done, outcome })
     }
 
+    /// Where the graph's clock is at a moment of the run, if the writes keep to their schedule.
+    fn graph_clock(&self, moment: Moment) -> i64 {
+        let plan = &self.session.part.plan;
+        let (Some(timed), Some(first)) = (plan.timed, self.session.phase(0)) else { return 0 };
+        let rate = plan.writes.map_or(0.0, |it| f64::from(it.per_second) * f64::from(it.mix.edges));
+        timed.clock_after(&self.graph, rate, moment - first.begins)
+    }
+
     fn arrive(&self, phase: &Phase, turn: u64) {
         if phase.kind == PhaseKind::Barrier {
             self.session.tell(&News::Arrived(turn));
@@ -200,7 +208,7 @@ fn failed(error: &impl ToString, log: &Mutex<TrainerPhase>) -> Outcome {
     Outcome::Failed
 }
 
-fn summarize(batch: &Batch, seed: u64) -> Held {
+fn summarize(batch: &Batch, clock: i64) -> Held {
     let lag = batch.lag();
     let parts = Parts {
         n_id: &batch.n_id,
@@ -209,10 +217,17 @@ fn summarize(batch: &Batch, seed: u64) -> Held {
         num_sampled_nodes: &batch.num_sampled_nodes,
         num_sampled_edges: &batch.num_sampled_edges,
     };
+    let mut digest = digest(&parts);
+    if let EdgeValues { time: Some(time), edge_attr, e_id } = &batch.edges {
+        let [subgraphs, e_id] = [&batch.batch, e_id].map(|it| it.as_deref().unwrap_or_default());
+        digest =
+            digest.with_edge_data(subgraphs, time, edge_attr.as_deref().unwrap_or_default(), e_id);
+    }
     Held {
         epoch: batch.epoch.0,
-        seed,
-        digest: digest(&parts).0,
+        seed: batch.seed,
+        clock,
+        digest: digest.0,
         lag,
         nodes: batch.n_id.len() as u64,
         edges: batch.edge_index.len() as u64 / 2,

@@ -15,6 +15,7 @@ use super::session::Session;
 use super::usage;
 use crate::link::Role;
 use crate::logs::{Ack, Log, StreamLog, WriterLog};
+use crate::timed::Columns;
 
 const REST_AFTER_ERROR: Duration = Duration::from_millis(50);
 /// How many more times a write is sent once the run is over.
@@ -62,15 +63,15 @@ impl Writer<'_> {
         for number in 0.. {
             let made = self.streams[log.stream].write(&self.graph, number);
             let x = made.rows(&self.graph);
-            let write = Write {
-                src: &made.src,
-                dst: &made.dst,
-                ids: &made.ids,
-                x: &x,
-                key: Some(&made.key),
-                ..Write::default()
-            };
             let place = number * self.streams.len() as u64 + log.stream as u64;
+            let timed = self.session.part.plan.timed;
+            let columns =
+                timed.map(|it| it.columns(&self.graph, &self.streams[log.stream], &made, place));
+            let (src, dst, ids, key) = (&made.src, &made.dst, &made.ids, Some(&*made.key));
+            let mut write = Write { src, dst, ids, x: &x, key, ..Write::default() };
+            if let Some(Columns { edges, row_time }) = &columns {
+                write = Write { time: &edges.time, edge_attr: &edges.attr, row_time, ..write };
+            }
             let due = first.begins + Duration::from_secs(place) / writes.per_second;
             if !self.session.wait_until(due) {
                 return;

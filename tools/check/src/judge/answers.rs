@@ -3,42 +3,19 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use shoal_oracle::{History, Oracle, Rules};
+use shoal_oracle::timed::Refused;
 use shoal_types::Epoch;
 
+use super::model::Model;
 use super::{Case, Promise};
-use crate::record::{Answer, At, Contents, Failure, Kind, Question, Read};
+use crate::record::{Answer, At, Failure, Kind, Question, Read};
 
 /// A wrong batch is compared with so many epochs on either side, to say where it came from.
 const NEARBY_EPOCHS: u64 = 100;
 /// That is slow, so it is done only for the first few.
 const EXPLAINED: usize = 20;
 
-/// The graph that the import and the acknowledged writes make.
-pub fn oracle(case: &mut Case) -> anyhow::Result<Oracle> {
-    fn borrow<'a>(contents: &'a Contents, x: &'a [u8]) -> shoal_oracle::Write<'a> {
-        shoal_oracle::Write { src: &contents.src, dst: &contents.dst, ids: &contents.ids, x }
-    }
-    let import = &case.record.import;
-    let (imported, row_bytes) = (import.contents()?, import.graph.row_bytes());
-    let rules = Rules { directed: import.directed, merge: import.merge };
-    let mut history = History::imported(&borrow(&imported, &imported.rows(row_bytes)), rules)?;
-
-    let writes = case.record.writes.iter();
-    let mut acks: Vec<_> = writes.filter_map(|write| Some((write.ack()?, write))).collect();
-    acks.sort_by_key(|((_, ack), _)| (ack.epoch, ack.position));
-    for ((call, ack), write) in acks {
-        let x = write.contents.rows(row_bytes);
-        let epoch = ack.epoch.max(Epoch::IMPORT);
-        if let Err(unknown) = history.apply(epoch.0, &borrow(&write.contents, &x)) {
-            let what = format!("write {} was acknowledged, but {unknown}", write.key);
-            case.report(Promise::Ordered, call.ended, what);
-        }
-    }
-    Ok(Oracle::new(history))
-}
-
-pub fn check(case: &mut Case, oracle: &Oracle) {
+pub fn check(case: &mut Case, model: &Model) {
     // Once a write that was never settled has begun, nobody can say what an epoch should hold.
     let unsettled = case.record.writes.iter().filter(|write| write.in_doubt());
     let known_until = unsettled.map(|write| write.attempts[0].call.began).min();
@@ -59,14 +36,18 @@ pub fn check(case: &mut Case, oracle: &Oracle) {
                     let what = format!("{} gave two batches at {}", name(read), answer.epoch);
                     case.report(Promise::Layout, read.call.ended, what);
                 }
+                if let Some(ticks) = answer.too_late_by {
+                    let what = format!("{} holds an edge that is {ticks} too late", name(read));
+                    case.report(Promise::NothingFromTheFuture, read.call.ended, what);
+                }
                 if known_until.is_none_or(|until| read.call.ended < until) {
-                    compare(case, oracle, read, answer);
+                    compare(case, model, read, answer);
                 }
             }
             Err(failure) => {
                 let unavailable = matches!(failure.kind, Kind::Unavailable(_));
                 case.verdict.figures.reads_unavailable += u64::from(unavailable);
-                if let Some(promise) = unjustified(case, oracle, read, failure) {
+                if let Some(promise) = unjustified(case, model, read, failure) {
                     let what =
                         format!("{} at {:?} failed: {}", name(read), read.at, failure.message);
                     case.report(promise, read.call.ended, what);
@@ -76,30 +57,23 @@ pub fn check(case: &mut Case, oracle: &Oracle) {
     }
 }
 
-/// The digests, of the structure and of the whole, that a question has at an epoch.
-fn expected(oracle: &Oracle, question: &Question, epoch: u64) -> Option<(u64, u64)> {
-    let Question { seeds, fanouts, seed, features } = question;
-    let mut batch = oracle.sample(epoch, seeds, fanouts, *seed).ok()?;
-    let whole = batch.digest().0;
-    batch.rows.clear();
-    let structure = batch.digest().0;
-    Some((structure, if *features { whole } else { structure }))
-}
-
-fn compare(case: &mut Case, oracle: &Oracle, read: &Read, answer: &Answer) {
+fn compare(case: &mut Case, model: &Model, read: &Read, answer: &Answer) {
     case.verdict.figures.reads_checked += 1;
     case.verdict.figures.rows_from_cache += answer.rows_from_cache;
     let (question, epoch) = (&read.question, answer.epoch.0);
     let got = Some((answer.structure, answer.whole));
-    let right = expected(oracle, question, epoch);
+    let right = model.digests(question, epoch).ok();
     if right == got {
         return;
     }
     let reach = if case.verdict.violations.len() < EXPLAINED { NEARBY_EPOCHS } else { 0 };
     let mut nearby = epoch.saturating_sub(reach)..=epoch.saturating_add(reach);
-    let (promise, what) = match (right, nearby.rfind(|&e| expected(oracle, question, e) == got)) {
+    let (promise, what) = match (right, nearby.rfind(|&e| model.digests(question, e).ok() == got)) {
         (_, Some(other)) => (Promise::OneEpoch, format!("is the batch of epoch {other}")),
-        (None, _) => (Promise::OneEpoch, "holds a seed that did not exist".into()),
+        (None, _) => (Promise::OneEpoch, "should have been refused".into()),
+        (Some((structure, _)), _) if structure == answer.structure && question.past.is_some() => {
+            (Promise::NothingFromTheFuture, "has a row that is not the one at its time".into())
+        }
         (Some((structure, _)), _) if structure == answer.structure => {
             (Promise::OneEpoch, "has the right neighbors and a wrong row".into())
         }
@@ -114,7 +88,7 @@ fn compare(case: &mut Case, oracle: &Oracle, read: &Read, answer: &Answer) {
 
 /// The promise that an error breaks, if it says something untrue. `Unavailable` says nothing of the
 /// graph: whether it was allowed is for `service`.
-fn unjustified(case: &Case, oracle: &Oracle, read: &Read, failure: &Failure) -> Option<Promise> {
+fn unjustified(case: &Case, model: &Model, read: &Read, failure: &Failure) -> Option<Promise> {
     match (&failure.kind, read.at) {
         (_, At::End) => Some(Promise::Durable),
         (Kind::Unavailable(_), _) => None,
@@ -123,9 +97,16 @@ fn unjustified(case: &Case, oracle: &Oracle, read: &Read, failure: &Failure) -> 
                 At::Epoch(epoch) | At::Pin(epoch) => epoch,
                 At::Newest | At::End => case.timeline.floor(read.call),
             };
-            let unknown =
-                |id| read.question.seeds.contains(id) && oracle.rows(oldest.0, &[*id]).is_err();
+            let unknown = |id: &i64| model.lacks(&read.question, *id, oldest.0);
             (ids.is_empty() || !ids.iter().all(unknown)).then_some(Promise::OneEpoch)
+        }
+        (Kind::TimeExpired, at) => {
+            let newest = match at {
+                At::Epoch(epoch) | At::Pin(epoch) => epoch,
+                At::Newest | At::End => newest_possible(case, read.call.ended),
+            };
+            let is_due = model.digests(&read.question, newest.0) == Err(Refused::TimeExpired);
+            (!is_due).then_some(Promise::WholeOrError)
         }
         (Kind::EpochExpired, At::Epoch(epoch)) => {
             let age = read.call.ended.saturating_sub(replaced_no_sooner(case, epoch));
@@ -134,6 +115,12 @@ fn unjustified(case: &Case, oracle: &Oracle, read: &Read, failure: &Failure) -> 
         (Kind::EpochExpired, At::Pin(_)) => Some(Promise::Replayable),
         _ => Some(Promise::WholeOrError),
     }
+}
+
+/// The newest epoch that holds any write which had been sent by then.
+fn newest_possible(case: &Case, by: Duration) -> Epoch {
+    let sent = case.record.writes.iter().filter(|write| write.attempts[0].call.began < by);
+    sent.filter_map(|write| Some(write.ack()?.1.epoch)).fold(Epoch::IMPORT, Epoch::max)
 }
 
 /// When the first write of any later epoch was first sent.

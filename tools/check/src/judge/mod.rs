@@ -6,6 +6,7 @@
 //! which call had ended before which began, and what was broken meanwhile.
 
 mod answers;
+mod model;
 mod order;
 mod service;
 mod timeline;
@@ -49,6 +50,8 @@ pub enum Promise {
     Layout,
     #[strum(to_string = "8. No amnesia")]
     NoAmnesia,
+    #[strum(to_string = "10. Nothing from the future")]
+    NothingFromTheFuture,
     #[strum(to_string = "Service goes on where it can")]
     Availability,
     #[strum(to_string = "Servers do not crash, and heal unaided")]
@@ -126,7 +129,7 @@ pub fn judge(record: &Record, slack: Duration) -> anyhow::Result<Verdict> {
     }
     case.verdict.figures.own_delay_s = record.own_delay.as_secs_f64();
     order::check(&mut case);
-    let oracle = answers::oracle(&mut case)?;
+    let oracle = model::build(&mut case)?;
     answers::check(&mut case, &oracle);
     service::check(&mut case, &oracle);
     case.verdict.violations.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));

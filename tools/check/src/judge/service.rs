@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_oracle::Oracle;
 use shoal_types::PartitionId;
 
 use super::answers::name;
+use super::model::Model;
 use super::timeline::acknowledged;
 use super::{Case, Promise, raise};
 use crate::record::{
@@ -18,7 +18,7 @@ const WRITE_STALL: Duration = Duration::from_secs(3);
 /// How late after its deadline a call may return, for the waking of its thread.
 const OVERRUN: Duration = Duration::from_millis(500);
 
-pub fn check(case: &mut Case, oracle: &Oracle) {
+pub fn check(case: &mut Case, oracle: &Model) {
     for read in &case.record.reads {
         on_time(case, read.call);
         match (case.timeline.throughout(read.call), &read.outcome) {
@@ -47,10 +47,10 @@ fn on_time(case: &mut Case, call: Call) {
     }
 }
 
-fn answered(case: &mut Case, oracle: &Oracle, phase: &Phase, read: &Read, answer: &Answer) {
+fn answered(case: &mut Case, oracle: &Model, phase: &Phase, read: &Read, answer: &Answer) {
     let (import, question, epoch) = (&case.record.import, &read.question, answer.epoch);
     let touched = |partitions: &[PartitionId]| {
-        let batch = oracle.sample(epoch.0, &question.seeds, &question.fanouts, question.seed);
+        let batch = oracle.sample(question, epoch.0).map(|batch| batch.plain);
         let nodes = batch.map(|batch| batch.n_id).unwrap_or_default();
         let owns = |partition: &_| nodes.iter().any(|&id| import.owner_of(id) == *partition);
         partitions.iter().copied().filter(owns).collect::<Vec<_>>()

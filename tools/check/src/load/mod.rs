@@ -11,7 +11,7 @@ mod recorder;
 mod scribbler;
 mod writer;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -24,6 +24,7 @@ use shoal_types::Epoch;
 use shoal_workload::random::derive;
 
 use crate::record::Import;
+use crate::timed::TIMELINE;
 use nodes::Nodes;
 use reader::Reader;
 pub use recorder::Recorder;
@@ -53,6 +54,8 @@ struct Load<'a> {
     recorder: &'a Recorder,
     nodes: Nodes<'a>,
     seed: u64,
+    /// The time that writes have reached, in a graph with times.
+    now: AtomicI64,
     stopping: AtomicBool,
 }
 
@@ -83,7 +86,8 @@ pub fn run(
     meanwhile: impl FnOnce(),
 ) -> anyhow::Result<()> {
     let (nodes, seed) = (Nodes::new(import)?, import.graph.seed);
-    let load = &Load { address, recorder, nodes, seed, stopping: AtomicBool::new(false) };
+    let now = AtomicI64::new(TIMELINE.span());
+    let load = &Load { address, recorder, nodes, seed, now, stopping: AtomicBool::new(false) };
     let shared = &[
         load.connect(LARGE_CACHE, false)?,
         load.connect(SMALL_CACHE, false)?,

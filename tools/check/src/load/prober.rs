@@ -33,7 +33,8 @@ pub fn run(load: &Load) {
 }
 
 fn probe(load: &Load, id: i64) {
-    let question = Question { seeds: vec![id], fanouts: Vec::new(), seed: 0, features: true };
+    let question =
+        Question { seeds: vec![id], fanouts: Vec::new(), seed: 0, features: true, past: None };
     let options = Options {
         timeout: TIMEOUT,
         cache_bytes: Some(NO_CACHE),

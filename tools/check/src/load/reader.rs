@@ -1,18 +1,21 @@
 //! One thread's reads: rows, whole lists, batches, and the same again at an earlier epoch.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
-use shoal_client::{Batch, Call, Client, Rows, Sample, Snapshot, Stats};
-use shoal_oracle::{Parts, digest};
+use shoal_client::{
+    Batch, Call, Client, EdgeValues, Rows, Sample, Source, Stats, Subgraphs, TimeRules,
+};
+use shoal_oracle::{Digest, Parts, digest};
 use shoal_protocol::Error;
 use shoal_types::Epoch;
 
 use super::{Load, Numbered, PIN, READ_TIMEOUT, SMALL_CACHE, is_careful};
-use crate::record::{Answer, At, Question, Read};
+use crate::record::{Answer, At, Past, Question, Read};
 
 const MAX_PAUSE: Duration = Duration::from_millis(30);
 /// So many answers are remembered, to be asked for again. The oldest have expired by then.
@@ -48,6 +51,7 @@ impl<'a> Reader<'a> {
     pub fn run(mut self) {
         while self.load.is_running() {
             let (at, question) = self.next();
+            let (at, question) = self.about_the_past(at, question);
             if self.newcomer && self.random.random_ratio(1, NEWCOMER_READS) {
                 self.client = None;
             }
@@ -62,8 +66,13 @@ impl<'a> Reader<'a> {
     /// Reads every list and every row, or up to the first failure.
     pub fn sweep(mut self) {
         for seeds in self.load.nodes.all().chunks(SWEEP_NODES) {
-            let question =
-                Question { seeds: seeds.into(), fanouts: vec![-1], seed: 0, features: true };
+            let question = Question {
+                seeds: seeds.into(),
+                fanouts: vec![-1],
+                seed: 0,
+                features: true,
+                past: None,
+            };
             if self.read(At::End, &question).is_none() {
                 return;
             }
@@ -78,6 +87,7 @@ impl<'a> Reader<'a> {
             fanouts: fanouts.into(),
             seed,
             features,
+            past: None,
         };
         if self.careful
             && let Some(id) = nodes.spared(&self.load.recorder.avoided(), random)
@@ -93,6 +103,35 @@ impl<'a> Reader<'a> {
             (10..13, _) => (At::Newest, ask(nodes.several(4, random), &[-1], random.random())),
             _ => (At::Newest, ask(nodes.several(16, random), &[5, 3, 2], true)),
         }
+    }
+
+    /// In a graph with times, turns half of the new questions into ones about the past.
+    fn about_the_past(&mut self, at: At, mut question: Question) -> (At, Question) {
+        let (Some(rules), random) = (self.load.nodes.import.time, &mut self.random) else {
+            return (at, question);
+        };
+        if matches!(at, At::Epoch(_)) {
+            // A batch about the past replays without a pin.
+            return (
+                if question.past.is_some() && random.random() { At::Newest } else { at },
+                question,
+            );
+        }
+        if random.random() {
+            return (at, question);
+        }
+        // Times are near the clock, where writes are landing, or anywhere back to beyond the horizon.
+        let (now, reach) = (self.load.now.load(Ordering::Relaxed), 1 << random.random_range(3..12));
+        question.seeds.extend_from_within(..question.seeds.len() / 2);
+        let time = |_| now + 2 - random.random_range(0..reach);
+        let mut past =
+            Past { input_time: question.seeds.iter().map(time).collect(), ..Past::default() };
+        if !question.fanouts.is_empty() {
+            let has_window = rules.window.is_some() || random.random();
+            past.time_window = has_window.then(|| random.random_range(0..500));
+            (past.last, past.just_before) = (random.random_ratio(1, 4), random.random_ratio(1, 3));
+        }
+        (at, Question { past: Some(past), ..question })
     }
 
     /// Makes one read and records it. Connecting, and taking a snapshot, have a timeout each.
@@ -117,18 +156,23 @@ impl<'a> Reader<'a> {
 
 fn ask(client: &Client, at: At, question: &Question) -> Result<Reply, Error> {
     let call = &Call::default();
-    let snapshot: Option<Snapshot> = match at {
-        At::Newest | At::End => None,
-        At::Epoch(epoch) => Some(client.snapshot(shoal_client::At::Epoch(epoch), call)?),
-        At::Pin(_) => Some(client.snapshot(shoal_client::At::Pin(PIN), call)?),
+    let source = match at {
+        At::Newest | At::End => Source::Live(client.clone()),
+        At::Epoch(epoch) => {
+            Source::Snapshot(client.snapshot(shoal_client::At::Epoch(epoch), call)?)
+        }
+        At::Pin(_) => Source::Snapshot(client.snapshot(shoal_client::At::Pin(PIN), call)?),
     };
-    let Question { seeds, fanouts, seed, features } = question;
-    let sample = &Sample { seeds, fanouts, seed: *seed, features: *features, ..Sample::default() };
-    match (snapshot, fanouts.is_empty()) {
-        (None, true) => client.features(seeds, call).map(Reply::Rows),
-        (None, false) => client.sample(sample, call).map(Box::new).map(Reply::Batch),
-        (Some(snapshot), true) => snapshot.features(seeds, call).map(Reply::Rows),
-        (Some(snapshot), false) => snapshot.sample(sample, call).map(Box::new).map(Reply::Batch),
+    let Question { seeds, fanouts, seed, features, past } = question;
+    let subgraphs = past.as_ref().map_or(Subgraphs::Shared, |past| {
+        let &Past { time_window: window, last, just_before, .. } = past;
+        Subgraphs::AsOf(&past.input_time, TimeRules { window, last, just_before })
+    });
+    let sample = &Sample { seeds, fanouts, seed: *seed, features: *features, subgraphs };
+    match (past, fanouts.is_empty()) {
+        (None, true) => source.features(seeds, call).map(Reply::Rows),
+        (Some(past), true) => source.features_as_of(seeds, &past.input_time, call).map(Reply::Rows),
+        (_, false) => source.sample(sample, call).map(Box::new).map(Reply::Batch),
     }
 }
 
@@ -144,10 +188,26 @@ impl Reply {
                     num_sampled_nodes: &batch.num_sampled_nodes,
                     num_sampled_edges: &batch.num_sampled_edges,
                 };
-                summary(batch.epoch, batch.lag(), &batch.stats, parts)
+                let answer = summary(batch.epoch, batch.lag(), &batch.stats, parts);
+                with_edge_data(answer, batch, question.past.as_ref())
             }
         }
     }
+}
+
+/// Adds a batch's times and edge data to its digests, and looks for an edge from the future.
+fn with_edge_data(answer: Answer, batch: &Batch, past: Option<&Past>) -> Answer {
+    let EdgeValues { time: Some(time), edge_attr, e_id } = &batch.edges else { return answer };
+    let [subgraphs, e_id] = [&batch.batch, e_id].map(|it| it.as_deref().unwrap_or_default());
+    let attr = edge_attr.as_deref().unwrap_or_default();
+    let add = |digest| Digest(digest).with_edge_data(subgraphs, time, attr, e_id).0;
+    let lateness = |(&node, &time): (&i64, &i64)| {
+        let seed = *subgraphs.get(node as usize)? as usize;
+        Some(time - past?.input_time.get(seed)? + i64::from(past?.just_before))
+    };
+    let too_late_by =
+        batch.edge_index.iter().zip(time.iter()).filter_map(lateness).max().filter(|&by| by > 0);
+    Answer { structure: add(answer.structure), whole: add(answer.whole), too_late_by, ..answer }
 }
 
 /// Rows are digested as a batch of no hops. `x` is theirs, or the part of it that answers `question`.
@@ -159,5 +219,12 @@ pub fn summary_of_rows(question: &Question, rows: &Rows, x: &[u8]) -> Answer {
 
 fn summary(epoch: Epoch, lag: Duration, stats: &Stats, parts: Parts) -> Answer {
     let (structure, whole) = (digest(&Parts { x: &[], ..parts }).0, digest(&parts).0);
-    Answer { epoch, lag, structure, whole, rows_from_cache: stats.rows_from_cache }
+    Answer {
+        epoch,
+        lag,
+        structure,
+        whole,
+        rows_from_cache: stats.rows_from_cache,
+        too_late_by: None,
+    }
 }

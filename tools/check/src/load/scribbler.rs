@@ -36,7 +36,7 @@ pub fn run(load: &Load, thread: usize, Numbered { number, client }: &Numbered) {
         let ids = seeds.repeat(ANSWER_BYTES.div_ceil(copy_bytes));
         let (call, rows) =
             load.recorder.time(*number, READ_TIMEOUT, || client.features(&ids, &Call::default()));
-        let question = Question { seeds, fanouts: Vec::new(), seed: 0, features: true };
+        let question = Question { seeds, fanouts: Vec::new(), seed: 0, features: true, past: None };
         let outcome = rows.map_err(Into::into).map(|mut rows| {
             // If the copies differ, all are digested, which no oracle will agree with.
             let first = rows

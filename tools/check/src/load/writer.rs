@@ -3,6 +3,7 @@
 //! It does as `docs/writing.md` says. A write in doubt is sent again until it is settled, often through
 //! another client. One that was `Unavailable` from the start is given up, and must never show.
 
+use std::sync::atomic::Ordering;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ use shoal_workload::random::derive;
 
 use super::{Load, Numbered, WRITE_TIMEOUT, is_careful};
 use crate::record::{Ack, Attempt, Contents, Write};
+use crate::timed::Columns;
 
 const MAX_PAUSE: Duration = Duration::from_millis(30);
 /// At the end, so long is spent on writes that are still in doubt.
@@ -109,7 +111,9 @@ impl<'a> Writer<'a> {
         let (writer, version) = (self.number, self.serial());
         let key = format!("check:{writer}:{}", self.writes.len());
         let contents = Contents { version, ..contents };
-        self.writes.push(Write { writer, key, contents, dangling, attempts: Vec::new() });
+        let time =
+            self.load.nodes.import.time.map(|_| self.load.now.fetch_add(1, Ordering::Relaxed));
+        self.writes.push(Write { writer, key, contents, time, dangling, attempts: Vec::new() });
         self.send(self.writes.len() - 1, false);
     }
 
@@ -126,16 +130,22 @@ impl<'a> Writer<'a> {
         }
         let x = &contents.rows(load.nodes.import.graph.row_bytes());
         let Contents { src, dst, ids, .. } = &contents;
+        let Columns { time, attr: edge_attr, e_id, row_time } = &write.columns(&contents);
         let (call, outcome) = load.recorder.time(*number, WRITE_TIMEOUT, || {
             let call = Call { timeout: Some(WRITE_TIMEOUT), ..Call::default() };
+            let key = Some(&*write.key);
             client.write(
                 &shoal_client::Write {
                     src,
                     dst,
                     ids,
                     x,
-                    key: Some(&write.key),
-                    ..Default::default()
+                    time,
+                    edge_attr,
+                    e_id,
+                    row_time,
+                    key,
+                    create_missing: false,
                 },
                 &call,
             )
@@ -144,7 +154,8 @@ impl<'a> Writer<'a> {
             load.recorder.count_acknowledgement();
             load.nodes.add(ids);
         }
-        let outcome = outcome.map(|ack| Ack { epoch: ack.epoch, position: ack.position });
+        let outcome =
+            outcome.map(|ack| Ack { epoch: ack.epoch, position: ack.position, clock: ack.clock });
         write.attempts.push(Attempt { call, altered, outcome: outcome.map_err(Into::into) });
         self.in_doubt.retain(|&other| other != place);
         self.in_doubt.extend(write.in_doubt().then_some(place));

@@ -97,10 +97,10 @@ impl History {
         Self { rules, generator: None, numbers, ids, ends, time, attr, e_id, versions, extents }
     }
 
-    /// The timed variant of a generated graph, imported undirected with a row step of one day.
-    pub fn generated(graph: &Graph, timeline: Timeline, window: Option<i64>) -> Self {
+    /// The timed variant of a generated graph.
+    pub fn generated(graph: &Graph, timeline: Timeline, rules: Rules) -> Self {
         let spec = graph.spec();
-        let mut history = Self::empty(Rules { directed: false, window, row_step: timeline.day });
+        let mut history = Self::empty(rules);
         history.generator = Some(graph.clone());
         history.ids = (0..spec.nodes).into_par_iter().map(|node| graph.id(Node(node))).collect();
         let ends = |edge| <[Node; 2]>::from(graph.edge(edge as u64)).map(|end| end.0 as u32);
@@ -181,6 +181,34 @@ impl History {
         Ok(())
     }
 
+    /// Gives up the edges and rows that neither `epoch` nor any later one can show, so that a long
+    /// run with a window fits in memory. No earlier epoch may be asked about afterwards.
+    pub fn forget_before(&mut self, epoch: u64) {
+        let Extent { clock, versions, .. } = self.at(epoch);
+        let Some(horizon) = self.rules.window.map(|window| clock.saturating_sub(window)) else {
+            return;
+        };
+        let expired = self.time.iter().take_while(|&&time| time < horizon).count();
+        self.attr.drain(..expired * self.attr_of(0).len());
+        self.e_id.drain(..expired.min(self.e_id.len()));
+        self.time.drain(..expired);
+        self.ends.drain(..expired);
+
+        // Of the rows from before the horizon's step, each node needs only its last.
+        let start = horizon.saturating_sub(horizon.rem_euclid(self.rules.row_step));
+        let mut has_later = vec![false; self.ids.len()];
+        let mut old: Vec<Version> = self.versions.drain(..versions as usize).rev().collect();
+        old.retain(|it| {
+            it.time > start || !std::mem::replace(&mut has_later[it.node as usize], true)
+        });
+        let dropped = versions - old.len() as u32;
+        self.versions.splice(..0, old.into_iter().rev());
+        for extent in &mut self.extents {
+            extent.edges = extent.edges.saturating_sub(expired as u32);
+            extent.versions = extent.versions.saturating_sub(dropped);
+        }
+    }
+
     fn close(&mut self, epoch: u64, clock: i64) {
         assert!(epoch >= self.extents.last().map_or(0, |last| last.epoch), "writes come in order");
         assert!(self.ends.len().max(self.versions.len()) < 1 << 31, "the oracle is full");
@@ -194,7 +222,7 @@ impl History {
     }
 
     pub(super) fn attr_of(&self, edge: usize) -> &[u8] {
-        let bytes = self.attr.len() / self.ends.len();
+        let bytes = self.attr.len() / self.ends.len().max(1);
         &self.attr[edge * bytes..][..bytes]
     }
 

@@ -94,6 +94,11 @@ impl Oracle {
         Self { history, entries, versions }
     }
 
+    /// The history again, so that more writes can be added to it.
+    pub fn into_history(self) -> History {
+        self.history
+    }
+
     /// The latest time that `epoch` holds.
     pub fn clock(&self, epoch: u64) -> i64 {
         self.history.at(epoch).clock

@@ -1,0 +1,179 @@
+//! Building the oracle from the acknowledged writes, and comparing logged batches with it.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressStyle};
+use rayon::prelude::*;
+use shoal_oracle::{Batch, Digest, History, Oracle, Write, rounded, timed};
+use shoal_types::Dtype;
+use shoal_workload::{Graph, Seeds, Stream};
+
+use crate::logs::{Ack, Held};
+use crate::plan::FANOUTS;
+use crate::timed::{Columns, Timed};
+
+/// Writes that are made again at once, on all cores, before they are applied in order.
+const WRITES_AT_ONCE: usize = 256;
+
+/// An acknowledged write: which of its stream's it is, and its place among those of all streams.
+pub(crate) struct Written {
+    pub ack: Ack,
+    pub stream: Stream,
+    pub number: u64,
+    pub place: u64,
+}
+
+/// A batch that a trainer logged.
+pub(crate) struct Case {
+    pub run: usize,
+    pub rank: u32,
+    pub number: u64,
+    pub seeds: Arc<Seeds>,
+    /// How many of that batch's seeds it asked for.
+    pub size: usize,
+    pub held: Held,
+}
+
+/// For each wrong batch, its run and what is wrong with it.
+type Wrong = Vec<(usize, String)>;
+
+/// Recomputes every case.
+pub(crate) fn recompute(
+    graph: &Graph,
+    timed: Option<Timed>,
+    dtype: Dtype,
+    writes: &[Written],
+    cases: &mut [Case],
+) -> Result<Wrong> {
+    eprintln!("check: recomputing {} batches", cases.len());
+    let style = ProgressStyle::with_template("{bar:40} {pos}/{len}, {eta} left")?;
+    let bar = ProgressBar::new(cases.len() as u64).with_style(style);
+    let wrong = match timed {
+        Some(timed) => recompute_timed(graph, timed, writes, cases, &bar),
+        None => recompute_plain(graph, dtype, writes, cases, &bar),
+    };
+    bar.finish_and_clear();
+    wrong
+}
+
+fn recompute_plain(
+    graph: &Graph,
+    dtype: Dtype,
+    writes: &[Written],
+    cases: &[Case],
+    bar: &ProgressBar,
+) -> Result<Wrong> {
+    let mut history = History::generated_as(graph, dtype);
+    replay(graph, writes, |written, write, x| {
+        let (src, dst, ids, x) = (&write.src, &write.dst, &write.ids, &rounded(x, dtype));
+        Ok(history.apply(written.ack.epoch, &Write { src, dst, ids, x })?)
+    })?;
+    let oracle = Oracle::new(history);
+    Ok(compare(graph, cases, bar, |seeds, held| {
+        let right = oracle.sample(held.epoch, seeds, &FANOUTS, held.seed)?;
+        Ok((right.digest(), right))
+    }))
+}
+
+/// With a window, the run is taken in stretches of epochs, so that the oracle holds only a few
+/// windows' worth of edges however long the run was.
+fn recompute_timed(
+    graph: &Graph,
+    timed: Timed,
+    mut writes: &[Written],
+    cases: &mut [Case],
+    bar: &ProgressBar,
+) -> Result<Wrong> {
+    let mut history = timed::History::generated(graph, timed.timeline(), timed.rules(graph));
+    let stretch = match (timed, writes.first()) {
+        (Timed::WindowEdges(edges), Some(first)) => {
+            (2 * edges / u64::from(first.stream.mix.edges)).max(1) as usize
+        }
+        _ => usize::MAX,
+    };
+    cases.sort_by_key(|case| case.held.epoch);
+    let (mut cases, mut wrong) = (&*cases, Vec::new());
+    while !cases.is_empty() {
+        let last_epoch = writes.get(stretch).map_or(u64::MAX, |write| write.ack.epoch);
+        let (written, due);
+        (written, writes) =
+            writes.split_at(writes.partition_point(|it| it.ack.epoch <= last_epoch));
+        (due, cases) = cases.split_at(cases.partition_point(|it| it.held.epoch <= last_epoch));
+        replay(graph, written, |written, write, x| {
+            let Columns { edges, row_time } =
+                &timed.columns(graph, &written.stream, write, written.place);
+            let (src, dst, ids, time, attr) =
+                (&write.src, &write.dst, &write.ids, &edges.time, &edges.attr);
+            let write = timed::Write { src, dst, time, attr, e_id: &[], ids, x: &x, row_time };
+            Ok(history.apply(written.ack.epoch, &write)?)
+        })?;
+        let oracle = timed::Oracle::new(history);
+        wrong.extend(compare(graph, due, bar, |seeds, held| {
+            let times = timed.input_times(held.seed, seeds.len(), held.clock);
+            let request = timed::Request {
+                seeds,
+                fanouts: &FANOUTS,
+                seed: held.seed,
+                input_time: times.as_ref().map_or(&[], |times| &times.0),
+                time_window: times.as_ref().map(|times| times.1),
+                ..timed::Request::default()
+            };
+            let right = oracle.sample(held.epoch, &request)?;
+            Ok((right.digest(), right.plain))
+        }));
+        history = oracle.into_history();
+        history.forget_before(last_epoch);
+    }
+    Ok(wrong)
+}
+
+/// Makes each write and its rows again, and hands them over in order.
+fn replay(
+    graph: &Graph,
+    writes: &[Written],
+    mut apply: impl FnMut(&Written, &shoal_workload::Write, Vec<u8>) -> Result<()>,
+) -> Result<()> {
+    for chunk in writes.chunks(WRITES_AT_ONCE) {
+        let made = chunk.par_iter().map(|written| {
+            let write = written.stream.write(graph, written.number);
+            (written, write.rows(graph), write)
+        });
+        for (written, x, write) in made.collect::<Vec<_>>() {
+            apply(written, &write, x).with_context(|| {
+                format!("write {} was put before one acknowledged earlier", write.key)
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn compare(
+    graph: &Graph,
+    cases: &[Case],
+    bar: &ProgressBar,
+    right: impl Fn(&[i64], &Held) -> Result<(Digest, Batch)> + Sync,
+) -> Wrong {
+    let wrong = cases.par_iter().filter_map(|Case { run, rank, number, seeds, size, held }| {
+        let mut ids = seeds.ids(graph, *number);
+        ids.truncate(*size);
+        let right = right(&ids, held);
+        bar.inc(1);
+        let difference = match right {
+            Ok((digest, _)) if digest.0 == held.digest => return None,
+            Ok((_, right)) => format!(
+                "it has {} nodes and {} edges, and should have {} and {}",
+                held.nodes,
+                held.edges,
+                right.n_id.len(),
+                right.edge_index.len() / 2
+            ),
+            Err(refused) => refused.to_string(),
+        };
+        Some((
+            *run,
+            format!("batch {number} of trainer {rank}, at epoch {}: {difference}", held.epoch),
+        ))
+    });
+    wrong.collect()
+}

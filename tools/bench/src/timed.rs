@@ -1,0 +1,84 @@
+//! Runs on a graph with times: the timed variant of the workload, and the main job with a window.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_oracle::timed::Rules;
+use shoal_workload::{EdgeData, Graph, Stream, Timeline, Write};
+
+/// How a run uses time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Timed {
+    /// Edges have times and attributes, rows have versions, and each seed is sampled as of a time.
+    AsOf,
+    /// The graph keeps about this many of its latest edges, and batches are the usual ones.
+    WindowEdges(u64),
+}
+
+/// The columns that a write has in a graph with times.
+pub(crate) struct Columns {
+    pub edges: EdgeData,
+    pub row_time: Vec<i64>,
+}
+
+impl Timed {
+    /// Seeds' times are spread over so many days before the clock, and each looks back as far again.
+    const DAYS: i64 = 15;
+
+    pub(crate) fn timeline(self) -> Timeline {
+        if self == Self::AsOf { Timeline::REFERENCE } else { Timeline::TIMES_ALONE }
+    }
+
+    pub(crate) fn rules(self, graph: &Graph) -> Rules {
+        let window = match self {
+            Self::AsOf => None,
+            Self::WindowEdges(edges) => Some(self.timeline().edge_time(graph, edges).max(1)),
+        };
+        Rules { directed: false, window, row_step: self.timeline().day }
+    }
+
+    /// What `shoal import --generate` needs besides the graph's size.
+    pub(crate) fn import_flags(self, graph: &Graph) -> Vec<String> {
+        let Rules { window, row_step, .. } = self.rules(graph);
+        let which = if self == Self::AsOf { "all" } else { "edges" };
+        let flags = [format!("--with-times={which}"), format!("--row-step={row_step}")];
+        flags.into_iter().chain(window.map(|window| format!("--window={window}"))).collect()
+    }
+
+    /// The columns of a stream's write that has this place among the writes of all streams.
+    pub(crate) fn columns(
+        self,
+        graph: &Graph,
+        stream: &Stream,
+        write: &Write,
+        place: u64,
+    ) -> Columns {
+        let earlier_edges = place * u64::from(stream.mix.edges);
+        let edges = self.timeline().written_edge_data(graph, write, earlier_edges);
+        let row_time = Timeline::written_row_times(write, &edges, stream.mix.new_nodes as usize);
+        Columns { edges, row_time }
+    }
+
+    /// Where the clock should be once edges have been written at this rate for so long.
+    pub(crate) fn clock_after(
+        self,
+        graph: &Graph,
+        edges_per_second: f64,
+        elapsed: Duration,
+    ) -> i64 {
+        let written = (edges_per_second * elapsed.as_secs_f64()) as u64;
+        self.timeline().edge_time(graph, graph.spec().edges + written)
+    }
+
+    /// The times of a batch's seeds, and its window, if batches are asked for as of a time.
+    pub(crate) fn input_times(
+        self,
+        seed: u64,
+        seeds: usize,
+        clock: i64,
+    ) -> Option<(Vec<i64>, i64)> {
+        let span = Self::DAYS * self.timeline().day;
+        (self == Self::AsOf).then(|| (Timeline::input_times(seed, seeds, clock, span), span))
+    }
+}

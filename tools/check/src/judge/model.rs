@@ -1,0 +1,132 @@
+//! The graph that the import and the acknowledged writes make, with times or without.
+
+use shoal_oracle::timed::{self, Refused};
+use shoal_oracle::{History, Oracle, Rules};
+use shoal_types::Epoch;
+use shoal_workload::Graph;
+
+use super::{Case, Promise};
+use crate::record::{Ack, Call, Contents, Question, Record, TimeRules, Write};
+use crate::timed::{Columns, TIMELINE};
+
+/// One of the two oracles.
+pub enum Model {
+    Plain(Box<Oracle>),
+    Timed(Box<timed::Oracle>),
+}
+
+pub fn build(case: &mut Case) -> anyhow::Result<Model> {
+    Ok(match case.record.import.time {
+        None => Model::Plain(plain(case)?.into()),
+        Some(rules) => Model::Timed(with_times(case, rules)?.into()),
+    })
+}
+
+/// In the order of their positions.
+fn acknowledged(record: &Record) -> Vec<((Call, Ack), &Write)> {
+    let mut acks: Vec<_> =
+        record.writes.iter().filter_map(|write| Some((write.ack()?, write))).collect();
+    acks.sort_by_key(|((_, ack), _)| (ack.epoch, ack.position));
+    acks
+}
+
+fn plain(case: &mut Case) -> anyhow::Result<Oracle> {
+    fn borrow<'a>(contents: &'a Contents, x: &'a [u8]) -> shoal_oracle::Write<'a> {
+        shoal_oracle::Write { src: &contents.src, dst: &contents.dst, ids: &contents.ids, x }
+    }
+    let import = &case.record.import;
+    let (imported, row_bytes) = (import.contents()?, import.graph.row_bytes());
+    let rules = Rules { directed: import.directed, merge: import.merge };
+    let mut history = History::imported(&borrow(&imported, &imported.rows(row_bytes)), rules)?;
+
+    for ((call, ack), write) in acknowledged(case.record) {
+        let x = write.contents.rows(row_bytes);
+        let epoch = ack.epoch.max(Epoch::IMPORT);
+        if let Err(unknown) = history.apply(epoch.0, &borrow(&write.contents, &x)) {
+            let what = format!("write {} was acknowledged, but {unknown}", write.key);
+            case.report(Promise::Ordered, call.ended, what);
+        }
+    }
+    Ok(Oracle::new(history))
+}
+
+fn with_times(
+    case: &mut Case,
+    TimeRules { window, row_step }: TimeRules,
+) -> anyhow::Result<timed::Oracle> {
+    let import = &case.record.import;
+    let rules = timed::Rules { directed: import.directed, window, row_step };
+    let mut history = timed::History::generated(&Graph::new(import.graph)?, TIMELINE, rules);
+    let all_settled = !case.record.writes.iter().any(Write::in_doubt);
+    for ((call, ack), write) in acknowledged(case.record) {
+        if all_settled && ack.clock != Some(history.clock()) {
+            let (key, told, right) = (&write.key, ack.clock, history.clock());
+            let what = format!("write {key} was told of the clock {told:?}, which was {right}");
+            case.report(Promise::Ordered, call.ended, what);
+        }
+        let (Contents { src, dst, ids, .. }, x) =
+            (&write.contents, &write.contents.rows(import.graph.row_bytes()));
+        let Columns { time, attr, e_id, row_time } = &write.columns(&write.contents);
+        let contents = timed::Write { src, dst, time, attr, e_id, ids, x, row_time };
+        if let Err(unknown) = history.apply(ack.epoch.max(Epoch::IMPORT).0, &contents) {
+            let what = format!("write {} was acknowledged, but {unknown}", write.key);
+            case.report(Promise::Ordered, call.ended, what);
+        }
+    }
+    Ok(timed::Oracle::new(history))
+}
+
+impl Model {
+    /// What a question should get at an epoch.
+    pub fn sample(&self, question: &Question, epoch: u64) -> Result<timed::Batch, Refused> {
+        let Question { seeds, fanouts, seed, past, .. } = question;
+        match self {
+            Self::Plain(oracle) => {
+                let plain = oracle.sample(epoch, seeds, fanouts, *seed);
+                let plain = plain.map_err(|unknown| Refused::UnknownNode(unknown.0))?;
+                let (batch, time, attr, e_id) = Default::default();
+                Ok(timed::Batch { plain, batch, time, attr, e_id })
+            }
+            Self::Timed(oracle) => {
+                let past = past.clone().unwrap_or_default();
+                let request = timed::Request {
+                    seeds,
+                    fanouts,
+                    seed: *seed,
+                    input_time: &past.input_time,
+                    just_before: past.just_before,
+                    // Rows alone reach no further back than their own times.
+                    time_window: if fanouts.is_empty() { Some(0) } else { past.time_window },
+                    last: past.last,
+                    disjoint: false,
+                };
+                oracle.sample(epoch, &request)
+            }
+        }
+    }
+
+    /// The digests, of the structure and of the whole, that a question has at an epoch.
+    pub fn digests(&self, question: &Question, epoch: u64) -> Result<(u64, u64), Refused> {
+        let digest = |batch: &timed::Batch| match self {
+            Self::Timed(_) if !question.fanouts.is_empty() => batch.digest().0,
+            _ => batch.plain.digest().0,
+        };
+        let mut batch = self.sample(question, epoch)?;
+        let whole = digest(&batch);
+        batch.plain.rows.clear();
+        let structure = digest(&batch);
+        Ok((structure, if question.features { whole } else { structure }))
+    }
+
+    /// Whether a question names this node, and an epoch lacks it or lacked it at the time in question.
+    pub fn lacks(&self, question: &Question, id: i64, epoch: u64) -> bool {
+        let mut places = (0..question.seeds.len()).filter(|&at| question.seeds[at] == id);
+        places.any(|at| match self {
+            Self::Plain(oracle) => oracle.rows(epoch, &[id]).is_err(),
+            Self::Timed(oracle) => {
+                let time = question.past.as_ref().map_or(&[][..], |past| &past.input_time[at..=at]);
+                oracle.rows(epoch, &[id], time) == Err(Refused::UnknownNode(id))
+            }
+        })
+    }
+}

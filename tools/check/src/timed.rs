@@ -1,0 +1,68 @@
+//! What a run on a graph with times adds to a record.
+
+use serde::{Deserialize, Serialize};
+use shoal_workload::random::derive;
+use shoal_workload::{Timeline, Version, fill_row};
+
+/// A day is short, so that many edges have the same time and a run covers many steps.
+pub const TIMELINE: Timeline = Timeline { day: 100, attr_dim: 2, edge_ids: true, rewrites: true };
+/// The window of the graphs that have one. The load writes as much in about twenty seconds.
+const WINDOW: i64 = 2000;
+/// How much earlier and later than its write's own time an edge or a row may be.
+const SPREAD: i64 = 4;
+
+/// How the graph treats time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TimeRules {
+    /// Its window, if it has one.
+    pub window: Option<i64>,
+    /// Its row step.
+    pub row_step: i64,
+}
+
+impl TimeRules {
+    /// The rules that a seed chooses.
+    pub fn of(seed: u64) -> Self {
+        let row_step = [1, 7, TIMELINE.day][(seed / 2 % 3) as usize];
+        Self { window: (seed % 2 == 1).then_some(WINDOW), row_step }
+    }
+}
+
+/// What a read about the past asked besides its seeds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Past {
+    /// Each seed's time.
+    pub input_time: Vec<i64>,
+    /// How far back from that edges may be.
+    pub time_window: Option<i64>,
+    /// Whether it takes the latest edges.
+    pub last: bool,
+    /// Whether it is as of just before the times, as for a labelled edge.
+    pub just_before: bool,
+}
+
+/// The times and edge data of a write.
+#[derive(Default)]
+pub struct Columns {
+    pub time: Vec<i64>,
+    pub attr: Vec<u8>,
+    pub e_id: Vec<i64>,
+    pub row_time: Vec<i64>,
+}
+
+impl Columns {
+    /// For a write of so many edges and rows at about `time`. They are out of order, and often late.
+    /// The last row is the earliest of all, since it may create a node.
+    pub fn new(time: i64, version: u64, edges: usize, rows: usize) -> Self {
+        let near = |number: u64| time - SPREAD + (number % (2 * SPREAD as u64)) as i64;
+        let number = |at: usize| derive(version, at as u64);
+        let mut attr = vec![0; edges * TIMELINE.attr_dim as usize * size_of::<f32>()];
+        fill_row(0, Version(version), &mut attr);
+        Self {
+            time: (0..edges).map(|at| near(number(at))).collect(),
+            attr,
+            e_id: (0..edges).map(|at| number(at) as i64).collect(),
+            row_time: (1..=rows).map(|at| near(if at == rows { 0 } else { number(!at) })).collect(),
+        }
+    }
+}
