@@ -1,11 +1,11 @@
-//! One partition of production size: how long it takes to open, how often compaction rewrites an entry, and
-//! what compaction does to the slowest draws.
+//! One partition of production size: how long it takes to restart, how often compaction rewrites an entry, and
+//! what compaction does to the slowest reads.
 //!
 //! `cargo bench -p shoal-graph --bench large -- DIR [NODES ENTRIES DIM]`
 //!
-//! The first run builds the partition in DIR. Each later run opens it from a cold cache, writes a tenth as
-//! many entries as it was imported with, as fast as they go, and then measures draws under the real rate
-//! of writes. The defaults need 56 GB of disk.
+//! The first run builds the partition in DIR. Each later run restarts it from the disk and then from the
+//! kernel's cache, writes a tenth as many entries as it was imported with, as fast as they go, and measures
+//! reads under the real rate of writes. The defaults need 60 GB of disk, and twice that of memory.
 #![allow(clippy::unwrap_used)]
 
 use std::collections::HashSet;
@@ -20,17 +20,23 @@ const PARTITIONS: u64 = 64;
 
 /// One partition's share of 200,000 edges a second, in each of 30 epochs a second.
 const EPOCH_ENTRIES: usize = 208;
-/// Ten minutes of those.
+/// Its share of 20,000 rewritten rows a second. Fast epochs have no more, or they would fill the disk.
+const EPOCH_ROWS: usize = 10;
+/// Ten minutes of entries.
 const RETAINED_ENTRIES: usize = EPOCH_ENTRIES * 30 * 600;
 /// Epochs are this large while the partition is being aged.
 const FAST_ENTRIES: usize = 100 * EPOCH_ENTRIES;
 
-/// One partition's share of the last hop of a batch.
+/// One partition's share of the last hop of a batch, and of its rows.
 const DRAWN_NODES: usize = 2_000;
+const READ_ROWS: usize = 8_000;
 const READERS: u64 = 4;
+/// How long a server loads rows before it serves, and with how many threads.
+const WARM_UP: Duration = Duration::from_secs(11);
+const WARMING_THREADS: usize = 8;
 /// What a server allows its compaction.
 const COMPACTION_BYTES_PER_S: f64 = (128 << 20) as f64;
-/// Draws are timed for this long without compaction and then with it, so many times.
+/// Reads are timed for this long without compaction and then with it, so many times.
 const SPELL: Duration = Duration::from_secs(1);
 const SPELLS: usize = 5;
 
@@ -48,9 +54,14 @@ impl Random {
         Handle(((share.powi(3) * nodes as f64) as u64).min(nodes - 1) * PARTITIONS)
     }
 
-    fn part(&mut self, nodes: u64, entries: usize) -> Part {
+    fn part(&mut self, schema: &Schema, nodes: u64, entries: usize) -> Part {
         let entry = |_| (self.node(nodes), Handle(self.next() % (nodes * PARTITIONS)));
-        Part { entries: (0..entries).map(entry).collect(), ..Part::default() }
+        Part {
+            entries: (0..entries).map(entry).collect(),
+            nodes: (0..EPOCH_ROWS).map(|_| self.node(nodes)).collect(),
+            rows: vec![self.next() as u8; EPOCH_ROWS * schema.row_bytes()],
+            ..Part::default()
+        }
     }
 }
 
@@ -74,17 +85,62 @@ fn import(dir: &Path, nodes: u64, entries: u64, dim: u32) {
     writer.finish().unwrap().install(dir).unwrap();
 }
 
-fn open_cold(dir: &Path) -> Replica {
+fn drop_from_cache(dir: &Path) {
     for file in Manifest::read(dir).unwrap().files {
         let file = std::fs::File::open(dir.join(file.name)).unwrap();
         rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
     }
+}
+
+/// Reads one partition's share of a batch, and returns the time that it took.
+fn read_batch(replica: &Replica, nodes: u64, random: &mut Random) -> Duration {
+    let read = Vec::from_iter((0..READ_ROWS).map(|_| random.node(nodes)));
+    let (began, view) = (Instant::now(), replica.view(replica.applied()).unwrap());
+    view.draw(&read[..DRAWN_NODES], 1, Fanout(5), usize::MAX, &mut vec![], &mut vec![]).unwrap();
+    let (mut rows, mut out) = (view.rows(&read), Vec::new());
+    for chunk in read.chunks(64) {
+        rows.append(chunk.len(), &mut out).unwrap();
+        std::hint::black_box(&mut out).clear();
+    }
+    began.elapsed()
+}
+
+fn quantiles(mut times: Vec<Duration>) -> String {
+    times.sort_unstable();
+    let [p50, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
+    format!("p50 {p50:.2?}, p99 {p99:.2?}")
+}
+
+/// Opens and warms the replica as a server does. If that takes too long, it is read while it warms.
+fn restart(dir: &Path, label: &str) -> Replica {
     let began = Instant::now();
     let replica = Replica::open(dir).unwrap();
-    let Stats { nodes, entries, disk_bytes, .. } = replica.stats();
+    let (opened, Stats { nodes, entries, disk_bytes, .. }) = (began.elapsed(), replica.stats());
+    let warm = |until: Duration| {
+        let load = || {
+            while replica.is_cold() && began.elapsed() < until {
+                replica.warm(128 << 20).unwrap();
+            }
+        };
+        scope(|scope| (0..WARMING_THREADS).for_each(|_| drop(scope.spawn(load))));
+    };
+    warm(WARM_UP);
+    let (serves, memory) = (began.elapsed(), replica.row_memory());
+    let times = scope(|scope| {
+        let (warming, random) = (scope.spawn(|| warm(Duration::MAX)), &mut Random(1 << 60));
+        let mut times = vec![read_batch(&replica, nodes, random)];
+        while !warming.is_finished() {
+            times.push(read_batch(&replica, nodes, random));
+        }
+        times
+    });
     println!(
-        "open: {:.2} s for {nodes} nodes, {entries} entries, {disk_bytes} bytes",
-        began.elapsed().as_secs_f64()
+        "restart {label}: {nodes} nodes, {entries} entries, {disk_bytes} bytes; open at {opened:.1?}, serving at \
+         {serves:.1?} with {}% of the rows, warm at {:.1?} in {} bytes; reads until then: {}",
+        100 * memory.used_bytes / memory.wanted_bytes.max(1),
+        began.elapsed(),
+        replica.stats().memory_bytes,
+        quantiles(times)
     );
     replica
 }
@@ -96,12 +152,13 @@ fn age(replica: &Replica, nodes: u64, entries: usize, random: &mut Random) {
     let (mut rewritten, mut bytes, mut steps) = (0, 0, Vec::new());
     for _ in 0..entries / FAST_ENTRIES {
         let epoch = replica.applied().next();
-        replica.apply(epoch, [&random.part(nodes, FAST_ENTRIES)]).unwrap();
+        replica.apply(epoch, [&random.part(replica.schema(), nodes, FAST_ENTRIES)]).unwrap();
         replica
             .retain(Epoch(epoch.0.saturating_sub((RETAINED_ENTRIES / FAST_ENTRIES) as u64)), &[]);
         let (saves, merges) = (replica.wants_compaction(), replica.wants_merge());
         if saves {
             replica.compact(&mut |_| ()).unwrap();
+            replica.evict(epoch);
         }
         if merges {
             let began = Instant::now();
@@ -126,9 +183,9 @@ fn age(replica: &Replica, nodes: u64, entries: usize, random: &mut Random) {
     );
 }
 
-/// Times draws while epochs are applied, with and without compaction in turn. It ends the process, so that
+/// Times reads while epochs are applied, with and without compaction in turn. It ends the process, so that
 /// the compaction leaves most of the log for the next run to replay.
-fn draw_beside_compaction(replica: &Replica, nodes: u64, random: &mut Random) -> ! {
+fn read_beside_compaction(replica: &Replica, nodes: u64, random: &mut Random) -> ! {
     let (compacts, spells) = (&AtomicBool::new(false), &AtomicU64::new(0));
     let goes_on = || spells.load(Relaxed) < 2 * SPELLS as u64;
     scope(|scope| {
@@ -142,15 +199,9 @@ fn draw_beside_compaction(replica: &Replica, nodes: u64, random: &mut Random) ->
         });
         let read = move |reader: u64| {
             let (mut random, mut times) = (Random(reader << 50), [Vec::new(), Vec::new()]);
-            let (mut counts, mut neighbors) = (Vec::new(), Vec::new());
             while goes_on() {
-                let drawn = Vec::from_iter((0..DRAWN_NODES).map(|_| random.node(nodes)));
-                let (began, is_compacting) = (Instant::now(), compacts.load(Relaxed));
-                let view = replica.view(replica.applied()).unwrap();
-                view.draw(&drawn, 1, Fanout(5), usize::MAX, &mut counts, &mut neighbors).unwrap();
-                times[usize::from(is_compacting)].push(began.elapsed());
-                counts.clear();
-                neighbors.clear();
+                let is_compacting = compacts.load(Relaxed);
+                times[usize::from(is_compacting)].push(read_batch(replica, nodes, &mut random));
             }
             times
         };
@@ -158,7 +209,10 @@ fn draw_beside_compaction(replica: &Replica, nodes: u64, random: &mut Random) ->
         while goes_on() {
             for _ in 0..30 {
                 replica
-                    .apply(replica.applied().next(), [&random.part(nodes, EPOCH_ENTRIES)])
+                    .apply(
+                        replica.applied().next(),
+                        [&random.part(replica.schema(), nodes, EPOCH_ENTRIES)],
+                    )
                     .unwrap();
                 sleep(SPELL / 30);
             }
@@ -166,10 +220,8 @@ fn draw_beside_compaction(replica: &Replica, nodes: u64, random: &mut Random) ->
         }
         let times = Vec::from_iter(readers.into_iter().map(|reader| reader.join().unwrap()));
         for (at, label) in ["without", "with"].into_iter().enumerate() {
-            let mut times = Vec::from_iter(times.iter().flat_map(|times| &times[at]));
-            times.sort_unstable();
-            let [p50, p99] = [50, 99].map(|percent| times[times.len() * percent / 100]);
-            println!("draws {label} compaction: p50 {p50:.1?}, p99 {p99:.1?}");
+            let times = times.iter().flat_map(|times| &times[at]).copied().collect();
+            println!("reads {label} compaction: {}", quantiles(times));
         }
         std::process::exit(0)
     })
@@ -185,8 +237,10 @@ fn main() {
     if Manifest::read(dir).is_err() {
         return import(dir, nodes, entries, number(3, 256) as u32);
     }
-    let replica = open_cold(dir);
+    drop_from_cache(dir);
+    drop(restart(dir, "from disk"));
+    let replica = restart(dir, "from the kernel's cache");
     let random = &mut Random(replica.applied().0 << 32);
     age(&replica, nodes, entries as usize / 10, random);
-    draw_beside_compaction(&replica, nodes, random)
+    read_beside_compaction(&replica, nodes, random)
 }

@@ -12,6 +12,7 @@ mod apply;
 mod checkpoint;
 mod compact;
 mod merge;
+mod parallel;
 mod rows;
 mod schedule;
 
@@ -118,9 +119,13 @@ impl Replica {
         let Manifest { schema, partition, epoch, .. } = *manifest;
         let folder = Folder::new(dir, &schema, partition);
         let layout = &manifest.lists;
-        let (nodes, appender) = Self::load(dir, &manifest)?;
-        let (rows, vacant) =
-            (RowStore::open(&folder, &manifest, nodes.slot_count)?, nodes.vacant());
+        let (loaded, rows) = parallel::join(
+            manifest.bytes(),
+            || Self::load(dir, &manifest),
+            || RowStore::open(&folder, &manifest, layout.totals.slots),
+        );
+        let ((nodes, appender), rows) = (loaded?, rows?);
+        let vacant = nodes.vacant();
         rows.forget(&vacant);
         let readable = Arc::new(Readable::new(layout.kept.clone(), &nodes.timeline, &schema));
         let mut leftovers = Leftovers::default();
@@ -168,10 +173,16 @@ impl Replica {
     /// Reads the nodes and the stripes, and replays what the log has for them.
     fn load(dir: &Path, manifest: &Manifest) -> Result<(Nodes, Appender), StoreError> {
         let Manifest { schema, lists: layout, files, .. } = manifest;
-        let stripes =
-            layout.stripes.iter().map(|(stripe, _)| Stripe::load(dir, schema, stripe, files));
-        let mut appender = Appender::new(schema, stripes.collect::<Result<_, _>>()?, None);
-        let (mut nodes, mut last) = (Nodes::load(dir, manifest)?, Epoch::IMPORT);
+        let bytes = manifest.files_of(Kind::Neighbors).map(|file| file.bytes).sum();
+        let load = |(stripe, _): &(_, _)| Stripe::load(dir, schema, stripe, files);
+        let (stripes, nodes) = parallel::join(
+            bytes,
+            || parallel::map(&layout.stripes, bytes, load),
+            || Nodes::load(dir, manifest),
+        );
+        let stripes = stripes.into_iter().collect::<Result<_, _>>()?;
+        let (mut appender, mut nodes) = (Appender::new(schema, stripes, None), nodes?);
+        let mut last = Epoch::IMPORT;
         for file in manifest.files_of(Kind::Log) {
             Record::replay(dir, file, |record| {
                 let fits = last < record.epoch

@@ -20,8 +20,8 @@ use super::Replicas;
 const TICK: Duration = Duration::from_millis(500);
 /// Few reads are of an epoch that was replaced longer ago, unless it is pinned.
 const IN_USE: Duration = Duration::from_secs(2);
-/// A replica that has just been opened loads rows for at most this long before it answers reads.
-pub(super) const WARM_UP: Duration = Duration::from_secs(8);
+/// Opening a replica and loading its rows may take this long. Then it answers reads while it loads the rest.
+pub(super) const WARM_UP: Duration = Duration::from_secs(11);
 /// Loading takes up to this many threads. Each reads this much before memory is looked at again.
 const WARMING_THREADS: u64 = 8;
 const WARMING_BYTES: u64 = 128 << 20;
