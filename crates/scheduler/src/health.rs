@@ -20,12 +20,7 @@ const SILENCE_FACTOR: f32 = 2.0;
 const UNUSUAL_SHARE: f32 = 0.05;
 /// How far one unusual silence moves that estimate.
 const SILENCE_STEP: f32 = 0.1;
-const HEDGE_DELAYS: (f32, f32) = (0.003, 0.4);
-
-/// Hedges are at most this share of calls, after a burst of so many.
-const HEDGE_BUDGET: (f32, f32) = (0.05, 40.0);
-/// With the budget spent everyone is slow, and only a server that seems dead is worth a hedge.
-const HEDGE_DELAY_WHEN_SPENT: Duration = Duration::from_secs(1);
+const HEDGE_DELAYS: (f32, f32) = (0.003, 1.0);
 
 /// What is known of a server's pace fades by half in this long, so that it is tried again.
 const PACE_HALF_LIFE: Duration = Duration::from_secs(10);
@@ -63,7 +58,6 @@ pub struct Health {
     servers: HashMap<ServerId, Record>,
     /// The 95th percentile of a call's longest silence, in seconds.
     usual_silence: f32,
-    hedges_left: f32,
     /// A geometric moving average of the time that each byte of a large answer takes.
     usual_byte_s: Option<f32>,
 }
@@ -90,21 +84,13 @@ impl Record {
 
 impl Default for Health {
     fn default() -> Self {
-        Self {
-            servers: HashMap::default(),
-            usual_silence: 0.05,
-            hedges_left: HEDGE_BUDGET.1,
-            usual_byte_s: None,
-        }
+        Self { servers: HashMap::default(), usual_silence: 0.05, usual_byte_s: None }
     }
 }
 
 impl Health {
     /// How long a call may be silent before another replica is asked.
     pub(crate) fn hedge_delay(&self) -> Duration {
-        if self.hedges_left < 1.0 {
-            return HEDGE_DELAY_WHEN_SPENT;
-        }
         Duration::from_secs_f32(SILENCE_FACTOR * self.usual_silence)
     }
 
@@ -157,10 +143,6 @@ impl Health {
 
     /// A call is overdue, after so long a silence.
     pub(crate) fn hedged(&mut self, server: ServerId, silence: Duration, now: Instant) {
-        // One silent server is no sign of overload, however many calls it has swallowed.
-        if !self.avoids(server, now) {
-            self.hedges_left = (self.hedges_left - 1.0).max(0.0);
-        }
         self.strike(server, now);
         // Asking a silent server costs a whole wait, where one that refuses costs next to nothing.
         let record = self.servers.entry(server).or_default();
@@ -170,7 +152,6 @@ impl Health {
 
     /// A server answered in good time.
     pub(crate) fn answered(&mut self, server: ServerId, busy: u32) {
-        self.hedges_left = (self.hedges_left + HEDGE_BUDGET.0).min(HEDGE_BUDGET.1);
         let record = self.servers.entry(server).or_default();
         record.strikes = (record.strikes - 1.0 / CALLS_TO_FORGIVE).max(0.0);
         record.busy += (busy as f32 - record.busy) / 2.0;
@@ -212,12 +193,12 @@ mod tests {
     }
 
     #[test]
-    fn hedges_stop_when_every_server_is_slow_and_return_with_good_calls() {
-        let (mut health, now) = (Health::default(), Instant::now());
-        (0..100).for_each(|id| health.hedged(ServerId(id), Duration::ZERO, now));
-        assert_eq!(health.hedge_delay(), HEDGE_DELAY_WHEN_SPENT);
-        (0..30).for_each(|_| health.answered(SILENT, 0));
-        assert!(health.hedge_delay() < HEDGE_DELAY_WHEN_SPENT);
+    fn hedges_wait_longer_when_every_server_is_slow_and_return_with_good_calls() {
+        let (mut health, slow) = (Health::default(), Duration::from_millis(400));
+        (0..100).for_each(|_| health.observe_silence(slow));
+        assert!(health.hedge_delay() > slow);
+        (0..1000).for_each(|_| health.observe_silence(slow / 100));
+        assert!(health.hedge_delay() < slow / 10);
     }
 
     #[test]

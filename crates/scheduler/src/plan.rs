@@ -1,8 +1,14 @@
 //! Which replica is asked for which piece.
 //!
-//! Each piece goes to the replica that should finish it soonest, given what the plan has already put
-//! there. A call has a fixed cost besides, so small pieces gather on few servers and large ones spread
-//! over all of them. Costs are in bytes of rows, or in what takes a server as long.
+//! A call has a fixed cost at both ends, so few calls are cheaper than many. But a round lasts as long
+//! as its longest call, and servers should be equally busy. The plan weighs these as a greedy set cover
+//! does: again and again, the server that would do the work at the lowest price takes a few of the
+//! pieces that it holds. So small pieces gather on few servers, and large ones spread over all.
+//!
+//! Costs are in bytes of rows, or in what takes a server as long.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use foldhash::HashMap;
 use shoal_protocol::ServerId;
@@ -10,12 +16,14 @@ use shoal_types::PartitionId;
 
 use crate::health::{Location, Opinion};
 
-/// The fixed cost of a call.
-const CALL_COST: f32 = (256 << 10) as f32;
-/// The extra cost of a server that this read has heard from already. Asking another brings witnesses.
-const HEARD_COST: f32 = 0.4 * CALL_COST;
-/// Costs are blurred by up to this share, so that clients which know the same do not all choose alike.
-const NOISE: f32 = 0.3;
+/// The fixed cost of a call is at least this.
+const CALL_COST: usize = 256 << 10;
+/// Once a round has this many calls to keep servers busy, more would only add to its cost.
+const ENOUGH_CALLS: usize = 24;
+/// A server that the read has heard from already is this much dearer. Asking another brings witnesses.
+const HEARD: f32 = 1.2;
+/// To shorten the longest call, a piece may move to a server that is this much slower.
+const ABOUT_AS_FAST: f32 = 1.3;
 /// What work on this host costs, as a share of the same work over the network.
 const LOCAL: f32 = 0.1;
 /// At most this many pieces are moved in one chain to relieve a server.
@@ -37,8 +45,22 @@ impl Candidate {
 
     fn is_as_good_as(&self, other: &Self) -> bool {
         self.is_local() == other.is_local()
-            && self.opinion.slowness <= other.opinion.slowness * (1.0 + NOISE)
+            && self.opinion.slowness <= other.opinion.slowness * ABOUT_AS_FAST
     }
+
+    /// What a unit of work costs here.
+    fn price(&self) -> f32 {
+        let distance = if self.is_local() { LOCAL } else { 1.0 };
+        self.opinion.slowness * distance * if self.heard { HEARD } else { 1.0 }
+    }
+}
+
+/// A piece that needs a server.
+pub struct Piece {
+    pub partition: PartitionId,
+    pub cost: usize,
+    /// There is at least one.
+    pub candidates: Vec<Candidate>,
 }
 
 /// A call that has yet to be sent.
@@ -91,20 +113,68 @@ impl Plan {
         Self { calls, places, in_flight: in_flight.collect(), large: HashMap::default(), random }
     }
 
-    /// Gives a piece to the best of the candidates, and says whether there was any.
-    pub fn assign(&mut self, partition: PartitionId, cost: usize, among: &[Candidate]) -> bool {
-        let Some(chosen) = self.cheapest(cost, among) else { return false };
-        self.add(partition, cost, &chosen);
-        if cost as f32 >= CALL_COST {
-            let equals = among.iter().copied().filter(|it| it.is_as_good_as(&chosen)).collect();
-            self.large.insert(partition, Large { cost, equals });
+    /// Gives each piece to one of its candidates.
+    pub fn assign(&mut self, mut pieces: Vec<Piece>) {
+        let total: usize = pieces.iter().map(|piece| piece.cost).sum();
+        let call_cost = CALL_COST.max(total / ENOUGH_CALLS);
+        self.random.shuffle(&mut pieces);
+        pieces.sort_by_key(|piece| piece.cost.leading_zeros());
+        // Each candidate, with the pieces that it could take, the largest first.
+        let (mut bidders, mut places) = (Vec::<(Candidate, Vec<usize>)>::new(), HashMap::default());
+        for (at, piece) in pieces.iter().enumerate() {
+            for candidate in &piece.candidates {
+                let place = *places.entry(candidate.server).or_insert(bidders.len());
+                if place == bidders.len() {
+                    bidders.push((*candidate, Vec::new()));
+                }
+                bidders[place].1.push(at);
+            }
         }
-        true
+        self.random.shuffle(&mut bidders);
+        // A price can only rise, so one that has not risen since it was queued is the lowest. The bits of
+        // positive floats are in the same order as their values.
+        let mut queue: BinaryHeap<_> = (0..bidders.len()).map(|at| Reverse((0, at))).collect();
+        let mut is_assigned = vec![false; pieces.len()];
+        while let Some(Reverse((queued_price, place))) = queue.pop() {
+            let (candidate, held) = &mut bidders[place];
+            held.retain(|&at| !is_assigned[at]);
+            let (mut count, mut cost) = (0, 0);
+            while count < held.len() && cost < call_cost {
+                (count, cost) = (count + 1, cost + pieces[held[count]].cost.max(1));
+            }
+            if count == 0 {
+                continue;
+            }
+            let fixed_cost =
+                if self.places.contains_key(&candidate.server) { 0 } else { call_cost };
+            let work = fixed_cost + self.load(candidate.server) + cost;
+            let price = (candidate.price() * work as f32 / cost as f32).to_bits();
+            if price <= queued_price {
+                for &at in &held[..count] {
+                    is_assigned[at] = true;
+                    self.take(&pieces[at], candidate, call_cost);
+                }
+            }
+            queue.push(Reverse((price, place)));
+        }
+    }
+
+    fn take(&mut self, piece: &Piece, chosen: &Candidate, call_cost: usize) {
+        self.add(piece.partition, piece.cost, chosen);
+        if piece.cost >= call_cost {
+            let equals = piece.candidates.iter().copied().filter(|it| it.is_as_good_as(chosen));
+            self.large
+                .insert(piece.partition, Large { cost: piece.cost, equals: equals.collect() });
+        }
     }
 
     /// Asks a candidate whether it holds a partition's epoch, if possible in a call that goes anyway.
     pub fn ask_to_confirm(&mut self, at: PartitionId, among: &[Candidate]) -> Option<ServerId> {
-        let chosen = self.cheapest(0, among)?;
+        let rank = |it: &&Candidate| {
+            let price = it.price() * (1.0 + self.random.f32());
+            (!self.places.contains_key(&it.server), price.to_bits())
+        };
+        let chosen = *among.iter().min_by_key(rank)?;
         let call = self.call(&chosen);
         if !call.pieces.contains(&at) {
             call.confirmations.push(at);
@@ -187,18 +257,6 @@ impl Plan {
         planned + self.in_flight.get(&server).unwrap_or(&0)
     }
 
-    fn cheapest(&mut self, cost: usize, among: &[Candidate]) -> Option<Candidate> {
-        let costs = among.iter().map(|candidate| {
-            let is_new = !self.places.contains_key(&candidate.server);
-            let load = self.load(candidate.server) + cost;
-            let work = load as f32 + CALL_COST * f32::from(is_new);
-            let cost = work * candidate.opinion.slowness + HEARD_COST * f32::from(candidate.heard);
-            let distance = if candidate.is_local() { LOCAL } else { 1.0 };
-            (cost * distance * (1.0 + NOISE * self.random.f32()), *candidate)
-        });
-        costs.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, candidate)| candidate)
-    }
-
     fn call(&mut self, to: &Candidate) -> &mut Planned {
         let at = *self.places.entry(to.server).or_insert_with(|| {
             self.calls.push(Planned { is_local: to.is_local(), ..Planned::empty(to.server) });
@@ -220,13 +278,17 @@ mod tests {
         Candidate { server: ServerId(id), opinion, heard: false }
     }
 
+    fn piece(partition: u32, cost: usize, candidates: &[Candidate]) -> Piece {
+        Piece { partition: PartitionId(partition), cost, candidates: candidates.into() }
+    }
+
     fn plan(seed: u64) -> Plan {
         Plan::new([].into_iter(), [].into_iter(), fastrand::Rng::with_seed(seed))
     }
 
     fn calls_for(cost: usize) -> usize {
         let (mut plan, three) = (plan(0), [0, 1, 2].map(|id| candidate(id, 1.0)));
-        (0..3).for_each(|partition| _ = plan.assign(PartitionId(partition), cost, &three));
+        plan.assign((0..3).map(|at| piece(at, cost, &three)).collect());
         plan.into_calls().len()
     }
 
@@ -237,12 +299,12 @@ mod tests {
 
     /// Plans eight large pieces, each held by three neighbors on a ring of eight servers.
     fn on_a_ring(seed: u64, slowness: impl Fn(u32) -> f32) -> Vec<Planned> {
-        let (mut plan, mut partitions) = (plan(seed), Vec::from_iter(0..8));
-        plan.random.shuffle(&mut partitions);
-        for partition in partitions {
+        let mut plan = plan(seed);
+        let on_three = |partition| {
             let ids = [0, 1, 2].map(|offset| (partition + offset) % 8);
-            plan.assign(PartitionId(partition), LARGE, &ids.map(|id| candidate(id, slowness(id))));
-        }
+            piece(partition, LARGE, &ids.map(|id| candidate(id, slowness(id))))
+        };
+        plan.assign((0..8).map(on_three).collect());
         plan.into_calls()
     }
 

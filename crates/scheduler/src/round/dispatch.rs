@@ -9,7 +9,7 @@ use super::{Action, Context, Goal, RETRY_AFTER, Round};
 use crate::call::{Ask, Call};
 use crate::evidence::Witnesses;
 use crate::health::Location;
-use crate::plan::{Candidate, Plan, Planned};
+use crate::plan::{Candidate, Piece, Plan, Planned};
 
 /// How often a round that is stuck asks some other server whether the map has changed.
 pub const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
@@ -57,24 +57,23 @@ impl Round {
     fn plan_pieces(&mut self, cx: &Context) {
         let mut unassigned = std::mem::take(&mut self.unassigned);
         unassigned.retain(|&partition| !self.left(partition).is_empty());
-        // Large pieces are placed first, so that small ones can even out the rest.
-        self.terms.random.shuffle(&mut unassigned);
-        unassigned.sort_by_key(|&partition| self.left(partition).len().leading_zeros());
-        let mut plan = self.new_plan();
-        let mut candidates = Vec::new();
-        unassigned.retain(|&partition| {
-            self.find_candidates(partition, cx, |_| true, &mut candidates);
+        let mut pieces = Vec::new();
+        for partition in unassigned {
             let cost = self.left(partition).len() * self.step.node_cost;
-            !plan.assign(partition, cost, &candidates)
-        });
-        self.unassigned = unassigned;
+            match self.candidates(partition, cx, |_| true) {
+                candidates if candidates.is_empty() => self.unassigned.push(partition),
+                candidates => pieces.push(Piece { partition, cost, candidates }),
+            }
+        }
+        let mut plan = self.new_plan();
+        plan.assign(pieces);
         self.planned = plan.into_calls().into();
     }
 
     /// Asks for the witnesses that no call in flight will bring. Says whether there were enough to ask.
     fn plan_witnesses(&mut self, cx: &Context) -> bool {
         self.update_unconfirmed(cx.map);
-        let (mut plan, mut candidates, mut enough) = (self.new_plan(), Vec::new(), true);
+        let (mut plan, mut enough) = (self.new_plan(), true);
         for &partition in &self.unconfirmed {
             let is_coming = |&server: &ServerId| {
                 !self.is_witness(partition, server) && self.call(server).is_some_and(|it| !it.late)
@@ -83,7 +82,7 @@ impl Round {
                 cx.map.replicas(partition).iter().copied().filter(is_coming).collect();
             while coming.len() < self.witnesses_missing(partition, cx.map) {
                 let is_new = |it| !coming.contains(&it) && !self.is_witness(partition, it);
-                self.find_candidates(partition, cx, is_new, &mut candidates);
+                let candidates = self.candidates(partition, cx, is_new);
                 let Some(server) = plan.ask_to_confirm(partition, &candidates) else {
                     enough = false;
                     break;
@@ -102,8 +101,7 @@ impl Round {
             return;
         }
         let partition = PartitionId(self.terms.random.u32(..self.done.len() as u32));
-        let (mut plan, mut candidates) = (self.new_plan(), Vec::new());
-        self.find_candidates(partition, cx, |_| true, &mut candidates);
+        let (mut plan, candidates) = (self.new_plan(), self.candidates(partition, cx, |_| true));
         plan.ask_to_confirm(partition, &candidates);
         self.planned = plan.into_calls().into();
     }
@@ -127,21 +125,19 @@ impl Round {
         Plan::new(self.planned.drain(..), in_flight, self.terms.random.fork())
     }
 
-    /// Finds the replicas that can be asked now. Avoided ones count only if there is no other.
-    fn find_candidates(
+    /// The replicas that can be asked now. Avoided ones count only if there is no other.
+    fn candidates(
         &self,
         partition: PartitionId,
         cx: &Context,
         wanted: impl Fn(ServerId) -> bool,
-        candidates: &mut Vec<Candidate>,
-    ) {
+    ) -> Vec<Candidate> {
         let usable = cx.map.replicas(partition).iter().copied().filter(|&server| {
             wanted(server)
                 && self.setbacks.get(&(partition, server)).is_none_or(|it| cx.now >= it.until)
                 && self.call(server).is_none_or(|call| !call.late)
         });
-        candidates.clear();
-        candidates.extend(usable.map(|server| Candidate {
+        let mut candidates = Vec::from_iter(usable.map(|server| Candidate {
             server,
             opinion: cx.health.opinion(server, cx.now),
             heard: self.terms.evidence.has_heard(server),
@@ -156,6 +152,7 @@ impl Round {
                 it.opinion.location = Location::Local;
             }
         }
+        candidates
     }
 
     /// Sends the planned calls for which there is room in the window, and a connection.
