@@ -112,7 +112,8 @@ impl Health {
     pub(crate) fn opinion(&self, server: ServerId, now: Instant) -> Opinion {
         let record = self.servers.get(&server).copied().unwrap_or_default();
         Opinion {
-            slowness: (1.0 + record.slowness(now)) * (1.0 + CROWDING * record.busy),
+            // Times vary so much by chance that a server counts as slow only beyond twice the usual.
+            slowness: record.slowness(now).max(1.0) * (1.0 + CROWDING * record.busy),
             avoided: record.avoided_until.is_some_and(|until| now < until),
             location: record.location,
         }

@@ -56,6 +56,7 @@ impl Schedule {
                 .collect(),
             Faults::Slow => vec![on_first(0, for_ever, Kind::Slow)],
             Faults::Cut => vec![on_first(scenario.warm_up, for_ever, Kind::Cut)],
+            Faults::Isolated => vec![on_first(scenario.warm_up, for_ever, Kind::Isolate)],
             Faults::Survivable(rate) | Faults::Harsh(rate) => {
                 let count = (rate * scenario.duration as f64 / SECOND as f64) as usize;
                 (0..count).map(|_| any_fault(scenario, random)).collect()

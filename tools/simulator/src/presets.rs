@@ -4,12 +4,11 @@ use crate::clock::{MILLISECOND, SECOND};
 use crate::scenario::{Batch, Faults, Machines, Scenario};
 
 /// The scenarios on which policies are compared.
-pub const COMPARED: [&str; 15] = [
+pub const COMPARED: [&str; 16] = [
     "equal",
     "unequal",
     "home",
     "half-load",
-    "pauses",
     "slow",
     "cut",
     "faults",
@@ -19,6 +18,8 @@ pub const COMPARED: [&str; 15] = [
     "fast-half-load",
     "fast-pauses",
     "fast-slow",
+    "fast-cut",
+    "fast-isolated",
     "few-trainers",
 ];
 
@@ -97,6 +98,8 @@ pub fn named(name: &str, seed: u64) -> Option<Scenario> {
         "fast-half-load" => fast,
         "fast-pauses" => Scenario { faults: Faults::Pauses, ..fast },
         "fast-slow" => Scenario { faults: Faults::Slow, ..fast },
+        "fast-cut" => Scenario { faults: Faults::Cut, ..fast },
+        "fast-isolated" => Scenario { faults: Faults::Isolated, ..fast },
         "equal" => full_size(equal),
         "unequal" => full_size(SMALL),
         "home" => {
@@ -107,7 +110,12 @@ pub fn named(name: &str, seed: u64) -> Option<Scenario> {
         "slow" => Scenario { faults: Faults::Slow, ..half_load },
         "cut" => Scenario { faults: Faults::Cut, ..sixteen },
         "faults" => Scenario { faults: Faults::Survivable(1.0), ..full_size(SMALL) },
-        "cold" => Scenario { warm_up: 0, duration: 3 * SECOND, ..full_size(SMALL) },
+        // No trainer's cache has anything in it yet.
+        "cold" => Scenario {
+            warm_up: 0,
+            duration: 5 * SECOND,
+            ..cluster(64, 200, SMALL, Batch { rows: 520_000, ..batch_of_l() })
+        },
         "overload" => cluster(16, 128, SMALL, batch_of_m()),
         "production" => production(64, 200),
         "few-trainers" => production(256, 4),

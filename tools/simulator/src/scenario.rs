@@ -63,6 +63,8 @@ pub enum Faults {
     Slow,
     /// One server is cut off from the end of the warm-up on.
     Cut,
+    /// The same, but only from the catalog, so that it falls behind.
+    Isolated,
     /// About so many faults of every kind begin each second, but every partition keeps a majority.
     Survivable(f64),
     /// The same, with no regard for majorities.
