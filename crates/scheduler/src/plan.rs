@@ -16,12 +16,13 @@ use shoal_types::PartitionId;
 
 use crate::health::{Location, Opinion};
 
-/// The fixed cost of a call is at least this.
-const CALL_COST: usize = 256 << 10;
+/// The least and the most that a call's fixed cost is taken to be. A greater one would gather rows too,
+/// and clients that start together would then all choose the same few servers.
+const CALL_COST: (usize, usize) = (256 << 10, 1 << 20);
 /// Once a round has this many calls to keep servers busy, more would only add to its cost.
 const ENOUGH_CALLS: usize = 24;
-/// A server that the read has heard from already is this much dearer. Asking another brings witnesses.
-const HEARD: f32 = 1.2;
+/// A call costs this many times more on a server that the read has heard from. Others bring witnesses.
+const HEARD: f32 = 1.25;
 /// To shorten the longest call, a piece may move to a server that is this much slower.
 const ABOUT_AS_FAST: f32 = 1.3;
 /// What work on this host costs, as a share of the same work over the network.
@@ -51,7 +52,7 @@ impl Candidate {
     /// What a unit of work costs here.
     fn price(&self) -> f32 {
         let distance = if self.is_local() { LOCAL } else { 1.0 };
-        self.opinion.slowness * distance * if self.heard { HEARD } else { 1.0 }
+        self.opinion.slowness * distance
     }
 }
 
@@ -116,7 +117,7 @@ impl Plan {
     /// Gives each piece to one of its candidates.
     pub fn assign(&mut self, mut pieces: Vec<Piece>) {
         let total: usize = pieces.iter().map(|piece| piece.cost).sum();
-        let call_cost = CALL_COST.max(total / ENOUGH_CALLS);
+        let call_cost = (total / ENOUGH_CALLS).clamp(CALL_COST.0, CALL_COST.1);
         self.random.shuffle(&mut pieces);
         pieces.sort_by_key(|piece| piece.cost.leading_zeros());
         // Each candidate, with the pieces that it could take, the largest first.
@@ -145,10 +146,13 @@ impl Plan {
             if count == 0 {
                 continue;
             }
-            let fixed_cost =
-                if self.places.contains_key(&candidate.server) { 0 } else { call_cost };
-            let work = fixed_cost + self.load(candidate.server) + cost;
-            let price = (candidate.price() * work as f32 / cost as f32).to_bits();
+            let is_small = cost < CALL_COST.0;
+            let fixed_cost = match self.places.contains_key(&candidate.server) {
+                true => 0.0,
+                false => call_cost as f32 * if is_small && candidate.heard { HEARD } else { 1.0 },
+            };
+            let work = fixed_cost + (self.load(candidate.server) + cost) as f32;
+            let price = (candidate.price() * work / cost as f32).to_bits();
             if price <= queued_price {
                 for &at in &held[..count] {
                     is_assigned[at] = true;
