@@ -23,8 +23,8 @@ from .errors import (
 )
 from .graph import Graph, Snapshot, connect
 from .importing import import_graph
-from .loader import Loader, LoaderBatch
-from .results import Ack, Batch, Rows
+from .loader import Loader
+from .results import Ack, Batch, LoaderBatch, Rows
 
 __all__ = [
     "Ack",

@@ -13,7 +13,8 @@ from ._checks import Ids
 from ._times import Times
 from .errors import InvalidArgument
 from .graph import Graph, Snapshot
-from .loader import IDS_PER_OWNER_CALL, Loader, LoaderBatch, Request
+from .loader import IDS_PER_OWNER_CALL, Loader, Request
+from .results import LoaderBatch
 
 
 class Negatives(NamedTuple):

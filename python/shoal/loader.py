@@ -22,29 +22,11 @@ from ._checks import Ids
 from ._times import Times
 from .errors import InvalidArgument, RetryWarning, Unavailable, UnknownNode
 from .graph import Graph, Snapshot, live_graph, warn
-from .results import Batch
+from .results import LoaderBatch
 
 STATE_VERSION = 1
 IDS_PER_OWNER_CALL = 2**18
 RETRY_PAUSE_SECONDS = 0.5
-
-
-@dataclass(frozen=True, eq=False, repr=False)
-class LoaderBatch(Batch):
-    """A batch whose first `batch_size` nodes are some of a loader's `input_nodes`."""
-
-    batch_size: int
-    """The number of seeds."""
-    input_id: NDArray[np.int64]
-    """`[batch_size]`: where the seeds stand in `input_nodes`."""
-    y: NDArray[Any] | None
-    """`[batch_size, ...]`: the seeds' labels, if the loader has any."""
-    padding: int
-    """1 if the last seed is also another rank's in this pass, and should not be scored twice."""
-    seed_time: NDArray[np.int64] | None
-    """Each seed's time, if the loader has times."""
-    skipped: int
-    """How many inputs `skip_unknown` left out of this batch."""
 
 
 @dataclass(frozen=True)
@@ -179,7 +161,7 @@ class Loader:
         return seeds // self.batch_size if self.drop_last else -(-seeds // self.batch_size)
 
     def __iter__(self) -> Iterator[LoaderBatch]:
-        return self._begin_pass()
+        return _Pass(self)
 
     def __call__(self, index: ArrayLike) -> LoaderBatch:
         """Draws one batch, outside any pass, for these positions in `input_nodes`."""
@@ -224,11 +206,6 @@ class Loader:
         self._next = self._place = (state["pass"], state["batch"])
         if state["graph"] == self._live.history:
             self._floor = max(self._floor, state["epoch"])
-
-    def _begin_pass(self) -> "_Pass":
-        number, first = self._place = self._next
-        self._next = (number + 1, 0)
-        return _Pass(self, number, first)
 
     def _order(self, number: int) -> Ids:
         """The positions of the inputs of all ranks in one pass."""
@@ -361,9 +338,15 @@ class _Pass(Iterator[LoaderBatch]):
 
     _fetcher: _native.Loader | None
 
-    def __init__(self, loader: Loader, number: int, first: int) -> None:
-        self._loader, self._number, self._seed = loader, number, loader.seed
-        self._share = loader._share(number)
+    def __init__(self, loader: Loader) -> None:
+        self._loader, self._has_begun = loader, False
+        self._prepare()
+
+    def _prepare(self) -> None:
+        """Starts to fetch the loader's next pass."""
+        loader = self._loader
+        (self._number, first), self._seed = loader._next, loader.seed
+        self._share = loader._share(self._number)
         seeds, size = len(self._share.positions), loader.batch_size
         self._length = seeds // size if loader.drop_last else -(-seeds // size)
         self._handed = first
@@ -372,7 +355,17 @@ class _Pass(Iterator[LoaderBatch]):
     def __len__(self) -> int:
         return self._length
 
+    def _begin(self) -> None:
+        """A pass is used up only once it is read from. Lightning makes loops that it never uses."""
+        loader = self._loader
+        if (loader._next, loader.seed) != ((self._number, self._handed), self._seed):
+            self._prepare()
+        loader._place, loader._next = loader._next, (self._number + 1, 0)
+        self._has_begun = True
+
     def __next__(self) -> LoaderBatch:
+        if not self._has_begun:
+            self._begin()
         if self._handed >= self._length:
             self._fetcher = None
             self._record((self._number + 1, 0))

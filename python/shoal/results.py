@@ -51,6 +51,24 @@ class Batch:
         )
 
 
+@dataclass(frozen=True, eq=False, repr=False)
+class LoaderBatch(Batch):
+    """A batch whose first `batch_size` nodes are some of a loader's `input_nodes`."""
+
+    batch_size: int
+    """The number of seeds."""
+    input_id: NDArray[np.int64]
+    """`[batch_size]`: where the seeds stand in `input_nodes`."""
+    y: NDArray[Any] | None
+    """`[batch_size, ...]`: the seeds' labels, if the loader has any."""
+    padding: int
+    """1 if the last seed is also another rank's in this pass, and should not be scored twice."""
+    seed_time: NDArray[np.int64] | None
+    """Each seed's time, if the loader has times."""
+    skipped: int
+    """How many inputs `skip_unknown` left out of this batch."""
+
+
 @dataclass(frozen=True, eq=False)
 class Rows:
     """Feature rows at one epoch."""

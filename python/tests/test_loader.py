@@ -217,3 +217,14 @@ def test_a_batch_that_is_handed_over_counts_as_seen_by_the_graph(cluster, graph,
 def test_without_input_nodes_every_node_is_a_seed(own_cluster, reference):
     loader = shoal.Loader(own_cluster.connect(), [], batch_size=300)
     assert seeds_of(loader) == sorted(reference.ids)
+
+
+def test_a_loop_that_is_never_read_uses_up_no_pass(graph):
+    """Lightning makes one such loop, also after it has restored a loader's state."""
+    whole, resumed = (shoal.Loader(graph, [2], range(4), shuffle=True) for _ in range(2))
+    batches = iter(whole)
+    next(batches)
+    resumed.load_state_dict(whole.state_dict())
+    unread = iter(resumed)
+    assert describe(resumed) == describe(batches)
+    assert describe(unread) == describe(whole)

@@ -12,7 +12,7 @@ from torch_geometric.nn import GraphSAGE
 from torch_geometric.sampler.base import SubgraphType
 
 import shoal
-from shoal.torch import LinkNeighborLoader, NeighborLoader, in_step
+from shoal.torch import LinkNeighborLoader, NeighborLoader, import_data, in_step
 
 
 def test_data_has_the_fields_that_pyg_gives(graph, reference):
@@ -97,6 +97,7 @@ def test_every_default_of_pygs_and_pytorchs_is_accepted(graph):
         options |= {"subgraph_type": SubgraphType.directional, "num_workers": 4}
         loader = ours(graph, [2], inputs, **options)
         assert len(loader) == len(in_step(loader)) == len(loader.dataset) == 2
+        assert (loader.sampler, loader.batch_sampler) == (None, None)  # Lightning reads both.
         assert loader([1]).input_id.tolist() == [1]
 
 
@@ -164,3 +165,32 @@ def test_a_link_loader_samples_around_pairs_and_their_negatives(graph, reference
             assert data.edge_label.tolist() == expected
         assert torch.equal(found, pairs[:, data.input_id])
         assert set(false.tolist()) == ({100, 102} if mode else set())
+
+
+@pytest.mark.parametrize("subgraph_type", ["directional", "bidirectional"])
+def test_a_data_is_imported_and_its_other_attributes_follow_the_batch(start_cluster, subgraph_type):
+    data = Data(
+        x=torch.randn(50, 3).bfloat16(),
+        edge_index=torch.randint(50, (2, 300)),
+        edge_attr=torch.randn(300, 2),
+        edge_weight=torch.randn(300),
+        y=torch.arange(50) % 3,
+        name="toy",
+    )
+    graph = import_data(start_cluster(1).address, data, partitions=2)
+    plain = graph.sample(range(50), [-1])
+    assert sorted(plain.e_id) == list(range(300))
+    assert plain.edge_attr.tolist() == data.edge_attr[plain.e_id].tolist()
+
+    loader = NeighborLoader(data, [3, 3], graph=graph, batch_size=10, subgraph_type=subgraph_type)
+    assert len(loader) == 5
+    for batch in loader:
+        ends, listed = batch.n_id[batch.edge_index], data.edge_index[:, batch.e_id]
+        if subgraph_type == "bidirectional":
+            ends, listed = ends.sort(0).values, listed.sort(0).values
+        assert torch.equal(ends, listed)
+        assert torch.equal(batch.edge_weight, data.edge_weight[batch.e_id])
+        assert torch.equal(batch.x, data.x[batch.n_id])
+        assert (batch.y.tolist(), batch.name) == ((batch.n_id % 3).tolist(), "toy")
+    with pytest.raises(shoal.InvalidArgument, match="graph="):
+        NeighborLoader(data, [3])

@@ -12,6 +12,7 @@ if not (find_spec("torch") and find_spec("torch_geometric")):
 
 from .backend import FeatureStore, GraphStore, NeighborSampler
 from .distributed import in_step
+from .importing import import_data
 from .link_loader import LinkNeighborLoader
 from .loader import NeighborLoader
 
@@ -21,5 +22,6 @@ __all__ = [
     "LinkNeighborLoader",
     "NeighborLoader",
     "NeighborSampler",
+    "import_data",
     "in_step",
 ]

@@ -11,7 +11,8 @@ from torch_geometric.data import Data
 from .._checks import Ids
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot
-from ..loader import Loader, LoaderBatch, digest
+from ..loader import Loader, digest
+from ..results import LoaderBatch
 from . import _arguments, _batches, _gpu, _ranks
 
 
@@ -22,6 +23,8 @@ class BaseLoader:
     """What the loader was given."""
     graph: Graph | Snapshot
     """Where the edges and the feature rows come from."""
+    batch_sampler = None
+    """Lightning reads this from any loader that has a `sampler`."""
 
     def __init__(
         self,
