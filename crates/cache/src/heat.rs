@@ -211,11 +211,6 @@ impl<'a> Heat<'a> {
         Price::load(self.counters(partition).price)
     }
 
-    /// The score of a row that will next be read after so many look-ups.
-    pub fn score_of_wait(&self, lookups: u64) -> Score {
-        Score::of((PERIOD * self.capacity * u64::from(Score::ONE_READ)) as f32 / lookups as f32)
-    }
-
     pub fn forecast(&self, partition: PartitionId) -> Forecast {
         let Counters { price, by_class, .. } = self.counters(partition);
         let periods = self.window.load(Relaxed).max(1) as f32 / (PERIOD * self.capacity) as f32;

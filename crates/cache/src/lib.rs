@@ -246,27 +246,6 @@ impl Cache {
         x.publish();
     }
 
-    /// Tells the cache when a row of this request will next be read: after so many more look-ups, or
-    /// not within the batches that are known.
-    pub fn foresee(&self, visit: &mut Visit, rows: &[(Handle, u32, Option<u64>)]) {
-        let words = self.words();
-        let forecasts: Vec<_> =
-            (0..self.partitions as u32).map(|at| words.heat.forecast(PartitionId(at))).collect();
-        visit.wanted.retain(|wanted| wanted.score.0 == 0);
-        for &(node, place, next_read) in rows {
-            let usual = forecasts[self.owners.of(node).index()].of(self.row_of(node));
-            let known = next_read.map_or(usual, |lookups| words.heat.score_of_wait(lookups));
-            let score = Score(usual.0.max(known.0));
-            let (tag, number) = self.split(node);
-            let set = Set(&words.sets[number]);
-            if set.find(tag).is_some() {
-                set.rescore(|other, old| if other == tag { score } else { old });
-            } else if set.victim(score).is_some() {
-                visit.wanted.push(Wanted { node, place, score });
-            }
-        }
-    }
-
     /// Ends a request whose `ids` and `x` are now whole, keeping the rows that are worth it.
     pub fn keep(&self, visit: &Visit, ids: &[i64], x: &Matrix) {
         let (words, rows) = (self.words(), self.segment.matrix(self.row_bytes));

@@ -8,10 +8,8 @@
 //! through the real cache. M with a tenth of the seeds has the shape of L, so the bytes are printed
 //! ten times as large. There are no writes, and ids and neighbor lists are not counted.
 
-use std::collections::VecDeque;
-
 use anyhow::{Context, Result};
-use foldhash::{HashMap, HashSet, HashSetExt};
+use foldhash::{HashSet, HashSetExt};
 use rayon::prelude::*;
 use serde_json::json;
 use shoal_cache::{Cache, Piece, Price, Visit};
@@ -122,38 +120,22 @@ struct Host<'a> {
     cache: Cache,
     local: Vec<u32>,
     random: Random,
-    /// How many batches the cache is told of in advance.
-    look_ahead: usize,
-    coming: VecDeque<Vec<u32>>,
-    /// For each node, the numbers of the coming batches that hold it.
-    reads: HashMap<u32, VecDeque<usize>>,
-    done: usize,
 }
 
 impl<'a> Host<'a> {
     /// A lone trainer, or three that pool their caches beside a server.
-    fn new(lists: &'a Lists, home: u32, beside: bool, look_ahead: usize) -> Self {
+    fn new(lists: &'a Lists, home: u32, beside: bool) -> Self {
         let trainers = if beside { 3 } else { 1 };
         let bytes = trainers * NODES as usize * lists.schema.row_bytes() / 50;
-        // A coming batch is charged only for its nodes' handles, at four bytes each.
-        let bytes = bytes - look_ahead * 4 * 400_000 / SCALE;
         let cache = Cache::open(&lists.schema, bytes, None).ok().flatten().expect("memory");
         let local = (0..3).filter(|_| beside).map(|n| (home + 21 * n) % PARTITIONS).collect();
-        let (coming, reads) = Default::default();
-        let random = Random::new(1, home.into());
-        Self { lists, cache, local, random, look_ahead, coming, reads, done: 0 }
+        Self { lists, cache, local, random: Random::new(1, home.into()) }
     }
 
     /// Reads one batch, and counts its rows: all of them, those in the cache, and those fetched.
     fn read(&mut self, kind: Seeds, home: u32) -> [usize; 3] {
-        while self.coming.len() <= self.look_ahead {
-            let seeds = self.lists.seeds(kind, home, &mut self.random);
-            let batch = self.lists.sample(seeds, &mut self.random);
-            let number = self.done + self.coming.len();
-            batch.iter().for_each(|&node| self.reads.entry(node).or_default().push_back(number));
-            self.coming.push_back(batch);
-        }
-        let batch = self.coming.pop_front().expect("it was just filled");
+        let seeds = self.lists.seeds(kind, home, &mut self.random);
+        let batch = self.lists.sample(seeds, &mut self.random);
         let mut pieces = vec![(Vec::new(), Vec::new()); PARTITIONS as usize];
         for (place, &index) in (0..).zip(&batch) {
             if !self.local.contains(&(index % PARTITIONS)) {
@@ -172,22 +154,6 @@ impl<'a> Host<'a> {
             let piece = Piece { partition, price: Price::USUAL, nodes, places };
             self.cache.serve(&mut visit, piece, &mut ids, &x);
         }
-        let mut next_reads = Vec::new();
-        for (place, &index) in (0..).zip(&batch) {
-            let reads = self.reads.get_mut(&index).expect("it was foreseen");
-            reads.pop_front();
-            let wait = reads.front().map(|&number| ((number - self.done) * remote) as u64);
-            if reads.is_empty() {
-                self.reads.remove(&index);
-            }
-            if !self.local.contains(&(index % PARTITIONS)) {
-                next_reads.push((Handle::imported(index), place, wait));
-            }
-        }
-        if self.look_ahead > 0 {
-            self.cache.foresee(&mut visit, &next_reads);
-        }
-        self.done += 1;
         self.cache.keep(&visit, &ids, &x);
         [batch.len(), remote - count(&pieces), count(&pieces)]
     }
@@ -213,16 +179,17 @@ fn main() -> Result<()> {
     let lists = Lists::new(&source.0, &plan)?;
     let homes = || (0..PARTITIONS).into_par_iter().step_by(4);
 
-    for (beside, look_ahead) in [0, 16, 64].into_iter().flat_map(|n| [(false, n), (true, n)]) {
+    for beside in [false, true] {
         for kind in [Seeds::Shuffled, Seeds::Home, Seeds::Community] {
             let run = |home| {
-                let mut host = Host::new(&lists, home, beside, look_ahead);
+                let mut host = Host::new(&lists, home, beside);
                 host.read_many(WARM_UP + MEASURED, kind, home).split_off(WARM_UP)
             };
             let counts: Vec<_> = homes().flat_map_iter(run).collect();
             let (all, fetched) = (mb(counts.iter(), 0), mb(counts.iter(), 2));
             let seeds = format!("{kind:?}").to_lowercase();
-            let line = json!({ "beside": beside, "look_ahead": look_ahead, "seeds": seeds, "mb": all, "fetched_mb": fetched });
+            let line =
+                json!({ "beside": beside, "seeds": seeds, "mb": all, "fetched_mb": fetched });
             println!("{line}");
         }
     }
@@ -234,7 +201,7 @@ fn main() -> Result<()> {
     ];
     for (name, before, after, step) in moves {
         let run = |home| {
-            let mut host = Host::new(&lists, home, false, 0);
+            let mut host = Host::new(&lists, home, false);
             host.read_many(WARM_UP, before, (home + step) % PARTITIONS);
             host.read_many(WARM_UP + MEASURED, after, home)
         };
