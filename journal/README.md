@@ -36,6 +36,8 @@ in the history, at the commit that its entry names.
 | [tls](tls.md) | Rustls makes the handshake, and AWS-LC encrypts records with no extra copy. |
 | [same-host](same-host.md) | A server on the trainer's host writes rows straight into the trainer's array. |
 | [cache](cache.md) | Which rows are cached, and how they stay exact. |
+| [communities](communities.md) | Each rank takes seeds from its own host, and on request each batch from one community. |
+| [gpu](gpu.md) | Batches arrive in pinned memory, and go to a GPU on a side stream. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |
 | [loader](loader.md) | How a loader fetches ahead and never goes back. |
 | [read-kernels](read-kernels.md), [read-path](read-path.md) | The inner loops, and where a batch's CPU goes. |

@@ -1,5 +1,9 @@
 # The cache of hot rows
 
+**The problem.** Most of a batch's cost is the rows that cross the network, and a trainer may cache 2% of them.
+**The decision.** One cache for each host, in shared memory. It ranks rows by their row numbers, and servers tell it which rows changed.
+**The result.** It fetches within 2 to 3 MB a batch of what an ideal cache would, and recovers 80% of its hits within five batches when the seeds move.
+
 ## The problem
 
 Between small machines a batch costs its trainer about 240 ms of a core in the network and 40 ms in
@@ -64,3 +68,36 @@ nothing. Now a hash of the id gives the set and the tag, and the id that is kept
 two with the same hash apart. They have no class, so they get in by being missed twice in quick succession,
 with less credit than an imported row at the margin has. With every node of L's batches made a written one,
 100 of 136 MB of rows are left to fetch after 60 batches and 97 after 180, against 92 for imported ones.
+
+## When the seeds move
+
+After the seeds moved to another partition, the old partition's rows kept their scores for dozens of batches, and kept the new rows out. Now the cache compares
+each partition's share of the latest reads with its share of the history. If they are 2.5 times further apart than usual, it replaces the history and rescales
+the scores of the cached rows at once. The test is relative because trainers that share a cache, but not a partition, are always far from their joint history.
+
+We first counted reads for 16 *areas* of each partition, so as to notice a move between communities too (`bb2910b`, removed by `6f6a691`). That was a wrong guess. One batch measures
+an area poorly, and the rows of other communities were never in the way, since a row only enters the cache when it is read.
+
+| share of the steady hits after 5 and 10 batches, when the seeds move to | before | by area | by partition |
+| --- | --- | --- | --- |
+| another partition | 66%, 73% | 84%, 94% | **84%, 94%** |
+| a community of another partition | 77%, 81% | 79%, 84% | **90%, 95%** |
+| another community of the same partition | 91%, 92% | 81%, 84% | **91%, 92%** |
+
+The steady traffic is the same in all three, to within 0.1 MB a batch ([raw](../benchmarks/cache)).
+
+## A cache that knows the coming batches
+
+On a pinned epoch a loader can sample its next batches early, and the cache can then keep exactly the rows that will be read again soonest. We built that into the cache and the
+replay (`LOOK`, removed by the next commit), and charged the cache's budget four bytes for each node of 16 coming batches.
+
+| MB of rows fetched for a batch of L | shuffled | home | by community |
+| --- | --- | --- | --- |
+| a lone trainer | 90.1 | 57.9 | 49.6 |
+| the same, looking 16 batches ahead | 88.3 | 55.9 | 47.6 |
+| three trainers beside a server | 70.2 | 35.9 | 32.4 |
+| the same, looking 16 batches ahead | 65.1 | 33.7 | 30.8 |
+
+An ideal cache had promised a tenth. With its memory charged, and four ways to a set, it saves 2 to 7%. Sampling each batch an extra time to learn its nodes would cost
+2 to 3 MB, which is as much, so the client would have to hold half-finished batches instead. And it cannot help the main job at all: on a live graph, a merchant's draws change with
+each new payment. So it was removed, and was never connected to the loader. The run that looked 64 batches ahead was stopped before it gave a figure.

@@ -71,6 +71,21 @@ at least 64 times a pass. So the assignment is a function of the graph, which is
 split with no shared state ([import.md](import.md)). METIS draws from the C library's generator, so machines with
 different C libraries may disagree; the fingerprint catches that.
 
+## Real graphs, and what to balance
+
+We were asked to come within 1.12 times KaMinPar's cut on graphs that we did not generate, where we had 1.49 on tolokers. The gap turned out to be entirely in what is balanced. We added
+`--balance nodes`, which gives our partitioner KaMinPar's one constraint, and changed nothing else.
+
+| our cut over KaMinPar's, in 8 and 64 partitions | tolokers | AMLSim | R-MAT |
+| --- | --- | --- | --- |
+| our default, against KaMinPar balancing nodes | **1.49**, 1.10 | 1.01, 1.01 | **1.21**, 1.03 |
+| our default, against KaMinPar balancing entries | 0.98, 1.03 | 1.01, 1.01 | 0.99, 1.00 |
+| both balancing nodes alone | 0.95, 1.00 | 1.01, 1.01 | 0.25, 0.68 |
+| the busiest partition's reads over the mean, if we balance nodes alone | 1.9, 2.5 | 1.0, 1.1 | 5.1, 7.8 |
+
+The last row is why the default stays. R-MAT's cut falls to a quarter because nearly all of its edges end up in one partition, whose three servers would then do most of the work.
+The estimate of reads used to assume the benchmark's batch, and now takes the user's from `--batch-edges`.
+
 ## What is left
 
 - There is one level of clusters on disk. Beyond 131,072 of them the smallest are heaped by hash and left to
