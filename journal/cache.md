@@ -89,7 +89,7 @@ The steady traffic is the same in all three, to within 0.1 MB a batch ([raw](../
 ## A cache that knows the coming batches
 
 On a pinned epoch a loader can sample its next batches early, and the cache can then keep exactly the rows that will be read again soonest. We built that into the cache and the
-replay (`LOOK`, removed by the next commit), and charged the cache's budget four bytes for each node of 16 coming batches.
+replay (`123c082`, removed by the next commit), and charged the cache's budget four bytes for each node of 16 coming batches.
 
 | MB of rows fetched for a batch of L | shuffled | home | by community |
 | --- | --- | --- | --- |
