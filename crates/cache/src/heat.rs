@@ -95,7 +95,10 @@ impl Score {
     /// After a period with so many hits.
     pub fn aged(self, hits: u16, Prospect { score, price }: Prospect) -> Self {
         let earned = ((f32::from(hits * Self::ONE_READ) * price.0) as u16).min(2 * Self::MAX);
-        Self(((12 * self.0 + 3 * earned + score.0 + 8) / 16).min(Self::MAX))
+        let average = (12 * self.0 + 3 * earned + score.0 + 8) / 16;
+        // A row with far fewer hits than its score promised has cooled, and was not just unlucky.
+        let plausible = 2 * (earned + score.0) + 3 * Self::ONE_READ;
+        Self(average.min(plausible).min(Self::MAX))
     }
 }
 

@@ -98,7 +98,7 @@ fn news_not_heard_is_a_miss() {
 
 #[test]
 fn a_node_is_never_taken_for_another_whose_handle_ends_alike() {
-    let cache = open(5, 1700, false);
+    let cache = open(5, 1750, false);
     assert_eq!(cache.capacity(), 4);
     let kept = [1, 2, 3, 4].map(|n| WRITTEN + n);
     read(&cache, &kept, 1, || ());
@@ -127,14 +127,16 @@ fn nodes_with_wide_handles_are_kept_too() {
 
 #[test]
 fn a_cache_is_shared_by_graph_and_dies_with_its_last_user() {
+    // No other test uses this size. One that did would attach to the segment to read its name.
+    const BYTES: usize = 5 << 20;
     let graph = fastrand::u64(..);
-    let first = open(graph, 1 << 20, true);
+    let first = open(graph, BYTES, true);
     read(&first, &[5], 1, || ());
-    assert_eq!(read(&open(graph, 1 << 20, true), &[5], 1, || ()), 1);
-    assert_eq!(read(&open(graph ^ 2, 1 << 20, true), &[5], 1, || ()), 0);
-    assert_eq!(read(&open(graph, 1 << 20, false), &[5], 1, || ()), 0);
+    assert_eq!(read(&open(graph, BYTES, true), &[5], 1, || ()), 1);
+    assert_eq!(read(&open(graph ^ 2, BYTES, true), &[5], 1, || ()), 0);
+    assert_eq!(read(&open(graph, BYTES, false), &[5], 1, || ()), 0);
     drop(first);
-    assert_eq!(read(&open(graph, 1 << 20, true), &[5], 1, || ()), 0);
+    assert_eq!(read(&open(graph, BYTES, true), &[5], 1, || ()), 0);
 }
 
 #[test]
