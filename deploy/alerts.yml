@@ -5,8 +5,8 @@ groups:
     rules:
       - alert: ShoalPartitionUnavailable
         expr: >
-          sum by (partition) (shoal_replica_serving{job="shoal"})
-          < max by (partition) (shoal_replica_majority{job="shoal"})
+          sum by (graph, partition) (shoal_replica_serving{job="shoal"})
+          < max by (graph, partition) (shoal_replica_majority{job="shoal"})
         for: 15s
         labels: { severity: critical }
         annotations:
@@ -15,7 +15,7 @@ groups:
 
       - alert: ShoalPartitionsMissing
         expr: >
-          (count(count by (partition) (shoal_replica_serving{job="shoal"})) or vector(0))
+          (count(count by (graph, partition) (shoal_replica_serving{job="shoal"})) or vector(0))
           < max(shoal_partitions{job="shoal"})
         for: 15s
         labels: { severity: critical }

@@ -30,6 +30,7 @@ def connect(
     addresses: str | Sequence[str],
     timeout: float = 5.0,
     *,
+    graph: str = "default",
     cache_bytes: float | None = None,
     share_cache: bool = True,
     min_epoch: int | None = None,
@@ -44,6 +45,8 @@ def connect(
     Args:
         addresses: `"host:port,host:port"`, or a list. Any one live server is enough.
         timeout: Seconds that a call may take, unless it says otherwise.
+        graph: The name of one of the cluster's graphs. The connection stays with that graph, even
+            if `shoal swap` gives it another name.
         cache_bytes: Memory for cached rows. 0 turns the cache off. By default it is 2% of the
             graph's rows for each trainer on this host, up to a quarter of the host's memory.
         share_cache: Whether this user's clients on this host with the same `cache_bytes` use one
@@ -62,6 +65,7 @@ def connect(
         tls_ca = os.fspath(tls_ca)
     settings = {
         "addresses": _checks.text("addresses", addresses),
+        "graph": _checks.text("graph", graph),
         "timeout": _checks.seconds("timeout", timeout),
         "cache_bytes": None if cache_bytes is None else _checks.size("cache_bytes", cache_bytes),
         "share_cache": _checks.flag("share_cache", share_cache),

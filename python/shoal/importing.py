@@ -29,6 +29,7 @@ def import_graph(
     nodes: Any = None,
     edges: Any = None,
     *,
+    name: str = "default",
     id: str = "id",
     features: str | Sequence[str] | None = None,
     src: str = "src",
@@ -49,6 +50,7 @@ def import_graph(
         addresses: Any of the cluster's servers, as for `connect`.
         nodes: The table of nodes. Without it, the nodes are the edges' ends, and have no features.
         edges: The table of edges.
+        name: The graph's name in the cluster, for `connect(graph=)`.
         id, src, dst: The columns of the nodes' ids and of the edges' ends.
         features: The columns of numbers, or of lists of numbers, that make a node's row. A name
             that ends in `*` stands for all that begin so. By default `x`, if there is one.
@@ -65,6 +67,7 @@ def import_graph(
     if isinstance(addresses, list | tuple):
         addresses = ",".join(addresses)
     options |= {"cluster": _checks.text("addresses", addresses), "json": True}
+    options |= {"graph": _checks.text("name", name)}
     options |= {"id": id, "features": features, "src": src, "dst": dst}
     options |= {"round": round, "fill_nulls": fill_nulls, "directed": directed}
     access = {"SHOAL_TOKEN": token, "SHOAL_TLS_CA": tls_ca}
@@ -86,7 +89,7 @@ def import_graph(
             log.warning(line.removeprefix("note: "))
         elif line.startswith("warning: "):
             warn(UserWarning(line.removeprefix("warning: ")))
-    return connect(addresses, token=token, tls_ca=tls_ca)
+    return connect(addresses, graph=name, token=token, tls_ca=tls_ca)
 
 
 def _flags(options: Mapping[str, Any]) -> list[str]:

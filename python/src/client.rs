@@ -15,6 +15,7 @@ use crate::results::{self, Buffer};
 #[pyo3(from_item_all)]
 struct Settings {
     addresses: String,
+    graph: String,
     timeout: Option<f64>,
     cache_bytes: Option<usize>,
     history: Option<String>,
@@ -45,6 +46,7 @@ impl Client {
     fn new(py: Python, settings: Settings, min_epoch: u64) -> PyResult<Self> {
         let options = Options {
             timeout: settings.timeout.map_or(Ok(Options::default().timeout), duration)?,
+            graph: settings.graph,
             cache_bytes: settings.cache_bytes,
             min_epoch: Some(Epoch(min_epoch)),
             history: settings.history.as_deref().map(parse).transpose()?,

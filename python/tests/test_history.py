@@ -41,7 +41,7 @@ def put_back(copy, data, as_image):
         for path in data.rglob("*"):
             if path.is_file():
                 path.unlink()
-        shutil.rmtree(data / "replicas")
+        shutil.rmtree(data / "graphs")
     else:
         shutil.rmtree(data)
     shutil.copytree(copy, data, dirs_exist_ok=True)
@@ -147,9 +147,9 @@ def test_servers_drop_the_epochs_that_the_catalog_has_lost(start_cluster, tmp_pa
     kill(cluster, *behind)
     lost = old.write(ids=IDS, x=rows(1))
     outsider = Path(cluster.servers[max(set.union(*placed))]["data"])
-    files = set(outsider.glob("replicas/*/*/*"))
+    files = set(outsider.glob("graphs/*/replicas/*/*/*"))
     # Wait until a server without a seat has a checkpoint of epochs that will be lost.
-    while set(outsider.glob("replicas/*/*/*")) == files:
+    while set(outsider.glob("graphs/*/replicas/*/*/*")) == files:
         old.write(ids=IDS, x=rows(1))
 
     kill(cluster, *destroyed)

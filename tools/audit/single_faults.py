@@ -177,7 +177,7 @@ class SingleFaults(BaseScenario):
         for _ in range(40):
             src, dst = rng.choices(me.ids, k=50_000), rng.choices(me.ids, k=50_000)
             me.send(me.compose([rng.randrange(1, 2**32)], src, dst))
-            if folded := any(self.folder.glob("disk*/data/replicas/*/*/written.*")):
+            if folded := any(self.folder.glob("disk*/data/graphs/*/replicas/*/*/written.*")):
                 break
             time.sleep(0.3)
         if not folded:
@@ -188,7 +188,7 @@ class SingleFaults(BaseScenario):
         """Writes edges until a server begins a fold, and perhaps kills that server in it."""
 
         def folds():
-            return set(self.folder.glob("disk*/data/replicas/*/*/lists.*"))
+            return set(self.folder.glob("disk*/data/graphs/*/replicas/*/*/lists.*"))
 
         me, rng, before = self.me, self.rng, folds()
         for _ in range(40):
@@ -231,7 +231,7 @@ class SingleFaults(BaseScenario):
         """Kills an empty server again and again while it copies its replicas."""
         self.bounce(n := self.target(), lambda: self.cluster.wipe(n))
         for _ in range(3):
-            deadline, files = time.monotonic() + 3, "replicas/*/*/rows*"
+            deadline, files = time.monotonic() + 3, "graphs/*/replicas/*/*/rows*"
             before = set(self.cluster.data(n).glob(files))
             while time.monotonic() < deadline and set(self.cluster.data(n).glob(files)) <= before:
                 time.sleep(0.005)

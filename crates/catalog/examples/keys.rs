@@ -5,7 +5,9 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use shoal_catalog::{Command, Commit, Digest};
+use shoal_catalog::*;
+use shoal_protocol::ServerId;
+use shoal_types::{Epoch, GraphId, PartitionId};
 
 #[allow(dead_code, clippy::unwrap_used, reason = "this uses a part of the tests' helper")]
 #[path = "../tests/catalog/rig.rs"]
@@ -15,29 +17,53 @@ const ENTRIES_A_SECOND: u64 = 40;
 const WRITES_AN_ENTRY: u64 = 500;
 /// As a server does.
 const SNAPSHOT_EVERY: u64 = 4_096;
+const GRAPH: GraphId = GraphId(1);
+
+fn order(command: Command) -> Order {
+    Order::Command(Some(GRAPH), Box::new(command))
+}
 
 fn main() {
-    let mut rig = rig::Rig::imported(5, 5);
+    // The tests' helper only makes the commands here.
+    let (mut rig, mut catalogs) = (rig::Rig::imported(5, 5), Catalogs::default());
+    let apply = |catalogs: &mut Catalogs, commands| {
+        let elapsed = Duration::from_secs(1) / ENTRIES_A_SECOND as u32;
+        catalogs.apply(Entry { elapsed, retention: rig::RETENTION, leader: 1, commands })
+    };
+    let addresses = (0..5).map(|id| format!("graph{id}:7400")).collect();
+    let start = |id| Command::Start { server: ServerId(id), after: Incarnation(0), zone: None };
+    let found =
+        [Command::Found { cluster: ClusterId(1), addresses }].into_iter().chain((0..5).map(start));
+    let (name, schema) = ("default".to_owned(), Box::new(rig::schema(GRAPH.0, 5)));
+    apply(
+        &mut catalogs,
+        found.map(order).chain([Order::BeginImport { name, schema, fingerprint: 1 }]).collect(),
+    );
+    apply(&mut catalogs, vec![order(rig.import(GRAPH.0, &[0, 1, 2, 3, 4]))]);
+
     let (mut saved, mut busy, mut slowest) = (HashSet::new(), Duration::ZERO, Duration::ZERO);
     println!("minute  keys_mb  written_mb  snapshot_ms  slowest_entry_ms  us_per_write");
     for entry in 1..=75 * 60 * ENTRIES_A_SECOND {
         let pattern = rig.stored(&[0], &[0, 1]);
-        let commit = |write: u64| {
-            let key = Digest::of(&(entry * WRITES_AN_ENTRY + write).to_le_bytes());
-            Command::Commit(Commit { key, ..pattern.clone() })
+        let write = WriteId { begun: catalogs.states().root.now, nonce: entry };
+        let commit = |number: u64| {
+            let key = Digest::of(&(entry * WRITES_AN_ENTRY + number).to_le_bytes());
+            order(Command::Commit(Commit { key, write, layout: u64::MAX, ..pattern.clone() }))
         };
         let commands = (0..WRITES_AN_ENTRY).map(commit).collect();
         let began = Instant::now();
-        let verdicts = rig.entry(Duration::from_secs(1) / ENTRIES_A_SECOND as u32, commands);
+        let verdicts = apply(&mut catalogs, commands);
         (busy, slowest) = (busy + began.elapsed(), slowest.max(began.elapsed()));
         assert!(verdicts.iter().all(Result::is_ok), "a write was refused");
         // Replicas report a checkpoint about once a minute.
         if entry % (60 * ENTRIES_A_SECOND) == 0 {
-            rig.checkpoint(0, &[0, 1, 3], rig.state().newest());
+            let checkpoints = vec![(PartitionId(0), Epoch(entry))];
+            let report = |by| order(Command::Checkpointed { by, checkpoints: checkpoints.clone() });
+            apply(&mut catalogs, rig.receipts(&[0, 1, 2, 3, 4]).into_iter().map(report).collect());
         }
         if entry % SNAPSHOT_EVERY == 0 {
             let began = Instant::now();
-            let parts = rig.catalog.snapshot();
+            let parts = catalogs.snapshot();
             let took = began.elapsed();
             let keys: usize = parts[1..].iter().map(|part| part.len()).sum();
             let new = parts.iter().filter(|part| !saved.contains(&(part.as_ptr(), part.len())));

@@ -17,7 +17,7 @@ use crate::{
 
 /// One entry of the Raft log. All the writes that it commits make one epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Entry {
+pub struct Entry<C = Command> {
     /// What the leader measured since its previous entry, or zero for its first.
     pub elapsed: Duration,
     /// How long a replaced epoch stays readable: the leader's setting.
@@ -26,7 +26,7 @@ pub struct Entry {
     /// from one with the same Raft term after the disks were put back.
     pub leader: u64,
     /// Each is accepted or refused by itself.
-    pub commands: Vec<Command>,
+    pub commands: Vec<C>,
 }
 
 /// One request to the catalog.
@@ -294,10 +294,12 @@ pub enum Refusal {
     #[error("{0}")]
     Time(String),
     /// There is no committed import.
-    #[error("the cluster holds no graph yet; run `shoal import` first")]
+    #[error("the cluster does not hold this graph; run `shoal import` first")]
     NoGraph,
     /// There is a committed import.
-    #[error("the cluster already holds a graph; import into a new cluster")]
+    #[error(
+        "the cluster already holds a graph of this name; drop it, or give another with --graph"
+    )]
     AlreadyImported,
     /// The epoch is past retention and not pinned.
     #[error("epoch {0} is past retention and not pinned; use a newer one")]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Lineage;
-use shoal_types::{Epoch, PartitionId, Schema};
+use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 
 use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Standing, Time};
 
@@ -24,6 +24,8 @@ pub struct Layout {
     pub leaders: Vec<(u64, u64)>,
     /// Which history the graph's epochs belong to.
     pub lineage: Lineage,
+    /// The cluster's graphs by name. Only the root catalog has them: see [`Catalogs`](crate::Catalogs).
+    pub names: BTreeMap<String, GraphId>,
     /// The roster. No server ever leaves it, so no id is used for two addresses.
     pub servers: BTreeMap<ServerId, Server>,
     /// The graph, from the moment that its import is begun.

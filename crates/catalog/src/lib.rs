@@ -4,6 +4,8 @@
 //! gives, and answers each [`Command`] in it with an [`Outcome`] or a [`Refusal`]. It reads no clock
 //! and draws no random number, so every member computes the same thing and a test can drive any race.
 //!
+//! A [`Catalog`] holds one graph. A cluster runs [`Catalogs`], which has one for each of its graphs.
+//!
 //! The part that every server needs is [`State`], which is cheap to clone and travels as an
 //! [`Update`]. Write keys and checkpoints stay with the members. [`repair`] decides what should move
 //! next; it only suggests commands, and the state machine checks them like any other.
@@ -24,6 +26,7 @@ pub mod repair;
 mod retention;
 mod spread;
 mod state;
+mod states;
 
 pub use births::Births;
 pub use bookmarks::BookmarkMove;
@@ -36,6 +39,8 @@ pub use ids::{ClusterId, Digest, Incarnation, Time, WriteId};
 pub use layout::{Graph, Layout, Server};
 pub use log::{EpochRecord, Log, PartitionSet, WriteRecord};
 pub use machine::Catalog;
+pub use machine::graphs::{Catalogs, Order};
 pub use placement::{Move, Placement};
 pub use shoal_protocol::status::Standing;
 pub use state::State;
+pub use states::{Cursors, PerCatalog, States, Updates};

@@ -5,12 +5,14 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use shoal_client::{Call, Source, Time, TimeUnit};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, GraphName};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     cluster: Cluster,
+    #[command(flatten)]
+    graph: GraphName,
     /// Move the clock forward to this time: a number in the graph's unit or, for timestamps, a time in
     /// UTC such as 2025-03-01T00:00:00Z. It can never be moved back.
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
@@ -21,7 +23,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let client = shoal_client::Client::connect(&args.cluster.addresses, Default::default())?;
+    let options = shoal_client::Options { graph: args.graph.name(), ..Default::default() };
+    let client = shoal_client::Client::connect(&args.cluster.addresses, options)?;
     let (schema, call) = (client.schema(), Call::default());
     let unit = schema.timed.and_then(|timed| timed.unit);
     let mut clock = Source::Live(client.clone()).clock(&call)?;

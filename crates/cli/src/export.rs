@@ -13,7 +13,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use shoal_client::{At, Call, Client, Epoch, Error, Options, PartitionId, Snapshot};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, GraphName};
 use crate::tables;
 
 /// Where the tables are until they are complete.
@@ -25,6 +25,8 @@ const INTERRUPTED: i32 = 130;
 pub struct Args {
     #[command(flatten)]
     cluster: Cluster,
+    #[command(flatten)]
+    graph: GraphName,
     /// Gets the folders `nodes` and `edges`, and `export.json`, which says what they are.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -43,7 +45,12 @@ pub fn run(args: Args) -> Result<()> {
     for table in TABLES.map(|table| args.out.join(table)) {
         ensure!(!table.exists(), "{} exists: remove it, or choose another --out", table.display());
     }
-    let options = Options { timeout: *args.patience, cache_bytes: Some(0), ..Options::default() };
+    let options = Options {
+        graph: args.graph.name(),
+        timeout: *args.patience,
+        cache_bytes: Some(0),
+        ..Options::default()
+    };
     let client = Client::connect(&args.cluster.addresses, options)?;
     if let Err(error) = args.epoch.map_or_else(|| client.catch_up(&briefly()), |_| Ok(())) {
         eprintln!("warning: the export may lack the last writes: {error}");

@@ -15,6 +15,7 @@ mod down;
 mod export;
 mod generate;
 mod generator;
+mod graphs;
 mod import;
 mod ingest;
 mod keys;
@@ -57,6 +58,12 @@ enum Command {
     Export(export::Args),
     /// Show a graph's clock, or move it on after a gap in the writes.
     Clock(clock::Args),
+    /// List a cluster's graphs.
+    Graphs(graphs::ListArgs),
+    /// Delete a graph.
+    Drop(graphs::DropArgs),
+    /// Exchange the names of two graphs in one step.
+    Swap(graphs::SwapArgs),
     /// Run one server.
     Serve(serve::Args),
     /// Make a cluster's certificates and tokens.
@@ -88,6 +95,9 @@ impl Command {
             Self::Ingest(args) => ingest::run(args),
             Self::Export(args) => export::run(args),
             Self::Clock(args) => clock::run(args),
+            Self::Graphs(args) => graphs::list(args),
+            Self::Drop(args) => graphs::drop(args),
+            Self::Swap(args) => graphs::swap(args),
             Self::Serve(args) => serve::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Generate(args) => generate::run(args),

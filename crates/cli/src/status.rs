@@ -8,7 +8,7 @@ use indicatif::HumanCount;
 use shoal_client::admin::{Admin, ClusterStatus, ServerState, ServerStatus, Standing};
 use shoal_protocol::Dialer;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, GraphName};
 use crate::text::{hanging, labelled, table};
 
 const WATCH_EVERY: Duration = Duration::from_secs(2);
@@ -22,6 +22,8 @@ const WORDS: usize = 4;
 pub struct Args {
     #[command(flatten)]
     cluster: Cluster,
+    #[command(flatten)]
+    graph: GraphName,
     /// Print everything, as JSON. The exit status then says only whether a server answered.
     #[arg(long)]
     json: bool,
@@ -37,14 +39,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let mut out = std::io::stdout();
     if !args.watch {
-        let status = admin.status()?;
+        let status = admin.status_of(args.graph.given.as_deref())?;
         out.write_all(render(&status)?.as_bytes())?;
         anyhow::ensure!(status.healthy || args.json, "the cluster is not healthy");
         return Ok(());
     }
     let clear = if out.is_terminal() && !args.json { CLEAR_SCREEN } else { "" };
     loop {
-        match admin.status() {
+        match admin.status_of(args.graph.given.as_deref()) {
             Ok(status) => write!(out, "{clear}{}", render(&status)?)?,
             Err(error) => eprintln!("error: {error}"),
         }
@@ -55,6 +57,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn describe(status: &ClusterStatus) -> String {
     let mut text = labelled("health", if status.healthy { "healthy" } else { "NOT HEALTHY" });
     text += &describe_graph(status);
+    let names = crate::graphs::listed(status).map(|graph| graph.name.as_str());
+    let others = Vec::from_iter(names.filter(|&name| Some(name) != status.graph.as_deref()));
+    if let Some(shown) = status.graph.as_ref().filter(|_| !others.is_empty()) {
+        let others = others.join(", ");
+        text += &labelled("name", &format!("{shown}; --graph shows another: {others}"));
+    }
     for (name, epoch) in &status.pins {
         let held = ByteSize(status.pin_bytes.get(name).copied().unwrap_or(0));
         text += &labelled("pin", &format!("{name:?} at epoch {epoch}, which holds back {held}"));

@@ -68,7 +68,8 @@ fn a_crowd_that_would_use_up_the_descriptors_is_served_and_writes_go_on() {
     let service = Service::start(1);
     let server = Pid::from_raw(service.cluster.pid(0).unwrap() as i32);
     prlimit(server, Resource::Nofile, Rlimit { current: Some(200), maximum: Some(200) }).unwrap();
-    let mut crowd: Vec<_> = (0..600).map(|_| ask(&service, &Request::Map, |_| ())).collect();
+    let mut crowd: Vec<_> =
+        (0..600).map(|_| ask(&service, &Request::Map("default".into(), None), |_| ())).collect();
     for stream in &mut crowd {
         let mut inbox = Inbox::new(0);
         while inbox.take::<Reply>().unwrap().is_none() {

@@ -11,7 +11,9 @@ use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 pub use shoal_protocol::proto::PlanRestoreReply as RestorePlan;
 use shoal_protocol::proto::admin_client::AdminClient;
 use shoal_protocol::proto::change_request::Change;
-use shoal_protocol::proto::{ChangeRequest, PlanRestoreRequest, RestoreRequest, StatusRequest};
+use shoal_protocol::proto::{
+    ChangeRequest, DropRequest, PlanRestoreRequest, RestoreRequest, StatusRequest, SwapRequest,
+};
 pub use shoal_protocol::status::*;
 use shoal_protocol::{Channel, Dialer, Error, ServerId};
 use shoal_scheduler::Attempts;
@@ -48,8 +50,14 @@ impl Admin {
 
     /// How the cluster is doing, by a server that hears a majority of the catalog if any does.
     pub fn status(&self) -> Result<ClusterStatus, Error> {
+        self.status_of(None)
+    }
+
+    /// As [`Admin::status`], with the epoch, pins and partitions of this graph.
+    pub fn status_of(&self, graph: Option<&str>) -> Result<ClusterStatus, Error> {
         let ask = async |mut server: AdminClient<Channel>| {
-            let json = server.status(timed(StatusRequest {})).await?.into_inner().json;
+            let request = StatusRequest { graph: graph.map(str::to_owned) };
+            let json = server.status(timed(request)).await?.into_inner().json;
             serde_json::from_str(&json)
                 .map_err(|error| Status::internal(format!("an unreadable status: {error}")))
         };
@@ -74,6 +82,25 @@ impl Admin {
     /// Takes a server that holds nothing off the roster. If it runs, it stops.
     pub fn remove(&self, server: ServerId) -> Result<(), Error> {
         self.change(&Change::Remove(server.0)).map(drop)
+    }
+
+    /// Deletes a graph and its files. Its clients get [`Error::OtherHistory`].
+    pub fn drop_graph(&self, name: &str) -> Result<(), Error> {
+        let request = DropRequest { name: name.to_owned(), nonce: fastrand::u64(..) };
+        let ask = async |mut server: AdminClient<Channel>| {
+            server.drop_graph(timed(request.clone())).await.map(drop)
+        };
+        self.ask(ask, |()| true)
+    }
+
+    /// Exchanges the names of two graphs in one step. Clients stay with the graph that they have.
+    pub fn swap_graphs(&self, first: &str, second: &str) -> Result<(), Error> {
+        let (first, second) = (first.to_owned(), second.to_owned());
+        let request = SwapRequest { first, second, nonce: fastrand::u64(..) };
+        let ask = async |mut server: AdminClient<Channel>| {
+            server.swap_graphs(timed(request.clone())).await.map(drop)
+        };
+        self.ask(ask, |()| true)
     }
 
     /// Finds the server from which a restore should start. It changes nothing.

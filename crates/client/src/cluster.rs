@@ -49,7 +49,8 @@ impl Cluster {
         let dialer = Dialer::new(options.token.as_deref(), options.tls_ca.as_deref())?;
         let per_process = PerProcess::<Process>::default();
         let process = per_process.get();
-        let (schema, map) = net::discover(addresses, &process.connections, &dialer, deadline)?;
+        let (schema, map) =
+            net::discover(addresses, &options, &process.connections, &dialer, deadline)?;
         let (seen, map) = (Seen::new(&map, &options)?, ArcSwap::from_pointee(map));
         let cluster = Self { options, schema, dialer, map, seen, process: per_process };
 

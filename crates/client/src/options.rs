@@ -10,6 +10,8 @@ use shoal_types::Epoch;
 /// How a client behaves.
 #[derive(Clone)]
 pub struct Options {
+    /// The name of the graph to connect to. The client stays with that graph if it is renamed later.
+    pub graph: String,
     /// The deadline of every call that sets none of its own.
     pub timeout: Duration,
     /// Memory for hot rows: zero for none, and 256 MiB if not given.
@@ -38,6 +40,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
+            graph: shoal_protocol::limits::DEFAULT_GRAPH.to_owned(),
             timeout: Duration::from_secs(5),
             cache_bytes: None,
             share_cache: true,

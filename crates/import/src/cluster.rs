@@ -79,7 +79,8 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn survey(&self) -> Result<SurveyReply, Error> {
-        self.ask_any(async |mut client| client.survey(SurveyRequest {}).await)
+        let request = SurveyRequest { name: self.options.graph.clone() };
+        self.ask_any(async |mut client| client.survey(request.clone()).await)
     }
 
     /// Begins the import, or finds it begun. Any other that was never committed is dropped.
@@ -87,8 +88,11 @@ impl<'a> Cluster<'a> {
         let schema = plan.schema(GraphId::default());
         let encoded =
             postcard::to_stdvec(&schema).map_err(|error| Error::Refused(error.to_string()))?;
-        let request =
-            BeginImportRequest { schema: encoded.into(), fingerprint: plan.fingerprint() };
+        let request = BeginImportRequest {
+            name: self.options.graph.clone(),
+            schema: encoded.into(),
+            fingerprint: plan.fingerprint(),
+        };
         let reply = self.ask_any(async |mut client| client.begin(request.clone()).await)?;
         if reply.partitions.len() != schema.partitions as usize {
             let problem = "the cluster placed other partitions than were asked for";

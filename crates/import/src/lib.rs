@@ -36,6 +36,8 @@ const MAX_ROUNDS: usize = 5;
 /// How to import.
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// The name that the graph gets in the cluster.
+    pub graph: String,
     /// How many partitions to make. By default, one for each server.
     pub partitions: Option<u32>,
     /// What shapes the graph, and the limits within which it is built.
@@ -51,6 +53,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         Self {
+            graph: shoal_protocol::limits::DEFAULT_GRAPH.to_owned(),
             partitions: None,
             build: shoal_partition::Options::default(),
             share: Share::ALL,
@@ -91,7 +94,9 @@ pub fn import_with_progress(
     let cluster = Cluster::new(addresses, options, progress)?;
     let survey = cluster.survey()?;
     if survey.committed {
-        progress.note("the cluster holds a graph already: checking whether it is this one");
+        progress.note(
+            "the cluster holds a graph of this name already: checking whether it is this one",
+        );
     }
     let partitions = options.partitions.unwrap_or(survey.servers);
     let plan = Plan::new(source, partitions, &options.build, progress)?;

@@ -100,6 +100,13 @@ impl Error {
         ))
     }
 
+    /// [`Error::InvalidArgument`] for a name that no graph has.
+    pub fn no_graph(name: &str) -> Self {
+        Self::InvalidArgument(format!(
+            "the cluster has no graph named {name:?}: `shoal graphs` lists them"
+        ))
+    }
+
     /// [`Error::OtherHistory`] for a client that the cluster has left behind.
     pub fn other_history() -> Self {
         Self::OtherHistory(

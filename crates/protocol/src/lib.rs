@@ -24,6 +24,8 @@ pub use names::Names;
 
 /// The gRPC header in which a caller may name the graph that it means, as a decimal number.
 pub const GRAPH_HEADER: &str = "shoal-graph";
+/// The gRPC header in which a caller may instead give the graph's name. Without either, it is `default`.
+pub const GRAPH_NAME_HEADER: &str = "shoal-graph-name";
 /// The gRPC header in which a caller may give the [`history::Mark`] of the newest epoch it has seen.
 pub const MARK_HEADER: &str = "shoal-mark";
 

@@ -36,3 +36,22 @@ impl crate::proto::WriteRequest {
         Ok(bytes)
     }
 }
+
+/// The most graphs in one cluster.
+pub const MAX_GRAPHS: usize = 128;
+/// The name of the graph that is meant when none is given.
+pub const DEFAULT_GRAPH: &str = "default";
+const MAX_GRAPH_NAME_BYTES: usize = 64;
+
+/// Refuses a graph's name unless it is short and safe to put in a header or a metric's label.
+pub fn check_graph_name(name: &str) -> Result<(), crate::Error> {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    // A companion's name is one dot longer than its owner's.
+    let own = name.strip_prefix('.').unwrap_or(name);
+    if (1..=MAX_GRAPH_NAME_BYTES).contains(&own.len()) && own.bytes().all(is_plain) {
+        return Ok(());
+    }
+    Err(crate::Error::InvalidArgument(format!(
+        "{name:?} cannot name a graph: use up to {MAX_GRAPH_NAME_BYTES} letters, digits, '.', '_' and '-'"
+    )))
+}

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
 
 use crate::frames::Malformed;
-use crate::history::Claim;
+use crate::history::{Claim, HistoryId};
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 use crate::{ClusterMap, ServerId, handles};
 
@@ -31,8 +31,9 @@ const CHUNK_NODES: usize = 4096;
 /// What a client sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered by [`Reply::Map`] alone.
-    Map,
+    /// Answered by the [`Reply::Map`] of the graph that has this history, if one is given and some
+    /// graph has it, or else of the graph of this name. It has no schema if there is no such graph.
+    Map(String, Option<HistoryId>),
     /// The body is each piece's nodes in turn, as [`handles::put_piece`] writes them.
     Read(Read),
 }

@@ -37,6 +37,29 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerStatus>,
     /// Every partition, in order.
     pub partitions: Vec<PartitionStatus>,
+    /// The name of the graph that the epoch, counts, pins and partitions above are of.
+    pub graph: Option<String>,
+    /// Every graph of the cluster, in the order of their names.
+    pub graphs: Vec<GraphStatus>,
+}
+
+/// One of a cluster's graphs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GraphStatus {
+    /// Its name.
+    pub name: String,
+    /// Its history, once its import is committed.
+    pub history: Option<String>,
+    /// The newest epoch, or zero while it is being imported.
+    pub epoch: Epoch,
+    /// Its nodes.
+    pub nodes: u64,
+    /// Its edges.
+    pub edges: u64,
+    /// The features in a row.
+    pub dim: u32,
+    /// Whether all its replicas are up and keeping up, and the catalog is too.
+    pub healthy: bool,
 }
 
 /// Who decides.

@@ -11,7 +11,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Command, Outcome, Receipt, Refusal, Standing};
 use shoal_replication::Waiting;
-use shoal_types::Epoch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
@@ -56,12 +55,12 @@ pub(crate) async fn greet(
 }
 
 impl Server {
-    /// Returns once this process has an incarnation, with the epoch that was then the newest.
+    /// Returns once this process has an incarnation and its mirror shows that.
     pub(crate) async fn join(
         &self,
         founders: &[String],
         list: &[String],
-    ) -> Result<(Receipt, Epoch), StartError> {
+    ) -> Result<Receipt, StartError> {
         loop {
             let attempt = Instant::now() + ATTEMPT;
             if let Some(joined) = self.try_to_join(founders, attempt).await? {
@@ -85,7 +84,7 @@ impl Server {
         &self,
         founders: &[String],
         deadline: Instant,
-    ) -> Result<Option<(Receipt, Epoch)>, StartError> {
+    ) -> Result<Option<Receipt>, StartError> {
         let Ok(state) = self.proposer.newest_state(deadline).await else { return Ok(None) };
         let Some(cluster) = state.layout.cluster else {
             sleep(Duration::from_millis(50)).await;
@@ -106,7 +105,7 @@ impl Server {
             None => Command::Add { address: self.address.clone() },
         };
         match (server, self.proposer.propose(command, deadline).await) {
-            (Some(server), Ok(Outcome::Started { incarnation, epoch })) => {
+            (Some(server), Ok(Outcome::Started { incarnation, .. })) => {
                 let me = Receipt { server, incarnation };
                 self.mirror
                     .wait_for(|state| {
@@ -117,7 +116,7 @@ impl Server {
                             .is_some_and(|own| own.incarnation >= incarnation)
                     })
                     .await;
-                Ok(Some((me, epoch)))
+                Ok(Some(me))
             }
             (_, Err(ProposeError::Refused(refusal @ Refusal::Invalid(_)))) => Err(refusal.into()),
             _ => Ok(None),

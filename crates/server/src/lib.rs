@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | how a write is checked, split, stored and committed | [`gateway`] |
 //! | how replicas follow the log of epochs, are copied and compact | [`replicas`] |
+//! | what is started for each of the cluster's graphs | `hosted` |
 //! | how a batch's calls are answered | [`reads`] |
 //! | Raft, the mirror, and what the leader does unasked | `catalog` |
 //! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
@@ -25,6 +26,7 @@ mod folder;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 pub mod gateway;
+mod hosted;
 mod joining;
 pub mod keys;
 mod listener;

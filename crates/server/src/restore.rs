@@ -14,7 +14,7 @@ use std::io;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shoal_catalog::{ClusterId, Command, Entry};
+use shoal_catalog::{ClusterId, Command, Entry, Order};
 use shoal_protocol::Error;
 use shoal_protocol::proto::PlanRestoreReply;
 use shoal_replication::Folder;
@@ -47,7 +47,7 @@ pub(crate) async fn complete(
         },
         Some(Pending::Refound) => {
             let (nonce, cluster) = (charter.cluster.0, Some(charter.cluster));
-            let commands = vec![Command::Restore { nonce, cluster }];
+            let commands = vec![Order::for_cluster(Command::Restore { nonce, cluster })];
             let entry = Entry { elapsed: Duration::ZERO, retention, leader: nonce, commands };
             let disk = Folder::open(folder.catalog())?;
             shoal_replication::refound(disk, address, wire::encode(&entry)).await?;

@@ -71,13 +71,13 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     tracing::info!(listen = config.listen, address = server.address, "listening");
 
     let life = async {
-        let (me, floor) = server.join(&founders, &config.cluster).await?;
+        let me = server.join(&founders, &config.cluster).await?;
         let (data, mirror, proposer) =
             (server.folder.path().to_owned(), server.mirror.clone(), server.proposer.clone());
-        let context = Context { me, floor, data: data.clone(), mirror, proposer, keys };
+        let context = Context { me, data: data.clone(), mirror, proposer, keys };
         let (serving, working) = once_disk_works(&data, || Serving::start(context.clone())).await?;
         server.serving.get_or_init(|| serving);
-        tracing::info!(server = %me.server, incarnation = me.incarnation.0, epoch = %floor, "started");
+        tracing::info!(server = %me.server, incarnation = me.incarnation.0, "started");
         tokio::select! {
             ending = server.dismissal(me) => ending,
             () = working => Err(StartError::Failed("the replicas' work ended".into())),

@@ -18,12 +18,24 @@ use shoal_types::{Epoch, GraphId, PartitionId, Repeats};
 
 struct OneReplica(Replica);
 
-#[async_trait::async_trait]
-impl Holdings for OneReplica {
+struct OneGraph(Arc<OneReplica>);
+
+impl shoal_server::reads::Graphs for OneGraph {
     fn server(&self) -> ServerId {
         ServerId(0)
     }
 
+    fn find_map(&self, _: &str, _: Option<shoal_protocol::history::HistoryId>) -> Arc<ClusterMap> {
+        self.0.map()
+    }
+
+    fn holdings(&self, _: GraphId) -> Result<Arc<dyn Holdings>, Refusal> {
+        Ok(self.0.clone())
+    }
+}
+
+#[async_trait::async_trait]
+impl Holdings for OneReplica {
     fn map(&self) -> Arc<ClusterMap> {
         Arc::new(ClusterMap { version: 1, schema: Some(*self.0.schema()), ..Default::default() })
     }
@@ -54,7 +66,7 @@ impl Holdings for OneReplica {
 static DOOR: LazyLock<SocketAddr> = LazyLock::new(|| {
     let dir = tempfile::TempDir::new().unwrap().keep();
     let holdings = Arc::new(OneReplica(replica(&dir, &schema(Repeats::Keep))));
-    let reads = Reads::start(holdings, Default::default(), 1 << 30).unwrap();
+    let reads = Reads::start(Arc::new(OneGraph(holdings)), Default::default(), 1 << 30).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     futures::executor::block_on(reads.serve(listener.accept().unwrap().0)).unwrap();

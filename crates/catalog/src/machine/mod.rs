@@ -4,6 +4,7 @@
 //! Its other commands follow, and its commits come last, so that they meet every restart and move that
 //! the same entry brings. The commits that are accepted are the next epoch; if none is, there is none.
 
+pub(crate) mod graphs;
 mod history;
 mod import;
 mod moves;
@@ -14,7 +15,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, Position};
@@ -34,7 +34,7 @@ const COMMIT_WINDOW: Duration = Duration::from_secs(60);
 /// The most that one entry advances time, so that a leader's pause expires nothing.
 const MAX_STEP: Duration = Duration::from_secs(2);
 
-/// The whole catalog, as a member holds it.
+/// The catalog of one graph, as a member holds it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Catalog {
     state: State,
@@ -54,22 +54,6 @@ impl Catalog {
     /// The part that servers mirror.
     pub fn state(&self) -> &State {
         &self.state
-    }
-
-    /// The whole catalog as bytes. Every part but the first holds write keys, and is the very same
-    /// buffer in each later snapshot until those keys expire.
-    pub fn snapshot(&mut self) -> Vec<Bytes> {
-        let keys = self.keys.seal();
-        let rest = postcard::to_stdvec(self).expect("the catalog is plain data");
-        [rest.into()].into_iter().chain(keys).collect()
-    }
-
-    /// The catalog that gave this snapshot, unless it is malformed.
-    pub fn from_snapshot(parts: &[Bytes]) -> Option<Self> {
-        let (rest, keys) = parts.split_first()?;
-        let mut catalog: Self = postcard::from_bytes(rest).ok()?;
-        catalog.keys.attach(&mut keys.iter().cloned())?;
-        Some(catalog)
     }
 
     /// Applies the next entry, and answers its commands in their order.

@@ -19,21 +19,33 @@ const CALLS_REMEMBERED: usize = 4_096;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Decided(VecDeque<(u64, Verdict)>);
 
+impl Decided {
+    /// The verdict that the call with this nonce was given, if it has been decided.
+    pub(super) fn get(&self, nonce: u64) -> Option<Verdict> {
+        self.0.iter().find(|(known, _)| *known == nonce).map(|(_, verdict)| verdict.clone())
+    }
+
+    /// Remembers a verdict, and returns it.
+    pub(super) fn note(&mut self, nonce: u64, verdict: Verdict) -> Verdict {
+        if self.0.len() == CALLS_REMEMBERED {
+            self.0.pop_front();
+        }
+        self.0.push_back((nonce, verdict.clone()));
+        verdict
+    }
+}
+
 impl Catalog {
     pub(super) fn once(
         &mut self,
         nonce: u64,
         decide: impl FnOnce(&mut Self) -> Verdict,
     ) -> Verdict {
-        if let Some((_, verdict)) = self.decided.0.iter().find(|(known, _)| *known == nonce) {
-            return verdict.clone();
+        if let Some(verdict) = self.decided.get(nonce) {
+            return verdict;
         }
         let verdict = decide(self);
-        if self.decided.0.len() == CALLS_REMEMBERED {
-            self.decided.0.pop_front();
-        }
-        self.decided.0.push_back((nonce, verdict.clone()));
-        verdict
+        self.decided.note(nonce, verdict)
     }
 
     pub(super) fn pin(&mut self, name: &str, epoch: Epoch) -> Verdict {

@@ -5,7 +5,7 @@ use shoal_protocol::limits::MAX_NAME_BYTES;
 
 use super::{Catalog, invalid};
 use crate::placement::REPLICAS;
-use crate::{ClusterId, Incarnation, Outcome, Receipt, Refusal, Server, Standing, Verdict};
+use crate::{ClusterId, Incarnation, Layout, Outcome, Receipt, Refusal, Server, Standing, Verdict};
 
 const MAX_SERVERS: usize = 4_096;
 
@@ -90,6 +90,18 @@ impl Catalog {
     }
 
     pub(super) fn set_standing(&mut self, id: ServerId, standing: Standing) -> Verdict {
+        if self.allows_standing(id, standing)? {
+            self.edit_server(id, |server| server.standing = standing);
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Refuses a standing that this catalog's graph cannot afford. `false` if it would change nothing.
+    pub(super) fn allows_standing(
+        &self,
+        id: ServerId,
+        standing: Standing,
+    ) -> Result<bool, Refusal> {
         let (server, layout) = (self.server(id)?, &self.state.layout);
         let others = layout
             .roster()
@@ -103,11 +115,11 @@ impl Catalog {
             .unwrap_or(1);
         let held = layout.held_by(id).count();
         match standing {
-            _ if server.standing == standing => return Ok(Outcome::Done),
+            _ if server.standing == standing => return Ok(false),
             Standing::Lost | Standing::Draining if server.standing == Standing::Removed => {
-                return Ok(Outcome::Done);
+                return Ok(false);
             }
-            Standing::Lost if server.standing == Standing::Draining => return Ok(Outcome::Done),
+            Standing::Lost if server.standing == Standing::Draining => return Ok(false),
             Standing::Lost if server.silent_since.is_none() => {
                 return invalid(format!("server {id} still answers; stop it first, or drain it"));
             }
@@ -123,8 +135,25 @@ impl Catalog {
             }
             _ => {}
         }
-        self.edit_server(id, |server| server.standing = standing);
-        Ok(Outcome::Done)
+        Ok(true)
+    }
+
+    /// Takes over the roster of the cluster's root catalog.
+    pub(super) fn follow_roster(&mut self, root: &Layout) {
+        for (&id, server) in &root.servers {
+            let own = self.state.layout.servers.get(&id);
+            let same_run = own.filter(|own| own.incarnation == server.incarnation);
+            // Each graph keeps a reserve of its own, and so judges for itself whether space is short.
+            let short_of_space = same_run.is_some_and(|own| own.short_of_space);
+            let server = Server { short_of_space, ..server.clone() };
+            if own == Some(&server) {
+                continue;
+            }
+            if same_run.is_none() {
+                self.state.layout.held_by(id).for_each(|held| self.checkpoints.forget(held, id));
+            }
+            self.edit().servers.insert(id, server);
+        }
     }
 
     pub(super) fn server(&self, id: ServerId) -> Result<&Server, Refusal> {

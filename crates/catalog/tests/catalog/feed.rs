@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_catalog::{Catalog, Command, State};
+use shoal_catalog::{Command, State};
 
 use crate::rig::Rig;
 
@@ -58,15 +58,4 @@ fn a_member_with_an_old_disk_cannot_take_a_mirror_back() {
     let old = rig.state().clone();
     rig.write(0);
     assert!(old.update_for(rig.state().cursor()).is_none());
-}
-
-#[test]
-fn a_snapshot_carries_the_keys() {
-    let mut rig = Rig::imported(5, 5);
-    let commit = rig.stored(&[0], &[0, 1]);
-    let ack = rig.commit(&commit);
-    let restored = Catalog::from_snapshot(&rig.catalog.snapshot()).unwrap();
-    assert_eq!(restored.state(), rig.state());
-    rig.catalog = restored;
-    assert_eq!(rig.commit(&commit), ack);
 }

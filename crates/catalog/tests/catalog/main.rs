@@ -7,6 +7,7 @@ mod clock;
 mod commits;
 mod feed;
 mod forgetting;
+mod graphs;
 mod import;
 mod model;
 mod moves;

@@ -16,7 +16,7 @@ use shoal_import::{Options, Share};
 use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, GraphName};
 use crate::columns;
 use crate::generator::WithTimes;
 
@@ -24,6 +24,8 @@ use crate::generator::WithTimes;
 pub struct Args {
     #[command(flatten)]
     cluster: Cluster,
+    #[command(flatten)]
+    graph: GraphName,
     /// The nodes, in Parquet or CSV: a file, a folder, or a URL such as s3://bucket/nodes [default:
     /// the ends of the edges, with no features]. With --generate, how many nodes.
     #[arg(long, value_name = "PATH")]
@@ -186,7 +188,14 @@ impl Args {
             scratch: self.scratch.clone().unwrap_or_else(std::env::temp_dir),
         };
         let (partitions, share, patience) = (self.partitions, self.share, self.patience.into());
-        Options { partitions, build, share, patience, ..Options::default() }
+        Options {
+            graph: self.graph.name(),
+            partitions,
+            build,
+            share,
+            patience,
+            ..Options::default()
+        }
     }
 }
 
@@ -197,7 +206,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let imported =
         shoal_import::import_with_progress(&args.cluster.addresses, &*source, &options, &bars);
     if imported.as_ref().is_ok_and(|imported| imported.committed) {
-        settle::wait(&args.cluster.addresses)?;
+        settle::wait(&args.cluster.addresses, &options.graph)?;
     }
     let timing = bars.finish();
     let imported = imported.inspect_err(|error| {

@@ -12,9 +12,11 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 
 /// The import has succeeded whatever is heard here, so a failure to ask only ends the wait.
-pub fn wait(cluster: &str) -> anyhow::Result<()> {
+pub fn wait(cluster: &str, graph: &str) -> anyhow::Result<()> {
     let (admin, began) = (Admin::new(cluster, &Dialer::from_environment()?)?, Instant::now());
-    while began.elapsed() < PATIENCE && admin.status().is_ok_and(|status| is_opening(&status)) {
+    while began.elapsed() < PATIENCE
+        && admin.status_of(Some(graph)).is_ok_and(|status| is_opening(&status))
+    {
         thread::sleep(POLL);
     }
     Ok(())

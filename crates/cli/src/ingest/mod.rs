@@ -18,7 +18,7 @@ use shoal_client::{Ack, Bookmark, Call, Client, Error, Options, Schema, Write};
 use shoal_import::source::{Columns, Tables};
 
 use self::progress::{Backlog, Progress};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, GraphName};
 use crate::{columns, tables};
 
 /// How much of the input is read ahead, in records of a row each.
@@ -36,6 +36,8 @@ Those are also the default names of the columns."#
 pub struct Args {
     #[command(flatten)]
     cluster: Cluster,
+    #[command(flatten)]
+    graph: GraphName,
     /// Names this input. Run again under the same name, it goes on where it stopped.
     #[arg(long)]
     name: String,
@@ -62,8 +64,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { cluster, name, nodes, edges, after, count, forget, patience, columns } = args;
-    let client = Client::connect(&cluster.addresses, Options::default())?;
+    let Args { cluster, graph, name, nodes, edges, after, count, forget, patience, columns } = args;
+    let client =
+        Client::connect(&cluster.addresses, Options { graph: graph.name(), ..Options::default() })?;
     let ingest = Ingest { client, name, patience: patience.into() };
     let before = ingest.progress()?;
     if count {

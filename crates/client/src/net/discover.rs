@@ -4,6 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
+use shoal_protocol::limits::{DEFAULT_GRAPH, check_graph_name};
 use shoal_protocol::reads::{Reply, Request};
 use shoal_protocol::{ClusterMap, Dialer, Error};
 use shoal_scheduler::Attempts;
@@ -11,19 +12,26 @@ use shoal_types::Schema;
 
 use super::link::{self, Link};
 use super::pool::Connections;
-use crate::options::Deadline;
+use crate::options::{Deadline, Options};
 
 /// How long the addresses already asked have before one more is.
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(50);
-const NO_GRAPH: &str = "has no graph yet: run `shoal import`";
 
 /// Asks one address after another, without waiting long for any, until one has a graph.
 pub fn discover(
     addresses: &str,
+    options: &Options,
     connections: &Connections,
     dialer: &Dialer,
     deadline: Deadline,
 ) -> Result<(Schema, ClusterMap), Error> {
+    // A copy of another client follows that client's graph, whatever its name is by now.
+    let (graph, history) = (&options.graph, options.mark.map(|mark| mark.history));
+    check_graph_name(graph)?;
+    let no_graph = match graph.as_str() {
+        DEFAULT_GRAPH => "has no graph yet: run `shoal import`, or give the name of one".to_owned(),
+        name => format!("has no graph named {name:?}: `shoal graphs` lists them"),
+    };
     let mut addresses = parse(addresses)?;
     fastrand::shuffle(&mut addresses);
     let mut problems = vec!["did not answer".to_owned(); addresses.len()];
@@ -34,7 +42,7 @@ pub fn discover(
         if let Some(at) = attempts.next_in_turn(addresses.len(), Instant::now()) {
             match connections.dial(addresses[at], dialer) {
                 Ok(mut link) => {
-                    link.queue(&Request::Map, |_| ());
+                    link.queue(&Request::Map(graph.clone(), history), |_| ());
                     asking.push((at, link));
                 }
                 Err(error) => {
@@ -54,7 +62,7 @@ pub fn discover(
                 Ok(Some(Reply::Map(map))) => match map.schema {
                     Some(schema) if is_sound(&schema) => return Ok((schema, map)),
                     _ if map.version == 0 => "is still starting".to_owned(),
-                    _ => NO_GRAPH.to_owned(),
+                    _ => no_graph.clone(),
                 },
                 Ok(Some(Reply::Rejected(why))) => return Err(Error::unavailable(why)),
                 Ok(Some(Reply::Unauthorized(why))) => return Err(Error::Unauthorized(why)),
@@ -64,8 +72,8 @@ pub fn discover(
             attempts.failed(asking.swap_remove(place).0, Instant::now());
         }
     }
-    if problems.iter().all(|problem| problem == NO_GRAPH) {
-        return Err(Error::unavailable(format!("the cluster {NO_GRAPH}")));
+    if problems.iter().all(|problem| *problem == no_graph) {
+        return Err(Error::unavailable(format!("the cluster {no_graph}")));
     }
     let each = addresses.iter().zip(problems).map(|(address, why)| format!("{address}: {why}"));
     Err(Error::unavailable(format!(

@@ -4,16 +4,17 @@
 //! every server that answers. It needs no catalog, since that is when it is most wanted.
 
 mod advice;
+mod graphs;
 mod report;
 mod survey;
 
 pub(crate) use report::{ReplicaReport, Report};
-use shoal_catalog::{Command, Outcome, Standing};
+use shoal_catalog::{Command, Order, Outcome, Standing};
 use shoal_protocol::proto::admin_server::Admin;
 use shoal_protocol::proto::change_request::Change;
 use shoal_protocol::proto::{
-    ChangeReply, ChangeRequest, PlanRestoreReply, PlanRestoreRequest, RestoreReply, RestoreRequest,
-    StatusReply, StatusRequest,
+    ChangeReply, ChangeRequest, DropReply, DropRequest, PlanRestoreReply, PlanRestoreRequest,
+    RestoreReply, RestoreRequest, StatusReply, StatusRequest, SwapReply, SwapRequest,
 };
 use shoal_protocol::{Error, ServerId};
 use tokio::time::Instant;
@@ -25,8 +26,32 @@ use crate::server::Server;
 
 #[tonic::async_trait]
 impl Admin for Server {
-    async fn status(&self, _: Request<StatusRequest>) -> Result<Response<StatusReply>, Status> {
-        Ok(Response::new(StatusReply { json: self.status_as_json().await }))
+    async fn status(
+        &self,
+        request: Request<StatusRequest>,
+    ) -> Result<Response<StatusReply>, Status> {
+        Ok(Response::new(StatusReply {
+            json: self.status_as_json(request.get_ref().graph.as_deref()).await?,
+        }))
+    }
+
+    async fn drop_graph(
+        &self,
+        request: Request<DropRequest>,
+    ) -> Result<Response<DropReply>, Status> {
+        let (deadline, DropRequest { name, nonce }) = (deadline(&request), request.into_inner());
+        self.change_names(Order::Drop { name, nonce }, deadline).await?;
+        Ok(Response::new(DropReply {}))
+    }
+
+    async fn swap_graphs(
+        &self,
+        request: Request<SwapRequest>,
+    ) -> Result<Response<SwapReply>, Status> {
+        let (deadline, SwapRequest { first, second, nonce }) =
+            (deadline(&request), request.into_inner());
+        self.change_names(Order::Swap { names: [first, second], nonce }, deadline).await?;
+        Ok(Response::new(SwapReply {}))
     }
 
     async fn change(
@@ -67,8 +92,8 @@ impl Admin for Server {
 }
 
 impl Server {
-    pub(crate) async fn status_as_json(&self) -> String {
-        serde_json::to_string(&self.survey().await.status()).expect("a status is plain data")
+    pub(crate) async fn status_as_json(&self, graph: Option<&str>) -> Result<String, Error> {
+        Ok(serde_json::to_string(&self.status_of(graph).await?).expect("a status is plain data"))
     }
 
     async fn add(&self, address: String, deadline: Instant) -> Result<ServerId, Error> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_replication::{Standing, Waiting};
-use shoal_types::{Epoch, PartitionId};
+use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, sleep};
 
 use crate::monitoring::Vitals;
@@ -14,7 +14,7 @@ use crate::server::Server;
 /// How long a report waits for replicas to apply an epoch, so that a status counts the last write.
 const SETTLE: Duration = Duration::from_millis(200);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// Whether the catalog has given it an incarnation.
     pub started: bool,
@@ -33,6 +33,7 @@ pub(crate) struct Report {
 /// One replica, or one that is being built.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ReplicaReport {
+    pub graph: GraphId,
     pub partition: PartitionId,
     /// Whether it answers reads.
     pub serving: bool,
@@ -78,12 +79,14 @@ impl Server {
         }
     }
 
-    pub(crate) async fn report_at(&self, epoch: Epoch) -> Report {
+    pub(crate) async fn report_at(&self, wanted: Option<(GraphId, Epoch)>) -> Report {
         let deadline = Instant::now() + SETTLE;
         loop {
             let report = self.report();
-            let settled =
-                report.replicas.iter().all(|replica| !replica.serving || replica.applied >= epoch);
+            let lacks = |it: &ReplicaReport| {
+                wanted.is_some_and(|(graph, epoch)| it.graph == graph && it.applied < epoch)
+            };
+            let settled = !report.replicas.iter().any(|replica| replica.serving && lacks(replica));
             if settled || Instant::now() >= deadline {
                 return report;
             }
@@ -104,13 +107,17 @@ impl Server {
         let Some(me) = state.layout.server_at(&self.address).filter(|_| report.started) else {
             return Some("waiting for the catalog".into());
         };
-        let serves = |partition| {
-            report.replicas.iter().any(|replica| replica.partition == partition && replica.serving)
-        };
-        let map = self.mirror.map();
-        let mut own =
-            state.layout.held_by(me).filter(|&partition| map.replicas(partition).contains(&me));
-        own.find(|&partition| !serves(partition))
-            .map(|partition| format!("partition {partition} is catching up"))
+        self.mirror.graphs().into_iter().find_map(|(name, graph, mirror)| {
+            let serves = |partition| {
+                report
+                    .replicas
+                    .iter()
+                    .any(|it| (it.graph, it.partition) == (graph, partition) && it.serving)
+            };
+            let (state, map) = (mirror.state(), mirror.map());
+            let mut own = state.layout.held_by(me).filter(|&it| map.replicas(it).contains(&me));
+            let partition = own.find(|&partition| !serves(partition))?;
+            Some(format!("partition {partition} of graph {name:?} is catching up"))
+        })
     }
 }

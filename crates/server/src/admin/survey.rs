@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shoal_catalog::{Placement, Standing, State};
+use shoal_catalog::{Layout, Placement, Standing, State};
 use shoal_protocol::ServerId;
 use shoal_protocol::status::{
     CatalogStatus, ClusterStatus, PartitionStatus, ReplicaState, ReplicaStatus, ServerState,
     ServerStatus,
 };
-use shoal_types::{Epoch, PartitionId};
+use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, timeout};
 
 use super::{ReplicaReport, Report, advice};
@@ -24,6 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const BEHIND: Duration = Duration::from_secs(3);
 
 /// All that a status is made from.
+#[derive(Clone)]
 pub(crate) struct Survey {
     pub state: Arc<State>,
     majority: bool,
@@ -33,33 +34,64 @@ pub(crate) struct Survey {
     /// The seats as the mirror knows them, in case no leader answers.
     members: Vec<String>,
     leader: Option<String>,
+    /// Each server's report, with the replicas of this graph alone.
     pub reports: BTreeMap<ServerId, Report>,
+    full_reports: Arc<BTreeMap<ServerId, Report>>,
+    /// The name and state of every graph of the cluster.
+    pub graphs: Vec<(String, Arc<State>)>,
 }
 
 impl Server {
-    pub(crate) async fn survey(&self) -> Survey {
-        let confirmed = self.proposer.newest_state(Instant::now() + PATIENCE).await;
-        let (majority, state) =
-            (confirmed.is_ok(), confirmed.unwrap_or_else(|_| self.mirror.state()));
-        let lag = self.mirror.confirmed(state.newest()).map(|asked| asked.elapsed());
+    /// A survey of the graph that `choose` picks from the root catalog, or of the servers alone.
+    pub(crate) async fn survey(&self, choose: impl Fn(&Layout) -> Option<GraphId>) -> Survey {
+        let majority = self.proposer.newest_state(Instant::now() + PATIENCE).await.is_ok();
+        let chosen = choose(&self.mirror.state().layout);
+        let mirror = chosen.and_then(|id| self.mirror.graph(id)).unwrap_or(self.mirror.clone());
+        let state = mirror.state();
+        let lag = mirror.confirmed(state.newest()).map(|asked| asked.elapsed());
+        let graphs =
+            self.mirror.graphs().into_iter().map(|(name, _, it)| (name, it.state())).collect();
         let seats = self.mirror.seats().borrow().clone();
         let mut servers = self.mirror.map().servers.clone();
         if servers.is_empty() {
             let founders = self.peers.charter().map_or(&seats.members, |charter| &charter.founders);
             servers = (0..).map(ServerId).zip(founders.iter().cloned()).collect();
         }
-        let request = Request::Report(state.newest());
+        let request = Request::Report(chosen.map(|id| (id, state.newest())));
         let reports = servers.iter().map(|(&id, address)| {
             let report = timeout(PATIENCE, self.peers.ask::<Report>(address, &request));
             async move { Some((id, report.await.ok()?.ok()?)) }
         });
-        let reports = join_all(reports).await.into_iter().flatten().collect();
-        let leader = seats.leader.filter(|_| majority);
-        Survey { state, majority, lag, servers, members: seats.members, leader, reports }
+        let full_reports = Arc::new(join_all(reports).await.into_iter().flatten().collect());
+        let (leader, members) = (seats.leader.filter(|_| majority), seats.members);
+        let reports = BTreeMap::new();
+        let all = Survey {
+            state,
+            majority,
+            lag,
+            servers,
+            members,
+            leader,
+            reports,
+            full_reports,
+            graphs,
+        };
+        all.of_graph(all.state.clone())
     }
 }
 
 impl Survey {
+    /// The same survey, of the graph with this state.
+    pub fn of_graph(&self, state: Arc<State>) -> Self {
+        let (graph, mut reports) =
+            (state.schema().map(|it| it.graph), (*self.full_reports).clone());
+        for report in reports.values_mut() {
+            report.replicas.retain(|replica| Some(replica.graph) == graph);
+        }
+        Self { state, reports, ..self.clone() }
+    }
+
+    /// The status of the cluster, as if it held no other graph.
     pub fn status(&self) -> ClusterStatus {
         let state = &self.state;
         let placements =
@@ -100,6 +132,8 @@ impl Survey {
             },
             servers: self.servers.iter().map(|(&id, address)| self.server(id, address)).collect(),
             partitions,
+            graph: None,
+            graphs: Vec::new(),
         };
         status.problems = advice::problems(&status, self);
         status

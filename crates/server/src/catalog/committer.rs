@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use shoal_catalog::{Command, Entry, Refusal, Verdict};
+use shoal_catalog::{Command, Entry, Order, Refusal, Verdict};
 use shoal_replication::{Group, MAX_COMMAND_BYTES, Standing};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -29,7 +29,7 @@ const MAX_WAITING: usize = 8_192;
 const FULL_BYTES: usize = MAX_COMMAND_BYTES / 4;
 
 struct Waiting {
-    command: Command,
+    command: Order,
     bytes: usize,
     answer: oneshot::Sender<Led<Verdict>>,
 }
@@ -45,7 +45,7 @@ impl Committer {
         (Self(queue), run(group, retention, waiting))
     }
 
-    pub async fn propose(&self, command: Command) -> Led<Verdict> {
+    pub async fn propose(&self, command: Order) -> Led<Verdict> {
         let bytes = wire::encode(&command).len();
         if bytes > FULL_BYTES {
             return Ok(Err(Refusal::Invalid(format!(
@@ -71,7 +71,8 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
         }
         let since = previous.replace((status.term, now)).filter(|&(term, _)| term == status.term);
         let elapsed = since.map_or(Duration::ZERO, |(_, at)| now - at);
-        let is_urgent = |one: &Waiting| matches!(&one.command, Command::Commit(it) if it.urgent);
+        let is_urgent =
+            |one: &Waiting| matches!(one.command.command(), Some(Command::Commit(it)) if it.urgent);
         let spacing = if batch.iter().any(is_urgent) { URGENT_SPACING } else { SPACING };
         let spacing = spacing.max(SPACING_PER_COMMAND * batch.len() as u32);
         if since.is_none() {
@@ -81,7 +82,7 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
             batch.into_iter().map(|one| (one.command, one.answer)).unzip();
         if group.was_put_back() {
             tracing::warn!("every member's folder is a copy, so a new history begins");
-            commands.push(Command::Restore { nonce: leader, cluster: None });
+            commands.push(Order::for_cluster(Command::Restore { nonce: leader, cluster: None }));
         }
 
         let entry = Entry { elapsed, retention, leader, commands };

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::{BoxStream, FuturesUnordered};
 use rand::seq::{IteratorRandom, SliceRandom};
-use shoal_catalog::State;
+use shoal_catalog::States;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::member::BEAT;
@@ -50,14 +50,14 @@ type Last = Option<(String, bool)>;
 impl Feeder {
     /// Feeds the mirror. It returns only if the catalog has lost entries that the mirror has seen.
     pub async fn run(self) {
-        let (mut state, mut last, mut changed) = (State::default(), None, Instant::now());
+        let (mut state, mut last, mut changed) = (States::default(), None, Instant::now());
         loop {
             match self.connect(self.candidates(last.take()), &state, changed).await {
                 Some(source) if source.first.update.is_none() => return,
                 Some(source) => {
-                    let (address, revision) = (source.address.clone(), state.revision);
+                    let (address, revision) = (source.address.clone(), state.root.revision);
                     last = Some((address, self.drink(source, &mut state).await));
-                    if state.revision != revision {
+                    if state.root.revision != revision {
                         changed = Instant::now();
                     }
                 }
@@ -67,17 +67,17 @@ impl Feeder {
     }
 
     /// Takes in a stream, and says whether it was good to its end.
-    async fn drink(&self, source: Source, state: &mut State) -> bool {
+    async fn drink(&self, source: Source, state: &mut States) -> bool {
         let Source { sent, first: mut feed, mut rest, .. } = source;
         loop {
             let (fresh, Some(update)) = (is_fresh(&feed), feed.update) else { return false };
-            if state.absorb(update) && state.revision > self.mirror.state().revision {
-                self.mirror.show(state.clone());
+            if state.absorb(update) && state.root.revision > self.mirror.state().revision {
+                self.mirror.show(state);
             }
             if let Some(confirmed) = feed.confirmed
                 && let Some(asked) = confirmed.asked(sent)
             {
-                self.mirror.confirm(confirmed.newest.epoch, asked.into_std());
+                self.mirror.confirm(&confirmed.newest, asked.into_std());
             }
             self.mirror.hear_of(feed.seats, fresh);
             if !fresh {
@@ -118,7 +118,7 @@ impl Feeder {
     async fn connect(
         &self,
         candidates: Vec<String>,
-        state: &State,
+        state: &States,
         changed: Instant,
     ) -> Option<Source> {
         let mut calls = FuturesUnordered::new();
@@ -132,14 +132,14 @@ impl Feeder {
         timeout(GRACE, std::pin::pin!(late).next()).await.ok()?
     }
 
-    async fn open(&self, address: String, state: &State, changed: Instant) -> Option<Source> {
+    async fn open(&self, address: String, state: &States, changed: Instant) -> Option<Source> {
         let sent = Instant::now();
-        let stream = self.peers.feed(&address, state.cursor()).await;
+        let stream = self.peers.feed(&address, state.cursors()).await;
         let mut rest =
             stream.inspect_err(|error| tracing::debug!(address, %error, "no feed")).ok()?;
         let first = rest.next().await?;
-        let went_back = first.confirmed.is_some_and(|confirmed| {
-            confirmed.newest.revision < state.revision && confirmed.asked(sent) > Some(changed)
+        let went_back = first.confirmed.as_ref().is_some_and(|confirmed| {
+            confirmed.newest.revision < state.root.revision && confirmed.asked(sent) > Some(changed)
         });
         if first.update.is_none() && !(is_fresh(&first) && (first.diverged || went_back)) {
             self.mirror.hear_of(first.seats, false);
@@ -150,5 +150,5 @@ impl Feeder {
 }
 
 fn is_fresh(feed: &Feed) -> bool {
-    feed.confirmed.is_some_and(|confirmed| confirmed.age < STALE)
+    feed.confirmed.as_ref().is_some_and(|confirmed| confirmed.age < STALE)
 }

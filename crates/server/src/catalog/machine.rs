@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_catalog::{Catalog, State};
+use shoal_catalog::{Catalogs, States};
 use shoal_replication::{LogIndex, StateMachine};
 use tokio::sync::watch;
 
@@ -12,25 +12,25 @@ use super::wire;
 
 /// Applies entries, and shows each new state to the rest of the member.
 pub(super) struct Machine {
-    catalog: Catalog,
-    shown: watch::Sender<Arc<State>>,
+    catalog: Catalogs,
+    shown: watch::Sender<Arc<States>>,
 }
 
 impl Machine {
-    pub fn new() -> (Self, watch::Receiver<Arc<State>>) {
+    pub fn new() -> (Self, watch::Receiver<Arc<States>>) {
         let (shown, state) = watch::channel(Arc::default());
-        (Self { catalog: Catalog::default(), shown }, state)
+        (Self { catalog: Catalogs::default(), shown }, state)
     }
 
     fn show(&self) {
-        self.shown.send_replace(Arc::new(self.catalog.state().clone()));
+        self.shown.send_replace(Arc::new(self.catalog.states()));
     }
 }
 
 impl StateMachine for Machine {
     fn apply(&mut self, _: LogIndex, command: &[u8]) -> Bytes {
         let verdicts =
-            wire::decode(command).map(|entry| self.catalog.apply(&entry)).unwrap_or_default();
+            wire::decode(command).map(|entry| self.catalog.apply(entry)).unwrap_or_default();
         self.show();
         wire::encode(&verdicts)
     }
@@ -40,7 +40,7 @@ impl StateMachine for Machine {
     }
 
     fn restore(&mut self, snapshot: &[Bytes]) -> io::Result<()> {
-        self.catalog = Catalog::from_snapshot(snapshot).ok_or(io::ErrorKind::InvalidData)?;
+        self.catalog = Catalogs::from_snapshot(snapshot).ok_or(io::ErrorKind::InvalidData)?;
         self.show();
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::Stream;
-use shoal_catalog::{Command, Cursor, State, Verdict};
+use shoal_catalog::{Command, Cursors, Order, States, Verdict};
 use shoal_replication::{Folder, Group, Standing};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -30,7 +30,7 @@ const STREAM_LIFE: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub(crate) struct Member {
     group: Group,
-    state: watch::Receiver<Arc<State>>,
+    state: watch::Receiver<Arc<States>>,
     committer: Committer,
     /// The latest round whose result this member holds, and when its question was asked.
     round: watch::Sender<Option<(Newest, Instant)>>,
@@ -62,7 +62,7 @@ impl Member {
     }
 
     /// What this member has applied.
-    pub fn state(&self) -> Arc<State> {
+    pub fn state(&self) -> Arc<States> {
         self.state.borrow().clone()
     }
 
@@ -74,12 +74,15 @@ impl Member {
     /// Whether the graph is replicated but the catalog is on one disk, as it is just after a restore.
     fn is_unreplicated(&self) -> bool {
         let voters = self.group.watch().borrow().seats.iter().filter(|seat| seat.voter).count();
-        voters == 1 && self.state().layout.placements().iter().any(|it| it.replicas.len() > 1)
+        let is_replicated = |graph: &Arc<shoal_catalog::State>| {
+            graph.layout.placements().iter().any(|it| it.replicas.len() > 1)
+        };
+        voters == 1 && self.state().graphs.values().any(is_replicated)
     }
 
     /// Only the leader can.
-    pub async fn propose(&self, command: Command) -> Led<Verdict> {
-        if matches!(command, Command::Commit(_)) && self.is_unreplicated() {
+    pub async fn propose(&self, command: Order) -> Led<Verdict> {
+        if matches!(command.command(), Some(Command::Commit(_))) && self.is_unreplicated() {
             return Err(Undecided::Declined("it is waiting for a second member".into()));
         }
         self.committer.propose(command).await
@@ -89,46 +92,42 @@ impl Member {
     pub async fn confirm(&self) -> Led<Newest> {
         self.group.read_index().await?;
         let state = self.state();
-        Ok(Newest {
-            revision: state.revision,
-            leader: state.layout.leader(),
-            epoch: state.newest(),
-        })
+        let epochs = state.graphs.iter().map(|(&id, graph)| (id, graph.newest())).collect();
+        Ok(Newest { revision: state.root.revision, leader: state.root.layout.leader(), epochs })
     }
 
     /// The result of the next round, or of the last if the next is late.
     pub async fn next_round(&self) -> Option<Confirmed> {
         let (arrived, mut rounds) = (Instant::now(), self.round.subscribe());
         timeout(2 * ROUND, rounds.changed()).await.ok();
-        self.round.borrow().map(|round| Confirmed::new(round, arrived))
+        self.round.borrow().clone().map(|round| Confirmed::new(round, arrived))
     }
 
     /// What a mirror lacks, and goes on to lack. None if this server takes no part in the group.
-    pub fn feed(&self, cursor: Cursor) -> Option<impl Stream<Item = Feed> + use<>> {
+    pub fn feed(&self, cursor: Cursors) -> Option<impl Stream<Item = Feed> + use<>> {
         let (member, arrived) = (self.clone(), Instant::now());
         let messages = futures::stream::unfold(Some(cursor), move |cursor| {
             let member = member.clone();
             async move {
                 let cursor = cursor.filter(|_| arrived.elapsed() < STREAM_LIFE)?;
-                let feed = member.next_message(cursor, arrived).await;
-                let cursor = feed.update.as_ref().map(|update| update.advance(cursor));
+                let feed = member.next_message(&cursor, arrived).await;
+                let cursor = feed.update.as_ref().map(|update| update.advance(&cursor));
                 Some((feed, cursor))
             }
         });
         self.group.status().standing.is_serving().then_some(messages)
     }
 
-    async fn next_message(mut self, cursor: Cursor, arrived: Instant) -> Feed {
-        let has_news =
-            |state: &Arc<State>| state.revision > cursor.revision || state.newest() > cursor.newest;
+    async fn next_message(mut self, cursor: &Cursors, arrived: Instant) -> Feed {
+        let has_news = |states: &Arc<States>| states.has_news_for(cursor);
         timeout(BEAT, self.state.wait_for(has_news)).await.ok();
         let status = self.group.status();
         let members = status.seats.into_iter().map(|seat| seat.address).collect();
         let seats = Seats { term: status.term, leader: status.leader, members };
-        let confirmed = self.round.borrow().map(|round| Confirmed::new(round, arrived));
+        let confirmed = self.round.borrow().clone().map(|round| Confirmed::new(round, arrived));
         let state = self.state();
-        let update = state.update_for(cursor).filter(|_| status.standing.is_serving());
-        let diverged = state.has_diverged(cursor.revision, cursor.leader);
+        let update = state.updates_for(cursor).filter(|_| status.standing.is_serving());
+        let diverged = state.root.has_diverged(cursor.root.revision, cursor.root.leader);
         Feed { seats, update, diverged, confirmed }
     }
 
@@ -146,11 +145,11 @@ impl Member {
                 round = timeout(ROUND_TIMEOUT, round) => round.ok().flatten(),
                 _ = statuses.wait_for(|new| new.leader != status.leader) => continue,
             };
+            // A follower keeps the leader's pace by waiting for its answer.
+            let follows = round.is_some() && status.standing != Standing::Leader;
             if round.is_some() {
                 self.round.send_replace(round);
             }
-            // A follower keeps the leader's pace by waiting for its answer.
-            let follows = round.is_some() && status.standing != Standing::Leader;
             sleep_until(began + if follows { ROUND / 2 } else { ROUND }).await;
         }
     }
@@ -160,12 +159,13 @@ impl Member {
         let confirmed =
             peers.ask::<Option<Confirmed>>(leader, &Request::NextRound).await.ok()??;
         // A member that falls behind must look stale, so that mirrors leave it.
-        let holds = |state: &Arc<State>| state.revision >= confirmed.newest.revision;
+        let holds = |state: &Arc<States>| state.root.revision >= confirmed.newest.revision;
         self.state.clone().wait_for(holds).await.ok()?;
-        if self.state().has_diverged(confirmed.newest.revision, confirmed.newest.leader) {
+        if self.state().root.has_diverged(confirmed.newest.revision, confirmed.newest.leader) {
             self.diverged.send_replace(true);
             return None;
         }
-        Some((confirmed.newest, confirmed.asked(sent)?))
+        let asked = confirmed.asked(sent)?;
+        Some((confirmed.newest, asked))
     }
 }

@@ -1,19 +1,21 @@
 //! This server's copy of the catalog, and how fresh it is known to be.
 //!
+//! The server's own mirror is that of the root catalog, and leads to one for each graph.
+//!
 //! A mirror only moves forward, and shows only whole states. It may be out of date by any amount:
 //! what is decided from it must be safe with an old state, or be checked again by the catalog.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::RwLock;
-use shoal_catalog::State;
+use shoal_catalog::{State, States};
 use shoal_protocol::ClusterMap;
-use shoal_types::Epoch;
+use shoal_types::{Epoch, GraphId};
 use tokio::sync::watch;
 
-use super::wire::Seats;
+use super::wire::{Newest, Seats};
 
 /// Enough for a quarter of an hour under load.
 const MAX_CONFIRMATIONS: usize = 10_000;
@@ -25,7 +27,10 @@ pub(crate) struct Mirror(Arc<Shared>);
 struct Shared {
     state: watch::Sender<Arc<State>>,
     map: RwLock<Arc<ClusterMap>>,
+    /// The same channel in all of a server's mirrors.
     seats: watch::Sender<Seats>,
+    /// Empty, unless this mirrors the root catalog.
+    graphs: RwLock<BTreeMap<GraphId, Mirror>>,
     /// At each instant or later, that epoch was the newest. Both rise.
     confirmations: RwLock<VecDeque<(Epoch, Instant)>>,
 }
@@ -33,12 +38,33 @@ struct Shared {
 impl Mirror {
     /// An empty mirror, which expects these to be the members.
     pub fn new(members: Vec<String>) -> Self {
-        Self(Arc::new(Shared {
-            state: watch::Sender::default(),
-            map: RwLock::default(),
-            seats: watch::Sender::new(Seats { members, ..Seats::default() }),
-            confirmations: RwLock::default(),
-        }))
+        Self::with_seats(watch::Sender::new(Seats { members, ..Seats::default() }))
+    }
+
+    fn with_seats(seats: watch::Sender<Seats>) -> Self {
+        let (state, map, graphs, confirmations) = Default::default();
+        Self(Arc::new(Shared { state, map, seats, graphs, confirmations }))
+    }
+
+    /// The mirror of a graph's catalog. It stands still once the graph has been dropped.
+    pub fn graph(&self, id: GraphId) -> Option<Self> {
+        self.0.graphs.read().get(&id).cloned()
+    }
+
+    /// The id and the mirror of the graph of this name.
+    pub fn named(&self, name: &str) -> Option<(GraphId, Self)> {
+        let id = *self.state().layout.names.get(name)?;
+        Some((id, self.graph(id)?))
+    }
+
+    /// The name, id and mirror of every graph, in the order of their names.
+    pub fn graphs(&self) -> Vec<(String, GraphId, Self)> {
+        let layout = self.state().layout.clone();
+        layout
+            .names
+            .iter()
+            .filter_map(|(name, &id)| Some((name.clone(), id, self.graph(id)?)))
+            .collect()
     }
 
     /// The latest state.
@@ -75,15 +101,34 @@ impl Mirror {
         self.0.seats.subscribe()
     }
 
-    pub(super) fn show(&self, state: State) {
+    /// Shows the graphs first, so that whoever waits for a revision of the root finds them at it too.
+    pub(super) fn show(&self, states: &States) {
+        let mut graphs = self.0.graphs.write();
+        graphs.retain(|id, _| states.graphs.contains_key(id));
+        for (&id, state) in &states.graphs {
+            let new = || Self::with_seats(self.0.seats.clone());
+            graphs.entry(id).or_insert_with(new).show_one(state.clone());
+        }
+        drop(graphs);
+        self.show_one(states.root.clone());
+    }
+
+    fn show_one(&self, state: Arc<State>) {
         if state.layout.version != self.map().version {
             *self.0.map.write() = Arc::new(map_of(&state));
         }
-        self.0.state.send_replace(Arc::new(state));
+        self.0.state.send_replace(state);
     }
 
-    /// Notes that a majority confirmed `epoch` as the newest, in answer to a question sent at `asked`.
-    pub(super) fn confirm(&self, epoch: Epoch, asked: Instant) {
+    /// Notes that a majority confirmed these epochs as the newest, in answer to a question sent at `asked`.
+    pub(super) fn confirm(&self, newest: &Newest, asked: Instant) {
+        self.confirm_one(Epoch(0), asked);
+        for &(id, epoch) in &newest.epochs {
+            self.graph(id).inspect(|graph| graph.confirm_one(epoch, asked));
+        }
+    }
+
+    fn confirm_one(&self, epoch: Epoch, asked: Instant) {
         let mut confirmations = self.0.confirmations.write();
         match confirmations.back_mut() {
             Some((last, at)) if *last == epoch => *at = asked.max(*at),

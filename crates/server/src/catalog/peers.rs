@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use shoal_catalog::{ClusterId, Cursor};
+use shoal_catalog::{ClusterId, Cursors};
 use shoal_protocol::proto::Envelope;
 use shoal_protocol::proto::catalog_client::CatalogClient;
 use shoal_protocol::{Channel, Dialer};
@@ -116,7 +116,7 @@ impl Peers {
     pub async fn feed(
         &self,
         address: &str,
-        cursor: Cursor,
+        cursor: Cursors,
     ) -> Result<BoxStream<'static, Feed>, Status> {
         let (peers, envelope) = (self.clone(), self.seal(wire::encode(&cursor)));
         let messages = self.client(address)?.feed(envelope).await?.into_inner();

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use shoal_catalog::{Command, Outcome, Refusal, State, Verdict};
+use shoal_catalog::{Command, Order, Outcome, Refusal, State, Verdict};
 use shoal_protocol::Error;
-use shoal_types::Epoch;
+use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::peers::Unanswered;
@@ -24,7 +24,10 @@ const LEADERLESS: Duration = Duration::from_secs(3);
 /// Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Proposer {
+    /// The root catalog's.
     mirror: Mirror,
+    /// The graph that its commands and questions are about, if any.
+    graph: Option<GraphId>,
     peers: Peers,
     /// This server's member and address, for when it leads.
     own: (Member, Arc<str>),
@@ -66,7 +69,12 @@ impl From<ProposeError> for Error {
 
 impl Proposer {
     pub fn new(mirror: Mirror, peers: Peers, member: Member, address: &str) -> Self {
-        Self { mirror, peers, own: (member, address.into()) }
+        Self { mirror, graph: None, peers, own: (member, address.into()) }
+    }
+
+    /// A proposer for the catalog of one graph.
+    pub fn for_graph(&self, graph: GraphId) -> Self {
+        Self { graph: Some(graph), ..self.clone() }
     }
 
     /// Has the catalog decide a command. The mirror may show the result only a moment later.
@@ -75,11 +83,13 @@ impl Proposer {
         command: Command,
         deadline: Instant,
     ) -> Result<Outcome, ProposeError> {
+        self.order(Order::Command(self.graph, Box::new(command)), deadline).await
+    }
+
+    /// As [`Proposer::propose`], for any order.
+    pub async fn order(&self, order: Order, deadline: Instant) -> Result<Outcome, ProposeError> {
         let mut doubt = false;
-        match self
-            .ask_leader::<Verdict>(&Request::Propose(Box::new(command)), deadline, &mut doubt)
-            .await
-        {
+        match self.ask_leader::<Verdict>(&Request::Propose(order), deadline, &mut doubt).await {
             // The only refusals of a commit that an earlier copy, still on its way, might escape.
             Ok(Err(refusal @ Refusal::Bookmark(_))) if doubt => {
                 Err(ProposeError::InDoubt(refusal.to_string()))
@@ -92,7 +102,9 @@ impl Proposer {
 
     /// An epoch that holds every write acknowledged before this call.
     pub async fn newest_epoch(&self, deadline: Instant) -> Result<Epoch, Error> {
-        Ok(self.confirm(deadline).await?.epoch)
+        let epochs = self.confirm(deadline).await?.epochs;
+        let Some(graph) = self.graph else { return Ok(Epoch(0)) };
+        epochs.iter().find(|(id, _)| *id == graph).map(|it| it.1).ok_or_else(Error::other_history)
     }
 
     /// The mirror's state, once it shows everything that was decided before this call.
@@ -101,14 +113,17 @@ impl Proposer {
         let state =
             timeout_at(deadline, self.mirror.wait_for(|state| state.revision >= newest.revision))
                 .await;
-        state.map_err(|_| Error::unavailable("this server is behind the catalog; try another"))
+        let root = state
+            .map_err(|_| Error::unavailable("this server is behind the catalog; try another"))?;
+        let Some(graph) = self.graph else { return Ok(root) };
+        self.mirror.graph(graph).map(|mirror| mirror.state()).ok_or_else(Error::other_history)
     }
 
     async fn confirm(&self, deadline: Instant) -> Result<Newest, Error> {
         let asked = Instant::now();
         let newest = self.ask_leader::<Newest>(&Request::Confirm, deadline, &mut false).await;
         let newest = newest.map_err(ProposeError::Unavailable)?;
-        self.mirror.confirm(newest.epoch, asked.into_std());
+        self.mirror.confirm(&newest, asked.into_std());
         Ok(newest)
     }
 
@@ -157,7 +172,7 @@ impl Proposer {
         let (member, address) = &self.own;
         match request {
             Request::Propose(command) if leader == &**address => {
-                let answer = wire::encode(&member.propose(Command::clone(command)).await);
+                let answer = wire::encode(&member.propose(command.clone()).await);
                 Ok(wire::decode(&answer).expect("a proposal is answered with a verdict"))
             }
             _ => self.peers.ask(leader, request).await,

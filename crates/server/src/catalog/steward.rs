@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shoal_catalog::{ClusterId, Command, Layout, State, repair};
+use shoal_catalog::{ClusterId, Command, Layout, Order, State, repair};
 use shoal_protocol::ServerId;
 use shoal_replication::{Error, Seat, Standing};
+use shoal_types::GraphId;
 use tokio::time::sleep;
 
 use super::wire::Greeting;
@@ -46,8 +47,14 @@ impl Steward {
             if state.layout.cluster.is_none() {
                 self.found().await;
             } else {
-                self.decide(self.probe(&state.layout, &mut misses).await).await;
-                self.decide(repair::plan(&self.member.state(), self.replace_after)).await;
+                self.decide(None, self.probe(&state.layout, &mut misses).await).await;
+                self.decide(None, repair::plan(&self.member.state().root, self.replace_after))
+                    .await;
+                let states = self.member.state();
+                let repair = |(&id, state): (_, &Arc<State>)| {
+                    self.decide(Some(id), repair::plan(state, self.replace_after))
+                };
+                join_all(states.graphs.iter().map(repair)).await;
             }
             sleep(ROUND).await;
         }
@@ -68,7 +75,7 @@ impl Steward {
         loop {
             let status = self.member.group().status();
             if status.standing == Standing::Leader && self.member.confirm().await.is_ok() {
-                return (status.term, self.member.state());
+                return (status.term, self.member.state().root.clone());
             }
             sleep(ROUND / 10).await;
         }
@@ -80,7 +87,8 @@ impl Steward {
             return tracing::error!(cluster = %charter.cluster, "the catalog of this cluster is lost; {remedy}");
         }
         let addresses = self.founders.clone();
-        self.decide(vec![Command::Found { cluster: ClusterId(rand::random()), addresses }]).await;
+        self.decide(None, vec![Command::Found { cluster: ClusterId(rand::random()), addresses }])
+            .await;
     }
 
     /// Greets every server, and gives the commands that tell the catalog what has changed.
@@ -105,9 +113,9 @@ impl Steward {
         commands
     }
 
-    async fn decide(&self, commands: Vec<Command>) {
+    async fn decide(&self, graph: Option<GraphId>, commands: Vec<Command>) {
         let proposals = commands.into_iter().map(async |command| {
-            match self.member.propose(command.clone()).await {
+            match self.member.propose(Order::Command(graph, Box::new(command.clone()))).await {
                 Ok(Ok(_)) => tracing::info!(?command, "the catalog decided"),
                 failure => tracing::debug!(?command, ?failure, "the catalog did not decide"),
             }

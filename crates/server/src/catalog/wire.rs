@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_catalog::{Command, Update};
-use shoal_types::Epoch;
+use shoal_catalog::{Order, Updates};
+use shoal_types::{Epoch, GraphId};
 use tokio::time::Instant;
 
 use crate::folder::Charter;
@@ -25,14 +25,16 @@ pub(crate) enum Request {
     /// Any server answers with a [`Greeting`], also one of another cluster.
     Hello,
     /// The leader answers with `Led<Verdict>`.
-    Propose(Box<Command>),
+    Propose(Order),
     /// The leader answers with `Led<Newest>`.
     Confirm,
     /// The leader answers with `Option<Confirmed>`, after its next regular round.
     NextRound,
     /// Any server answers with a [`Report`](crate::admin::Report), after waiting a moment for its
     /// replicas to reach the epoch.
-    Report(Epoch),
+    Report(Option<(GraphId, Epoch)>),
+    /// Any server answers with `()` once its mirror shows this revision.
+    Reach(u64),
     /// Any server answers with `Option<(u64, u64)>`: the term and index at which its Raft log ends.
     LogEnd,
 }
@@ -60,14 +62,14 @@ pub(crate) struct Seats {
 pub(crate) struct Feed {
     pub seats: Seats,
     /// None from a server that is no member, or has less than the mirror. The stream then ends.
-    pub update: Option<Update>,
+    pub update: Option<Updates>,
     /// The mirror has seen entries that are not in this member's history.
     pub diverged: bool,
     pub confirmed: Option<Confirmed>,
 }
 
 /// A confirmation, passed on between machines whose clocks have nothing in common but their rate.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Confirmed {
     pub newest: Newest,
     /// How long before this answer the majority was asked.
@@ -94,12 +96,13 @@ impl Confirmed {
 }
 
 /// The catalog at some moment after a request arrived, as a majority confirmed.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Newest {
     pub revision: u64,
     /// The [`Entry::leader`](shoal_catalog::Entry::leader) that made that revision.
     pub leader: u64,
-    pub epoch: Epoch,
+    /// The newest epoch of each graph.
+    pub epochs: Vec<(GraphId, Epoch)>,
 }
 
 /// An answer that only the leader can give.

@@ -7,6 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use shoal_catalog::State;
+use shoal_protocol::limits::DEFAULT_GRAPH;
 use shoal_protocol::majority;
 use shoal_replication::Standing;
 use shoal_types::Epoch;
@@ -14,6 +15,7 @@ use shoal_types::Epoch;
 use super::METERS;
 use super::vitals::{cpu_time, resident_bytes};
 use crate::admin::{ReplicaReport, Report};
+use crate::catalog::Mirror;
 use crate::server::Server;
 
 impl Server {
@@ -34,23 +36,30 @@ impl Server {
     }
 
     fn gauges(&self, state: &State, report: &Report) -> [(&'static str, f64, &'static str); 16] {
-        let (layout, newest) = (&state.layout, state.newest());
+        let default = self.mirror.named(DEFAULT_GRAPH).map(|(_, graph)| graph.state().newest());
+        let graphs = Vec::from_iter(self.mirror.graphs().into_iter().map(|(_, _, it)| it.state()));
+        let sum = |of: fn(&State) -> usize| graphs.iter().map(|it| of(it)).sum::<usize>() as f64;
+        let logged = sum(|it| (it.newest().0 - it.log.base().0) as usize);
+        let partitions =
+            sum(|it| if it.newest() < Epoch::IMPORT { 0 } else { it.layout.placements().len() });
         let leads = self.member.group().status().standing == Standing::Leader;
-        let silent = layout.roster().filter(|(_, server)| server.silent_since.is_some()).count();
-        let moves = layout.placements().iter().filter(|placed| placed.moving.is_some()).count();
+        let silent =
+            state.layout.roster().filter(|(_, server)| server.silent_since.is_some()).count();
+        let moves =
+            sum(|it| it.layout.placements().iter().filter(|it| it.moving.is_some()).count());
         let (resident, private) = resident_bytes().unwrap_or_default();
         let days_left = report.vitals.days_left;
         let failing = report.vitals.disk_trouble.is_some();
         [
             ("ready", self.unreadiness().is_none().into(), "Whether /ready says so"),
-            ("epoch", newest.0 as f64, "The newest epoch known here"),
-            ("catalog_lag_seconds", self.lag(newest), "Since a majority confirmed that"),
+            ("epoch", default.unwrap_or_default().0 as f64, "The default graph's newest epoch"),
+            ("catalog_lag_seconds", lag(&self.mirror, Epoch(0)), "Since a majority last answered"),
             ("catalog_leader", leads.into(), "Whether this server leads"),
-            ("log_epochs", (newest.0 - state.log.base().0) as f64, "Epochs in the log"),
-            ("pins", layout.pins.len() as f64, "Names that pin an epoch"),
-            ("partitions", self.mirror.map().placement.len() as f64, "The graph's partitions"),
+            ("log_epochs", logged, "Epochs in the log"),
+            ("pins", sum(|it| it.layout.pins.len()), "Names that pin an epoch"),
+            ("partitions", partitions, "The partitions of all graphs"),
             ("silent_servers", silent as f64, "Servers that the leader does not hear"),
-            ("moves", moves as f64, "Replicas being built on another server"),
+            ("moves", moves, "Replicas being built on another server"),
             ("disk_failing", failing.into(), "Whether the disk fails or is nearly full"),
             ("free_bytes", report.free_bytes as f64, "Left on the data folder's disk"),
             ("reserve_bytes", report.reserve_bytes as f64, "What must stay free for writes"),
@@ -67,26 +76,34 @@ impl Server {
 
     /// Only the replicas that count: not those still being built.
     fn register_replicas(&self, state: &State, replicas: &[ReplicaReport], page: &mut Registry) {
-        let (map, me) = (self.mirror.map(), state.layout.server_at(&self.address));
-        let counts =
-            |of: &&ReplicaReport| me.is_some_and(|me| map.replicas(of.partition).contains(&me));
+        let (graphs, me) = (self.mirror.graphs(), state.layout.server_at(&self.address));
+        let graph = |of: &ReplicaReport| graphs.iter().find(|graph| graph.1 == of.graph);
+        let placed = |of: &ReplicaReport| {
+            graph(of).map_or(Vec::new(), |it| it.2.map().replicas(of.partition).to_vec())
+        };
+        let counts = |of: &&ReplicaReport| me.is_some_and(|me| placed(of).contains(&me));
         let mut each = |name: &str, help: &str, value: &dyn Fn(&ReplicaReport) -> f64| {
-            let family = Family::<[(&str, u32); 1], Gauge<f64, AtomicU64>>::default();
+            let family = Family::<Vec<(&str, String)>, Gauge<f64, AtomicU64>>::default();
             for replica in replicas.iter().filter(counts) {
-                family.get_or_create(&[("partition", replica.partition.0)]).set(value(replica));
+                let mut labels = vec![("partition", replica.partition.to_string())];
+                let name = graph(replica).map(|it| &it.0).filter(|name| *name != DEFAULT_GRAPH);
+                labels.extend(name.map(|name| ("graph", name.clone())));
+                family.get_or_create(&labels).set(value(replica));
             }
             page.register(format!("replica_{name}"), help, family);
         };
-        let needed = |of: &ReplicaReport| majority(map.replicas(of.partition).len()) as f64;
+        let needed = |of: &ReplicaReport| majority(placed(of).len()) as f64;
         each("serving", "Whether it answers reads", &|of| of.serving.into());
         each("majority", "How many of its partition's must", &needed);
         each("epoch", "Its newest epoch", &|of| of.applied.0 as f64);
-        each("lag_seconds", "The lag of that epoch", &|of| self.lag(of.applied));
+        each("lag_seconds", "The lag of that epoch", &|of| {
+            graph(of).map_or(f64::INFINITY, |it| lag(&it.2, of.applied))
+        });
         each("memory_bytes", "What its reads need in memory", &|of| of.memory_bytes as f64);
         each("disk_bytes", "Its files", &|of| of.disk_bytes as f64);
     }
+}
 
-    fn lag(&self, epoch: Epoch) -> f64 {
-        self.mirror.confirmed(epoch).map_or(f64::INFINITY, |asked| asked.elapsed().as_secs_f64())
-    }
+fn lag(mirror: &Mirror, epoch: Epoch) -> f64 {
+    mirror.confirmed(epoch).map_or(f64::INFINITY, |asked| asked.elapsed().as_secs_f64())
 }

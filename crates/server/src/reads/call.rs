@@ -13,7 +13,7 @@ use shoal_types::{PartitionId, Schema};
 
 use super::admission::{self, Transfer};
 use super::chunk::{Answer, Chunk, unknown};
-use super::holdings::At;
+use super::holdings::{At, Holdings};
 use super::pool::yield_now;
 use super::shared::{Buffers, Shared};
 use super::stream::Stream;
@@ -59,7 +59,10 @@ impl<'a> Call<'a> {
         let is_bulk = matches!(read.work, Work::Rows | Work::RowsInPlace) && nodes > BULK_NODES;
         self.stream.watch.set_bulk(is_bulk);
 
-        let bytes = admission::call_bytes(read, body_bytes, shared.holdings.map().schema.as_ref());
+        let holdings = shared.graphs.holdings(read.graph);
+        let newest_map = || holdings.as_ref().ok().map(|holdings| holdings.map());
+        let schema = newest_map().and_then(|map| map.schema);
+        let bytes = admission::call_bytes(read, body_bytes, schema.as_ref());
         let admitted = shared.admission.call(bytes, self.wait_limit()).await;
         let mut buffers = shared.take_buffers();
         let mut body = std::mem::take(&mut buffers.body);
@@ -67,18 +70,23 @@ impl<'a> Call<'a> {
         let array =
             self.stream.take_file().map(|file| shared.destinations.get(&file)).transpose()?;
 
-        let map = shared.holdings.map();
-        if map.version > read.map_version || map.lineage.last() != read.claim.last {
-            frames::put(&mut buffers.out, &Reply::Map((*map).clone()), |_| ());
+        let map = newest_map();
+        if let Some(map) = &map
+            && (map.version > read.map_version || map.lineage.last() != read.claim.last)
+        {
+            frames::put(&mut buffers.out, &Reply::Map((**map).clone()), |_| ());
         }
-        let schema = map.schema.filter(|schema| {
-            schema.graph == read.graph && !map.lineage.contradicts(read.claim.seen)
+        let graph = holdings.clone().and_then(|holdings| {
+            let map = map.as_ref().ok_or(Refusal::NotServing)?;
+            let schema = map.schema.ok_or(Refusal::NotServing)?;
+            let is_foreign = map.lineage.contradicts(read.claim.seen);
+            if is_foreign { Err(Refusal::OtherGraph) } else { Ok((holdings, schema)) }
         });
         let mut rest = &body[..body_bytes.min(body.len())];
         for &(partition, count) in &read.pieces {
-            let refusal = match (&admitted, schema) {
-                (Err(refusal), _) => Some(refusal.clone()),
-                (_, Some(schema)) => {
+            let refusal = match (&admitted, &graph) {
+                (Err(refusal), _) | (_, Err(refusal)) => Some(refusal.clone()),
+                (_, Ok((holdings, schema))) => {
                     let Buffers { nodes, places, seeds, times, .. } = &mut buffers;
                     nodes.clear();
                     let place = (partition, schema.partitions);
@@ -99,20 +107,19 @@ impl<'a> Call<'a> {
                     times.extend(
                         column(read.per_node.times)?.iter().map(|it| i64::from_le_bytes(*it)),
                     );
-                    self.piece(partition, &schema, &array, &mut buffers).await?.err()
+                    self.piece(&**holdings, partition, schema, &array, &mut buffers).await?.err()
                 }
-                (_, None) if map.schema.is_some() => Some(Refusal::OtherGraph),
-                (_, None) => Some(Refusal::NotServing),
             };
             if let Some(refusal) = refusal {
                 METERS.refused(&refusal);
                 frames::put(&mut buffers.out, &Reply::Refused(partition, refusal), |_| ());
             }
         }
-        let report = self.report(schema.is_some(), counted.others);
+        let report = self.report(graph.as_ref().ok().map(|graph| &*graph.0), counted.others);
         // A client must know the branch of every epoch that a report names.
-        let newer = shared.holdings.map();
-        if newer.lineage.last() != map.lineage.last() {
+        if let Some((newer, map)) = newest_map().zip(map)
+            && newer.lineage.last() != map.lineage.last()
+        {
             frames::put(&mut buffers.out, &Reply::Map((*newer).clone()), |_| ());
         }
         frames::put(&mut buffers.out, &Reply::Done(report), |_| ());
@@ -148,6 +155,7 @@ impl<'a> Call<'a> {
 
     async fn piece(
         &mut self,
+        holdings: &dyn Holdings,
         partition: PartitionId,
         schema: &Schema,
         array: &Option<Arc<Destination>>,
@@ -160,7 +168,7 @@ impl<'a> Call<'a> {
             Work::Locate { or_newer: true } => At::AtLeast(epoch),
             _ => At::Exactly(epoch),
         };
-        let Shared { holdings, admission, .. } = self.shared;
+        let admission = &self.shared.admission;
         let view = match holdings.view(partition, at, self.began + patience.min(EPOCH_WAIT)).await {
             Ok(view) => view,
             Err(refusal) => return Ok(Err(refusal)),
@@ -270,19 +278,18 @@ impl<'a> Call<'a> {
     }
 
     /// Says nothing of its replicas to a client that is reading another graph.
-    fn report(&self, ours: bool, busy: u32) -> Report {
-        let holdings = &self.shared.holdings;
-        let held = if ours { holdings.held() } else { Vec::new() };
+    fn report(&self, holdings: Option<&dyn Holdings>, busy: u32) -> Report {
+        let held = holdings.map(Holdings::held).unwrap_or_default();
         let asked = |partition| self.read.pieces.iter().any(|piece| piece.0 == partition);
         let newest = held.iter().filter(|held| asked(held.0)).map(|held| held.1).min();
-        let lag = |epoch| Some(holdings.confirmed(epoch).filter(|_| ours)?.elapsed());
+        let lag = |epoch| Some(holdings?.confirmed(epoch)?.elapsed());
         Report {
-            server: holdings.server(),
+            server: self.shared.graphs.server(),
             lag: lag(self.read.epoch),
             newest_lag: newest.and_then(lag),
             newest,
             held,
-            floor: if ours { holdings.floor() } else { Default::default() },
+            floor: holdings.map(Holdings::floor).unwrap_or_default(),
             busy,
             door: self.shared.door,
         }

@@ -33,9 +33,14 @@ pub async fn run(shared: &Shared, stream: Stream, is_private: bool) -> io::Resul
         stream.read_exact(&mut head, until).await?;
         match frames::head(&head)? {
             Request::Read(read) => Call::new(shared, &mut stream, &read).answer(body_bytes).await?,
-            Request::Map if body_bytes > 0 => return Err(Malformed("a needless body").into()),
-            Request::Map => {
-                send(&mut stream, &Reply::Map((*shared.holdings.map()).clone()), until).await?;
+            Request::Map(..) if body_bytes > 0 => return Err(Malformed("a needless body").into()),
+            Request::Map(name, history) => {
+                send(
+                    &mut stream,
+                    &Reply::Map((*shared.graphs.find_map(&name, history)).clone()),
+                    until,
+                )
+                .await?;
             }
         }
         drop(head);

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use shoal_graph::View;
+use shoal_protocol::history::HistoryId;
 use shoal_protocol::reads::Refusal;
 use shoal_protocol::{ClusterMap, ServerId};
-use shoal_types::{Epoch, PartitionId};
+use shoal_types::{Epoch, GraphId, PartitionId};
 
 /// Which epoch a read will accept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,11 +18,20 @@ pub enum At {
     AtLeast(Epoch),
 }
 
-/// What a server holds, as reads see it.
-#[tonic::async_trait]
-pub trait Holdings: Send + Sync + 'static {
+/// A server's graphs, as reads see them.
+pub trait Graphs: Send + Sync + 'static {
     /// This server.
     fn server(&self) -> ServerId;
+    /// The newest map of the graph with this history, or else of the one of this name. It has no
+    /// schema if there is no such graph.
+    fn find_map(&self, name: &str, history: Option<HistoryId>) -> Arc<ClusterMap>;
+    /// What the server holds of a graph, or why it cannot answer for it.
+    fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal>;
+}
+
+/// What a server holds of one graph, as reads see it.
+#[tonic::async_trait]
+pub trait Holdings: Send + Sync + 'static {
     /// The newest map.
     fn map(&self) -> Arc<ClusterMap>;
     /// Each replica that has caught up and is serving, with the newest epoch that it has applied.

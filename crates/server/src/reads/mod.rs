@@ -28,7 +28,7 @@ use tokio::net::UnixListener;
 
 use self::admission::Admission;
 pub(crate) use self::admission::max_descriptors;
-pub use self::holdings::{At, Holdings};
+pub use self::holdings::{At, Graphs, Holdings};
 use self::pool::Pool;
 use self::shared::Shared;
 use self::stream::Stream;
@@ -49,9 +49,9 @@ pub struct Reads {
 }
 
 impl Reads {
-    /// Starts to serve these holdings, in a server that has so much memory in all. Clients on this host
+    /// Starts to serve these graphs, in a server that has so much memory in all. Clients on this host
     /// can connect from now on.
-    pub fn start(holdings: Arc<dyn Holdings>, keys: Keys, memory_bytes: u64) -> io::Result<Self> {
+    pub fn start(graphs: Arc<dyn Graphs>, keys: Keys, memory_bytes: u64) -> io::Result<Self> {
         // The server's own runtime ends before the process does, and its timers with it.
         let timers = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         // Dropping a runtime inside another one panics, and an error below would do that.
@@ -60,7 +60,7 @@ impl Reads {
         let opened = door::open()
             .inspect_err(|error| tracing::warn!(%error, "clients on this host must use TCP"));
         let shared = Arc::new(Shared {
-            holdings,
+            graphs,
             keys,
             admission: Admission::new(memory_bytes),
             calls: Default::default(),

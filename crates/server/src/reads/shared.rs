@@ -8,7 +8,7 @@ use shoal_types::Handle;
 
 use super::admission::{Admission, Gauge};
 use super::door::Destinations;
-use super::holdings::Holdings;
+use super::holdings::Graphs;
 use crate::keys::Keys;
 
 /// How many sets of buffers are kept for later calls, and how large one may be.
@@ -16,7 +16,7 @@ const KEPT_BUFFERS: usize = 16;
 const KEPT_BYTES: usize = 4 << 20;
 
 pub struct Shared {
-    pub holdings: Arc<dyn Holdings>,
+    pub graphs: Arc<dyn Graphs>,
     pub keys: Keys,
     pub admission: Admission,
     /// The calls that are running or waiting for their turn.

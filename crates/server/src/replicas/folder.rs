@@ -65,7 +65,8 @@ impl Home {
     }
 }
 
-fn remove(dir: &Path) {
+/// Deletes a folder with all that it holds, if it exists.
+pub(crate) fn remove(dir: &Path) {
     if let Err(error) = fs::remove_dir_all(dir)
         && error.kind() != io::ErrorKind::NotFound
     {
@@ -84,7 +85,7 @@ pub(super) fn numbered(dir: &Path) -> io::Result<Vec<u64>> {
 }
 
 /// Makes a folder in one that exists, so that it survives a loss of power.
-pub(super) fn create(dir: &Path) -> io::Result<()> {
+pub(crate) fn create(dir: &Path) -> io::Result<()> {
     match fs::create_dir(dir) {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
         _ => sync_parent(dir),

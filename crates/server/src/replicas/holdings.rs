@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use shoal_graph::{View, ViewError};
+use shoal_protocol::ClusterMap;
 use shoal_protocol::reads::Refusal;
-use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::{Epoch, PartitionId};
 
 use super::Replicas;
@@ -19,10 +19,6 @@ pub(crate) struct Held {
 
 #[tonic::async_trait]
 impl Holdings for Held {
-    fn server(&self) -> ServerId {
-        self.replicas.ports.me.server
-    }
-
     fn map(&self) -> Arc<ClusterMap> {
         self.mirror.map()
     }

@@ -12,25 +12,21 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Command, Graph, ImportedPartition, Outcome, Receipt, Refusal};
 use shoal_graph::Manifest;
-use shoal_protocol::proto::import_server::Import;
 use shoal_protocol::proto::{
-    AbortImportReply, AbortImportRequest, BeginImportReply, BeginImportRequest, CommitImportReply,
-    CommitImportRequest, ImportTargets, OfferReply, OfferRequest, SurveyReply, SurveyRequest,
-    UploadChunk, UploadReply,
+    BeginImportReply, ImportTargets, OfferReply, OfferRequest, UploadChunk,
 };
 use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 use tokio::time::{Instant, timeout, timeout_at};
-use tonic::{Request, Response, Status, Streaming, async_trait};
+use tonic::{Status, Streaming};
 
 use super::Replicas;
 use super::folder::Home;
 use super::messages::{Survey, Upload};
 use super::staging::{PIECE_BYTES, Staging};
-use crate::routes::deadline;
 
 /// How long this server may take to hear of an import that another has begun.
-const HEARING: Duration = Duration::from_secs(3);
+pub(crate) const HEARING: Duration = Duration::from_secs(3);
 /// How long a survey waits for a silent server.
 const SURVEY: Duration = Duration::from_secs(3);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
@@ -59,34 +55,13 @@ impl Piece {
     }
 }
 
-#[async_trait]
-impl Import for Replicas {
-    async fn survey(
+impl Replicas {
+    /// Says where each partition of an import goes, and which of those servers have it already.
+    pub(crate) async fn targets(
         &self,
-        request: Request<SurveyRequest>,
-    ) -> Result<Response<SurveyReply>, Status> {
-        // A server that is cut off from the catalog must not answer from its old mirror.
-        let newest = self.ports.catalog.newest_epoch(deadline(&request)).await?;
-        let state = self.ports.state();
-        Ok(Response::new(SurveyReply {
-            servers: state.layout.roster().count() as u32,
-            fingerprint: state.layout.graph.as_ref().map(|graph| graph.fingerprint),
-            committed: newest >= shoal_types::Epoch::IMPORT,
-        }))
-    }
-
-    async fn begin(
-        &self,
-        request: Request<BeginImportRequest>,
-    ) -> Result<Response<BeginImportReply>, Status> {
-        let (deadline, request) = (deadline(&request), request.into_inner());
-        let schema: Schema = postcard::from_bytes(&request.schema)
-            .map_err(|error| invalid(format!("the schema is malformed: {error}")))?;
-        let schema = Schema { graph: GraphId(rand::random()), ..schema };
-        let begin = Command::BeginImport { schema, fingerprint: request.fingerprint };
-        let Outcome::Placed(graph) = self.decide(begin, deadline).await? else {
-            return Err(Status::internal("the catalog placed no graph"));
-        };
+        graph: Graph,
+        deadline: Instant,
+    ) -> Result<BeginImportReply, Error> {
         // The roster that names the placement's servers comes with the graph.
         self.graph(graph.schema.graph).await?;
         let (uploads, state) = (self.uploads(&graph, deadline).await, self.ports.state());
@@ -99,36 +74,36 @@ impl Import for Replicas {
                 installed: placed.replicas.iter().map(has_it).collect(),
             }
         });
-        Ok(Response::new(BeginImportReply {
+        Ok(BeginImportReply {
             partitions: targets.collect(),
             committed: graph.manifests.is_some(),
             graph: graph.schema.graph.0,
-        }))
+        })
     }
 
-    async fn offer(&self, request: Request<OfferRequest>) -> Result<Response<OfferReply>, Status> {
-        let OfferRequest { graph, partition, manifest } = request.into_inner();
+    pub(crate) async fn offer(&self, request: OfferRequest) -> Result<OfferReply, Error> {
+        let OfferRequest { graph, partition, manifest } = request;
         let manifest = Manifest::decode(&manifest)
             .map_err(|error| invalid(format!("the manifest is malformed: {error}")))?;
         if (manifest.schema.graph.0, manifest.partition.0) != (graph, partition) {
-            return Err(invalid("the manifest is of another graph or partition".to_owned()).into());
+            return Err(invalid("the manifest is of another graph or partition".to_owned()));
         }
-        let reply = match self.accept_offer(manifest).await? {
+        Ok(match self.accept_offer(manifest).await? {
             Some(held_bytes) => OfferReply { installed: false, held_bytes },
             None => OfferReply { installed: true, held_bytes: Vec::new() },
-        };
-        Ok(Response::new(reply))
+        })
     }
 
-    async fn upload(
+    /// Takes the chunks of one partition, from the `first` on, and installs it.
+    pub(crate) async fn upload(
         &self,
-        request: Request<Streaming<UploadChunk>>,
-    ) -> Result<Response<UploadReply>, Status> {
-        let (mut chunks, mut target, mut piece) = (request.into_inner(), None, Piece::default());
-        let silent = |_| Error::unavailable("the upload fell silent: offer the partition again");
-        while let Some(chunk) = timeout(CHUNK_TIMEOUT, chunks.message()).await.map_err(silent)?? {
-            let (graph, partition) = (GraphId(chunk.graph), PartitionId(chunk.partition));
-            if *target.get_or_insert((graph, partition)) != (graph, partition) {
+        first: UploadChunk,
+        mut chunks: Streaming<UploadChunk>,
+    ) -> Result<(), Status> {
+        let (target, mut piece) = ((first.graph, first.partition), Piece::default());
+        piece.add(first);
+        while let Some(chunk) = next_chunk(&mut chunks).await? {
+            if (chunk.graph, chunk.partition) != target {
                 return Err(invalid("an upload is for one partition".to_owned()).into());
             }
             if !piece.is_followed_by(&chunk) {
@@ -137,30 +112,9 @@ impl Import for Replicas {
             piece.add(chunk);
         }
         self.accept_piece(&mut piece).await?;
-        let (graph, partition) = target.ok_or_else(|| invalid("the upload is empty".to_owned()))?;
-        self.install_upload(graph, partition).await?;
-        Ok(Response::new(UploadReply {}))
+        Ok(self.install_upload(GraphId(target.0), PartitionId(target.1)).await?)
     }
 
-    async fn commit(
-        &self,
-        request: Request<CommitImportRequest>,
-    ) -> Result<Response<CommitImportReply>, Status> {
-        self.commit_import(GraphId(request.get_ref().graph), deadline(&request)).await?;
-        Ok(Response::new(CommitImportReply {}))
-    }
-
-    async fn abort(
-        &self,
-        request: Request<AbortImportRequest>,
-    ) -> Result<Response<AbortImportReply>, Status> {
-        let abort = Command::AbortImport(GraphId(request.get_ref().graph));
-        self.decide(abort, deadline(&request)).await?;
-        Ok(Response::new(AbortImportReply {}))
-    }
-}
-
-impl Replicas {
     /// Prepares for an upload, and says how much of each file is here, or `None` if it is needless.
     pub async fn accept_offer(&self, manifest: Manifest) -> Result<Option<Vec<u64>>, Error> {
         let (graph, partition) = (self.graph(manifest.schema.graph).await?, manifest.partition);
@@ -309,6 +263,14 @@ impl Replicas {
         }
         uploads
     }
+}
+
+/// The next chunk of an upload, unless it has ended.
+pub(crate) async fn next_chunk(
+    chunks: &mut Streaming<UploadChunk>,
+) -> Result<Option<UploadChunk>, Status> {
+    let silent = |_| Error::unavailable("the upload fell silent: offer the partition again");
+    timeout(CHUNK_TIMEOUT, chunks.message()).await.map_err(silent)?
 }
 
 fn invalid(message: String) -> Error {

@@ -17,10 +17,12 @@ use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::replicas_client::ReplicasClient;
 use shoal_protocol::proto::{ReplicaAnswer, ReplicaQuestion, replicas_server};
 use shoal_protocol::{Channel, Dialer, ServerId};
+use shoal_types::GraphId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tonic::{Request, Response, Status, Streaming, async_trait};
 
+use super::messages::Addressed;
 use super::{Lane, Peers, Replicas};
 use crate::catalog::Mirror;
 
@@ -180,7 +182,10 @@ impl Line {
 }
 
 /// The other end of every line to this server.
-pub(crate) struct Answering(pub Arc<Replicas>);
+pub(crate) struct Answering(pub Arc<ReplicasOf>);
+
+/// Finds a graph's replicas.
+type ReplicasOf = dyn Fn(GraphId) -> Option<Arc<Replicas>> + Send + Sync;
 
 #[async_trait]
 impl replicas_server::Replicas for Answering {
@@ -190,11 +195,16 @@ impl replicas_server::Replicas for Answering {
         &self,
         request: Request<Streaming<ReplicaQuestion>>,
     ) -> Result<Response<Self::AskStream>, Status> {
-        let replicas = self.0.clone();
+        let replicas_of = self.0.clone();
         let answer = move |ReplicaQuestion { number, body }| {
-            let replicas = replicas.clone();
+            let replicas = Addressed::graph_of(&body).map(&*replicas_of);
             async move {
-                Ok(match replicas.answer(body).await {
+                let answer = match replicas {
+                    Ok(Some(replicas)) => replicas.answer(body).await,
+                    Ok(None) => Err("it has not heard of this graph".to_owned()),
+                    Err(why) => Err(why),
+                };
+                Ok(match answer {
                     Ok(body) => ReplicaAnswer { number, body, failure: None },
                     Err(why) => ReplicaAnswer { number, body: Bytes::new(), failure: Some(why) },
                 })

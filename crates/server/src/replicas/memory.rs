@@ -52,7 +52,7 @@ fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
 }
 
 /// The replicas that share this server's memory, including those that are warming and do not serve yet.
-pub(super) struct Budget {
+pub struct Budget {
     replicas: Mutex<Vec<Weak<Replica>>>,
     /// What one replica may hold in memory only. Beyond that it must checkpoint before it applies more.
     unsaved_bytes: AtomicU64,
@@ -65,11 +65,11 @@ impl Default for Budget {
 }
 
 impl Budget {
-    pub fn add(&self, replica: &Arc<Replica>) {
+    pub(super) fn add(&self, replica: &Arc<Replica>) {
         self.replicas.lock().push(Arc::downgrade(replica));
     }
 
-    pub fn unsaved_bytes(&self) -> u64 {
+    pub(super) fn unsaved_bytes(&self) -> u64 {
         self.unsaved_bytes.load(Relaxed)
     }
 
@@ -116,9 +116,13 @@ impl Replicas {
 
     /// Works out the limits again, and gives back what is over them or no longer read. Blocks.
     fn evict(&self) {
-        let in_use = oldest_in_use(&self.ports.state());
+        let state = self.ports.state();
+        let in_use = oldest_in_use(&state);
+        // The budget has the replicas of other graphs too, whose epochs are their own.
         for replica in self.budget.divide(self.ports.disk.memory()) {
-            replica.evict(in_use);
+            if state.schema().is_some_and(|own| own.graph == replica.schema().graph) {
+                replica.evict(in_use);
+            }
         }
     }
 

@@ -147,8 +147,17 @@ impl Addressed {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
+        decode(Self::body(bytes)?)
+    }
+
+    /// The graph that an encoded question is about, which is its first field.
+    pub fn graph_of(bytes: &[u8]) -> Result<GraphId, String> {
+        decode(Self::body(bytes)?)
+    }
+
+    fn body(bytes: &[u8]) -> Result<&[u8], String> {
         match bytes.split_first() {
-            Some((&VERSION, body)) => decode(body),
+            Some((&VERSION, body)) => Ok(body),
             _ => Err(format!("it speaks version {VERSION}: run one release on every server")),
         }
     }

@@ -13,7 +13,7 @@
 
 mod answer;
 mod copy;
-mod folder;
+pub(crate) mod folder;
 mod follow;
 pub(crate) mod holdings;
 pub(crate) mod import;
@@ -46,6 +46,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use self::folder::Home;
 use self::lineage::LineageFile;
 pub use self::live::Threads;
+pub use self::memory::Budget;
 pub(crate) use self::memory::memory_limit_bytes;
 pub use self::parts::{Appender, PartName, PartStore, SealedPart};
 pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
@@ -64,7 +65,7 @@ pub struct Replicas {
     lineage: LineageFile,
     parts: Arc<PartStore>,
     slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
-    budget: memory::Budget,
+    budget: Arc<Budget>,
     pub(crate) headroom: Headroom,
     copies_made: AtomicU64,
 }
@@ -78,6 +79,7 @@ impl Replicas {
         data: &Path,
         floor: Epoch,
         ports: Ports,
+        budget: Arc<Budget>,
     ) -> io::Result<(Arc<Self>, impl Future<Output = ()> + Send + use<>)> {
         let (root, parts) = (data.join("replicas"), data.join("parts"));
         let job = move || folder::create(&root).and_then(|()| Ok((root, PartStore::open(parts)?)));
@@ -92,7 +94,7 @@ impl Replicas {
             root,
             parts,
             slots: RwLock::default(),
-            budget: memory::Budget::default(),
+            budget,
             headroom,
             copies_made: AtomicU64::new(0),
         });

@@ -91,6 +91,7 @@ impl Slot {
         let replica = self.replica();
         let stats = replica.as_ref().map(|replica| replica.stats()).unwrap_or_default();
         ReplicaReport {
+            graph: self.graph,
             partition: self.partition,
             serving: self.serving().is_some(),
             trouble: self.trouble.lock().clone(),

@@ -39,8 +39,12 @@ impl Catalog for Server {
                 started: self.serving.get().is_some(),
             }),
             Request::NextRound => wire::encode(&self.member.next_round().await),
-            Request::Propose(command) => wire::encode(&self.member.propose(*command).await),
+            Request::Propose(command) => wire::encode(&self.member.propose(command).await),
             Request::Confirm => wire::encode(&self.member.confirm().await),
+            Request::Reach(revision) => {
+                self.mirror.wait_for(|state| state.revision >= revision).await;
+                wire::encode(&())
+            }
             Request::LogEnd => wire::encode(&self.log_end()),
             Request::Report(epoch) => wire::encode(&self.report_at(epoch).await),
         };

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use shoal_catalog::{Command, Outcome, Refusal, State};
 use shoal_protocol::history::Mark;
-use shoal_protocol::limits::{GATEWAY_HEADER, MAX_NAME_BYTES};
+use shoal_protocol::limits::{DEFAULT_GRAPH, GATEWAY_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
     DescribeReply, DescribeRequest, MoveClockReply, MoveClockRequest, PinReply, PinRequest,
     ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, UnpinReply, UnpinRequest,
     WriteReply, WriteRequest,
 };
-use shoal_protocol::{Error, GRAPH_HEADER, MARK_HEADER};
-use shoal_types::{Epoch, Repeats};
+use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
+use shoal_types::{Epoch, GraphId, Repeats};
 use tokio::time::{Instant, timeout};
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status};
@@ -28,10 +28,10 @@ const MIRROR_DELAY: Duration = Duration::from_millis(100);
 #[tonic::async_trait]
 impl Graph for Server {
     async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
-        self.check_history(request.metadata(), deadline(&request)).await?;
+        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
         let (began, deadline, write) = (Instant::now(), deadline(&request), request.into_inner());
         let edges = write.src.len();
-        let serving = self.started()?;
+        let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
         let answer = serving.write(write, deadline).await;
         METERS.wrote(&answer, edges, began.elapsed());
         let mut reply = Response::new(answer?);
@@ -45,9 +45,10 @@ impl Graph for Server {
         &self,
         request: Request<ReadBookmarkRequest>,
     ) -> Result<Response<ReadBookmarkReply>, Status> {
-        self.check_history(request.metadata(), deadline(&request)).await?;
+        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
         let (deadline, name) = (deadline(&request), checked(request.into_inner().name)?);
-        let outcome = self.proposer.propose(Command::ReadBookmark(name), deadline).await;
+        let outcome =
+            self.proposer.for_graph(graph).propose(Command::ReadBookmark(name), deadline).await;
         match outcome.map_err(Error::from)? {
             Outcome::Bookmark(value) => {
                 Ok(Response::new(ReadBookmarkReply { value: value.into() }))
@@ -60,35 +61,41 @@ impl Graph for Server {
         &self,
         request: Request<MoveClockRequest>,
     ) -> Result<Response<MoveClockReply>, Status> {
-        self.check_history(request.metadata(), deadline(&request)).await?;
+        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
         let (deadline, MoveClockRequest { to }) = (deadline(&request), request.into_inner());
         if !shoal_types::Timed::is_valid(to) {
             return Err(Error::InvalidArgument(format!("{to} is not a time")).into());
         }
-        match self.proposer.propose(Command::MoveClock(to), deadline).await.map_err(Error::from)? {
+        match self
+            .proposer
+            .for_graph(graph)
+            .propose(Command::MoveClock(to), deadline)
+            .await
+            .map_err(Error::from)?
+        {
             Outcome::Clock(clock) => Ok(Response::new(MoveClockReply { clock })),
             other => unreachable!("a move of the clock was answered with {other:?}"),
         }
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
-        self.check_history(request.metadata(), deadline(&request)).await?;
+        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
         let (deadline, PinRequest { name, epoch, nonce }) =
             (deadline(&request), request.into_inner());
         let nonce = nonce.unwrap_or_else(rand::random);
         let command = Command::Pin { name: checked(name.clone())?, epoch: Epoch(epoch), nonce };
-        self.change_pin(name, command, deadline).await?;
+        self.change_pin(graph, name, command, deadline).await?;
         Ok(Response::new(PinReply {}))
     }
 
     async fn unpin(&self, request: Request<UnpinRequest>) -> Result<Response<UnpinReply>, Status> {
-        self.check_history(request.metadata(), deadline(&request)).await?;
+        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
         let (deadline, UnpinRequest { name, nonce }) = (deadline(&request), request.into_inner());
         let command = Command::Unpin {
             name: checked(name.clone())?,
             nonce: nonce.unwrap_or_else(rand::random),
         };
-        self.change_pin(name, command, deadline).await?;
+        self.change_pin(graph, name, command, deadline).await?;
         Ok(Response::new(UnpinReply {}))
     }
 
@@ -96,15 +103,15 @@ impl Graph for Server {
         &self,
         request: Request<DescribeRequest>,
     ) -> Result<Response<DescribeReply>, Status> {
-        self.check_history(request.metadata(), deadline(&request)).await?;
-        let state = self.proposer.newest_state(deadline(&request)).await?;
+        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
+        let state = self.proposer.for_graph(graph).newest_state(deadline(&request)).await?;
         let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
         let schema = schema.ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))?;
         // The catalog counts what was written. Only the replicas know what was merged or has expired.
         let has_window = schema.timed.is_some_and(|timed| timed.window.is_some());
         let (nodes, edges) = match schema.repeats {
             Repeats::Keep if !has_window => (state.nodes, state.edges),
-            _ => self.survey().await.counts_as_of(state.newest()).ok_or_else(|| {
+            _ => self.survey(|_| Some(graph)).await.counts_as_of(state.newest()).ok_or_else(|| {
                 Error::unavailable("a partition is down or behind, so the graph cannot be counted: see `shoal status`")
             })?,
         };
@@ -116,10 +123,10 @@ impl Graph for Server {
         &self,
         request: Request<ResolveRequest>,
     ) -> Result<Response<ResolveReply>, Status> {
-        self.check_history(request.metadata(), deadline(&request)).await?;
+        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
         let (deadline, ResolveRequest { pin }) = (deadline(&request), request.into_inner());
         let epoch = match pin.map(checked).transpose()? {
-            None => self.proposer.newest_epoch(deadline).await?,
+            None => self.proposer.for_graph(graph).newest_epoch(deadline).await?,
             Some(name) => {
                 let missing = || {
                     Error::InvalidArgument(format!(
@@ -128,6 +135,7 @@ impl Graph for Server {
                 };
                 *self
                     .proposer
+                    .for_graph(graph)
                     .newest_state(deadline)
                     .await?
                     .layout
@@ -146,34 +154,48 @@ impl Graph for Server {
 impl Server {
     async fn change_pin(
         &self,
+        graph: GraphId,
         name: String,
         command: Command,
         deadline: Instant,
     ) -> Result<(), Error> {
-        match self.proposer.propose(command, deadline).await {
+        match self.proposer.for_graph(graph).propose(command, deadline).await {
             Err(ProposeError::InDoubt(cause)) => Err(Error::WriteInDoubt { key: name, cause }),
             decided => Ok(decided.map(drop)?),
         }
     }
 
-    /// Refuses a client of another graph or history, such as one that was once served at this address.
-    async fn check_history(&self, headers: &MetadataMap, deadline: Instant) -> Result<(), Error> {
+    /// The graph that a call is about. It refuses a client of another graph or history, such as one
+    /// that was once served at this address.
+    async fn meant_graph(
+        &self,
+        headers: &MetadataMap,
+        deadline: Instant,
+    ) -> Result<GraphId, Error> {
         let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-        let (graph, mark) = (header(GRAPH_HEADER), header(MARK_HEADER));
-        let mark = mark.map(str::parse::<Mark>).transpose()?;
-        let is_known = |state: &State| {
-            graph.is_none_or(|graph| state.schema().is_some_and(|it| it.graph.to_string() == graph))
-                && mark.is_none_or(|mark| {
-                    mark.epoch <= state.newest() && !state.layout.lineage.contradicts(mark)
-                })
+        let (id, name) = (header(GRAPH_HEADER), header(GRAPH_NAME_HEADER).unwrap_or(DEFAULT_GRAPH));
+        let mark = header(MARK_HEADER).map(str::parse::<Mark>).transpose()?;
+        let find = |root: &State| {
+            let id = id.map_or_else(
+                || root.layout.names.get(name).copied(),
+                |id| id.parse().ok().map(GraphId),
+            )?;
+            let state = self.mirror.graph(id)?.state();
+            let agrees = |mark: Mark| {
+                mark.epoch <= state.newest() && !state.layout.lineage.contradicts(mark)
+            };
+            mark.is_none_or(agrees).then_some(id)
         };
         // The mirror is often a moment behind the client, so only the catalog can say no.
-        if timeout(MIRROR_DELAY, self.mirror.wait_for(is_known)).await.is_ok()
-            || is_known(&*self.proposer.newest_state(deadline).await?)
-        {
-            return Ok(());
-        }
-        Err(Error::other_history())
+        let root =
+            match timeout(MIRROR_DELAY, self.mirror.wait_for(|root| find(root).is_some())).await {
+                Ok(root) => root,
+                Err(_) => self.proposer.newest_state(deadline).await?,
+            };
+        find(&root).ok_or_else(|| match id.is_some() || mark.is_some() {
+            true => Error::other_history(),
+            false => Error::no_graph(name),
+        })
     }
 }
 

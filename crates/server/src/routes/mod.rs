@@ -7,6 +7,7 @@
 mod catalog;
 mod graph;
 mod guard;
+mod import;
 mod pages;
 mod status_page;
 
@@ -22,6 +23,7 @@ use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::admin_server::AdminServer;
 use shoal_protocol::proto::catalog_server::CatalogServer;
 use shoal_protocol::proto::graph_server::GraphServer;
+use shoal_protocol::proto::import_server::ImportServer;
 use tokio::time::Instant;
 use tonic::Status;
 use tonic::service::Routes;
@@ -50,6 +52,7 @@ pub(crate) fn of(server: &Arc<Server>, keys: Keys) -> Routes {
         .add_service(
             GraphServer::from_arc(server.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
+        .add_service(ImportServer::from_arc(server.clone()))
         .add_service(AdminServer::from_arc(server.clone()));
     routes.into_axum_router().layer(from_fn_with_state(keys, guard::guard)).into()
 }

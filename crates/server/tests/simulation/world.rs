@@ -252,7 +252,8 @@ impl Process {
         let me = Receipt { server, incarnation };
         let ports = Ports { me, catalog: self.clone(), peers: self.clone(), disk: self.clone() };
         let data = self.world.machines[self.id].drive.lock().mount();
-        let (replicas, working) = Replicas::open(&data, floor, ports).await.unwrap();
+        let (replicas, working) =
+            Replicas::open(&data, floor, ports, Arc::default()).await.unwrap();
         let gateway = Arc::new(Gateway::new(replicas.clone()));
         *self.started.lock() = Some(Started { replicas, gateway, floor });
         working.await;

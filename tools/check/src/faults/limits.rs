@@ -29,7 +29,7 @@ impl Rig<'_> {
         }
 
         let mut request = frames::greeting(None);
-        frames::put(&mut request, &Request::Map, |_| ());
+        frames::put(&mut request, &Request::Map("default".into(), None), |_| ());
         let mut crowd = Vec::new();
         for server in self.cluster.servers().iter().cycle().take(READERS * self.machines.len()) {
             let mut reader = TcpStream::connect(&server.address)?;

@@ -33,7 +33,7 @@ pub(super) fn routes() -> Router<Arc<Server>> {
 }
 
 async fn status(State(server): State<Arc<Server>>) -> impl IntoResponse {
-    reply("application/json", server.status_as_json().await)
+    reply("application/json", server.status_as_json(None).await.unwrap_or_default())
 }
 
 fn reply(kind: &'static str, body: impl IntoResponse) -> impl IntoResponse {

@@ -1,0 +1,246 @@
+//! Several named graphs in one cluster.
+//!
+//! Each graph has a whole [`Catalog`] of its own, with its own history, epochs, keys, pins and clock,
+//! and none knows of the others. One more catalog, the *root*, holds no graph. It decides the roster
+//! and the names, and every change to its roster is copied into the others within the same entry.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shoal_protocol::limits::{MAX_GRAPHS, check_graph_name};
+use shoal_types::{GraphId, Schema};
+
+use super::{Catalog, invalid};
+use crate::{Command, Entry, Outcome, Refusal, States, Verdict};
+
+/// The graph whose name is this followed by another graph's is swapped and dropped with that graph.
+const COMPANION_PREFIX: &str = ".";
+
+/// One request to a cluster's catalogs. Like a [`Command`], it is safe to repeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// A command for one graph. A command about the roster needs none.
+    Command(Option<GraphId>, Box<Command>),
+    /// [`Command::BeginImport`] for the graph of this name, which is created if need be.
+    BeginImport {
+        /// The graph's name.
+        name: String,
+        /// The graph's shape, with a new id.
+        schema: Box<Schema>,
+        /// A hash of the input and of the options that shape the files.
+        fingerprint: u64,
+    },
+    /// Deletes a graph.
+    Drop {
+        /// The graph's name.
+        name: String,
+        /// Chosen at random by the sender, and the same in every copy of the order.
+        nonce: u64,
+    },
+    /// Exchanges the names of two graphs.
+    Swap {
+        /// Their names.
+        names: [String; 2],
+        /// Chosen at random by the sender, and the same in every copy of the order.
+        nonce: u64,
+    },
+}
+
+impl Order {
+    /// A command that needs no graph.
+    pub fn for_cluster(command: Command) -> Self {
+        Self::Command(None, Box::new(command))
+    }
+
+    /// The command, if this is one.
+    pub fn command(&self) -> Option<&Command> {
+        match self {
+            Self::Command(_, command) => Some(command),
+            _ => None,
+        }
+    }
+}
+
+/// The catalogs of a cluster, as a member holds them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Catalogs {
+    root: Catalog,
+    graphs: BTreeMap<GraphId, Catalog>,
+}
+
+impl Catalogs {
+    /// The part that servers mirror.
+    pub fn states(&self) -> States {
+        let state = |catalog: &Catalog| Arc::new(catalog.state.clone());
+        let graphs = self.graphs.iter().map(|(&id, catalog)| (id, state(catalog)));
+        States { root: state(&self.root), graphs: graphs.collect() }
+    }
+
+    /// All the catalogs as bytes. Every part but the first holds write keys, and is the very same
+    /// buffer in each later snapshot until those keys expire.
+    pub fn snapshot(&mut self) -> Vec<Bytes> {
+        let keys = Vec::from_iter(self.graphs.values_mut().flat_map(|graph| graph.keys.seal()));
+        let rest = postcard::to_stdvec(self).expect("the catalog is plain data");
+        [rest.into()].into_iter().chain(keys).collect()
+    }
+
+    /// The catalogs that gave this snapshot, unless it is malformed.
+    pub fn from_snapshot(parts: &[Bytes]) -> Option<Self> {
+        let (rest, keys) = parts.split_first()?;
+        let (mut all, mut keys): (Self, _) =
+            (postcard::from_bytes(rest).ok()?, keys.iter().cloned());
+        all.graphs.values_mut().try_for_each(|graph| graph.keys.attach(&mut keys))?;
+        Some(all)
+    }
+
+    /// Applies the next entry, and answers its orders in their order.
+    ///
+    /// Changes to the roster come first, so that the entry's commits meet them. Changes of names come last.
+    pub fn apply(&mut self, entry: Entry<Order>) -> Vec<Verdict> {
+        let Entry { elapsed, retention, leader, commands: orders } = entry;
+        self.root.apply(&Entry { elapsed, retention, leader, commands: Vec::new() });
+
+        let mut verdicts = vec![Err(Refusal::NoGraph); orders.len()];
+        let mut by_graph = BTreeMap::<GraphId, (Vec<usize>, Vec<Command>)>::new();
+        let mut naming = Vec::new();
+        for (at, order) in orders.into_iter().enumerate() {
+            match order {
+                Order::Command(_, command) if is_for_cluster(&command) => {
+                    verdicts[at] = self.change_cluster(&command);
+                }
+                Order::Command(graph, command) => {
+                    if let Some((places, commands)) =
+                        graph.map(|id| by_graph.entry(id).or_default())
+                    {
+                        places.push(at);
+                        commands.push(*command);
+                    }
+                }
+                order => naming.push((at, order)),
+            }
+        }
+        for (id, graph) in &mut self.graphs {
+            let (places, commands) = by_graph.remove(id).unwrap_or_default();
+            let answers = graph.apply(&Entry { elapsed, retention, leader, commands });
+            places.into_iter().zip(answers).for_each(|(at, answer)| verdicts[at] = answer);
+        }
+        self.forget_aborted_imports();
+        for (at, order) in naming {
+            verdicts[at] = self.change_names(order);
+        }
+        verdicts
+    }
+
+    fn change_cluster(&mut self, command: &Command) -> Verdict {
+        if let Command::SetStanding { server, standing } = *command {
+            self.graphs
+                .values()
+                .try_for_each(|graph| graph.allows_standing(server, standing).map(drop))?;
+        }
+        let outcome = self.root.execute(command)?;
+        for graph in self.graphs.values_mut() {
+            if matches!(command, Command::Restore { .. }) {
+                graph.execute(command)?;
+            }
+            graph.follow_roster(&self.root.state.layout);
+        }
+        Ok(outcome)
+    }
+
+    fn change_names(&mut self, order: Order) -> Verdict {
+        let nonce = match &order {
+            Order::BeginImport { schema, .. } => schema.graph.0,
+            Order::Drop { nonce, .. } | Order::Swap { nonce, .. } => *nonce,
+            Order::Command(..) => unreachable!("commands change no names"),
+        };
+        if let Some(verdict) = self.root.decided.get(nonce) {
+            return verdict;
+        }
+        let verdict = match order {
+            Order::BeginImport { name, schema, fingerprint } => {
+                self.begin_import(name, *schema, fingerprint)
+            }
+            Order::Drop { name, .. } => self.drop_graph(&name),
+            Order::Swap { names, .. } => self.swap(&names),
+            Order::Command(..) => unreachable!("commands change no names"),
+        };
+        self.root.decided.note(nonce, verdict)
+    }
+
+    fn begin_import(&mut self, name: String, schema: Schema, fingerprint: u64) -> Verdict {
+        check_graph_name(&name).or_else(|error| invalid(error.to_string()))?;
+        let known = self.root.state.layout.names.get(&name).copied();
+        if known.is_none() && self.graphs.len() >= MAX_GRAPHS {
+            return invalid(format!("the cluster has {MAX_GRAPHS} graphs already; drop one first"));
+        }
+        let mut graph = known.and_then(|id| self.graphs.remove(&id)).unwrap_or_else(|| {
+            let mut graph = Catalog { state: self.root.state.clone(), ..Catalog::default() };
+            graph.edit().names.clear();
+            graph
+        });
+        let verdict = graph.begin_import(schema, fingerprint);
+        // An import that replaces an unfinished one has another id.
+        if let Some(id) = graph.state.schema().map(|schema| schema.graph) {
+            self.graphs.insert(id, graph);
+            if known != Some(id) {
+                self.root.edit().names.insert(name, id);
+            }
+        }
+        verdict
+    }
+
+    fn forget_aborted_imports(&mut self) {
+        let before = self.graphs.len();
+        self.graphs.retain(|_, graph| graph.state.schema().is_some());
+        if self.graphs.len() < before {
+            self.root.edit().names.retain(|_, id| self.graphs.contains_key(id));
+        }
+    }
+
+    fn drop_graph(&mut self, name: &str) -> Verdict {
+        self.named(name)?;
+        let names = &mut self.root.edit().names;
+        for id in [name, &companion(name)].into_iter().filter_map(|name| names.remove(name)) {
+            self.graphs.remove(&id);
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn swap(&mut self, [first, second]: &[String; 2]) -> Verdict {
+        for name in [first, second] {
+            if self.named(name)?.require_graph().is_err() {
+                return invalid(format!("the import of graph {name:?} has not finished"));
+            }
+        }
+        let names = &mut self.root.edit().names;
+        for pair in [[first.clone(), second.clone()], [companion(first), companion(second)]] {
+            let ids = [names.remove(&pair[1]), names.remove(&pair[0])];
+            names.extend(pair.into_iter().zip(ids).filter_map(|(name, id)| Some((name, id?))));
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn named(&self, name: &str) -> Result<&Catalog, Refusal> {
+        let graph = self.root.state.layout.names.get(name).and_then(|id| self.graphs.get(id));
+        graph.ok_or_else(|| Refusal::Invalid(shoal_protocol::Error::no_graph(name).to_string()))
+    }
+}
+
+fn companion(name: &str) -> String {
+    format!("{COMPANION_PREFIX}{name}")
+}
+
+/// Whether a command is about the whole cluster, whichever graph it was sent for.
+fn is_for_cluster(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::Found { .. }
+            | Command::Restore { .. }
+            | Command::Add { .. }
+            | Command::Start { .. }
+            | Command::SetSilent { .. }
+            | Command::SetStanding { .. }
+    )
+}

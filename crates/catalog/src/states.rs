@@ -1,0 +1,71 @@
+//! The states of all of a cluster's catalogs, which a mirror follows in one stream.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_types::GraphId;
+
+use crate::{Cursor, State, Update};
+
+/// Something of the root catalog, and the same of each graph's, all as of one entry.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PerCatalog<T> {
+    /// That of the catalog which has the roster and the names.
+    pub root: T,
+    /// That of each graph.
+    pub graphs: BTreeMap<GraphId, T>,
+}
+
+/// What every server mirrors.
+pub type States = PerCatalog<Arc<State>>;
+/// What a mirror has.
+pub type Cursors = PerCatalog<Cursor>;
+/// The difference between a mirror's states and a member's. A graph that it lacks has been dropped.
+pub type Updates = PerCatalog<Update>;
+
+impl Cursors {
+    fn of(&self, graph: GraphId) -> Cursor {
+        self.graphs.get(&graph).copied().unwrap_or_else(|| State::default().cursor())
+    }
+}
+
+impl Updates {
+    /// What a mirror at `before` has once it has absorbed this.
+    pub fn advance(&self, before: &Cursors) -> Cursors {
+        let graphs = self.graphs.iter().map(|(&id, update)| (id, update.advance(before.of(id))));
+        Cursors { root: self.root.advance(before.root), graphs: graphs.collect() }
+    }
+}
+
+impl States {
+    /// What to ask a member with.
+    pub fn cursors(&self) -> Cursors {
+        let graphs = self.graphs.iter().map(|(&id, state)| (id, state.cursor()));
+        Cursors { root: self.root.cursor(), graphs: graphs.collect() }
+    }
+
+    /// Whether a mirror at `cursors` lacks anything.
+    pub fn has_news_for(&self, cursors: &Cursors) -> bool {
+        self.root.revision > cursors.root.revision
+            || self.graphs.iter().any(|(&id, state)| state.newest() > cursors.of(id).newest)
+    }
+
+    /// See [`State::update_for`].
+    pub fn updates_for(&self, cursors: &Cursors) -> Option<Updates> {
+        let root = self.root.update_for(cursors.root)?;
+        let update = |(&id, state): (_, &Arc<State>)| Some((id, state.update_for(cursors.of(id))?));
+        Some(Updates { root, graphs: self.graphs.iter().map(update).collect::<Option<_>>()? })
+    }
+
+    /// See [`State::absorb`].
+    #[must_use]
+    pub fn absorb(&mut self, updates: Updates) -> bool {
+        self.graphs.retain(|id, _| updates.graphs.contains_key(id));
+        let mut whole = Arc::make_mut(&mut self.root).absorb(updates.root);
+        for (id, update) in updates.graphs {
+            whole &= Arc::make_mut(self.graphs.entry(id).or_default()).absorb(update);
+        }
+        whole
+    }
+}

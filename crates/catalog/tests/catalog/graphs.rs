@@ -1,0 +1,92 @@
+//! Several graphs in one cluster: what they share, and what they do not.
+
+use std::time::Duration;
+
+use shoal_catalog::*;
+use shoal_protocol::ServerId;
+use shoal_types::{Epoch, GraphId};
+
+use crate::rig::*;
+
+/// Three servers, and a mirror that follows every entry.
+#[derive(Default)]
+struct Cluster {
+    catalogs: Catalogs,
+    mirror: States,
+}
+
+impl Cluster {
+    fn holding(names: &[&str]) -> Self {
+        let mut cluster = Self::default();
+        let addresses = (0..3).map(|id| format!("graph{id}:7400")).collect();
+        cluster.command(0, Command::Found { cluster: ClusterId(7), addresses }).unwrap();
+        (0..3).for_each(|id| cluster.restart(id));
+        for (id, name) in (1..).zip(names) {
+            let (name, schema) = (name.to_string(), Box::new(schema(id, 3)));
+            cluster.send(Order::BeginImport { name, schema, fingerprint: 1 }).unwrap();
+            cluster.command(id, Rig::imported(3, 3).import(id, &[0, 1, 2])).unwrap();
+        }
+        cluster
+    }
+
+    fn send(&mut self, order: Order) -> Verdict {
+        let (elapsed, commands) = (Duration::ZERO, vec![order]);
+        let mut verdicts =
+            self.catalogs.apply(Entry { elapsed, retention: RETENTION, leader: 1, commands });
+        let states = self.catalogs.states();
+        assert!(self.mirror.absorb(states.updates_for(&self.mirror.cursors()).unwrap()));
+        assert_eq!(self.mirror, states);
+        verdicts.remove(0)
+    }
+
+    fn command(&mut self, graph: u64, command: Command) -> Verdict {
+        self.send(Order::Command(Some(GraphId(graph)), Box::new(command)))
+    }
+
+    fn restart(&mut self, id: u32) {
+        let after = self.mirror.root.layout.servers[&ServerId(id)].incarnation;
+        self.command(0, Command::Start { server: ServerId(id), after, zone: None }).unwrap();
+    }
+
+    /// Commits the same write, with the same key, that the first run of two servers stored.
+    fn write(&mut self, graph: u64) -> Result<Epoch, Refusal> {
+        let commit = Commit { layout: u64::MAX, ..Rig::imported(3, 3).stored(&[0], &[0, 1]) };
+        match self.command(graph, Command::Commit(commit))? {
+            Outcome::Committed(ack) => Ok(ack.epoch),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn names(&self) -> Vec<(&str, u64)> {
+        self.mirror.root.layout.names.iter().map(|(name, id)| (name.as_str(), id.0)).collect()
+    }
+}
+
+#[test]
+fn graphs_have_their_own_keys_and_epochs_and_share_the_roster() {
+    let mut cluster = Cluster::holding(&["a", "b"]);
+    assert_eq!(cluster.write(1), Ok(Epoch(2)));
+    cluster.restart(1);
+    assert!(matches!(cluster.write(2), Err(Refusal::NotDurable(_))));
+    let drain = Command::SetStanding { server: ServerId(0), standing: Standing::Draining };
+    assert!(cluster.command(0, drain).is_err(), "the graphs need all three servers");
+
+    cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
+    assert_eq!(cluster.write(1), Ok(Epoch(2)), "a snapshot carries the keys");
+}
+
+#[test]
+fn a_swap_or_a_drop_acts_once_and_takes_the_companion_along() {
+    let mut cluster = Cluster::holding(&["a", "b", ".a"]);
+    let swap = Order::Swap { names: ["a".into(), "b".into()], nonce: 100 };
+    (0..2).for_each(|_| assert_eq!(cluster.send(swap.clone()), Ok(Outcome::Done)));
+    assert_eq!(cluster.names(), [(".b", 3), ("a", 2), ("b", 1)]);
+    cluster.send(Order::Swap { names: ["b".into(), "b".into()], nonce: 101 }).unwrap();
+    assert_eq!(cluster.names(), [(".b", 3), ("a", 2), ("b", 1)]);
+
+    let drop = Order::Drop { name: "b".into(), nonce: 102 };
+    (0..2).for_each(|_| assert_eq!(cluster.send(drop.clone()), Ok(Outcome::Done)));
+    assert_eq!(cluster.names(), [("a", 2)]);
+    assert_eq!(cluster.write(1), Err(Refusal::NoGraph));
+    assert_eq!(cluster.write(2), Ok(Epoch(2)));
+}

@@ -1,0 +1,95 @@
+//! `shoal graphs`, `shoal drop` and `shoal swap`: the named graphs of a cluster.
+
+use anyhow::Result;
+use indicatif::HumanCount;
+use shoal_client::admin::{Admin, ClusterStatus, GraphStatus};
+use shoal_protocol::Dialer;
+
+use crate::cluster::Cluster;
+use crate::text::table;
+
+const HEADINGS: [&str; 7] = ["graph", "state", "history", "epoch", "nodes", "edges", "dim"];
+/// So many of those columns hold words, and the rest numbers.
+const WORDS: usize = 3;
+
+#[derive(clap::Args)]
+pub struct ListArgs {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// Print a JSON list, with an object for each graph.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct DropArgs {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// The graph to delete, with all its epochs and pins.
+    name: String,
+}
+
+#[derive(clap::Args)]
+pub struct SwapArgs {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// One graph.
+    first: String,
+    /// The other graph.
+    second: String,
+}
+
+/// The graphs that a user is shown. A name that begins with a dot belongs to another graph's companion.
+pub fn listed(status: &ClusterStatus) -> impl Iterator<Item = &GraphStatus> {
+    status.graphs.iter().filter(|graph| !graph.name.starts_with('.'))
+}
+
+pub fn list(args: ListArgs) -> Result<()> {
+    let status = admin(&args.cluster)?.status()?;
+    let graphs = Vec::from_iter(listed(&status));
+    if args.json {
+        println!("{}", serde_json::to_string(&graphs)?);
+    } else if graphs.is_empty() {
+        anyhow::ensure!(status.catalog.majority, "the catalog does not answer: see `shoal status`");
+        println!("The cluster has no graph yet: `shoal import` loads one.");
+    } else {
+        let rows = [HEADINGS.map(String::from)].into_iter().chain(graphs.into_iter().map(cells));
+        print!("{}", table(&Vec::from_iter(rows.map(Vec::from)), WORDS));
+    }
+    Ok(())
+}
+
+fn cells(graph: &GraphStatus) -> [String; HEADINGS.len()] {
+    let state = match (&graph.history, graph.healthy) {
+        (None, _) => "importing",
+        (_, true) => "healthy",
+        (_, false) => "NOT HEALTHY",
+    };
+    [
+        graph.name.clone(),
+        state.to_owned(),
+        graph.history.clone().unwrap_or_default(),
+        graph.epoch.to_string(),
+        HumanCount(graph.nodes).to_string(),
+        HumanCount(graph.edges).to_string(),
+        graph.dim.to_string(),
+    ]
+}
+
+pub fn drop(DropArgs { cluster, name }: DropArgs) -> Result<()> {
+    admin(&cluster)?.drop_graph(&name)?;
+    println!("Dropped {name}. The servers are deleting its files.");
+    Ok(())
+}
+
+pub fn swap(SwapArgs { cluster, first, second }: SwapArgs) -> Result<()> {
+    admin(&cluster)?.swap_graphs(&first, &second)?;
+    println!(
+        "Swapped {first} and {second}. Clients that are connected stay with the graph they have."
+    );
+    Ok(())
+}
+
+fn admin(cluster: &Cluster) -> Result<Admin> {
+    Ok(Admin::new(&cluster.addresses, &Dialer::from_environment()?)?)
+}

@@ -1,0 +1,79 @@
+//! What an operator asks about a cluster's graphs: a status that covers them all, and to drop or swap them.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use shoal_catalog::{Layout, Order};
+use shoal_protocol::Error;
+use shoal_protocol::limits::DEFAULT_GRAPH;
+use shoal_protocol::status::{ClusterStatus, GraphStatus};
+use tokio::time::{Instant, timeout};
+
+use crate::catalog::wire::Request;
+use crate::server::Server;
+
+/// How long a change of names waits for a server to hear of it.
+const HEARING: Duration = Duration::from_secs(1);
+
+impl Server {
+    /// The cluster's status. Its epoch, pins and partitions are those of the graph `name`, or else of the
+    /// default or the first one. Its health, problems and figures for each server cover every graph.
+    pub(crate) async fn status_of(&self, name: Option<&str>) -> Result<ClusterStatus, Error> {
+        let choose = |layout: &Layout| {
+            let first =
+                || layout.names.iter().find(|(name, _)| !name.starts_with('.')).map(|it| it.1);
+            let named = layout.names.get(name.unwrap_or(DEFAULT_GRAPH));
+            named.or_else(|| first().filter(|_| name.is_none())).copied()
+        };
+        let survey = self.survey(choose).await;
+        let (mut status, shown) = (survey.status(), survey.state.schema().map(|it| it.graph));
+        if let Some(name) = name.filter(|_| status.catalog.majority && shown.is_none()) {
+            return Err(Error::no_graph(name));
+        }
+        for (name, state) in &survey.graphs {
+            let own = survey.of_graph(state.clone()).status();
+            status.graphs.push(GraphStatus {
+                name: name.clone(),
+                history: own.schema.map(|_| state.mark().history.to_string()),
+                epoch: own.epoch,
+                nodes: own.nodes,
+                edges: own.edges,
+                dim: state.schema().map_or(0, |schema| schema.dim),
+                healthy: own.healthy,
+            });
+            if state.schema().map(|it| it.graph) == shown {
+                status.graph = Some(name.clone());
+            } else {
+                include(&mut status, name, own);
+            }
+        }
+        Ok(status)
+    }
+
+    /// Drops or swaps graphs. It returns once the servers that answer know, so that a client which
+    /// connects afterwards gets the new names from any of them.
+    pub(super) async fn change_names(&self, order: Order, deadline: Instant) -> Result<(), Error> {
+        self.proposer.order(order, deadline).await?;
+        let state = self.proposer.newest_state(deadline).await?;
+        let request = Request::Reach(state.revision);
+        let tell = |address| timeout(HEARING, self.peers.ask::<()>(address, &request));
+        join_all(state.layout.roster().map(|(_, server)| tell(&server.address))).await;
+        Ok(())
+    }
+}
+
+/// Adds what another graph contributes to the cluster's status.
+fn include(status: &mut ClusterStatus, name: &str, other: ClusterStatus) {
+    status.healthy &= other.healthy;
+    for (server, other) in status.servers.iter_mut().zip(other.servers) {
+        server.replicas += other.replicas;
+        server.memory_bytes += other.memory_bytes;
+        server.disk_bytes += other.disk_bytes;
+        server.lag = server.lag.max(other.lag);
+    }
+    for problem in other.problems {
+        if !status.problems.contains(&problem) {
+            status.problems.push(format!("graph {name:?}: {problem}"));
+        }
+    }
+}

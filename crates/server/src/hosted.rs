@@ -1,0 +1,207 @@
+//! The replicas and the gateway that a server runs for each graph of its cluster.
+//!
+//! Each graph has a folder `graphs/ID` and tasks of its own, which know of no other graph. They share
+//! the connections to other servers and the memory for rows. A graph's folder is made when its import
+//! begins, and deleted when the catalog no longer has the graph.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use shoal_catalog::Receipt;
+use shoal_protocol::history::HistoryId;
+use shoal_protocol::proto::{WriteReply, WriteRequest};
+use shoal_protocol::reads::Refusal;
+use shoal_protocol::{ClusterMap, Error, ServerId};
+use shoal_types::GraphId;
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::catalog::{Mirror, Proposer};
+use crate::gateway::{Gateway, choice};
+use crate::reads::{self, Holdings};
+use crate::replicas::holdings::Held;
+use crate::replicas::live::Catalog;
+use crate::replicas::{Budget, Disk, Peers, Ports, Replicas, Threads, folder};
+
+/// How soon a graph that could not be opened, or a folder that could not be deleted, is tried again.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// What a server runs for one graph.
+pub(crate) struct Hosted {
+    pub replicas: Arc<Replicas>,
+    gateway: Gateway,
+    mirror: Mirror,
+    holdings: Arc<Held>,
+}
+
+/// All the graphs that a server runs.
+pub(crate) struct Graphs {
+    me: Receipt,
+    folder: PathBuf,
+    /// The root catalog's. It already shows this run of the server.
+    mirror: Mirror,
+    proposer: Proposer,
+    peers: Arc<dyn Peers>,
+    budget: Arc<Budget>,
+    hosted: watch::Sender<BTreeMap<GraphId, Arc<Hosted>>>,
+}
+
+/// The tasks of the graphs. They end when this is dropped.
+#[derive(Default)]
+struct Tasks {
+    running: JoinSet<()>,
+    by_graph: BTreeMap<GraphId, AbortHandle>,
+}
+
+impl Graphs {
+    /// Opens the graphs that the mirror has. The future, which never ends, does their work and follows
+    /// later imports and drops.
+    pub async fn open(
+        me: Receipt,
+        data: &Path,
+        (mirror, proposer): (Mirror, Proposer),
+        peers: Arc<dyn Peers>,
+    ) -> io::Result<(Arc<Self>, impl Future<Output = ()> + use<>)> {
+        let (folder, (budget, hosted)) = (data.join("graphs"), Default::default());
+        let graphs = Arc::new(Self { me, folder, mirror, proposer, peers, budget, hosted });
+        let mut tasks = Tasks::default();
+        graphs.open_new(&mut tasks).await?;
+        Ok((graphs.clone(), graphs.run(tasks)))
+    }
+
+    /// The graph with this id, if it is open.
+    pub fn get(&self, id: GraphId) -> Option<Arc<Hosted>> {
+        self.hosted.borrow().get(&id).cloned()
+    }
+
+    /// Waits for a graph whose import may have begun only a moment ago.
+    pub async fn wait_for(&self, id: GraphId, deadline: Instant) -> Result<Arc<Hosted>, Error> {
+        let mut hosted = self.hosted.subscribe();
+        drop(timeout_at(deadline, hosted.wait_for(|hosted| hosted.contains_key(&id))).await);
+        self.get(id)
+            .ok_or_else(|| Error::unavailable("this server does not have that graph or import"))
+    }
+
+    /// Every graph that is open.
+    pub fn all(&self) -> Vec<Arc<Hosted>> {
+        self.hosted.borrow().values().cloned().collect()
+    }
+
+    async fn run(self: Arc<Self>, mut tasks: Tasks) {
+        loop {
+            let version = self.mirror.state().layout.version;
+            self.close_dropped(&mut tasks).await;
+            if let Err(error) = self.open_new(&mut tasks).await {
+                tracing::error!(%error, "cannot open a graph's folder");
+            }
+            tokio::select! {
+                Some(ended) = tasks.running.join_next() => {
+                    if let Some(panic) = ended.err().and_then(|error| error.try_into_panic().ok()) {
+                        std::panic::resume_unwind(panic);
+                    }
+                }
+                _ = timeout(RETRY, self.mirror.wait_for(|state| state.layout.version != version)) => {}
+            }
+        }
+    }
+
+    async fn open_new(&self, tasks: &mut Tasks) -> io::Result<()> {
+        for (_, id, mirror) in self.mirror.graphs() {
+            if tasks.by_graph.contains_key(&id) {
+                continue;
+            }
+            let (all, own) = (self.folder.clone(), self.folder.join(folder_name(id)));
+            let create =
+                move || folder::create(&all).and_then(|()| folder::create(&own).map(|()| own));
+            let data = disk().run(create).await?;
+            let catalog = Catalog { mirror: mirror.clone(), proposer: self.proposer.for_graph(id) };
+            let (catalog, peers) = (Arc::new(catalog), self.peers.clone());
+            let ports = Ports { me: self.me, catalog, peers, disk: disk() };
+            let (floor, budget) = (mirror.state().newest(), self.budget.clone());
+            let (replicas, working) = Replicas::open(&data, floor, ports, budget).await?;
+            tasks.by_graph.insert(id, tasks.running.spawn(working));
+            let holdings = Arc::new(Held { replicas: replicas.clone(), mirror: mirror.clone() });
+            let hosted =
+                Hosted { gateway: Gateway::new(replicas.clone()), replicas, mirror, holdings };
+            self.hosted.send_modify(|all| drop(all.insert(id, Arc::new(hosted))));
+        }
+        Ok(())
+    }
+
+    /// Stops the graphs that the catalog no longer has, and deletes their folders.
+    async fn close_dropped(&self, tasks: &mut Tasks) {
+        let layout = self.mirror.state().layout.clone();
+        tasks.by_graph.retain(|id, task| {
+            let exists = layout.names.values().any(|named| named == id);
+            if !exists {
+                task.abort();
+                self.hosted.send_modify(|all| drop(all.remove(id)));
+            }
+            exists
+        });
+        let folder = self.folder.clone();
+        let delete = move || {
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+                if !layout.names.values().any(|&id| entry.file_name() == *folder_name(id)) {
+                    folder::remove(&entry.path());
+                }
+            }
+        };
+        disk().run(delete).await;
+    }
+}
+
+fn disk() -> Arc<dyn Disk> {
+    Arc::new(Threads)
+}
+
+fn folder_name(graph: GraphId) -> String {
+    format!("{:016x}", graph.0)
+}
+
+impl reads::Graphs for Graphs {
+    fn server(&self) -> ServerId {
+        self.me.server
+    }
+
+    fn find_map(&self, name: &str, history: Option<HistoryId>) -> Arc<ClusterMap> {
+        let mut maps = self.mirror.graphs().into_iter().map(|(_, _, graph)| graph.map());
+        maps.find(|map| Some(map.lineage.history()) == history)
+            .or_else(|| Some(self.mirror.named(name)?.1.map()))
+            .unwrap_or_else(|| self.mirror.map())
+    }
+
+    fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal> {
+        match self.get(graph) {
+            Some(hosted) => Ok(hosted.holdings.clone()),
+            None if self.mirror.graph(graph).is_some() => Err(Refusal::NotServing),
+            None => Err(Refusal::OtherGraph),
+        }
+    }
+}
+
+impl Hosted {
+    pub async fn write(&self, write: WriteRequest, deadline: Instant) -> Result<WriteReply, Error> {
+        let ack = self.gateway.write(write, deadline).await?;
+        let (history, mark) = (ack.mark.history.to_string(), ack.mark.to_string());
+        Ok(WriteReply {
+            history,
+            mark,
+            epoch: ack.epoch.0,
+            position: ack.position.0,
+            clock: ack.clock,
+        })
+    }
+
+    /// Where writers should send their small writes, unless this server is too busy to advise that.
+    pub fn next_gateway(&self) -> Option<ServerId> {
+        let (leader, state) = (self.mirror.seats().borrow().leader.clone(), self.mirror.state());
+        let leader = state.layout.roster().find(|(_, it)| Some(&it.address) == leader.as_ref());
+        let leader = leader.map_or(self.replicas.ports().me.server, |(id, _)| id);
+        (!self.gateway.is_busy()).then(|| choice::advise(&state, leader, rand::random()))
+    }
+}

@@ -1,0 +1,104 @@
+//! The calls of an import. Each finds its graph, and leaves the work to that graph's replicas.
+
+use std::sync::Arc;
+
+use shoal_catalog::{Command, Order, Outcome, Refusal};
+use shoal_protocol::Error;
+use shoal_protocol::proto::import_server::Import;
+use shoal_protocol::proto::{
+    AbortImportReply, AbortImportRequest, BeginImportReply, BeginImportRequest, CommitImportReply,
+    CommitImportRequest, OfferReply, OfferRequest, SurveyReply, SurveyRequest, UploadChunk,
+    UploadReply,
+};
+use shoal_types::{Epoch, GraphId, Schema};
+use tokio::time::Instant;
+use tonic::{Request, Response, Status, Streaming, async_trait};
+
+use super::deadline;
+use crate::catalog::ProposeError;
+use crate::replicas::Replicas;
+use crate::replicas::import::{HEARING, next_chunk};
+use crate::server::Server;
+
+#[async_trait]
+impl Import for Server {
+    async fn survey(
+        &self,
+        request: Request<SurveyRequest>,
+    ) -> Result<Response<SurveyReply>, Status> {
+        self.started()?;
+        // A server that is cut off from the catalog must not answer from its old mirror.
+        let root = self.proposer.newest_state(deadline(&request)).await?;
+        let state = self.mirror.named(&request.get_ref().name).map(|(_, graph)| graph.state());
+        Ok(Response::new(SurveyReply {
+            servers: root.layout.roster().count() as u32,
+            fingerprint: state.as_ref().and_then(|it| Some(it.layout.graph.as_ref()?.fingerprint)),
+            committed: state.is_some_and(|state| state.newest() >= Epoch::IMPORT),
+        }))
+    }
+
+    async fn begin(
+        &self,
+        request: Request<BeginImportRequest>,
+    ) -> Result<Response<BeginImportReply>, Status> {
+        self.started()?;
+        let deadline = deadline(&request);
+        let BeginImportRequest { name, schema, fingerprint } = request.into_inner();
+        let schema: Schema = postcard::from_bytes(&schema)
+            .map_err(|error| Error::InvalidArgument(format!("the schema is malformed: {error}")))?;
+        let schema = Box::new(Schema { graph: GraphId(rand::random()), ..schema });
+        let begun = self.proposer.order(Order::BeginImport { name, schema, fingerprint }, deadline);
+        let Outcome::Placed(graph) = begun.await.map_err(Error::from)? else {
+            return Err(Status::internal("the catalog placed no graph"));
+        };
+        let replicas = self.importing(graph.schema.graph.0).await?;
+        Ok(Response::new(replicas.targets(graph, deadline).await?))
+    }
+
+    async fn offer(&self, request: Request<OfferRequest>) -> Result<Response<OfferReply>, Status> {
+        let replicas = self.importing(request.get_ref().graph).await?;
+        Ok(Response::new(replicas.offer(request.into_inner()).await?))
+    }
+
+    async fn upload(
+        &self,
+        request: Request<Streaming<UploadChunk>>,
+    ) -> Result<Response<UploadReply>, Status> {
+        let mut chunks = request.into_inner();
+        let empty = || Error::InvalidArgument("the upload is empty".into());
+        let first = next_chunk(&mut chunks).await?.ok_or_else(empty)?;
+        self.importing(first.graph).await?.upload(first, chunks).await?;
+        Ok(Response::new(UploadReply {}))
+    }
+
+    async fn commit(
+        &self,
+        request: Request<CommitImportRequest>,
+    ) -> Result<Response<CommitImportReply>, Status> {
+        let (graph, deadline) = (request.get_ref().graph, deadline(&request));
+        self.importing(graph).await?.commit_import(GraphId(graph), deadline).await?;
+        Ok(Response::new(CommitImportReply {}))
+    }
+
+    async fn abort(
+        &self,
+        request: Request<AbortImportRequest>,
+    ) -> Result<Response<AbortImportReply>, Status> {
+        let (graph, deadline) = (GraphId(request.get_ref().graph), deadline(&request));
+        match self.proposer.for_graph(graph).propose(Command::AbortImport(graph), deadline).await {
+            Ok(_) | Err(ProposeError::Refused(Refusal::NoGraph)) => {
+                Ok(Response::new(AbortImportReply {}))
+            }
+            Err(error) => Err(Error::from(error).into()),
+        }
+    }
+}
+
+impl Server {
+    /// The replicas of a graph whose import has been begun, perhaps through another server.
+    async fn importing(&self, graph: u64) -> Result<Arc<Replicas>, Error> {
+        let hosted =
+            self.started()?.graphs.wait_for(GraphId(graph), Instant::now() + HEARING).await?;
+        Ok(hosted.replicas.clone())
+    }
+}
