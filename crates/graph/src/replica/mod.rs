@@ -245,10 +245,10 @@ impl Replica {
         }
     }
 
-    /// For each pin, the bytes of the entries that have left the window and are kept for it, in memory
-    /// and on disk alike. Entries that several pins need count for each. Compaction keeps it up to date.
+    /// For each pin, the bytes that are kept for it: replaced rows, and entries that have left the window.
+    /// What several pins need counts for each. Compaction keeps it up to date.
     pub fn held_by_pins(&self) -> Vec<(Epoch, u64)> {
-        let mut held = std::collections::BTreeMap::new();
+        let mut held = std::collections::BTreeMap::from_iter(self.rows.held_by_pins());
         for (stripe, _) in &self.state.load().layout.stripes {
             stripe.held.iter().for_each(|&(pin, bytes)| *held.entry(pin).or_default() += bytes);
         }

@@ -123,6 +123,7 @@ impl RowStore {
 
     /// Starts to use a file whose manifest has been committed.
     pub fn adopt(&self, NewFile { file, keys, replaces, epoch }: NewFile) {
+        self.move_cold_blocks(&replaces, file.as_ref());
         if let Some(file) = file {
             let start = file.locations.start;
             let newest = keys.iter().map(|key| key.stamp.epoch()).max().unwrap_or_default();
@@ -150,6 +151,13 @@ impl RowStore {
         replaces.iter().for_each(|file| drop(ledger.files.remove(&file.locations.start)));
         ledger.garbage.files.extend(replaces);
         self.recycle(ledger);
+    }
+
+    /// For each pin, the bytes of the replaced rows that it reads, as of the last pruning.
+    pub fn held_by_pins(&self) -> Vec<(Epoch, u64)> {
+        let Pruning { kept, pinned, .. } = &self.ledger.lock().last_pruning;
+        let bytes = pinned.iter().map(|count| count * self.shape.version_bytes());
+        kept.pins().iter().copied().zip(bytes).filter(|&(_, bytes)| bytes > 0).collect()
     }
 
     /// Whether pruning or rewriting would give back a useful amount of space.
@@ -195,11 +203,17 @@ impl RowStore {
             (ledger.nodes, ledger.readable.clone())
         };
         while self.evict_replaced(kept.horizon(), &kept) {}
+        let mut pinned = vec![0; kept.pins().len()];
         let mut slots = (0..nodes).filter(|&slot| self.index.has_old_versions(slot)).peekable();
         while slots.peek().is_some() {
             let (mut group, lease): (Vec<_>, _) =
                 (slots.by_ref().take(GROUP).collect(), self.own_lease());
             group.iter().for_each(|&slot| self.index.history(slot).prefetch());
+            for (count, &pin) in pinned.iter_mut().zip(kept.pins()) {
+                let histories = group.iter().map(|&slot| self.index.history(slot));
+                *count +=
+                    histories.filter(|it| (1..it.len()).contains(&it.count_at(pin))).count() as u64;
+            }
             group.retain(|&slot| {
                 self.needs(self.index.history(slot), &kept, horizon_at).any(|stays| !stays)
             });
@@ -212,7 +226,7 @@ impl RowStore {
             pace(GROUP * 16);
         }
         let ledger = &mut *self.ledger.lock();
-        ledger.last_pruning = Pruning { horizon: horizon_at(kept.horizon()), kept };
+        ledger.last_pruning = Pruning { horizon: horizon_at(kept.horizon()), kept, pinned };
         self.recycle(ledger);
     }
 

@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::file::{Cell, Key};
+use super::file::{Cell, Key, RowFile};
 use super::index::Index;
 use super::store::{ColdBlock, Ledger, MAX_CAPACITY, RowStore};
 use super::version::{Stamp, Version};
@@ -83,15 +83,27 @@ impl RowStore {
         }
     }
 
-    /// Lists every block to be loaded, the newest files first.
-    pub(super) fn list_cold_blocks(&self) {
-        let (files, mut cold) = (self.files.load(), self.cold.lock());
+    /// Lists every block of these files to be loaded, the last file first.
+    pub(super) fn list_cold_blocks(&self, files: &[Arc<RowFile>]) {
+        let mut cold = self.cold.lock();
         for is_for_old_versions in [false, true].into_iter().take(1 + self.step.iter().len()) {
             for file in files.iter().rev() {
                 let block =
                     |locations| ColdBlock { file: file.clone(), locations, is_for_old_versions };
                 cold.extend(file.blocks().map(block));
             }
+        }
+    }
+
+    /// Lists a new file in place of those that it replaces, if they had not been loaded yet. A file
+    /// that stayed listed would stay open, and so keep its space on disk.
+    pub(super) fn move_cold_blocks(&self, old: &[Arc<RowFile>], new: Option<&Arc<RowFile>>) {
+        let mut cold = self.cold.lock();
+        let listed = cold.len();
+        cold.retain(|block| !old.iter().any(|file| Arc::ptr_eq(file, &block.file)));
+        if cold.len() < listed {
+            drop(cold);
+            self.list_cold_blocks(new.cloned().as_slice());
         }
     }
 

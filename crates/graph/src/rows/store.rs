@@ -122,6 +122,8 @@ pub(super) struct Pruning {
     pub kept: Retention,
     /// The start of the window at the oldest epoch that was kept.
     pub horizon: i64,
+    /// For each of the pins in `kept`, how many replaced versions were the newest at that epoch.
+    pub pinned: Vec<u64>,
 }
 
 impl RowStore {
@@ -141,7 +143,11 @@ impl RowStore {
             garbage: Garbage::default(),
             retired: VecDeque::new(),
             readable: kept.clone(),
-            last_pruning: Pruning { kept: Retention::new(Epoch(0), []), horizon: i64::MIN },
+            last_pruning: Pruning {
+                kept: Retention::new(Epoch(0), []),
+                horizon: i64::MIN,
+                pinned: Vec::new(),
+            },
             hand: 0,
         };
         let store = Self {
@@ -175,7 +181,7 @@ impl RowStore {
         }
         store.sort_histories(&mut ledger);
         drop(ledger);
-        store.list_cold_blocks();
+        store.list_cold_blocks(&store.files.load());
         Ok(store)
     }
 

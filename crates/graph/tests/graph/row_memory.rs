@@ -52,7 +52,25 @@ fn replaced_rows_leave_memory_unless_a_pin_reads_them() {
         pair.replica.evict(Epoch(epoch));
     }
     assert!(pair.replica.row_memory().used_bytes <= 300 * 32);
+    assert_eq!(pair.replica.held_by_pins(), [(Epoch(2), 100 * (32 + 40))]);
     pair.check(Epoch(9));
+    destroy_row_files(&pair.replica);
+    pair.check(Epoch(2));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_file_that_was_never_loaded_is_closed_when_it_is_rewritten() {
+    let mut pair = Pair::new(schema(16, Repeats::Keep), &[0; 10], 7);
+    pair.write(0, 100, 0);
+    pair.replica.compact(&mut |_| ()).unwrap();
+    pair.replica = Replica::open(pair.dir.path()).unwrap();
+    pair.replica.retain(Epoch(2), &[]);
+    pair.replica.compact_fully(&mut |_| ()).unwrap();
+    let open = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let mut paths = open.filter_map(|descriptor| descriptor.path().read_link().ok());
+    assert!(!paths.any(|path| path.starts_with(pair.dir.path()) && !path.exists()));
+    pair.replica.warm(u64::MAX).unwrap();
     destroy_row_files(&pair.replica);
     pair.check(Epoch(2));
 }

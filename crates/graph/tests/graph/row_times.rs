@@ -21,8 +21,8 @@ struct Timeline {
 }
 
 impl Timeline {
-    fn new(seed: u64) -> Self {
-        let timed = Timed { row_step: STEP, first_clock: 0, ..Timed::default() };
+    fn new(seed: u64, window: Option<i64>) -> Self {
+        let timed = Timed { window, row_step: STEP, first_clock: 0, ..Timed::default() };
         let schema = Schema { timed: Some(timed), ..schema(4, Repeats::Keep) };
         let (dir, mut random, mut nodes) = (tempfile::tempdir().unwrap(), Random(seed), Vec::new());
         let mut writer = SegmentWriter::create(dir.path(), &schema, PARTITION).unwrap();
@@ -61,12 +61,12 @@ impl Timeline {
             part.row_times.push(self.clock);
             part.rows.extend(row);
         }
-        self.replica.apply(epoch, [&part]).unwrap();
+        self.replica.apply_at(epoch, self.clock, [&part]).unwrap();
     }
 
     fn check(&self, epoch: Epoch) {
         let view = self.replica.view(epoch).unwrap();
-        let times: Vec<_> = (-50..self.clock + 2 * STEP).collect();
+        let times: Vec<_> = (view.horizon().max(-50)..self.clock + 2 * STEP).collect();
         for (node, all) in self.nodes.iter().filter(|(_, all)| all[0].0 <= epoch) {
             let versions: Vec<_> = all.iter().filter(|version| version.0 <= epoch).collect();
             let as_of = |time: Time| {
@@ -89,12 +89,20 @@ impl Timeline {
 
             let (mut created, mut newest, mut listed) = (vec![], vec![], vec![]);
             view.created(&[*node], &mut created).unwrap();
-            assert_eq!(created, [versions[0].1]);
+            assert_eq!(created[0].max(view.horizon()), versions[0].1.max(view.horizon()));
             view.append_rows(&[*node], &mut newest).unwrap();
             assert_eq!(newest[8..], versions.last().unwrap().2);
-            view.row_versions(*node, Time::MIN, |time, row| listed.push((time, row.to_vec())))
+            view.row_versions(*node, view.horizon(), |time, row| listed.push((time, row.to_vec())))
                 .unwrap();
-            let shown = versions.iter().filter(|it| times.iter().any(|&time| as_of(time) == it.2));
+            // The end of a labelled edge at the horizon may still ask for its first row.
+            let keeps_first = versions
+                .get(1)
+                .is_none_or(|second| view.horizon() <= second.1 + (-second.1).rem_euclid(STEP));
+            let is_shown = |row| {
+                (keeps_first && row == versions[0].2)
+                    || times.iter().any(|&time| as_of(time) == row)
+            };
+            let shown = versions.iter().filter(|version| is_shown(version.2));
             assert_eq!(listed, Vec::from_iter(shown.map(|it| (it.1, it.2.to_vec()))));
         }
     }
@@ -103,8 +111,8 @@ impl Timeline {
 #[test]
 fn a_row_as_of_a_time_is_exact_through_expiry_eviction_and_restarts() {
     const PIN: Epoch = Epoch(5);
-    for seed in 0..4 {
-        let mut timeline = Timeline::new(seed);
+    for seed in 0..8 {
+        let mut timeline = Timeline::new(seed, (seed % 2 == 1).then_some(35));
         timeline.check(Epoch::IMPORT);
         for round in 0..6 {
             (0..5).for_each(|_| timeline.write());
@@ -125,7 +133,7 @@ fn a_row_as_of_a_time_is_exact_through_expiry_eviction_and_restarts() {
 
 #[test]
 fn rewrites_within_one_step_take_the_room_of_one_version() {
-    let timeline = Timeline::new(1);
+    let timeline = Timeline::new(1, None);
     let (replica, node) = (&timeline.replica, timeline.nodes[0].0);
     let before = replica.stats().disk_bytes;
     for epoch in (2..6).map(Epoch) {
@@ -135,4 +143,23 @@ fn rewrites_within_one_step_take_the_room_of_one_version() {
     replica.retain(Epoch(5), &[]);
     replica.compact_fully(&mut |_| ()).unwrap();
     assert!(replica.stats().disk_bytes < before + 2000);
+}
+
+#[test]
+fn versions_that_have_left_the_window_give_their_space_back() {
+    let timeline = Timeline::new(1, Some(5 * STEP));
+    let (replica, node, mut wanted) = (&timeline.replica, timeline.nodes[0].0, 0);
+    for epoch in (2..200).map(Epoch) {
+        let time = epoch.0 as Time * STEP;
+        let part =
+            Part { nodes: vec![node], rows: vec![7; 8], row_times: vec![time], ..Part::default() };
+        replica.apply_at(epoch, time, [&part]).unwrap();
+        replica.retain(epoch, &[]);
+        if epoch.0 % 10 == 0 {
+            replica.compact(&mut |_| ()).unwrap();
+            wanted = replica.row_memory().wanted_bytes;
+        }
+    }
+    // Each node keeps its last row, and this one also those of five steps.
+    assert_eq!(wanted, 8 * (u64::from(IMPORTED) + 5));
 }
