@@ -24,8 +24,8 @@ in the history, at the commit that its entry names.
 | [full-disks](full-disks.md) | A server keeps a reserve, and pushes back before its disk is full. |
 | [storage-layout](storage-layout.md) | A replica is one base and one delta, read without locks. |
 | [compaction](compaction.md) | Checkpoints are frequent and cheap, and folds are rare. |
-| [settling](settling.md) | Rewritten rows go back to their slots, in a copy in memory. |
-| [checksums](checksums.md) | Every read of a file is checked. |
+| [row-store](row-store.md) | Rows lie in memory that the server manages, and are checked once. |
+| [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |
 | [catch-up](catch-up.md) | A restart, an old disk, an empty disk and damage are mended in one way. |
 
 | reads | decided |

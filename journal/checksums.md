@@ -1,5 +1,7 @@
 # Checksums on every read
 
+**This design has been replaced** by [the row store](row-store.md), which maps no file. It was last in commit `aad1a64`.
+
 **The problem.** Damage must never be served, and a file can rot, be overwritten or be cut short while it is
 mapped. A check at open proves nothing about a page that is evicted and read again, and would make opening
 48 GB take minutes.

@@ -1,5 +1,7 @@
 # Settling rewritten rows
 
+**This design has been replaced** by [the row store](row-store.md), which maps no file. It was last in commit `aad1a64`.
+
 **The problem.** Under M's write load a server took up to 1.43 times its goal of memory, and for twenty minutes its memory
 grew with rewritten rows. [compaction.md](compaction.md) has the cause. A rewritten row leaves a dead one among the imported
 rows, and its successor lies in one of many files. Nearly every page of all of them holds something current, so all stay in memory.
