@@ -50,7 +50,7 @@ class Client:
     def write(
         self,
         edges: tuple[bytes, bytes],
-        rows: tuple[bytes, bytes],
+        rows: tuple[bytes, bytes, bytes],
         columns: tuple[bytes, bytes, bytes, bytes],
         key_and_create_missing: tuple[str | None, bool],
         timeout: float | None,

@@ -267,6 +267,7 @@ class Graph(Reader):
         e_id: ArrayLike | None = None,
         row_time: Any = None,
         create_missing: bool = False,
+        near: ArrayLike | None = None,
         key: str | None = None,
         timeout: float | None = None,
     ) -> Ack:
@@ -281,6 +282,9 @@ class Graph(Reader):
                 edge, except that a new node's first row is as early as that node's first edge.
             create_missing: Creates each end that does not exist, with a row of zeros. It never
                 replaces a row, not even one that another client is writing at the same moment.
+            near: For each of `ids`, an existing node that it will mostly share neighbors with, or
+                -1. A new node is stored beside it, which makes batches faster and never changes
+                them. Without it, a new node is stored beside the neighbors that this write gives it.
             key: Names the write, so that sending it again applies it once. After Ctrl-C the
                 outcome is not known, and only a write that was given a key can be sent again.
             timeout: Seconds, in place of the connection's.
@@ -308,7 +312,11 @@ class Graph(Reader):
         key = None if key is None else _checks.text("key", key)
         ack = self._client.write(
             (src.tobytes(), dst.tobytes()),
-            (ids.tobytes(), b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype)),
+            (
+                ids.tobytes(),
+                b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype),
+                b"" if near is None else _times.int64s("near", near, len(ids)).tobytes(),
+            ),
             columns,
             (key, _checks.flag("create_missing", create_missing)),
             _checks.seconds("timeout", timeout),

@@ -100,13 +100,13 @@ impl Client {
         &self,
         py: Python,
         edges: (&[u8], &[u8]),
-        rows: (&[u8], &[u8]),
+        rows: (&[u8], &[u8], &[u8]),
         columns: (&[u8], &[u8], &[u8], &[u8]),
         key_and_create_missing: (Option<&str>, bool),
         timeout: Option<f64>,
     ) -> PyResult<(u64, u64, Option<i64>)> {
         let ack = call(py, timeout, |call| {
-            let [src, dst, ids] = &[edges.0, edges.1, rows.0].map(call::ids);
+            let [src, dst, ids, near] = &[edges.0, edges.1, rows.0, rows.2].map(call::ids);
             let (time, edge_attr, e_id, row_time) = columns;
             let (key, create_missing) = key_and_create_missing;
             let [time, e_id, row_time] = &[time, e_id, row_time].map(call::ids);
@@ -121,6 +121,7 @@ impl Client {
                     e_id,
                     row_time,
                     create_missing,
+                    near,
                     key,
                 },
                 call,

@@ -43,6 +43,9 @@ pub struct Write<'a> {
     pub row_time: &'a [Time],
     /// Creates each end of an edge that does not exist and is not among `ids`, with a row of zeros.
     pub create_missing: bool,
+    /// If given, one for each of `ids`: an existing node, in whose partition that id is to live if the write
+    /// creates it. A negative or unknown one is ignored.
+    pub near: &'a [i64],
     /// Makes it safe to send again. One is made up if none is given.
     pub key: Option<&'a str>,
 }
@@ -134,6 +137,7 @@ impl Client {
             e_id: write.e_id.to_vec(),
             row_time: write.row_time.to_vec(),
             create_missing: write.create_missing,
+            near: write.near.to_vec(),
             bookmark,
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
         };

@@ -24,7 +24,8 @@ pub const GATEWAY_HEADER: &str = "shoal-gateway";
 impl crate::proto::WriteRequest {
     /// The size of a write, or the error if that is over [`MAX_WRITE_BYTES`].
     pub fn checked_size(&self) -> Result<usize, crate::Error> {
-        let numbers = [&self.src, &self.dst, &self.ids, &self.time, &self.e_id, &self.row_time];
+        let numbers =
+            [&self.src, &self.dst, &self.ids, &self.time, &self.e_id, &self.row_time, &self.near];
         let bytes = numbers.iter().map(|column| size_of_val(&column[..])).sum::<usize>()
             + self.x.len()
             + self.edge_attr.len();

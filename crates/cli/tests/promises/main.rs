@@ -6,6 +6,7 @@
 mod common;
 
 mod amnesia;
+mod births;
 mod durable;
 mod forward;
 mod layout;

@@ -3,7 +3,7 @@
 //! A checkpoint writes the records of its epochs end to end. Opening a replica replays whatever of them
 //! its stripes and its table of nodes do not hold yet. A file of the log goes once they all hold it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -75,19 +75,29 @@ impl Record {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("plain data always serializes")
     }
+}
 
-    /// Hands over each record of a file, in order, until one is refused as making no sense.
-    pub fn replay(
-        dir: &Path,
-        file: &FileEntry,
-        mut each: impl FnMut(&Self) -> bool,
-    ) -> Result<(), StoreError> {
+/// A file of the log, in memory.
+pub(crate) struct LogFile {
+    /// It has no record of a later epoch.
+    pub epoch: Epoch,
+    path: PathBuf,
+    loaded: Loaded,
+}
+
+impl LogFile {
+    pub fn read(dir: &Path, file: &FileEntry) -> Result<Self, StoreError> {
         let loaded = Loaded::read(dir, Some(file))?;
-        let mut left = loaded.bytes();
+        Ok(Self { epoch: file.set().epoch, path: dir.join(&file.name), loaded })
+    }
+
+    /// Hands over each record, in order, until one is refused as making no sense.
+    pub fn replay(&self, mut each: impl FnMut(&Record) -> bool) -> Result<(), Damage> {
+        let mut left = self.loaded.bytes();
         while !left.is_empty() {
             left = match postcard::take_from_bytes(left) {
                 Ok((record, rest)) if each(&record) => rest,
-                _ => Err(Damage::new(&dir.join(&file.name), "a record makes no sense"))?,
+                _ => return Err(Damage::new(&self.path, "a record makes no sense")),
             };
         }
         Ok(())

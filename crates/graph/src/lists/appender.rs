@@ -1,7 +1,6 @@
 //! Adding entries to the tails, and dropping those that repeat in a graph that merges repeats.
 
 use std::collections::HashSet;
-use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,7 +9,7 @@ use foldhash::fast::RandomState;
 use super::tails::{Filled, Tails};
 use super::{Lists, LiveStripe};
 use crate::disk::log::Record;
-use crate::{Epoch, Handle, Repeats, Schema};
+use crate::{Epoch, Handle, Repeats, Schema, mix};
 
 /// How many entries ahead of an append its memory is asked for.
 const AHEAD: usize = 16;
@@ -39,7 +38,6 @@ pub(crate) struct Appender {
     slots: Range<u64>,
     /// For each stripe.
     written: Vec<Written>,
-    shard_hasher: RandomState,
 }
 
 impl Appender {
@@ -55,8 +53,15 @@ impl Appender {
             slots: stripes[0].layout.first.into()..end.map_or(u64::MAX, u64::from),
             written: stripes.iter().map(|_| written()).collect(),
             lists: Arc::new(Lists::new(stripes.into_iter().map(live).collect())),
-            shard_hasher: RandomState::default(),
         }
+    }
+
+    /// One appender for the stripes of several, which follow one another from the first slot to the last.
+    pub fn join(shares: Vec<Self>) -> Self {
+        let stripes = shares.iter().flat_map(|share| share.lists.stripes.clone()).collect();
+        let (schema, lists) = (shares[0].schema, Arc::new(Lists::new(stripes)));
+        let written = shares.into_iter().flat_map(|share| share.written).collect();
+        Self { schema, lists, slots: 0..u64::MAX, written }
     }
 
     /// Takes over the stripes of `new` in place of a run of its own, and returns what it has dropped.
@@ -85,7 +90,10 @@ impl Appender {
         let is_full =
             |live: &LiveStripe| live.tails.stamp(record.epoch) >= super::tails::MOST_EPOCHS;
         !self.lists.stripes.iter().any(is_full)
-            || !record.lists.iter().any(|&slot| is_full(self.lists.find(slot).0))
+            || !record
+                .lists
+                .iter()
+                .any(|&slot| self.lacks(slot, record.epoch) && is_full(self.lists.find(slot).0))
     }
 
     /// Removes a record's entries that are in their lists already, or earlier in the record. Those that
@@ -143,7 +151,7 @@ impl Appender {
 
     /// Notes an entry of a tail, and says whether it is new there.
     fn see(&mut self, slot: u32, neighbor: Handle) -> bool {
-        let shard = self.shard_hasher.hash_one((slot, neighbor)) as usize % SEEN_SHARDS;
+        let shard = mix(neighbor.0 ^ u64::from(slot) << 32) as usize % SEEN_SHARDS;
         self.written[self.lists.index_of(slot)].seen[shard].insert((slot, neighbor))
     }
 

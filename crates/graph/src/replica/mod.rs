@@ -11,6 +11,7 @@
 mod apply;
 mod checkpoint;
 mod compact;
+mod load;
 mod merge;
 mod parallel;
 mod rows;
@@ -25,12 +26,10 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 use self::compact::{Leftovers, Saver};
-use crate::disk::folder::{Folder, Kind};
+use crate::disk::folder::Folder;
 use crate::disk::log::Record;
 use crate::lists::appender::Appender;
-use crate::lists::stripe::Stripe;
 use crate::lists::tails::Tails;
-use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
 use crate::pile::Pile;
 use crate::retention::Retention;
@@ -121,7 +120,7 @@ impl Replica {
         let layout = &manifest.lists;
         let (loaded, rows) = parallel::join(
             manifest.bytes(),
-            || Self::load(dir, &manifest),
+            || load::load(dir, &manifest),
             || RowStore::open(&folder, &manifest, layout.totals.slots),
         );
         let ((nodes, appender), rows) = (loaded?, rows?);
@@ -168,41 +167,6 @@ impl Replica {
         };
         replica.sweep(&replica.saver.lock())?;
         Ok(replica)
-    }
-
-    /// Reads the nodes and the stripes, and replays what the log has for them.
-    fn load(dir: &Path, manifest: &Manifest) -> Result<(Nodes, Appender), StoreError> {
-        let Manifest { schema, lists: layout, files, .. } = manifest;
-        let bytes = manifest.files_of(Kind::Neighbors).map(|file| file.bytes).sum();
-        let load = |(stripe, _): &(_, _)| Stripe::load(dir, schema, stripe, files);
-        let (stripes, nodes) = parallel::join(
-            bytes,
-            || parallel::map(&layout.stripes, bytes, load),
-            || Nodes::load(dir, manifest),
-        );
-        let stripes = stripes.into_iter().collect::<Result<_, _>>()?;
-        let (mut appender, mut nodes) = (Appender::new(schema, stripes, None), nodes?);
-        let mut last = Epoch::IMPORT;
-        for file in manifest.files_of(Kind::Log) {
-            Record::replay(dir, file, |record| {
-                let fits = last < record.epoch
-                    && record.epoch <= manifest.epoch
-                    && record.fits(layout.totals.slots, schema)
-                    && appender.has_room(record);
-                if fits {
-                    if record.epoch > layout.nodes.epoch {
-                        nodes.apply(record);
-                    }
-                    appender.replay(record);
-                    last = record.epoch;
-                }
-                fits
-            })?;
-        }
-        if nodes.slot_count != layout.totals.slots {
-            return Err(Damage::new(dir, "its log and its nodes do not agree").into());
-        }
-        Ok((nodes, appender))
     }
 
     /// The graph's schema.

@@ -317,7 +317,10 @@ impl Model {
     fn check_lists(&self, view: &View, nodes: &[Handle]) -> Result<(), ReadError> {
         let (epoch, mut positions) = (view.epoch(), Vec::new());
         let lists: Vec<_> = nodes.iter().map(|&node| self.list(node, epoch)).collect();
-        for fanout in [Fanout(5), Fanout(if epoch.0 % 2 == 0 { 70 } else { 300 }), Fanout::ALL] {
+        let mut degrees = Vec::new();
+        view.degrees(nodes, &mut degrees)?;
+        assert_eq!(degrees, Vec::from_iter(lists.iter().map(|list| list.len() as u64)), "{epoch}");
+        for fanout in [Fanout::ALL, Fanout(5), Fanout(if epoch.0 % 2 == 0 { 70 } else { 300 })] {
             let (mut counts, mut neighbors) = (Vec::new(), Vec::new());
             view.draw(nodes, epoch.0, fanout, usize::MAX, &mut counts, &mut neighbors)?;
             assert_eq!(counts.len(), nodes.len());
@@ -340,9 +343,6 @@ impl Model {
             }
             assert!(left.is_empty());
         }
-        let mut degrees = Vec::new();
-        view.degrees(nodes, &mut degrees)?;
-        assert_eq!(degrees, Vec::from_iter(lists.iter().map(|list| list.len() as u64)));
         if let Some(whole) = lists.first() {
             let mut paged = Vec::new();
             for from in (0..whole.len() as u64 + 1).step_by(33) {

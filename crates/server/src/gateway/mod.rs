@@ -126,8 +126,7 @@ impl Gateway {
             let sizes = self.directory.sizes.lock().estimate(schema.partitions);
             let work = move || {
                 write.set_created(&resolved.created);
-                let homes =
-                    placing::place(&schema, &write, &resolved.found, &resolved.created, sizes);
+                let homes = placing::place(&schema, &write, &resolved, sizes);
                 (Split::new(&schema, &write, resolved, &homes), write.name(), write)
             };
             let (split, name);

@@ -1,15 +1,16 @@
 //! Choosing the partition of each node that a write creates.
 //!
-//! A node goes where most of its first edges lead, so that later draws from it stay in one partition as
-//! often as an imported node's do. One that has no edge yet goes where its id hashes. A partition that has
-//! far more nodes than the others takes no new ones, so that no hub can make it grow without bound.
+//! A node goes where the writer's hint says, or else where most of its first edges lead, so that draws
+//! from it mostly stay in one partition. One that has neither goes where its id hashes. A partition that
+//! has far more nodes than the others takes no new ones, so that no hub can make it grow without bound.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use shoal_types::{Handle, NodeId, PartitionId, Schema};
+use shoal_types::{NodeId, PartitionId, Schema};
 
 use super::request::Write;
+use super::resolve::Resolved;
 
 /// A partition is full when it has one part in this many more nodes than the mean...
 const SLACK_SHARE: u64 = 5;
@@ -35,12 +36,11 @@ impl Sizes {
     }
 }
 
-/// The partition of each node in `created`. `found` has the handle of each of the write's ids that exists.
+/// The partition of each node that a write creates, given how many nodes each partition has.
 pub(super) fn place(
     schema: &Schema,
     write: &Write,
-    found: &[Option<Handle>],
-    created: &[NodeId],
+    Resolved { found, created, hints, .. }: &Resolved,
     mut sizes: Vec<u64>,
 ) -> Vec<PartitionId> {
     if created.is_empty() {
@@ -61,9 +61,12 @@ pub(super) fn place(
     let mean = total / sizes.len() as u64;
     let most = mean + mean / SLACK_SHARE + SLACK_NODES;
 
-    // Nodes that have an old neighbor go first, so that those which have only new ones can follow them.
+    let hint = |node: usize| hints.get(node).copied().flatten();
+    // Nodes that have a hint or an old neighbor go first, so that those which have only new ones can follow them.
     let mut order = Vec::from_iter(0..created.len());
-    order.sort_by_key(|&node| neighbors[node].iter().all(|&other| found[other].is_none()));
+    order.sort_by_key(|&node| {
+        hint(node).is_none() && neighbors[node].iter().all(|&other| found[other].is_none())
+    });
     let mut chosen: Vec<Option<PartitionId>> = vec![None; created.len()];
     for node in order {
         let partition_of = |&other: &usize| match found[other] {
@@ -72,7 +75,9 @@ pub(super) fn place(
         };
         let has_room = |partition: &PartitionId| sizes[partition.index()] < most;
         let votes = neighbors[node].iter().filter_map(partition_of).filter(has_room);
-        let partition = commonest(votes)
+        let partition = hint(node)
+            .filter(has_room)
+            .or_else(|| commonest(votes))
             .or(Some(owners.shard_of(created[node])).filter(has_room))
             .unwrap_or_else(|| smallest(&sizes));
         sizes[partition.index()] += 1;

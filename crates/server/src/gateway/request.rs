@@ -25,6 +25,8 @@ pub(crate) struct Write {
     pub times: Times,
     /// Whether an end of an edge that does not exist is created, with a row of zeros.
     pub creates_missing: bool,
+    /// Empty, or for each row, a node beside which its own is to live if it is new.
+    pub near: Vec<NodeId>,
 }
 
 /// What the catalog knows a write by.
@@ -52,6 +54,7 @@ impl Write {
             x,
             bookmark,
             create_missing: creates_missing,
+            near,
             ..
         } = request;
         let bookmark = bookmark.map(check_bookmark).transpose()?;
@@ -73,6 +76,14 @@ impl Write {
                 schema.dtype
             ));
         }
+        if !near.is_empty() && near.len() != rows.len() {
+            return invalid(format!(
+                "near has {} values for {} ids: give each one, or -1",
+                near.len(),
+                rows.len()
+            ));
+        }
+        let near = near.into_iter().map(NodeId).collect();
         let ids: Vec<NodeId> =
             [&src, &dst, &rows].into_iter().flatten().map(|&id| NodeId(id)).collect();
         if let Some(id) = ids.iter().find(|id| id.0 < 0) {
@@ -83,7 +94,17 @@ impl Write {
         if let Some(pair) = sorted_rows.windows(2).find(|pair| pair[0] == pair[1]) {
             return invalid(format!("node {} has two rows in one write: keep the later", pair[0]));
         }
-        Ok(Self { key, bookmark, ids, edges: src.len(), sorted_rows, x, times, creates_missing })
+        Ok(Self {
+            key,
+            bookmark,
+            ids,
+            edges: src.len(),
+            sorted_rows,
+            x,
+            times,
+            creates_missing,
+            near,
+        })
     }
 
     pub fn ids(&self) -> &[NodeId] {

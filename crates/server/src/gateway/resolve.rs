@@ -5,12 +5,15 @@
 //! nodes may have been dropped as idle. The gateway then looks again, at the newest epoch.
 
 use shoal_protocol::Error;
-use shoal_types::{Epoch, Handle, NodeId, Schema, Time};
+use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
 use tokio::time::Instant;
 
 use super::request::Write;
 use super::split::Split;
 use super::{Gateway, store};
+
+/// Looking up a write's hints may take one part in this many of the time that it has left.
+const HINT_SHARE: u32 = 4;
 
 /// What the directory said of a write's ids.
 pub(super) struct Resolved {
@@ -24,6 +27,8 @@ pub(super) struct Resolved {
     pub looked: Epoch,
     /// Every node that was found has had a row or an edge at this time or later.
     pub active_since: Time,
+    /// For the first of `created`, or for none, the partition that the writer's hint leads to.
+    pub hints: Vec<Option<PartitionId>>,
 }
 
 impl Gateway {
@@ -68,7 +73,10 @@ impl Gateway {
         }
         looked = answers.iter().filter_map(|answer| answer.err()).min().unwrap_or(looked);
         let created = write.rows().filter(|&place| answers[place].is_err());
+        let near = created.clone().filter_map(|place| write.near.get(place - write.rows().start));
+        let near: Vec<NodeId> = near.copied().collect();
         Ok(Resolved {
+            hints: self.partitions_of(schema, &near, deadline).await,
             zero_rows: missing.len(),
             created: created.map(|place| ids[place]).chain(missing).collect(),
             looked,
@@ -79,6 +87,18 @@ impl Gateway {
                 .fold(Time::MAX, Time::min),
             found: answers.iter().map(|answer| answer.ok().map(|(handle, _)| handle)).collect(),
         })
+    }
+
+    /// The partition of each node, as far as the directory says soon. No write fails for the sake of a hint.
+    async fn partitions_of(
+        &self,
+        schema: &Schema,
+        ids: &[NodeId],
+        deadline: Instant,
+    ) -> Vec<Option<PartitionId>> {
+        let soon = Instant::now() + deadline.saturating_duration_since(Instant::now()) / HINT_SHARE;
+        let answers = self.directory.locate(schema, ids, Epoch(0), soon).await.unwrap_or_default();
+        answers.into_iter().map(|answer| Some(schema.owners().of(answer.ok()?.0))).collect()
     }
 
     /// The error for ids that the newest epoch does not hold.

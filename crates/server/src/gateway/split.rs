@@ -28,7 +28,7 @@ pub(super) struct Split {
 impl Split {
     /// `homes` has the partition of each node that the write creates.
     pub fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
-        let Resolved { found, mut created, zero_rows, looked, active_since } = resolved;
+        let Resolved { found, mut created, zero_rows, looked, active_since, .. } = resolved;
         let owners = schema.owners();
         let mut parts = vec![Part::default(); schema.partitions as usize];
         let mut unborn = HashMap::with_capacity(created.len());

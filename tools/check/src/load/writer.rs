@@ -136,6 +136,7 @@ impl<'a> Writer<'a> {
             let key = Some(&*write.key);
             client.write(
                 &shoal_client::Write {
+                    near: &[],
                     src,
                     dst,
                     ids,

@@ -1,0 +1,83 @@
+//! Loading a replica's lists and nodes, and replaying the log into them.
+//!
+//! The stripes have nothing in common, so a large partition divides them among several threads. Each reads
+//! its own stripes and then goes through the whole log, taking the entries that are for them.
+
+use std::path::Path;
+
+use super::parallel;
+use crate::disk::folder::Kind;
+use crate::disk::log::{LogFile, Record};
+use crate::lists::appender::Appender;
+use crate::lists::stripe::Stripe;
+use crate::nodes::Nodes;
+use crate::{Damage, Epoch, Manifest, StoreError};
+
+/// Each share goes through the whole log, so there are no more than this.
+const MOST_SHARES: usize = 8;
+
+pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Nodes, Appender), StoreError> {
+    let log = manifest.files_of(Kind::Log).map(|file| LogFile::read(dir, file));
+    let loader = Loader { dir, manifest, log: log.collect::<Result<_, _>>()? };
+    let count = manifest.lists.stripes.len();
+    let each = count.div_ceil(MOST_SHARES);
+    let shares =
+        Vec::from_iter((0..count).step_by(each).map(|first| first..count.min(first + each)));
+    let bytes = manifest.files_of(Kind::Neighbors).map(|file| file.bytes).sum();
+    let (shares, nodes) = parallel::join(
+        bytes,
+        || parallel::map(&shares, bytes, |share| loader.stripes(share.clone())),
+        || loader.nodes(),
+    );
+    Ok((nodes?, Appender::join(shares.into_iter().collect::<Result<_, _>>()?)))
+}
+
+struct Loader<'a> {
+    dir: &'a Path,
+    manifest: &'a Manifest,
+    log: Vec<LogFile>,
+}
+
+impl Loader<'_> {
+    fn nodes(&self) -> Result<Nodes, StoreError> {
+        let (layout, mut nodes) = (&self.manifest.lists, Nodes::load(self.dir, self.manifest)?);
+        self.replay(layout.nodes.epoch, |record| {
+            nodes.apply(record);
+            true
+        })?;
+        if nodes.slot_count != layout.totals.slots {
+            return Err(Damage::new(self.dir, "its log and its nodes do not agree").into());
+        }
+        Ok(nodes)
+    }
+
+    fn stripes(&self, run: std::ops::Range<usize>) -> Result<Appender, StoreError> {
+        let Manifest { schema, lists, files, .. } = self.manifest;
+        let (own, end) = (&lists.stripes[run.clone()], lists.stripes.get(run.end));
+        let stripes = own.iter().map(|(layout, _)| Stripe::load(self.dir, schema, layout, files));
+        let stripes = stripes.collect::<Result<_, _>>()?;
+        let mut appender = Appender::new(schema, stripes, end.map(|(next, _)| next.first));
+        let held = own.iter().map(|(_, progress)| progress.epoch).min().unwrap_or_default();
+        self.replay(held, |record| {
+            let has_room = appender.has_room(record);
+            if has_room {
+                appender.replay(record);
+            }
+            has_room
+        })?;
+        Ok(appender)
+    }
+
+    /// Hands over each record after an epoch, in order, until one is refused as making no sense.
+    fn replay(&self, after: Epoch, mut each: impl FnMut(&Record) -> bool) -> Result<(), Damage> {
+        let (Manifest { schema, lists, epoch, .. }, mut last) = (self.manifest, Epoch::IMPORT);
+        self.log.iter().filter(|file| file.epoch > after).try_for_each(|file| {
+            file.replay(|record| {
+                std::mem::replace(&mut last, record.epoch) < record.epoch
+                    && record.epoch <= *epoch
+                    && (record.epoch <= after
+                        || (record.fits(lists.totals.slots, schema) && each(record)))
+            })
+        })
+    }
+}
