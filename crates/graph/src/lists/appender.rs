@@ -151,6 +151,7 @@ impl Appender {
 
     /// Notes an entry of a tail, and says whether it is new there.
     fn see(&mut self, slot: u32, neighbor: Handle) -> bool {
+        // Sets move from one appender to another, so all must choose the same piece for an entry.
         let shard = mix(neighbor.0 ^ u64::from(slot) << 32) as usize % SEEN_SHARDS;
         self.written[self.lists.index_of(slot)].seen[shard].insert((slot, neighbor))
     }

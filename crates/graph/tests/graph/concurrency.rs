@@ -98,3 +98,20 @@ fn everything_goes_on_in_the_middle_of_a_compaction() {
     *replica = Replica::open(dir.path()).unwrap();
     pair.check_all();
 }
+
+#[test]
+fn entries_that_were_applied_in_the_middle_of_a_merge_are_known_as_repeats_after_it() {
+    let mut pair = Pair::new(schema(1, Repeats::Merge), &[400_000, 10, 10], 3);
+    pair.write(0, 0, 10);
+    let (Pair { replica, model, random, .. }, mut parts) = (&mut pair, Vec::new());
+    let mut pause = |_| {
+        let (epoch, part) = (replica.applied().next(), model.part(random, 0, 0, 200));
+        replica.apply(epoch, [&part]).unwrap();
+        model.apply(epoch, &part);
+        parts.push(part);
+    };
+    replica.compact_fully(&mut pause).unwrap();
+    assert!(!parts.is_empty());
+    parts.iter().for_each(|part| pair.apply(part));
+    pair.check(pair.replica.applied());
+}
