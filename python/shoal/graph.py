@@ -284,7 +284,7 @@ class Graph(Reader):
                 replaces a row, not even one that another client is writing at the same moment.
             near: For each of `ids`, an existing node that it will mostly share neighbors with, or
                 -1. A new node is stored beside it, which makes batches faster and never changes
-                them. Without it, a new node is stored beside the neighbors that this write gives it.
+                them. Without it, a new node is stored beside its neighbors in this write.
             key: Names the write, so that sending it again applies it once. After Ctrl-C the
                 outcome is not known, and only a write that was given a key can be sent again.
             timeout: Seconds, in place of the connection's.
