@@ -1,17 +1,14 @@
-//! What a server holds, by the sizes in `docs/storage.md`.
+//! What a server holds, by the sizes in `docs/memory.md`.
 
 use serde::Serialize;
 
 use crate::{Batch, Scenario};
 
-/// A stored row has an id and a checksum, and is padded.
-const ROW_HEAD_BYTES: f64 = 12.0;
-const ROW_ALIGNMENT_BYTES: f64 = 16.0;
-/// In the directory, the table of nodes, and what is kept of each in memory.
-const NODE_BYTES: f64 = 77.0;
-const ENTRY_BYTES: f64 = 4.6;
-/// What was written since the last fold, as a share of the nodes and lists, in a large partition.
-const UNFOLDED: f64 = 1.0 / 16.0;
+/// In the directory, the table of nodes and the index of rows.
+const NODE_BYTES: f64 = 96.0;
+const ENTRY_BYTES: f64 = 4.0;
+/// What has been written and not yet compacted, as a share of the nodes and lists.
+const UNMERGED: f64 = 0.12;
 /// Nodes that writes create, for each edge that they add.
 const NODES_AN_EDGE: f64 = 1.0 / 200.0;
 /// A server needs room for a fourth replica, so that it can stand in for a dead one.
@@ -42,12 +39,11 @@ pub struct Memory {
 impl Memory {
     pub(crate) fn of(scenario: &Scenario, batch: &Batch) -> Self {
         let Scenario { graph, load, servers, trainers, .. } = *scenario;
-        let row_bytes =
-            ((graph.row_bytes + ROW_HEAD_BYTES) / ROW_ALIGNMENT_BYTES).ceil() * ROW_ALIGNMENT_BYTES;
         let held = |nodes: f64, edges: f64| {
             let structure = nodes * NODE_BYTES + 2.0 * edges * ENTRY_BYTES;
             let edge_data = 2.0 * edges * graph.edge_data_bytes;
-            scenario.share_held() * (nodes * row_bytes + (structure + edge_data) * (1.0 + UNFOLDED))
+            scenario.share_held()
+                * (nodes * graph.row_bytes + (structure + edge_data) * (1.0 + UNMERGED))
         };
         let replicas_bytes = held(graph.nodes, graph.edges);
         let needed_bytes = SPARE * replicas_bytes;

@@ -148,5 +148,10 @@ fn has_majority(partition: &PartitionStatus) -> bool {
 }
 
 fn listed(items: &[impl ToString]) -> String {
-    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+    const NAMED: usize = 16;
+    let names = Vec::from_iter(items.iter().take(NAMED).map(ToString::to_string)).join(", ");
+    match items.len().saturating_sub(NAMED) {
+        0 => names,
+        more => format!("{names} and {more} more"),
+    }
 }

@@ -23,6 +23,7 @@ const LATE: Duration = BEAT.saturating_mul(2);
 const GRACE: Duration = Duration::from_secs(1);
 /// A member whose last confirmation is older may be cut off from the others.
 const STALE: Duration = Duration::from_millis(500);
+const PAUSE_PER_SERVER: Duration = Duration::from_millis(2);
 /// How many servers without a seat are asked where the seats are, once no member has answered.
 const MAX_BYSTANDERS: usize = 2;
 
@@ -51,11 +52,18 @@ impl Feeder {
     /// Feeds the mirror. It returns only if the catalog has lost entries that the mirror has seen.
     pub async fn run(self) {
         let (mut state, mut last, mut changed) = (States::default(), None, Instant::now());
+        let mut failures = 0;
         loop {
+            if failures > 1 {
+                sleep(self.retry_pause()).await;
+            }
+            failures += 1;
             match self.connect(self.candidates(last.take()), &state, changed).await {
                 Some(source) if source.first.update.is_none() => return,
                 Some(source) => {
                     let (address, revision) = (source.address.clone(), state.root.revision);
+                    let was_fresh = is_fresh(&source.first);
+                    failures = if was_fresh { 1 } else { failures };
                     last = Some((address, self.drink(source, &mut state).await));
                     if state.root.revision != revision {
                         changed = Instant::now();
@@ -64,6 +72,14 @@ impl Feeder {
                 None => sleep(BEAT).await,
             }
         }
+    }
+
+    /// The wait between attempts while no member is fresh. It grows with the cluster, so that the members
+    /// are not kept from holding their election by all the mirrors together.
+    fn retry_pause(&self) -> Duration {
+        let known = self.mirror.map().servers.len();
+        let servers = if known > 0 { known } else { self.contacts.len() };
+        (PAUSE_PER_SERVER * servers as u32).mul_f64(rand::random_range(0.5..1.5))
     }
 
     /// Takes in a stream, and says whether it was good to its end.

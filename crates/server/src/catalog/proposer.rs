@@ -10,13 +10,14 @@ use serde::de::DeserializeOwned;
 use shoal_catalog::{Command, Order, Outcome, Refusal, State, Verdict};
 use shoal_protocol::Error;
 use shoal_types::{Epoch, GraphId};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::peers::Unanswered;
 use super::wire::{self, Led, Newest, Request, Undecided};
 use super::{Member, Mirror, Peers};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
+const LONGEST_RETRY: Duration = Duration::from_millis(300);
 /// Without word from a majority for this long, a command is held back. Its caller then learns that
 /// nothing was written, which is more use than a doubt.
 const LEADERLESS: Duration = Duration::from_secs(3);
@@ -136,11 +137,11 @@ impl Proposer {
         doubt: &mut bool,
     ) -> Result<T, String> {
         let mut seats = self.mirror.seats();
-        let mut cause = "it has no majority".to_owned();
+        let (mut cause, mut pause) = ("it has no majority".to_owned(), RETRY_AFTER);
         while Instant::now() < deadline {
-            let leader = seats.borrow().leader.clone();
+            let known = seats.borrow().leader.clone();
             if let Some(leader) =
-                leader.filter(|_| matches!(request, Request::Confirm) || self.has_majority())
+                known.clone().filter(|_| matches!(request, Request::Confirm) || self.has_majority())
             {
                 let replaced =
                     seats.wait_for(|seats| seats.leader.as_ref().is_some_and(|new| *new != leader));
@@ -157,8 +158,13 @@ impl Proposer {
                     None => (format!("its leader, {leader}, is silent"), true),
                 };
                 *doubt |= maybe_taken;
+                pause = (pause * 3 / 2).min(LONGEST_RETRY);
+            } else {
+                pause = RETRY_AFTER;
             }
-            sleep_until(deadline.min(Instant::now() + RETRY_AFTER)).await;
+            // Every server may be asking, so they slow down. News of another leader ends the wait.
+            let news = seats.wait_for(|seats| seats.leader != known);
+            timeout_at(deadline.min(Instant::now() + pause), news).await.ok();
         }
         Err(cause)
     }

@@ -26,6 +26,9 @@ use super::staging::PIECE_BYTES;
 /// A replica that has left an epoch unapplied for longer no longer counts towards a write's majority.
 /// That is how slow appliers push back on writers.
 const MAX_BACKLOG: Duration = Duration::from_secs(2);
+/// Looking up more ids than this would hold up the other tasks of the thread. For fewer, waking another
+/// thread costs more than the look-up.
+const INLINE_IDS: usize = 4096;
 /// No further part is added to an answer of this size.
 const FETCH_BYTES: usize = 4 << 20;
 
@@ -89,12 +92,12 @@ impl Replicas {
 
     async fn locate(&self, Locate { shards }: Locate) -> Vec<Option<Located>> {
         let slots: Vec<_> = shards.iter().map(|(shard, _)| self.slot(*shard)).collect();
-        // A large write has millions of ids, which would hold up the other tasks of this thread.
+        let ids: usize = shards.iter().map(|(_, ids)| ids.len()).sum();
         let job = move || {
             let shards = slots.into_iter().zip(shards);
             shards.map(|(slot, (_, ids))| locate_in(&*slot?, &ids)).collect()
         };
-        self.ports.disk.run(job).await
+        if ids <= INLINE_IDS { job() } else { self.ports.disk.run(job).await }
     }
 
     async fn store(&self, Store { parts }: Store) -> Result<Stored, String> {

@@ -85,9 +85,13 @@ impl Replicas {
             for slot in self.slots() {
                 let state = self.ports.state();
                 let retained = (state.horizon, state.pinned());
+                // A read or a copy may have held files back, so it is repeated, less and less often.
+                let last: Option<&(_, Instant, Duration)> = reclaimed.get(&slot.partition);
+                let last = last.filter(|(before, ..)| *before == retained);
+                let rest = last.map_or(RECLAIM_REST, |(.., rest)| *rest * 2);
                 let is_due = self.headroom.shortage().is_some()
                     && state.horizon > Epoch::IMPORT
-                    && reclaimed.get(&slot.partition) != Some(&retained);
+                    && last.is_none_or(|(_, at, rest)| at.elapsed() >= *rest);
                 let follows = |replica: &Arc<Replica>| replica.applied() >= state.horizon;
                 let Some(replica) = slot.replica().filter(|it| is_due && follows(it)) else {
                     continue;
@@ -97,7 +101,7 @@ impl Replicas {
                 let (compacted, began) = (replica.clone(), Instant::now());
                 let job = move |pace: &mut dyn FnMut(u64)| compacted.compact_fully(pace);
                 match self.ports.disk.paced(Some(COMPACTION_BYTES_PER_S), job).await {
-                    Ok(()) => drop(reclaimed.insert(slot.partition, retained)),
+                    Ok(()) => drop(reclaimed.insert(slot.partition, (retained, began, rest))),
                     Err(StoreError::Damaged(damage)) => slot.condemn(&replica, &damage),
                     Err(error) => {
                         tracing::warn!(partition = %slot.partition, %error, "cannot compact")
