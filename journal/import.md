@@ -59,3 +59,9 @@ is [7 times slower](../benchmarks/import/README.md#a-servers-memory), so the scr
 - The estimate of a partition's size was 18% low for narrow rows. A test now holds it to the real files.
 - With the first S3 server that we tried, `rclone serve s3`, ranged reads failed, because it did not mark its replies as
   partial. The tests use SeaweedFS.
+
+## Two importers that send the same partition
+
+Running PyG's multi-GPU example with `import_data` on every rank left a committed graph with a partition that never served. A second offer cleared the
+upload's folder while the first importer's upload was being installed. Eight identical imports at once lost 3 to 10 of 64 partitions, in six runs of six. Shares never
+send the same partition, so no test had done this. A server now runs the jobs on one partition's upload in turn.

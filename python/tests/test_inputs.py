@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +14,7 @@ import pyarrow as pa
 import pytest
 
 import shoal
-from cluster import BIN, eventually, free_ports
+from cluster import BIN, PATIENCE, eventually, free_ports, run
 
 ACCOUNTS = {"account": [10, 20, 30], "age": [1, 2, 3], "f_a": [0.5, 1.5, 2.5], "note": list("abc")}
 PAYMENTS = {"payer": [10, 10], "payee": [20, 30], "amount": [0.1, 0.2]}
@@ -47,7 +48,7 @@ def test_every_kind_of_table(address, tmp_path, caplog, form):
     graph = shoal.import_graph(address, nodes, edges, features=["f_*", "age"], **COLUMNS)
     batch = graph.sample([10], [-1])
     assert (batch.n_id.tolist(), batch.x.tolist()) == ([10, 20, 30], [[0.5, 1], [1.5, 2], [2.5, 3]])
-    assert [message.split(": ")[1] for message in caplog.messages] == ["note", "amount"]
+    assert [message.split(": ")[1].split()[0] for message in caplog.messages] == ["note", "amount"]
 
 
 def test_values_change_only_when_that_is_asked_for(address):
@@ -130,3 +131,12 @@ def test_a_graph_says_what_it_holds(address, repeats, edges):
     assert (graph.num_nodes, graph.num_edges) == (4, edges)
     assert graph.snapshot().pin("run").graph.pins == {"run": ack.epoch}
     eventually(lambda: f"nodes=4, edges={edges}, epoch={ack.epoch}, dim=1" in repr(graph))
+
+
+def test_the_same_import_may_run_several_times_at_once(address, tmp_path):
+    """As it does when every rank of a job calls `import_data`. Uploads used to spoil each other."""
+    command = [BIN / "shoal", "import", "--cluster", address, "--partitions", 64]
+    command += ["--generate", "payments", "--nodes", 1000, "--edges", 5000, "--partitioner", "hash"]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda at: run(*command, "--scratch", tmp_path / str(at)), range(8)))
+    assert sum(map(len, shoal.connect(address, PATIENCE).ids())) == 1000

@@ -140,7 +140,7 @@ impl Replicas {
                 Ok(Some(staging.manifest.files.iter().map(|file| staging.held(file)).collect()))
             }
         };
-        let held: Option<Vec<u64>> = self.ports.disk.run(job).await?;
+        let held: Option<Vec<u64>> = self.in_turn(partition, job).await?;
         if let Some(held) = &held {
             let fits = self.headroom.admit_refill(bytes - held.iter().sum::<u64>());
             fits.map_err(|why| Error::unavailable(format!("{why}: add disk or servers")))?;
@@ -243,7 +243,22 @@ impl Replicas {
             let staging = Staging::resume(home.upload());
             job(staging.ok_or_else(|| io::Error::other("no upload was offered"))?, home)
         };
-        self.ports.disk.run(job).await.map_err(disk_error)
+        self.in_turn(partition, job).await.map_err(disk_error)
+    }
+
+    /// Runs a job on a partition's upload once no other is running. Otherwise a second offer could
+    /// delete files of an upload that is being installed.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        partition: PartitionId,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let lock = self.upload_locks.lock().entry(partition).or_default().clone();
+        let job = move || {
+            let _turn = lock.lock();
+            job()
+        };
+        self.ports.disk.run(job).await
     }
 
     async fn uploads(&self, graph: &Graph, deadline: Instant) -> Uploads {

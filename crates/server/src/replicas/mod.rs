@@ -36,7 +36,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use shoal_catalog::State;
 use shoal_graph::Replica;
 use shoal_protocol::ServerId;
@@ -68,6 +68,8 @@ pub struct Replicas {
     budget: Arc<Budget>,
     pub(crate) headroom: Headroom,
     copies_made: AtomicU64,
+    /// Held while an upload's folder is changed, since two importers may send the same partition.
+    upload_locks: Mutex<BTreeMap<PartitionId, Arc<Mutex<()>>>>,
 }
 
 impl Replicas {
@@ -97,6 +99,7 @@ impl Replicas {
             budget,
             headroom,
             copies_made: AtomicU64::new(0),
+            upload_locks: Mutex::default(),
         });
         Ok((replicas.clone(), replicas.run(appender)))
     }
