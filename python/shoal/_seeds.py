@@ -17,15 +17,32 @@ from .graph import Graph, Snapshot
 NODE_FIELDS = ("n_id", "x")
 EDGE_FIELDS = ("time", "edge_attr", "e_id")
 
+NAMES_PER_CALL = 2**16
 
-def read_input_nodes(graph: Graph | Snapshot, input_nodes: Any) -> tuple[Ids, int | None]:
+
+def read_input_nodes(
+    graph: Graph | Snapshot, input_nodes: Any, lenient: bool
+) -> tuple[Ids, int | None]:
     """The seeds, and the length of the mask if they were given as one."""
     if input_nodes is None:
         return all_ids(graph), None
     given = _checks.array("input_nodes", input_nodes)
     if given.dtype == np.bool_ and given.ndim == 1:
         return np.flatnonzero(given), len(given)
-    return _checks.ids("input_nodes", given).copy(), None
+    return read_ids(graph, "input_nodes", input_nodes, lenient), None
+
+
+def read_ids(graph: Graph | Snapshot, name: str, value: Any, lenient: bool = False) -> Ids:
+    """A copy of any number of ids. If `lenient`, an unknown string gets an id that no node has."""
+    given = value if isinstance(value, list | tuple) else _checks.array(name, value)
+    if isinstance(given, np.ndarray) and (given.ndim != 1 or given.dtype.kind in "iu"):
+        return _checks.ids(name, value).copy()
+    # Strings are looked up a page at a time, so that each call fits its deadline.
+    pages = (
+        given[start : start + NAMES_PER_CALL] for start in range(0, len(given), NAMES_PER_CALL)
+    )
+    found = [graph._names.ids(name, page, None, lenient=lenient) for page in pages]
+    return np.concatenate([np.empty(0, np.int64), *found])
 
 
 def all_ids(graph: Graph | Snapshot) -> Ids:

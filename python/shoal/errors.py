@@ -5,6 +5,7 @@ PyTorch and `multiprocessing` carry an error out of a worker process.
 """
 
 from collections.abc import Iterable
+from typing import Any
 
 
 class Error(Exception):
@@ -43,10 +44,10 @@ class WriteInDoubt(Error):
 class UnknownNode(Error):
     """A seed, a row or an edge's end that this epoch does not hold."""
 
-    ids: list[int]
-    """The ids that were not found."""
+    ids: list[Any]
+    """The ids that were not found. A string that the graph has never had is given as it is."""
 
-    def __init__(self, message: str, ids: Iterable[int] = ()) -> None:
+    def __init__(self, message: str, ids: Iterable[int | str] = ()) -> None:
         super().__init__(message)
         self.ids = list(ids)
 

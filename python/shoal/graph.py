@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
+from ._names import Names
 from .errors import Error, InvalidArgument, LagWarning
 from .results import Ack, Batch, Rows
 
@@ -96,6 +97,7 @@ class Reader:
     """How far behind its clock the graph keeps edges, if it was imported with a window."""
 
     _has_time: bool
+    _names: Names
     _source: _native.Source
 
     def sample(
@@ -130,7 +132,7 @@ class Reader:
             sampler: The name of the draw, which never changes its meaning. See `docs/draw.md`.
             timeout: Seconds, in place of the connection's.
         """
-        seeds = _checks.ids("seeds", seeds)
+        seeds = self._ids("seeds", seeds, timeout)
         sampling = {
             "fanouts": _checks.fanouts(fanouts),
             "features": _checks.flag("features", features),
@@ -157,7 +159,7 @@ class Reader:
         timeout: float | None = None,
     ) -> Rows:
         """Reads the rows of these nodes, all at one epoch, and as of `input_time` if given."""
-        ids = _checks.ids("ids", ids)
+        ids = self._ids("ids", ids, timeout)
         times = self._input_time(input_time, len(ids))
         dtype = _checks.dtype(dtype, self.dtype)
         source = self._source.with_dtype(dtype)
@@ -169,15 +171,23 @@ class Reader:
 
         In a directed graph, that is the number of edges that point to the node.
         """
-        ids, timeout = _checks.ids("ids", ids), _checks.seconds("timeout", timeout)
+        ids, timeout = self._ids("ids", ids, timeout), _checks.seconds("timeout", timeout)
         return _view(self._source.degrees(ids.tobytes(), timeout), np.int64)
+
+    def names(self, ids: ArrayLike, *, timeout: float | None = None) -> list[str]:
+        """The string of each integer id, in a graph that was imported with string ids."""
+        return self._names.names(_checks.ids("ids", ids), _checks.seconds("timeout", timeout))
+
+    def ids_of(self, names: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        """The permanent integer id of each string, in a graph that was imported with string ids."""
+        return self._ids("names", names, timeout)
 
     def created(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The time of each node's first row, or the least int64 if it was imported without one.
 
         For a node that was created before the horizon, it may be any time up to the horizon.
         """
-        ids, timeout = _checks.ids("ids", ids), _checks.seconds("timeout", timeout)
+        ids, timeout = self._ids("ids", ids, timeout), _checks.seconds("timeout", timeout)
         return _view(self._source.created(ids.tobytes(), timeout), np.int64)
 
     @property
@@ -189,6 +199,9 @@ class Reader:
     def horizon(self) -> int | None:
         """The clock less the window: no edge is older. None in a graph without a window."""
         return None if self.window is None else max(self._source.clock() - self.window, -(2**63))
+
+    def _ids(self, name: str, value: Any, timeout: float | None) -> NDArray[np.int64]:
+        return self._names.ids(name, value, _checks.seconds("timeout", timeout))
 
     def _input_time(self, value: Any, count: int) -> bytes | None:
         if value is None:
@@ -233,7 +246,7 @@ class Graph(Reader):
         self._client = _native.Client(settings, min_epoch)
         self._source = self._client.source()
         schema = self._client.schema()
-        self.history = schema["history"]
+        self.history, self._names = schema["history"], Names(self._client, schema["has_names"])
         self.dim, self.dtype = schema["dim"], schema["dtype"]
         self.edge_dim, self.time_unit = schema["edge_dim"], schema["time_unit"]
         self._communities: int = schema["communities"]
@@ -293,10 +306,12 @@ class Graph(Reader):
             raise InvalidArgument("src and dst go together: pass both or neither")
         if (ids is None) != (x is None):
             raise InvalidArgument("ids and x go together: pass both or neither")
-        src, dst, ids = (
-            _checks.ids(name, () if value is None else value)
-            for name, value in [("src", src), ("dst", dst), ("ids", ids)]
-        )
+        create_missing = _checks.flag("create_missing", create_missing)
+        timeout = _checks.seconds("timeout", timeout)
+        ids = self._names.ids_to_create("ids", () if ids is None else ids, timeout)
+        read_ends = self._names.ids_to_create if create_missing else self._names.ids
+        src = read_ends("src", () if src is None else src, timeout)
+        dst = read_ends("dst", () if dst is None else dst, timeout)
         if len(src) != len(dst):
             raise InvalidArgument(f"src has {len(src)} ids and dst {len(dst)}: they must pair up")
 
@@ -318,8 +333,8 @@ class Graph(Reader):
                 b"" if near is None else _times.int64s("near", near, len(ids)).tobytes(),
             ),
             columns,
-            (key, _checks.flag("create_missing", create_missing)),
-            _checks.seconds("timeout", timeout),
+            (key, create_missing),
+            timeout,
         )
         return Ack(*ack, history=self.history)
 
@@ -333,7 +348,7 @@ class Graph(Reader):
         Within a partition, communities with close numbers are close in the graph.
         """
         found = self._client.community(
-            _checks.ids("ids", ids).tobytes(), _checks.seconds("timeout", timeout)
+            self._ids("ids", ids, timeout).tobytes(), _checks.seconds("timeout", timeout)
         )
         return _view(found, np.int64)
 
@@ -402,7 +417,7 @@ class Snapshot(Reader):
 
     def __init__(self, graph: Graph, snapshot: _native.Snapshot) -> None:
         self._snapshot = snapshot
-        self._source = snapshot.source()
+        self._source, self._names = snapshot.source(), graph._names
         self.epoch, self.graph = snapshot.epoch(), graph
         self.dim, self.dtype, self.history = graph.dim, graph.dtype, graph.history
         self.edge_dim, self.time_unit = graph.edge_dim, graph.time_unit

@@ -72,7 +72,9 @@ def import_graph(
     options |= {"round": round, "fill_nulls": fill_nulls, "directed": directed}
     access = {"SHOAL_TOKEN": token, "SHOAL_TLS_CA": tls_ca}
     environment = os.environ | {name: os.fspath(it) for name, it in access.items() if it}
-    with tempfile.TemporaryDirectory(prefix="shoal-", dir=options.get("scratch")) as folder:
+    if (scratch := options.get("scratch")) is not None:
+        Path(scratch).mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix="shoal-", dir=scratch) as folder:
         for table, given in [("nodes", nodes), ("edges", edges)]:
             is_path = given is None or isinstance(given, str | os.PathLike)
             options[table] = given if is_path else _write(table, given, Path(folder, table))

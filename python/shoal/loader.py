@@ -137,7 +137,7 @@ class Loader:
         self.skipped = 0
         self._retry_for = _checks.seconds("retry_for", retry_for, zero=True) or 0.0
 
-        self._seeds, self._mask_length = _seeds.read_input_nodes(graph, input_nodes)
+        self._seeds, self._mask_length = _seeds.read_input_nodes(graph, input_nodes, skip_unknown)
         self._times = None if input_time is None else self._read_times(input_time)
         self._labels = None if labels is None else _checks.array("labels", labels)
         if self._labels is not None:

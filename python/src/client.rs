@@ -9,6 +9,7 @@ use shoal_client::{At, Epoch, Error, Options, PartitionId, Write};
 
 use crate::call::{self, call, duration};
 use crate::loader::Sampling;
+use crate::names::Names;
 use crate::results::{self, Buffer};
 
 #[derive(FromPyObject)]
@@ -71,6 +72,7 @@ impl Client {
     fn schema<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
         let (schema, fields) = (self.0.schema(), PyDict::new(py));
         fields.set_item("history", self.0.history().to_string())?;
+        fields.set_item("has_names", schema.names.is_some())?;
         fields.set_item("partitions", schema.partitions)?;
         fields.set_item("communities", schema.communities)?;
         fields.set_item("dim", schema.dim)?;
@@ -122,6 +124,9 @@ impl Client {
                     row_time,
                     create_missing,
                     near,
+                    keep_rows: false,
+                    // The package has checked that.
+                    ids_have_names: true,
                     key,
                 },
                 call,
@@ -154,6 +159,10 @@ impl Client {
             Some(EpochOrPin::Pin(name)) => At::Pin(name),
         };
         call(py, timeout, |call| self.0.snapshot(at, call)).map(Snapshot)
+    }
+
+    fn names(&self, py: Python, timeout: Option<f64>) -> PyResult<Names> {
+        call(py, timeout, |call| self.0.connect_to_names(call)).map(Names)
     }
 
     fn describe<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyDict>> {

@@ -7,6 +7,7 @@
 mod call;
 mod client;
 mod loader;
+mod names;
 mod results;
 
 #[pyo3::pymodule(name = "_native")]
@@ -17,6 +18,7 @@ mod native {
     use crate::{
         client::{Client, Snapshot, Source},
         loader::Loader,
+        names::Names,
         results::{Buffer, Region, digest},
     };
 

@@ -68,6 +68,10 @@ def test_the_reference(own_cluster):
     run(sys.executable, "-c", program.replace("graph1:7400,graph2:7400", own_cluster.address))
 
 
+def test_string_ids():
+    run(sys.executable, "-c", code_blocks("docs/string-ids.md")[0][1])
+
+
 def test_the_readme(own_cluster):
     (program,) = (code for kind, code in code_blocks("README.md") if kind == "python")
     output = run(

@@ -148,6 +148,8 @@ fn write(snapshot: &Snapshot, out: &Path) -> Result<[u64; 2]> {
     }
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len} files, {eta} left")?;
     let bar = ProgressBar::new(2 * u64::from(schema.partitions)).with_style(style);
+    let names =
+        schema.names.map(|_| snapshot.client().connect_to_names(&Call::default())).transpose()?;
     let counts = [AtomicU64::new(0), AtomicU64::new(0)];
     let write_file = |(partition, table): (u32, usize)| {
         let pages: Box<dyn Iterator<Item = _>> = match table {
@@ -162,6 +164,10 @@ fn write(snapshot: &Snapshot, out: &Path) -> Result<[u64; 2]> {
                     .map(|page| tables::edge_page(page?, &schema)),
             ),
         };
+        let pages = pages.map(|page| match &names {
+            Some(names) => tables::with_names(&page?, names),
+            None => page,
+        });
         let counted = pages.inspect(|page| {
             let rows = page.as_ref().map_or(0, |page| page.num_rows() as u64);
             counts[table].fetch_add(rows, Ordering::Relaxed);

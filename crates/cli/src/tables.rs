@@ -5,16 +5,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use arrow_array::cast::AsArray;
+use arrow_array::types::Int64Type;
 use arrow_array::types::{
     TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType,
 };
 use arrow_array::{
-    ArrayRef, FixedSizeListArray, Float16Array, Float32Array, Int64Array, RecordBatch, UInt16Array,
+    ArrayRef, FixedSizeListArray, Float16Array, Float32Array, Int64Array, RecordBatch, StringArray,
+    UInt16Array,
 };
 use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
-use shoal_client::{EdgePage, NodePage};
+use shoal_client::{Call, EdgePage, Names, NodePage};
 use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit};
 
 /// The columns that `shoal export` writes times and edge data to, and that `shoal ingest` looks in.
@@ -153,6 +156,7 @@ pub fn import_flags(schema: &Schema) -> String {
     let flags = [
         schema.directed.then(|| "directed".to_owned()),
         (schema.repeats == Repeats::Merge).then(|| "repeats merge".to_owned()),
+        schema.names.map(|table| format!("name-bytes {}", table.width)),
         (schema.attr_dim > 0).then(|| format!("edge-attr {}", EDGE_ATTR)),
         schema.edge_ids.then(|| format!("edge-id {}", EDGE_ID)),
     ];
@@ -167,4 +171,20 @@ pub fn import_flags(schema: &Schema) -> String {
         ]
     });
     flags.into_iter().chain(time_flags).flatten().map(|flag| format!(" --{flag}")).collect()
+}
+
+/// Replaces the ids of nodes in a page by their string ids.
+pub fn with_names(page: &RecordBatch, names: &Names) -> Result<RecordBatch> {
+    let mut columns = Vec::new();
+    for (field, column) in page.schema().fields().iter().zip(page.columns()) {
+        let column: ArrayRef = match field.name().as_str() {
+            "id" | "src" | "dst" => {
+                let ids = column.as_primitive::<Int64Type>().values();
+                Arc::new(StringArray::from(names.names(ids, &Call::default())?))
+            }
+            _ => Arc::clone(column),
+        };
+        columns.push((field.name().clone(), column, field.is_nullable()));
+    }
+    Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
 }

@@ -23,6 +23,7 @@
 //! | fetching ahead | `loader` |
 //! | writes, and the server that they go through | `write`, `convoy`, `route`, `control` |
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
+//! | string ids | `names` |
 //! | what happens after a restore or another import | `history` |
 //! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
 
@@ -38,6 +39,7 @@ mod control;
 mod convoy;
 mod history;
 mod loader;
+mod names;
 mod net;
 mod options;
 mod past;
@@ -52,6 +54,7 @@ pub use batch::{Batch, EdgeValues, Rows, Sample, Stats, Subgraphs, TimeRules};
 pub use buffer::Buffer;
 pub use client::Client;
 pub use loader::{Loader, Recipe, Source};
+pub use names::Names;
 pub use options::{Call, Options};
 pub use scan::{EdgePage, NodePage};
 pub use shoal_memory::Region;

@@ -12,6 +12,8 @@ use shoal_types::Epoch;
 pub struct Options {
     /// The name of the graph to connect to. The client stays with that graph if it is renamed later.
     pub graph: String,
+    /// In place of `graph`, connects to the table of string ids of the graph with this history.
+    pub companion_of: Option<HistoryId>,
     /// The deadline of every call that sets none of its own.
     pub timeout: Duration,
     /// Memory for hot rows: zero for none, and 256 MiB if not given.
@@ -41,6 +43,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             graph: shoal_protocol::limits::DEFAULT_GRAPH.to_owned(),
+            companion_of: None,
             timeout: Duration::from_secs(5),
             cache_bytes: None,
             share_cache: true,

@@ -46,6 +46,11 @@ pub struct Write<'a> {
     /// If given, one for each of `ids`: an existing node, in whose partition that id is to live if the write
     /// creates it. A negative or unknown one is ignored.
     pub near: &'a [i64],
+    /// Leaves the row of each of `ids` that exists already as it is.
+    pub keep_rows: bool,
+    /// Promises that every node that this may create has been [registered](crate::Names::register).
+    /// In a graph with string ids, only such a write can create nodes.
+    pub ids_have_names: bool,
     /// Makes it safe to send again. One is made up if none is given.
     pub key: Option<&'a str>,
 }
@@ -138,6 +143,8 @@ impl Client {
             row_time: write.row_time.to_vec(),
             create_missing: write.create_missing,
             near: write.near.to_vec(),
+            keep_rows: write.keep_rows,
+            ids_have_names: write.ids_have_names,
             bookmark,
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
         };

@@ -18,9 +18,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
-use shoal_partition::source::Source;
-use shoal_partition::{Plan, Progress, Report, Silent};
+use shoal_partition::source::{Names, Source};
+use shoal_partition::{Partitioner, Plan, Progress, Report, Silent};
 use shoal_protocol::Dialer;
+use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_types::PartitionId;
 
 use crate::cluster::{Cluster, Placement};
@@ -100,13 +101,44 @@ pub fn import_with_progress(
     }
     let partitions = options.partitions.unwrap_or(survey.servers);
     let plan = Plan::new(source, partitions, &options.build, progress)?;
-    let outcome = load(&cluster, &plan, options, progress);
+    let names = source
+        .names()
+        .filter(|_| !survey.committed && !options.graph.starts_with(COMPANION_PREFIX));
+    let outcome = names
+        .map_or(Ok(()), |names| import_names(addresses, names, options, progress))
+        .and_then(|()| load(&cluster, &plan, options, progress));
     if outcome.as_ref().is_err_and(Error::may_pass)
         && let Some(dir) = plan.suspend()
     {
         progress.note(&format!("the work done so far is kept in {}", dir.display()));
     }
     outcome
+}
+
+/// Imports the table of a graph's string ids, which must be there before the graph appears.
+fn import_names(
+    addresses: &str,
+    names: &Names,
+    options: &Options,
+    progress: &dyn Progress,
+) -> Result<(), Error> {
+    let shoal_partition::Options { memory_bytes, disk_bytes, scratch, .. } = options.build.clone();
+    let partitioner = Partitioner::Hash;
+    let build = shoal_partition::Options {
+        partitioner,
+        memory_bytes,
+        disk_bytes,
+        scratch,
+        ..Default::default()
+    };
+    let graph = format!("{COMPANION_PREFIX}{}", options.graph);
+    progress.note("importing the string ids");
+    match import(addresses, names, &Options { graph: graph.clone(), build, ..options.clone() }) {
+        Err(Error::Refused(why)) => Err(Error::Refused(format!(
+            "the string ids were refused ({why}). If an unfinished import left others, run `shoal drop {graph}`"
+        ))),
+        outcome => outcome.map(drop),
+    }
 }
 
 fn load(

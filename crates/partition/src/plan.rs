@@ -99,6 +99,7 @@ impl<'a> Plan<'a> {
             timed: self.timed,
             attr_dim: shape.edge_data.attr_dim,
             edge_ids: shape.edge_data.ids,
+            names: self.source.names().map(|names| names.table()),
             ..Schema::plain(graph, partitions, shape.dim, shape.dtype)
         }
     }

@@ -42,13 +42,15 @@ impl crate::proto::WriteRequest {
 pub const MAX_GRAPHS: usize = 128;
 /// The name of the graph that is meant when none is given.
 pub const DEFAULT_GRAPH: &str = "default";
+/// The hidden graph that holds another's string ids has that one's name, after this prefix.
+pub const COMPANION_PREFIX: &str = ".";
 const MAX_GRAPH_NAME_BYTES: usize = 64;
 
 /// Refuses a graph's name unless it is short and safe to put in a header or a metric's label.
 pub fn check_graph_name(name: &str) -> Result<(), crate::Error> {
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
     // A companion's name is one dot longer than its owner's.
-    let own = name.strip_prefix('.').unwrap_or(name);
+    let own = name.strip_prefix(COMPANION_PREFIX).unwrap_or(name);
     if (1..=MAX_GRAPH_NAME_BYTES).contains(&own.len()) && own.bytes().all(is_plain) {
         return Ok(());
     }

@@ -33,6 +33,8 @@ const CHUNK_NODES: usize = 4096;
 pub enum Request {
     /// Answered by the [`Reply::Map`] of the graph that has this history, if one is given and some
     /// graph has it, or else of the graph of this name. It has no schema if there is no such graph.
+    /// The name [`COMPANION_PREFIX`](crate::limits::COMPANION_PREFIX) alone asks for the companion of
+    /// the graph with that history.
     Map(String, Option<HistoryId>),
     /// The body is each piece's nodes in turn, as [`handles::put_piece`] writes them.
     Read(Read),

@@ -12,6 +12,7 @@ use std::{fs, io};
 
 use shoal_catalog::Receipt;
 use shoal_protocol::history::HistoryId;
+use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::{WriteReply, WriteRequest};
 use shoal_protocol::reads::Refusal;
 use shoal_protocol::{ClusterMap, Error, ServerId};
@@ -169,10 +170,15 @@ impl reads::Graphs for Graphs {
     }
 
     fn find_map(&self, name: &str, history: Option<HistoryId>) -> Arc<ClusterMap> {
-        let mut maps = self.mirror.graphs().into_iter().map(|(_, _, graph)| graph.map());
-        maps.find(|map| Some(map.lineage.history()) == history)
-            .or_else(|| Some(self.mirror.named(name)?.1.map()))
-            .unwrap_or_else(|| self.mirror.map())
+        // All names are taken from one list, so that a swap cannot come between two look-ups.
+        let graphs = self.mirror.graphs();
+        let named = |name: &str| graphs.iter().find(|graph| graph.0 == name);
+        let found = graphs.iter().find(|graph| Some(graph.2.map().lineage.history()) == history);
+        let found = match name {
+            COMPANION_PREFIX => found.and_then(|owner| named(&format!("{name}{}", owner.0))),
+            _ => found.or_else(|| named(name)),
+        };
+        found.map_or_else(|| self.mirror.map(), |graph| graph.2.map())
     }
 
     fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal> {

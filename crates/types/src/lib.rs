@@ -5,6 +5,7 @@
 
 mod dtype;
 mod ids;
+pub mod names;
 mod schema;
 mod time;
 

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::names::NameTable;
 use crate::{Dtype, GraphId, Handle, NodeId, PartitionId, Time, Timed, mix};
 
 /// What becomes of a second edge between the same two nodes.
@@ -41,6 +42,8 @@ pub struct Schema {
     pub attr_dim: u32,
     /// Whether each edge has an id of the user's.
     pub edge_ids: bool,
+    /// Set if the nodes have string ids.
+    pub names: Option<NameTable>,
 }
 
 impl Schema {
@@ -66,6 +69,7 @@ impl Schema {
             timed: None,
             attr_dim: 0,
             edge_ids: false,
+            names: None,
         }
     }
 

@@ -5,6 +5,7 @@ from enum import Enum
 from typing import Any
 
 from ..errors import InvalidArgument
+from ..graph import Graph, Snapshot
 from ..loader import Loader
 
 # These tune how PyG does its work, and never change a batch. Native threads do that work here.
@@ -71,9 +72,9 @@ def is_bidirectional(subgraph_type: Any) -> bool:
     return bool(name == "bidirectional")
 
 
-def refuse_types(name: str, value: Any) -> None:
+def refuse_types(name: str, value: Any, graph: Graph | Snapshot) -> None:
     """PyG names a node or edge type with a string, or with a tuple that begins with one."""
-    while isinstance(value, tuple) and value:
+    while isinstance(value, tuple) and value and not graph._names.exist:
         value = value[0]
     if isinstance(value, str):
         raise InvalidArgument(

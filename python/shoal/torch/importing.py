@@ -27,7 +27,7 @@ def import_data(
         addresses: Any of the cluster's servers, as for `shoal.connect`.
         data: A graph with one type of node and one of edge.
         time_attr: The attribute that holds a time for each edge, or for each node. In the second
-            case an edge gets its source's time, which samples as PyG does.
+            case a node exists from its time on, and an edge from when both of its ends do.
         **options: As for `shoal.import_graph`, such as `partitions` or `round`.
     """
     if not isinstance(data, Data):
@@ -52,7 +52,9 @@ def import_data(
         if time_attr not in data:
             raise InvalidArgument(f"time_attr is {time_attr!r}, but data has no such attribute")
         times = _checks.array(f"data.{time_attr}", data[time_attr])
-        edges["time"] = times if data.is_edge_attr(time_attr) else times[src]
+        if not data.is_edge_attr(time_attr):
+            nodes["time"], times = times, np.maximum(times[src], times[dst])
+        edges["time"] = times
         options["time"] = "time"
 
     imported = {"edge_index", "num_nodes", time_attr, *({"x", "edge_attr"} & {*nodes, *edges})}

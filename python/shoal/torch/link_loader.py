@@ -64,7 +64,7 @@ class LinkNeighborLoader(BaseLoader):
         if "input_time" in kwargs:
             raise InvalidArgument("this loader has no argument input_time: pass edge_label_time")
         options = self._options(kwargs | {"input_time": edge_label_time})
-        src, self._dst = self._read_pairs(edge_label_index)
+        src, self._dst = self._read_pairs(edge_label_index, bool(options.get("skip_unknown")))
         if neg_sampling_ratio:
             neg_sampling = {"mode": "binary", "amount": neg_sampling_ratio}
         self._negatives = self._read_negatives(neg_sampling, negatives)
@@ -72,8 +72,8 @@ class LinkNeighborLoader(BaseLoader):
         loader = LinkLoader(self.graph, num_neighbors, src, self._dst, self._negatives, **options)
         self._wrap(loader, options)
 
-    def _read_pairs(self, given: Any) -> tuple[Ids, Ids]:
-        _arguments.refuse_types("edge_label_index", given)
+    def _read_pairs(self, given: Any, lenient: bool) -> tuple[Ids, Ids]:
+        _arguments.refuse_types("edge_label_index", given, self.graph)
         if given is None and self._local is not None:
             given = self._local.edge_index
         if given is None:
@@ -81,7 +81,11 @@ class LinkNeighborLoader(BaseLoader):
         pairs = _checks.array("edge_label_index", given)
         if pairs.ndim != 2 or len(pairs) != 2:
             raise InvalidArgument(f"edge_label_index must have shape [2, n], not {pairs.shape}")
-        return _checks.ids("edge_label_index", pairs[0]), _checks.ids("edge_label_index", pairs[1])
+        src, dst = (
+            _seeds.read_ids(self.graph, "edge_label_index", ends, lenient)
+            for ends in (given if isinstance(given, list | tuple) else pairs)
+        )
+        return src, dst
 
     def _read_negatives(self, neg_sampling: Any, ids: Any) -> Negatives | None:
         try:
@@ -91,7 +95,7 @@ class LinkNeighborLoader(BaseLoader):
         if how is None:
             return None
         if ids is not None:
-            ids = _checks.ids("negatives", ids).copy()
+            ids = _seeds.read_ids(self.graph, "negatives", ids)
         elif self._local is not None:
             ids = np.arange(self._local.num_nodes)
         else:

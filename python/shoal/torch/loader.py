@@ -58,7 +58,7 @@ class NeighborLoader(BaseLoader):
     ) -> None:
         super().__init__(data, graph, subgraph_type, transform, pin_memory, device)
         options = self._options(kwargs | {"input_time": input_time})
-        _arguments.refuse_types("input_nodes", input_nodes)
+        _arguments.refuse_types("input_nodes", input_nodes, self.graph)
         if input_nodes is None and self._local is not None:
             input_nodes = torch.arange(self._local.num_nodes)
         loader = Loader(self.graph, num_neighbors, input_nodes, **options)

@@ -9,14 +9,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{MAX_GRAPHS, check_graph_name};
 use shoal_types::{GraphId, Schema};
 
 use super::{Catalog, invalid};
 use crate::{Command, Entry, Outcome, Refusal, States, Verdict};
-
-/// The graph whose name is this followed by another graph's is swapped and dropped with that graph.
-const COMPANION_PREFIX: &str = ".";
 
 /// One request to a cluster's catalogs. Like a [`Command`], it is safe to repeat.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

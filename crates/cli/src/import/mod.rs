@@ -64,6 +64,12 @@ pub struct Args {
     /// The type to keep the features in [default: float32, unless they have a narrow type already].
     #[arg(long, help_heading = "Columns")]
     dtype: Option<DtypeArg>,
+    /// Take the ids as strings even if all of them are integers.
+    #[arg(long, help_heading = "Columns")]
+    string_ids: bool,
+    /// The most bytes that a string id may ever have [default: 64, or more if the longest needs it].
+    #[arg(long, value_name = "N", help_heading = "Columns")]
+    name_bytes: Option<u32>,
 
     #[command(flatten)]
     time: time::Args,
@@ -151,11 +157,9 @@ impl Args {
             DtypeArg::Float16 => Dtype::Float16,
             DtypeArg::Bfloat16 => Dtype::Bfloat16,
         });
-        let columns = Columns { dtype, ..self.columns.columns() };
-        let tables = match &self.nodes {
-            Some(nodes) => Tables::open_any(Some(nodes), Some(&self.edges), columns)?,
-            None => Tables::open_edges(&self.edges, columns)?,
-        };
+        let (string_ids, name_bytes) = (self.string_ids, self.name_bytes);
+        let columns = Columns { dtype, string_ids, name_bytes, ..self.columns.columns() };
+        let tables = Tables::open_graph(self.nodes.as_deref(), &self.edges, columns)?;
         columns::report_left_out(&tables);
         if tables.shape().dim == 0 && !tables.unread_node_columns().is_empty() {
             eprintln!(

@@ -1,19 +1,13 @@
 //! An input as a sequence of records, the same every time that it is read.
 
-use std::io::{BufRead, Read};
 use std::sync::mpsc::sync_channel;
 
-use anyhow::{Context, Result, bail, ensure};
-use serde::Deserialize;
-use serde_json::Value;
-use shoal_client::{Dtype, Schema, Time};
-use shoal_import::source::{Source, Tables, push_rounded};
+use anyhow::{Result, ensure};
+use shoal_client::{Schema, Time};
+use shoal_import::source::{Source, Tables};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::order::{File, Table};
-use crate::clock::parse_time;
-
-const MAX_LINE_BYTES: u64 = 16 << 20;
 
 /// How many rows are read ahead of the edges that they are merged with.
 const ROWS_AHEAD: usize = 1024;
@@ -126,85 +120,4 @@ fn read_in_order(
         }
     }
     Ok(())
-}
-
-#[derive(Deserialize)]
-struct Line {
-    src: Option<i64>,
-    dst: Option<i64>,
-    /// An edge may carry an id of any type, which is ignored.
-    id: Option<Value>,
-    x: Option<Vec<f64>>,
-    /// These three are ignored unless the graph has them.
-    time: Option<Value>,
-    edge_attr: Option<Value>,
-    e_id: Option<Value>,
-}
-
-/// One JSON object a line. Other fields, and blank lines, are passed over.
-pub fn read_lines(
-    mut input: impl BufRead,
-    schema: &Schema,
-    mut each: impl FnMut(Record),
-) -> Result<()> {
-    let mut line = String::new();
-    for number in 1u64.. {
-        line.clear();
-        let place = || format!("standard input, line {number}");
-        if input.by_ref().take(MAX_LINE_BYTES).read_line(&mut line).with_context(place)? == 0 {
-            break;
-        }
-        if !line.trim().is_empty() {
-            each(parse(&line, schema).with_context(place)?);
-        }
-    }
-    Ok(())
-}
-
-fn parse(line: &str, schema: &Schema) -> Result<Record> {
-    const FORMS: &str = r#"write {"src": 1, "dst": 2} or {"id": 1, "x": [0.5, ...]}"#;
-    let line: Line = serde_json::from_str(line).context(FORMS)?;
-    let time = match (&line.time, schema.timed) {
-        (Some(Value::String(text)), Some(timed)) => Some(parse_time(text, timed.unit)?),
-        (Some(number), Some(_)) => Some(integer("time", Some(number))?),
-        (None, _) | (_, None) => None,
-    };
-    match line {
-        Line { src: Some(src), dst: Some(dst), x: None, edge_attr, e_id, .. } => {
-            ensure!(time.is_some() || schema.timed.is_none(), "the edge has no \"time\"");
-            let values = match edge_attr.filter(|_| schema.attr_dim > 0) {
-                Some(Value::Number(one)) => Vec::from_iter(one.as_f64()),
-                Some(list) => {
-                    serde_json::from_value(list).context("edge_attr is not a list of numbers")?
-                }
-                None => Vec::new(),
-            };
-            let attr = floats("edge_attr", values, schema.attr_dim, Dtype::Float32)?;
-            let e_id = schema.edge_ids.then(|| integer("e_id", e_id.as_ref())).transpose()?;
-            Ok(Record::Edge { src, dst, time, attr, e_id })
-        }
-        Line { id: Some(id), x: Some(values), src: None, dst: None, .. } => {
-            let x = floats("x", values, schema.dim, schema.dtype)?;
-            Ok(Record::Row { id: integer("id", Some(&id))?, x, time })
-        }
-        _ => bail!("it is neither an edge nor a row: {FORMS}"),
-    }
-}
-
-fn integer(name: &str, value: Option<&Value>) -> Result<i64> {
-    let value = value.with_context(|| format!("the edge has no {name:?}"))?;
-    value.as_i64().with_context(|| format!("the {name} {value} is not an integer"))
-}
-
-fn floats(name: &str, values: Vec<f64>, dim: u32, dtype: Dtype) -> Result<Box<[u8]>> {
-    let given = values.len();
-    ensure!(given == dim as usize, "{name} has {given} features, and the graph's rows {dim}");
-    let mut bytes = Vec::with_capacity(given * dtype.bytes());
-    for value in values {
-        ensure!(
-            push_rounded(value, dtype, &mut bytes).is_finite(),
-            "{value:e} is too large for the graph's {dtype:?} features: scale or clip it"
-        );
-    }
-    Ok(bytes.into())
 }

@@ -6,9 +6,12 @@
 //! one from another copy of this command, can commit only if the bookmark has not moved.
 
 mod input;
+mod lines;
+mod names;
 mod order;
 mod progress;
 
+use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
@@ -17,6 +20,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::{Ack, Bookmark, Call, Client, Error, Options, Schema, Write};
 use shoal_import::source::{Columns, Tables};
 
+use self::names::Registrar;
 use self::progress::{Backlog, Progress};
 use crate::cluster::{Cluster, GraphName};
 use crate::{columns, tables};
@@ -59,15 +63,34 @@ pub struct Args {
     /// How long to go on trying while the cluster takes no writes.
     #[arg(long, value_name = "TIME", default_value = "5m")]
     patience: humantime::Duration,
+    /// Create each end of an edge that does not exist, with a row of zeros.
+    #[arg(long)]
+    create_missing: bool,
     #[command(flatten)]
     columns: columns::Args,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { cluster, graph, name, nodes, edges, after, count, forget, patience, columns } = args;
+    let Args {
+        cluster,
+        graph,
+        name,
+        nodes,
+        edges,
+        after,
+        count,
+        forget,
+        patience,
+        create_missing,
+        columns,
+    } = args;
     let client =
         Client::connect(&cluster.addresses, Options { graph: graph.name(), ..Options::default() })?;
-    let ingest = Ingest { client, name, patience: patience.into() };
+    let patience = patience.into();
+    let names =
+        client.schema().names.map(|_| client.connect_to_names(&Call::default())).transpose()?;
+    let registrar = names.map(|names| Arc::new(Registrar { names, patience }));
+    let ingest = Ingest { client, name, patience, registrar: registrar.clone(), create_missing };
     let before = ingest.progress()?;
     if count {
         println!("{}", before.records);
@@ -90,7 +113,7 @@ pub fn run(args: Args) -> Result<()> {
         // Nobody is listening only once the command has failed, and is about to end.
         let each = |record| drop(records.send(record));
         match files {
-            None => input::read_lines(std::io::stdin().lock(), &schema, each),
+            None => lines::read(std::io::stdin(), &schema, registrar.as_deref(), each),
             Some((source, files)) => input::read_files(&source, &files, &schema, each),
         }
     });
@@ -112,6 +135,9 @@ struct Ingest {
     client: Client,
     name: String,
     patience: Duration,
+    /// Set if the graph has string ids.
+    registrar: Option<Arc<Registrar>>,
+    create_missing: bool,
 }
 
 impl Ingest {
@@ -144,7 +170,15 @@ impl Ingest {
             if let Some(order) = order.take() {
                 self.save_order(&order)?;
             }
-            let error = match self.send(&batch.write(), progress, batch.progress) {
+            let error = match self.send(
+                &Write {
+                    create_missing: self.create_missing,
+                    ids_have_names: true,
+                    ..batch.write()
+                },
+                progress,
+                batch.progress,
+            ) {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
                     (progress, failing_since) = (batch.progress, None);
@@ -155,8 +189,16 @@ impl Ingest {
             let found = self.progress()?;
             if found != progress {
                 (progress, failing_since) = (found, None);
-            } else if !self.is_passing(&error, *failing_since.get_or_insert_with(Instant::now)) {
+            } else if !is_passing(
+                &error,
+                *failing_since.get_or_insert_with(Instant::now),
+                self.patience,
+            ) {
                 let (first, last) = (progress.records + 1, batch.progress.records);
+                let error = match &self.registrar {
+                    Some(registrar) => registrar.explain(error),
+                    None => error.into(),
+                };
                 return Err(error).context(format!("cannot write records {first} to {last}"));
             }
         }
@@ -176,7 +218,7 @@ impl Ingest {
         let began = Instant::now();
         loop {
             match self.client.bookmark(name, &Call::default()) {
-                Err(error) if self.is_passing(&error, began) => {}
+                Err(error) if is_passing(&error, began, self.patience) => {}
                 bookmark => return bookmark,
             }
         }
@@ -190,8 +232,14 @@ impl Ingest {
         columns: Columns,
         written: Progress,
     ) -> Result<(Tables, Vec<order::File>)> {
-        let source = Tables::open_any(nodes, edges, for_graph(columns, &self.client.schema())?)?;
+        let mut source =
+            Tables::open_any(nodes, edges, for_graph(columns, &self.client.schema())?)?;
         columns::report_left_out(&source);
+        if let Some(registrar) = self.registrar.clone() {
+            source.look_up_with(Box::new(move |names| {
+                registrar.ids(names).map_err(|error| error.to_string())
+            }));
+        }
         let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
         Ok((source, order::arrange(files, &self.saved_order()?, written.records)))
     }
@@ -221,7 +269,7 @@ impl Ingest {
                     self.client.write_and_move(&Write::default(), &bookmark, &Call::default());
                 let Err(error) = sent else { break };
                 let found = self.bookmark(&name)?;
-                if found == from && !self.is_passing(&error, began) {
+                if found == from && !is_passing(&error, began, self.patience) {
                     return Err(error).context("cannot save the order of the files");
                 }
                 from = found;
@@ -229,17 +277,17 @@ impl Ingest {
         }
         Ok(())
     }
+}
 
-    /// Whether to try again. If so, it has said why and paused.
-    fn is_passing(&self, error: &Error, since: Instant) -> bool {
-        let is_passing = matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. })
-            && since.elapsed() < self.patience;
-        if is_passing {
-            tracing::warn!(%error, "trying again");
-            std::thread::sleep(RETRY);
-        }
-        is_passing
+/// Whether to try again. If so, it has said why and paused.
+fn is_passing(error: &Error, since: Instant, patience: Duration) -> bool {
+    let is_passing = matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. })
+        && since.elapsed() < patience;
+    if is_passing {
+        tracing::warn!(%error, "trying again");
+        std::thread::sleep(RETRY);
     }
+    is_passing
 }
 
 /// Completes the user's choice of columns with what the graph needs.

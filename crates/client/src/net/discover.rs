@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
-use shoal_protocol::limits::{DEFAULT_GRAPH, check_graph_name};
+use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH, check_graph_name};
 use shoal_protocol::reads::{Reply, Request};
 use shoal_protocol::{ClusterMap, Dialer, Error};
 use shoal_scheduler::Attempts;
@@ -25,12 +25,24 @@ pub fn discover(
     dialer: &Dialer,
     deadline: Deadline,
 ) -> Result<(Schema, ClusterMap), Error> {
-    // A copy of another client follows that client's graph, whatever its name is by now.
-    let (graph, history) = (&options.graph, options.mark.map(|mark| mark.history));
-    check_graph_name(graph)?;
-    let no_graph = match graph.as_str() {
-        DEFAULT_GRAPH => "has no graph yet: run `shoal import`, or give the name of one".to_owned(),
-        name => format!("has no graph named {name:?}: `shoal graphs` lists them"),
+    check_graph_name(&options.graph)?;
+    let (graph, history, no_graph) = match options.companion_of {
+        Some(owner) => {
+            let problem =
+                "lacks this graph's string ids: if it was dropped or restored, connect again";
+            (COMPANION_PREFIX, Some(owner), problem.to_owned())
+        }
+        None => {
+            let graph = options.graph.as_str();
+            let problem = match graph {
+                DEFAULT_GRAPH => {
+                    "has no graph yet: run `shoal import`, or give the name of one".to_owned()
+                }
+                name => format!("has no graph named {name:?}: `shoal graphs` lists them"),
+            };
+            // A copy of another client follows that client's graph, whatever its name is by now.
+            (graph, options.mark.map(|mark| mark.history), problem)
+        }
     };
     let mut addresses = parse(addresses)?;
     fastrand::shuffle(&mut addresses);
@@ -42,7 +54,7 @@ pub fn discover(
         if let Some(at) = attempts.next_in_turn(addresses.len(), Instant::now()) {
             match connections.dial(addresses[at], dialer) {
                 Ok(mut link) => {
-                    link.queue(&Request::Map(graph.clone(), history), |_| ());
+                    link.queue(&Request::Map(graph.to_owned(), history), |_| ());
                     asking.push((at, link));
                 }
                 Err(error) => {

@@ -6,6 +6,7 @@
 
 mod generated;
 mod memory;
+mod names;
 mod tables;
 
 use std::fmt;
@@ -17,6 +18,7 @@ use crate::Result;
 
 pub use generated::{Generated, GeneratedWithTimes};
 pub use memory::{Memory, MemoryWithData};
+pub use names::Names;
 pub(crate) use tables::Table;
 pub use tables::{Casts, Columns, Tables, push_rounded};
 
@@ -27,6 +29,10 @@ pub trait Source: Sync {
     /// A number that is the same only while the data is, if there is a cheap one. Without it, a
     /// killed import reads everything again.
     fn identity(&self) -> Option<u64>;
+    /// The nodes' string ids, if they have any.
+    fn names(&self) -> Option<&Names> {
+        None
+    }
     /// Hands over one chunk's nodes, a run at a time, and stops at the first error.
     fn read_nodes(
         &self,

@@ -61,6 +61,8 @@ const INLINE_BYTES: usize = 256 << 10;
 const MAX_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(10);
 
+const NEEDS_NAMES: &str = "this graph has string ids, so a new node needs one: create it from Python or with `shoal ingest`";
+
 /// Takes writes.
 pub struct Gateway {
     replicas: Arc<Replicas>,
@@ -114,6 +116,12 @@ impl Gateway {
                 }
                 resolved => resolved?,
             };
+            if schema.names.is_some() && !write.ids_have_names && !resolved.created.is_empty() {
+                if std::mem::replace(&mut is_retry, true) {
+                    return Err(Error::InvalidArgument(NEEDS_NAMES.into()));
+                }
+                continue;
+            }
             let zeros = resolved.zero_rows.saturating_mul(schema.row_bytes());
             let _room_for_zeros = match self.admit_zeros(bytes, zeros, deadline).await {
                 // The nodes may only have seemed to be missing.

@@ -27,6 +27,9 @@ pub(crate) struct Write {
     pub creates_missing: bool,
     /// Empty, or for each row, a node beside which its own is to live if it is new.
     pub near: Vec<NodeId>,
+    /// Whether only the nodes that it creates get their rows.
+    pub keeps_rows: bool,
+    pub ids_have_names: bool,
 }
 
 /// What the catalog knows a write by.
@@ -55,6 +58,8 @@ impl Write {
             bookmark,
             create_missing: creates_missing,
             near,
+            keep_rows: keeps_rows,
+            ids_have_names,
             ..
         } = request;
         let bookmark = bookmark.map(check_bookmark).transpose()?;
@@ -104,6 +109,8 @@ impl Write {
             times,
             creates_missing,
             near,
+            keeps_rows,
+            ids_have_names,
         })
     }
 
@@ -138,7 +145,7 @@ impl Write {
         hasher.update([self.edges as u64, self.ids.len() as u64].as_bytes());
         hasher.update(self.ids.as_bytes());
         hasher.update(&self.x);
-        hasher.update(&[self.creates_missing.into()]);
+        hasher.update(&[self.creates_missing.into(), self.keeps_rows.into()]);
         self.times.hash(&mut hasher);
         for field in self.bookmark.iter().flat_map(|it| [it.name.as_bytes(), &it.from, &it.to]) {
             hasher.update(field);

@@ -60,6 +60,9 @@ impl Split {
         }
         let width = schema.row_bytes();
         for (place, &node) in handles[write.rows()].iter().enumerate() {
+            if write.keeps_rows && !unborn.contains_key(&write.ids()[write.rows().start + place]) {
+                continue;
+            }
             let part = &mut parts[owners.of(node).index()];
             part.nodes.push(node);
             part.row_times.extend(write.times.rows.get(place));

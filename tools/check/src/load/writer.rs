@@ -147,6 +147,7 @@ impl<'a> Writer<'a> {
                     row_time,
                     key,
                     create_missing: false,
+                    ..Default::default()
                 },
                 &call,
             )

@@ -9,6 +9,10 @@ use super::numbers::Casts;
 pub struct Columns {
     /// The nodes' ids.
     pub id: String,
+    /// Whether ids are strings even if all of them look like integers.
+    pub string_ids: bool,
+    /// The most bytes that a string id may have. By default it follows from the longest.
+    pub name_bytes: Option<u32>,
     /// The nodes' features: columns of numbers or of lists of numbers, which are put side by side.
     /// A name that ends in `*` stands for every column that begins so. By default, the column `x`
     /// if there is one.
@@ -35,6 +39,8 @@ impl Default for Columns {
     fn default() -> Self {
         Self {
             id: "id".into(),
+            string_ids: false,
+            name_bytes: None,
             features: Vec::new(),
             dtype: None,
             src: "src".into(),

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, Hash};
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
-use arrow_array::{Array, ArrayRef};
+use arrow_array::{Array, ArrayRef, StringArray};
 use arrow_schema::DataType;
 use foldhash::HashSet;
 use foldhash::quality::FixedState;
@@ -21,10 +21,7 @@ pub(super) fn integers<'a>(
     name: &str,
     place: Place<'_>,
 ) -> Result<Cow<'a, [i64]>> {
-    if let Some(at) = first_null(column) {
-        let remedy = "Fill it in, or drop the row";
-        return Err(Error::input(place.after(at), format!("{name} is null"), remedy));
-    }
+    refuse_nulls(column, name, place)?;
     if let Some(ids) = column.as_primitive_opt::<Int64Type>() {
         return Ok(Cow::Borrowed(ids.values()));
     }
@@ -45,6 +42,27 @@ pub(super) fn integers<'a>(
             "Use ids below 2^63",
         )),
     }
+}
+
+/// A column of strings. Integers count as their digits, since a CSV file does not tell them apart.
+pub(super) fn strings(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<StringArray> {
+    refuse_nulls(column, name, place)?;
+    let kind = column.data_type();
+    let cast = arrow_cast::cast(column, &DataType::Utf8).ok();
+    let cast = cast.filter(|_| kind.is_integer() || *kind == DataType::Utf8).ok_or_else(|| {
+        Error::input(
+            place.file,
+            format!("the column {name} is of type {kind}"),
+            "Write it as strings",
+        )
+    })?;
+    Ok(cast.as_string().clone())
+}
+
+fn refuse_nulls(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<()> {
+    first_null(column).map_or(Ok(()), |at| {
+        Err(Error::input(place.after(at), format!("{name} is null"), "Fill it in, or drop the row"))
+    })
 }
 
 pub(super) fn first_null(column: &dyn Array) -> Option<usize> {

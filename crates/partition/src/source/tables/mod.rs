@@ -14,12 +14,16 @@ mod parquet;
 mod table;
 mod times;
 
+use std::borrow::Cow;
+
+use arrow_array::ArrayRef;
+use arrow_schema::DataType;
 use shoal_graph::EdgeData;
 use shoal_types::{Dtype, Time, TimeUnit, mix};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::numbers::Numbers;
-use super::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
+use super::{EdgeColumns, EdgeRun, Names, NodeRun, Place, Shape, Source};
 use crate::{Error, Result};
 
 pub use columns::Columns;
@@ -43,15 +47,26 @@ pub struct Tables {
     attributes: Numbers,
     /// The ends of the edges, ascending, if they stand in for a table of nodes.
     implied_nodes: Vec<i64>,
+    naming: Naming,
+}
+
+/// Gives the id of each name in a graph that exists, or says what went wrong.
+type LookUp = dyn Fn(&[&str]) -> Result<Vec<i64>, String> + Send + Sync;
+
+/// How the input's ids become the graph's.
+enum Naming {
+    Integers,
+    Imported(Names),
+    LookedUp(Box<LookUp>),
 }
 
 impl Tables {
     /// Each is a file or a folder, as a path or as a URL such as `s3://bucket/nodes`.
     pub fn open(nodes: &str, edges: &str) -> Result<Self> {
-        Self::open_any(Some(nodes), Some(edges), Columns::default())
+        Self::open_graph(Some(nodes), edges, Columns::default())
     }
 
-    /// As [`Tables::open`], with a choice of columns. A table that is left out is empty.
+    /// Records to add to a graph. A table that is left out is empty.
     pub fn open_any(
         nodes: Option<&str>,
         edges: Option<&str>,
@@ -105,26 +120,93 @@ impl Tables {
             features,
             attributes,
             implied_nodes: Vec::new(),
+            naming: Naming::Integers,
         })
     }
 
-    /// A graph with no table of nodes. Its nodes are the ends of its edges, and have no features.
-    /// This reads the edges once.
-    pub fn open_edges(edges: &str, columns: Columns) -> Result<Self> {
-        if !columns.features.is_empty() {
+    /// A whole graph. Without a table of nodes, its nodes are the ends of its edges, and have no
+    /// features. Finding those, or string ids, takes one more reading of a table.
+    pub fn open_graph(nodes: Option<&str>, edges: &str, columns: Columns) -> Result<Self> {
+        if nodes.is_none() && !columns.features.is_empty() {
             return Err(Error::input(
                 "--features",
                 "there is no table of nodes",
                 "Give one with --nodes",
             ));
         }
-        let mut tables = Self::open_any(None, Some(edges), columns)?;
-        let ends = [&tables.columns.src, &tables.columns.dst];
-        tables.implied_nodes = ids::distinct(&tables.edges, 2, |column, end, place| {
-            Ok(ids::integers(column, ends[end], place)?.into_owned())
-        })?;
-        tables.implied_nodes.sort_unstable();
+        let mut tables = Self::open_any(nodes, Some(edges), columns)?;
+        let Columns { id, src, dst, string_ids, name_bytes, .. } = &tables.columns;
+        let (table, titles) = match nodes {
+            Some(_) => (&tables.nodes, vec![id]),
+            None => (&tables.edges, vec![src, dst]),
+        };
+        if *string_ids
+            || titles
+                .iter()
+                .flat_map(|title| table.types_of(title))
+                .any(|kind| *kind == DataType::Utf8)
+        {
+            let names = ids::distinct(table, titles.len(), |column, at, place| {
+                Ok(ids::strings(column, titles[at], place)?
+                    .iter()
+                    .flatten()
+                    .map(Box::from)
+                    .collect())
+            })?;
+            let names = Names::new(names, *name_bytes)?;
+            if nodes.is_none() {
+                tables.implied_nodes = names.ids().collect();
+            }
+            tables.naming = Naming::Imported(names);
+        } else if nodes.is_none() {
+            tables.implied_nodes = ids::distinct(table, titles.len(), |column, at, place| {
+                Ok(ids::integers(column, titles[at], place)?.into_owned())
+            })?;
+            tables.implied_nodes.sort_unstable();
+        }
         Ok(tables)
+    }
+
+    /// Reads ids as the strings of a graph that exists already.
+    pub fn look_up_with(&mut self, look_up: Box<LookUp>) {
+        self.naming = Naming::LookedUp(look_up);
+    }
+
+    /// The graph's ids for a column of the input's.
+    fn ids<'a>(
+        &self,
+        column: &'a ArrayRef,
+        title: &str,
+        place: Place<'_>,
+    ) -> Result<Cow<'a, [i64]>> {
+        match &self.naming {
+            Naming::Integers => ids::integers(column, title, place),
+            Naming::Imported(names) => {
+                let id_at = |(at, name): (usize, &str)| {
+                    names.id_of(name).ok_or_else(|| {
+                        let problem = format!("{title} is {name:?}, which is not among the nodes");
+                        Error::input(
+                            place.after(at),
+                            problem,
+                            "Give that node a row, or drop the edge",
+                        )
+                    })
+                };
+                ids::strings(column, title, place)?
+                    .iter()
+                    .flatten()
+                    .enumerate()
+                    .map(id_at)
+                    .collect()
+            }
+            Naming::LookedUp(look_up) => {
+                let names = ids::strings(column, title, place)?;
+                let found = look_up(&Vec::from_iter(names.iter().flatten()));
+                found
+                    .map(Cow::Owned)
+                    .map_err(|cause| Error::input(place, cause, "Then run the command again"))
+            }
+        }
     }
 
     /// The columns of the nodes that are not being read.
@@ -187,6 +269,10 @@ impl Source for Tables {
         Some(mix(mix(self.nodes.identity()) ^ self.edges.identity()) ^ columns)
     }
 
+    fn names(&self) -> Option<&Names> {
+        if let Naming::Imported(names) = &self.naming { Some(names) } else { None }
+    }
+
     fn read_nodes(
         &self,
         chunk: usize,
@@ -199,7 +285,7 @@ impl Source for Tables {
         }
         let run_rows = RUN_BYTES.div_ceil(self.shape().row_bytes() + 8);
         self.nodes.read(chunk, run_rows, |place, read| {
-            let ids = ids::integers(&read[0], &self.columns.id, place)?;
+            let ids = self.ids(&read[0], &self.columns.id, place)?;
             let time = match self.columns.time.as_ref().filter(|_| self.rows_have_times) {
                 Some(name) => times::times(&read[1], name, self.columns.time_unit, place)?,
                 None => Vec::new(),
@@ -215,8 +301,8 @@ impl Source for Tables {
         each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
     ) -> Result<()> {
         self.edges.read(chunk, RUN_BYTES / 64, |place, read| {
-            let src = ids::integers(&read[0], &self.columns.src, place)?;
-            let dst = ids::integers(&read[1], &self.columns.dst, place)?;
+            let src = self.ids(&read[0], &self.columns.src, place)?;
+            let dst = self.ids(&read[1], &self.columns.dst, place)?;
             let (mut data, mut rest) = (EdgeData::default(), read[2..].iter());
             for (name, time) in self.columns.time.iter().zip(&mut rest) {
                 data.times = times::times(time, name, self.columns.time_unit, place)?;

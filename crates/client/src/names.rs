@@ -1,0 +1,180 @@
+//! String ids: finding the id of a name, and giving a new name one. See [`shoal_types::names`].
+
+use std::collections::HashSet;
+
+use foldhash::HashMap;
+use shoal_protocol::Error;
+use shoal_types::names::{NameTable, candidate};
+
+use crate::options::Deadline;
+use crate::{Call, Client, Options, Write};
+
+/// The most rows, in bytes, that one call to the table reads or writes.
+const PAGE_BYTES: usize = 2 << 20;
+
+/// A connection to the table of a graph's names.
+pub struct Names {
+    table: NameTable,
+    client: Client,
+}
+
+/// Where the search for a name ended.
+#[derive(Clone, Copy)]
+enum Found {
+    Id(i64),
+    /// The name has no id, and this is the first of its candidates that is free.
+    Free(i64),
+}
+
+impl Client {
+    /// Connects to the table of this graph's names. It fails unless the graph has string ids.
+    pub fn connect_to_names(&self, call: &Call) -> Result<Names, Error> {
+        let table = self.schema().names.ok_or_else(|| {
+            Error::InvalidArgument("this graph was imported with integer ids: give integers".into())
+        })?;
+        let addresses = Vec::from_iter(self.cluster.map.load().servers.values().cloned());
+        let Options { timeout, token, tls_ca, same_host, .. } = self.options().clone();
+        let (companion_of, cache_bytes) = (Some(self.history()), Some(0));
+        let options = Options {
+            companion_of,
+            timeout,
+            token,
+            tls_ca,
+            same_host,
+            cache_bytes,
+            ..Options::default()
+        };
+        let client = Self::connect_with(&addresses.join(","), options, call)?;
+        if client.schema().names != Some(table) {
+            let problem =
+                "this graph's string ids were replaced by another import's: import it again";
+            return Err(Error::InvalidArgument(problem.into()));
+        }
+        Ok(Names { table, client })
+    }
+}
+
+impl Names {
+    /// The id of each name, or `None` if it has none.
+    pub fn ids(&self, names: &[&str], call: &Call) -> Result<Vec<Option<i64>>, Error> {
+        let deadline = self.client.deadline(call);
+        let id = |found| if let Found::Id(id) = found { Some(id) } else { None };
+        Ok(self.search(names, deadline, call)?.into_iter().map(id).collect())
+    }
+
+    /// The id of each name. One that has none gets one for good, but that creates no node.
+    pub fn register(&self, names: &[&str], call: &Call) -> Result<Vec<i64>, Error> {
+        let (deadline, width) = (self.client.deadline(call), self.table.width as usize);
+        if let Some(name) = names.iter().find(|name| name.len() > width) {
+            return Err(Error::InvalidArgument(format!(
+                "the id {name:?} is longer than the {width} bytes that this graph was imported with: shorten it"
+            )));
+        }
+        let (mut ids, mut open) = (vec![0; names.len()], Vec::from_iter(0..names.len()));
+        // Another writer may take a free id first, so only a later search settles a name.
+        while !open.is_empty() {
+            let sought = Vec::from_iter(open.iter().map(|&at| names[at]));
+            let mut claims = HashMap::default();
+            for (at, found) in
+                std::mem::take(&mut open).into_iter().zip(self.search(&sought, deadline, call)?)
+            {
+                match found {
+                    Found::Id(id) => ids[at] = id,
+                    Found::Free(id) => {
+                        claims.entry(id).or_insert(names[at]);
+                        open.push(at);
+                    }
+                }
+            }
+            for claims in Vec::from_iter(claims).chunks(PAGE_BYTES / width) {
+                self.claim(claims, &rest(deadline, call))?;
+            }
+        }
+        Ok(ids)
+    }
+
+    /// The name of each id. It fails with [`Error::UnknownNode`] if one has none.
+    pub fn names(&self, ids: &[i64], call: &Call) -> Result<Vec<String>, Error> {
+        let held = self.read(ids, self.client.deadline(call), call)?;
+        let unknown = Vec::from_iter(ids.iter().copied().filter(|id| !held.contains_key(id)));
+        if !unknown.is_empty() {
+            return Err(Error::UnknownNode { ids: unknown });
+        }
+        Ok(ids.iter().map(|id| String::from_utf8_lossy(&held[id]).into_owned()).collect())
+    }
+
+    /// Follows each name's candidates, until one holds that name or is free.
+    fn search(&self, names: &[&str], deadline: Deadline, call: &Call) -> Result<Vec<Found>, Error> {
+        let (mut found, mut open) =
+            (vec![Found::Free(0); names.len()], Vec::from_iter(0..names.len()));
+        for attempt in 0.. {
+            if open.is_empty() {
+                break;
+            }
+            let candidates = Vec::from_iter(open.iter().map(|&at| candidate(names[at], attempt)));
+            let held = self.read(&candidates, deadline, call)?;
+            for (at, id) in std::mem::take(&mut open).into_iter().zip(candidates) {
+                match held.get(&id) {
+                    None => found[at] = Found::Free(id),
+                    Some(name) if **name == *names[at].as_bytes() => found[at] = Found::Id(id),
+                    Some(_) => open.push(at),
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// The names of those of `ids` that have one.
+    fn read(
+        &self,
+        ids: &[i64],
+        deadline: Deadline,
+        call: &Call,
+    ) -> Result<HashMap<i64, Box<[u8]>>, Error> {
+        let (width, mut held) = (self.table.width as usize, HashMap::default());
+        let mut distinct = ids.to_vec();
+        distinct.sort_unstable();
+        distinct.dedup();
+        for page in distinct.chunks(PAGE_BYTES / width) {
+            let mut page = page.to_vec();
+            while !page.is_empty() {
+                match self.client.features(&page, &rest(deadline, call)) {
+                    Ok(rows) => {
+                        let names = rows.x.chunks(width).map(|row| NameTable::name_in(row).into());
+                        held.extend(page.drain(..).zip(names));
+                    }
+                    Err(Error::UnknownNode { ids: free }) => {
+                        let free: HashSet<_> = free.into_iter().collect();
+                        page.retain(|id| !free.contains(id));
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(held)
+    }
+
+    /// Gives each id its name, unless it has one by then.
+    fn claim(&self, claims: &[(i64, &str)], call: &Call) -> Result<(), Error> {
+        let (mut ids, mut x) = (Vec::new(), Vec::new());
+        for &(id, name) in claims {
+            ids.push(id);
+            self.table.push_row(name, &mut x);
+        }
+        match self.client.write(
+            &Write { ids: &ids, x: &x, keep_rows: true, ids_have_names: true, ..Write::default() },
+            call,
+        ) {
+            // An id that nobody uses does no harm, and the caller's own write has not been sent.
+            Err(Error::WriteInDoubt { cause, .. }) => Err(Error::unavailable(format!(
+                "nothing was written, since new string ids could not be recorded ({cause}): try again"
+            ))),
+            written => written.map(drop),
+        }
+    }
+}
+
+/// A call that ends at the deadline.
+fn rest<'a>(deadline: Deadline, call: &Call<'a>) -> Call<'a> {
+    Call { timeout: Some(deadline.left()), ..*call }
+}

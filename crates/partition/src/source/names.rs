@@ -1,0 +1,122 @@
+//! The string ids of an import, and the integer ids that they get.
+
+use foldhash::{HashMap, HashSet};
+use rayon::prelude::*;
+use shoal_types::Dtype;
+use shoal_types::names::{NameTable, candidate};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
+use crate::{Error, Result};
+
+/// The least room for a name, and the most.
+const MIN_WIDTH: u32 = 64;
+const MAX_WIDTH: u32 = 4096;
+const CHUNK_NAMES: usize = 1 << 14;
+
+/// Every name of an import, in memory. As a [`Source`], it is the graph's table of names.
+pub struct Names {
+    table: NameTable,
+    /// Ascending by id.
+    entries: Vec<(i64, Box<str>)>,
+    /// Where in `entries` each id is.
+    places: HashMap<i64, u32>,
+}
+
+impl Names {
+    /// Gives distinct names their ids. The order in which they come does not matter.
+    pub(super) fn new(names: Vec<Box<str>>, width: Option<u32>) -> Result<Self> {
+        let longest = names.par_iter().map(|name| name.len()).max().unwrap_or(0);
+        let width = width.unwrap_or(
+            longest.next_power_of_two().clamp(MIN_WIDTH as usize, MAX_WIDTH as usize) as u32,
+        );
+        if longest > width as usize || !(1..=MAX_WIDTH).contains(&width) {
+            let problem = format!("the longest has {longest} bytes, and the limit is {width}");
+            return Err(Error::input("the string ids", problem, "Set --name-bytes, up to 4096"));
+        }
+        let mut entries: Vec<_> =
+            names.into_par_iter().map(|name| (candidate(&name, 0), name)).collect();
+        entries.par_sort_unstable();
+
+        // Of the names that ask for one id, the least gets it, and the others try their next.
+        let colliding: Vec<_> =
+            (1..entries.len()).filter(|&at| entries[at - 1].0 == entries[at].0).collect();
+        let (mut taken, mut moves) = (HashSet::default(), Vec::new());
+        for at in colliding {
+            let mut attempt = 1;
+            let id = loop {
+                let id = candidate(&entries[at].1, attempt);
+                if entries.binary_search_by_key(&id, |entry| entry.0).is_err() && taken.insert(id) {
+                    break id;
+                }
+                attempt += 1;
+            };
+            moves.push((at, id));
+        }
+        moves.into_iter().for_each(|(at, id)| entries[at].0 = id);
+        entries.par_sort_unstable();
+
+        let digest =
+            entries.iter().fold(0, |digest, (_, name)| xxh3_64_with_seed(name.as_bytes(), digest));
+        let places = entries.iter().zip(0..=u32::MAX).map(|(entry, at)| (entry.0, at)).collect();
+        Ok(Self { table: NameTable { digest, width: width.next_multiple_of(4) }, entries, places })
+    }
+
+    /// What a graph's schema says of these names.
+    pub fn table(&self) -> NameTable {
+        self.table
+    }
+
+    /// Every id, ascending.
+    pub(super) fn ids(&self) -> impl Iterator<Item = i64> {
+        self.entries.iter().map(|entry| entry.0)
+    }
+
+    pub(super) fn id_of(&self, name: &str) -> Option<i64> {
+        let holders = (0..).map_while(|attempt| self.places.get(&candidate(name, attempt)));
+        holders
+            .map(|&at| &self.entries[at as usize])
+            .find(|entry| *entry.1 == *name)
+            .map(|entry| entry.0)
+    }
+}
+
+impl Source for Names {
+    fn shape(&self) -> Shape {
+        Shape {
+            nodes: self.entries.len() as u64,
+            edges: 0,
+            node_chunks: self.entries.len().div_ceil(CHUNK_NAMES),
+            edge_chunks: 0,
+            dim: self.table.width / 4,
+            dtype: Dtype::Float32,
+            edge_data: EdgeColumns::default(),
+        }
+    }
+
+    fn identity(&self) -> Option<u64> {
+        None
+    }
+
+    fn names(&self) -> Option<&Names> {
+        Some(self)
+    }
+
+    fn read_nodes(
+        &self,
+        chunk: usize,
+        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let (mut ids, mut x) = (Vec::new(), Vec::new());
+        for (id, name) in self.entries.iter().skip(chunk * CHUNK_NAMES).take(CHUNK_NAMES) {
+            ids.push(*id);
+            self.table.push_row(name, &mut x);
+        }
+        let place = Place { file: "the string ids", row: (chunk * CHUNK_NAMES) as u64 };
+        each(NodeRun { place, ids: &ids, x: &x, time: &[] })
+    }
+
+    fn read_edges(&self, _: usize, _: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>) -> Result<()> {
+        Ok(())
+    }
+}

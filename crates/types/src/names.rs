@@ -1,0 +1,43 @@
+//! String ids, which are called names here.
+//!
+//! Each name has a sequence of [candidate] ids, and takes the first that no other name has. The
+//! graph's *table of names* records who took which. It is a hidden companion graph without edges, in
+//! which the row of a node is its name. A row is written once and never changes, and every look-up
+//! compares the whole name. So two names never get one id,
+//! however their hashes collide.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Fills a row after the name. No UTF-8 text contains this byte.
+const PADDING: u8 = 0xff;
+
+/// Describes a table of names. It is in the schemas of both the graph and its table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameTable {
+    /// A digest of the names that were imported.
+    pub digest: u64,
+    /// The most bytes that a name may have. It is a multiple of four.
+    pub width: u32,
+}
+
+impl NameTable {
+    /// Appends the row for a name, which must fit.
+    pub fn push_row(self, name: &str, rows: &mut Vec<u8>) {
+        let end = rows.len() + self.width as usize;
+        assert!(name.len() <= self.width as usize, "a name is longer than its table allows");
+        rows.extend_from_slice(name.as_bytes());
+        rows.resize(end, PADDING);
+    }
+
+    /// The name in a row.
+    pub fn name_in(row: &[u8]) -> &[u8] {
+        &row[..row.iter().position(|&byte| byte == PADDING).unwrap_or(row.len())]
+    }
+}
+
+/// The id that a name asks for at this attempt, counted from zero. It is never 0, so that callers
+/// can use 0 for a name that has no id. This function may never change.
+pub fn candidate(name: &str, attempt: u64) -> i64 {
+    (xxh3_64_with_seed(name.as_bytes(), attempt) >> 1).max(1) as i64
+}

@@ -1,0 +1,36 @@
+# String ids
+
+Accounts are named by strings, and Shoal's nodes by integers. Among 3 billion strings, two share a 63-bit hash with a chance of about 39%, which would silently join two
+accounts. So a string gets the first of a sequence of hashes that no other string has, and a hidden second graph records who got which. Batches, storage and the read
+path did not change. The tests use two strings that really collide, in an import, in one write, and from racing writers.
+
+## Options
+
+Only the last was built. The rest are reasoning.
+
+| where the strings live | why not |
+| --- | --- |
+| nowhere: a 63-bit hash alone | Collisions, and no way back from an id to its string. |
+| nowhere: 128-bit ids | `n_id` must be int64 for PyTorch, and there is still no way back. |
+| a counter in the catalog | The id would depend on the order of the input, and every new string would pass through Raft. |
+| at the end of each feature row | Every batch would carry the strings, or every read would have to cut them off. |
+| a new store in each replica | Files, copying, compaction and repair for one more kind of data. |
+| **rows of a companion graph** | Chosen. Replication, repair, import and reads come for free. |
+
+## Why it is sound
+
+The companion has a node for each id, whose row is the string. A row is written with `keep_rows`, and the catalog lets only one write create a node, so the first string
+to claim an id holds it for ever. A client never trusts its own claim: it reads the row back, and tries the next hash if another string is there. A search can stop at the
+first free id, because nothing is ever removed. The string is durable before the node is written, so every node has one. The gateway refuses to create nodes for a writer
+that does not promise this.
+
+A client finds the companion by its graph's history, not by name. Otherwise a swap between connecting and the first string would hand it another graph's table.
+
+## What it costs
+
+A fixed width for every string, one more read for each array of strings, and one more write when some are new. Strings are not removed when `--drop-idle` drops their
+nodes. None of this has been measured at scale, and the importer's table of strings is held in memory.
+
+## How the colliding strings were found
+
+Brent's cycle search over 16-letter strings, with each next string spelled from the hash of the last. It took about a minute on one core.

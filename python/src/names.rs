@@ -1,0 +1,35 @@
+//! The table of a graph's string ids.
+
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedStr;
+
+use crate::call::{self, call};
+use crate::results::Buffer;
+
+#[pyclass(frozen, module = "shoal._native")]
+pub struct Names(pub shoal_client::Names);
+
+#[pymethods]
+impl Names {
+    /// The id of each name. A name without one is given one if `register`, and otherwise has 0.
+    fn ids(
+        &self,
+        py: Python,
+        names: Vec<PyBackedStr>,
+        register: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<Buffer> {
+        let names = Vec::from_iter(names.iter().map(|name| &**name));
+        let ids = call(py, timeout, |call| match register {
+            true => self.0.register(&names, call),
+            false => {
+                Ok(self.0.ids(&names, call)?.into_iter().map(Option::unwrap_or_default).collect())
+            }
+        });
+        ids.map(Buffer::new)
+    }
+
+    fn names(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Vec<String>> {
+        call(py, timeout, |call| self.0.names(&call::ids(ids), call))
+    }
+}
