@@ -8,7 +8,7 @@ overwrite under a reader. Speed fell sevenfold when the files outgrew memory.
 comes from disk. A written row goes into a new frame, so bytes never change under a reader, and the server copies a row once: from its frame to the socket or the
 trainer's matrix. The same index answers "as of a time", and lets any row be absent from memory.
 
-**The result.** A partition of production size serves 11 s after a restart, and compaction does not slow its reads ([benchmarks/memory](../benchmarks/memory)).
+**The result.** A partition of production size serves 11 s after a restart, and compaction does not slow its reads. With half the memory a server is exact, but its speed has not been measured ([benchmarks/memory](../benchmarks/memory)).
 
 ## The shape
 
@@ -48,3 +48,21 @@ Twice a second the server asks the kernel what is available, takes off a reserve
 When frames are short, reads count each node's uses in one byte. Sampling draws hubs again and again and the rest almost at random, so we evict by frequency, and admit a row from disk only if it is hotter than those evicted.
 Our first rule admitted anything hotter than the coldest. In a test with 600 hot rows among 3,400 cold ones and room for 1,000, only 43 hot rows were in memory after 52 rounds: rows of equal heat kept replacing each other, and whichever came first took the free frames. Now a row must be half
 as hot again, the hottest of a read go first, and the bar rises while the frames run out.
+
+## Reading from disk
+
+A read finds up to 4,096 rows at a time, and requests all of its misses before it waits for one. While there is room in memory, that goes through the kernel's cache, which makes a restart and an old epoch cheap. When memory is short the kernel's cache
+only gets in the way, since it keeps 4 KiB for each row. Then up to 256 direct reads are submitted with one `io_submit`. We chose that over `io_uring` because containers usually forbid the latter. The two ways have not been timed against each other, or against mapped files.
+Setting `fs.aio-max-nr` to zero forces the first.
+
+The thread that makes a read waits for its misses, and does not fetch the next rows while it sends these.
+
+## What is not done
+
+- **Only rows can leave memory.** The neighbor lists are in memory too, and must fit. Paging them needs a checksum for each piece of a column, and draws that gather their misses as rows do.
+- **Rows start to load only after the lists are open,** so after a restart with a long log only a tenth to a third of them are there when serving begins.
+
+## How it was tested
+
+Random histories mix writes, expiry, eviction, limits, restarts and held views, and compare every epoch with a plain model. Another test runs readers, the applier, eviction, scrubbing and compaction at once. The tests of rows and of direct reads pass under
+AddressSanitizer and ThreadSanitizer (`make sanitize` includes them). Neither sanitizer knows that a frame has been freed, so one test holds rows that it has already found while everything else is evicted and overwritten.

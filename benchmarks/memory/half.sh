@@ -25,6 +25,6 @@ import)
     ;;
 read)
     "$2" bench --size M "${graph[@]}" --dim "$4" --cluster "$3" --logs "$(mktemp -d)" --trainers 1 --sockets-only \
-        --cache-percent 0 --edges-per-second 0 --timeout 300s --phases throughput --warm-up 40s --duration 45s --label "$5" --json
+        --cache-percent 0 --edges-per-second 0 --timeout 300s --phases throughput --warm-up 30s --duration 40s --label "$5" --json
     ;;
 esac
