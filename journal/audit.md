@@ -111,7 +111,7 @@ The faults were:
 - **Processes:** kill, SIGTERM, long and short pauses, rolling restarts, the restart of all, and two replicas killed, paused or cut off.
 - **Disks:** wipe, rollback by a copy and in place, bit flips and truncation while stopped and while running, a full disk,
   and every fsync failing at two replicas. Also floods of writes until a fold, a kill in a fold, and kills while a replica is copied.
-- **Memory** that seems to run out and return, so that [settled rows](../docs/storage.md#settling) are let go and copied again.
+- **Memory** that seems to run out and return, so that [settled rows](settling.md) are let go and copied again.
 - **The network,** with packets dropped between namespaces: both ways, one way, from servers or clients alone, flapping,
   the leader in a minority, no catalog, and storms.
 - **Traps:** a partition's, the catalog's, and the replacement of the only two holders of a write.
