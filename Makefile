@@ -12,7 +12,7 @@ OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-reads simulate-writes model-check fuzz sanitize faults audit planted soak lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit planted soak lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -64,6 +64,9 @@ JOBS ?= $(shell echo $$((($(CORES) + 3) / 4)))
 faults: build ## Inflict 700 faults on 50 real clusters, JOBS at a time, and check every promise
 	$(BIN)/shoal check --seeds 50 --faults 14 --servers 5,3,5,7 \
 		--jobs $(JOBS) --json benchmarks/faults/one-machine.json
+
+faults-quick: build ## Inflict eight faults, with no slack on any limit on time. It needs eight idle cores
+	$(BIN)/shoal check --seed 1 --faults 8 --only kill,stop,pause,cut,cut-inbound,power-loss,wipe,full-disk
 
 audit: build .venv/.test ## Run the independent audit, which needs root for its network namespaces
 	$(BIN)/python tools/audit/run.py --seed 1

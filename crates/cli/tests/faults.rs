@@ -51,3 +51,8 @@ fn memory_runs_short() {
 fn majorities_fail() {
     check("3", &["power-loss-all", "two-replicas-gone", "trap", "catalog-trap"]);
 }
+
+#[test]
+fn every_disk_is_put_back() {
+    check("6", &["folders-put-back", "images-put-back", "restore"]);
+}

@@ -74,13 +74,19 @@ impl Campaign {
             faults: self.faults,
             timed: self.timed,
         };
-        let record = trial.run()?;
-        let mut run = Run::of(&record, self.slack)?;
+        let records = trial.run()?;
+        let mut run = Run::of(&records[0], self.slack)?;
+        for record in &records[1..] {
+            run.add(Run::of(record, self.slack)?);
+        }
         run.servers = Some(servers);
         if run.violations.is_empty() {
             fs::remove_dir_all(&dir)?;
         } else {
-            record.save(&dir.join("record.json"))?;
+            records[0].save(&dir.join("record.json"))?;
+            for (restores, record) in records.iter().enumerate().skip(1) {
+                record.save(&dir.join(format!("record-after-restore-{restores}.json")))?;
+            }
             run.kept = Some(dir);
         }
         Ok(run)

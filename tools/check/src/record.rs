@@ -4,7 +4,7 @@
 //! since the recording began. Nothing in a record comes from a server but through the client's
 //! public interface.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write as _};
 use std::path::Path;
@@ -19,9 +19,9 @@ use crate::timed::Columns;
 pub use crate::timed::{Past, TimeRules};
 
 /// The version of the file format.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
-/// One run.
+/// One run, or the part of one that lies between two restores.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     /// [`VERSION`], as it was when this was written.
@@ -44,6 +44,20 @@ pub struct Record {
     pub overwritten: Vec<Call>,
     /// Every write.
     pub writes: Vec<Write>,
+    /// Each history that a new client was told.
+    pub histories: BTreeSet<String>,
+    /// Set if the cluster was restored just before this record began. `writes` then begins with the
+    /// earlier ones that the restore kept.
+    pub restore: Option<Restore>,
+}
+
+/// What a restore left behind.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Restore {
+    /// The history before it, if the cluster knew of the restore and so had to give up that name.
+    pub old_history: Option<String>,
+    /// The calls of clients that had seen lost epochs, and whether each was answered.
+    pub old_calls: Vec<(Call, bool)>,
 }
 
 /// The graph before any write.

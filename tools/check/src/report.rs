@@ -52,6 +52,16 @@ impl Run {
         Ok(Self { seed, servers: None, faults, figures, broken, violations, kept: None })
     }
 
+    /// Takes in the part of the same run that followed a restore.
+    pub(crate) fn add(&mut self, later: Self) {
+        self.faults.extend(later.faults);
+        self.figures.add(&later.figures);
+        self.violations.extend(later.violations);
+        for (promise, count) in later.broken {
+            *self.broken.entry(promise).or_default() += count;
+        }
+    }
+
     /// It all in one line.
     pub fn headline(&self) -> String {
         format!(
@@ -123,6 +133,13 @@ impl fmt::Display for Report {
             "{} calls had to fail for want of a majority, and did.",
             figures.calls_rightly_refused
         )?;
+        if figures.old_calls_refused > 0 {
+            writeln!(
+                f,
+                "{} calls came from a lost history, and were refused.",
+                figures.old_calls_refused
+            )?;
+        }
         writeln!(f, "This machine held the checker up for at most {:.2} s.", figures.own_delay_s)?;
         write!(
             f,

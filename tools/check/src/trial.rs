@@ -16,8 +16,8 @@ use shoal_types::PartitionId;
 use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
-use crate::faults::{self, Rig};
-use crate::load::{self, Recorder};
+use crate::faults::{self, Blow, PendingRestore, Rig};
+use crate::load::{self, Earlier, Recorder};
 use crate::record::{Contents, Import, Service};
 use crate::timed::{TIMELINE, TimeRules};
 use crate::{Fault, Record};
@@ -49,8 +49,8 @@ pub struct Trial<'a> {
 }
 
 impl Trial<'_> {
-    /// Starts a cluster, loads it, harms it, and stops it.
-    pub fn run(&self) -> anyhow::Result<Record> {
+    /// Starts a cluster, loads it, harms it, and stops it. Each restore begins another record.
+    pub fn run(&self) -> anyhow::Result<Vec<Record>> {
         let mut random = StdRng::seed_from_u64(self.seed);
         let blows = faults::deal(self.kinds, self.faults, &mut random);
         let mut plan = Plan::new(self.program, self.dir, self.servers);
@@ -61,22 +61,55 @@ impl Trial<'_> {
         let address = rig.address().to_owned();
         let import = import(&address, self.seed, self.servers, self.timed)?;
         rig.prepare()?;
-        load::run(&address, &import, &recorder, || {
-            let harmed = blows.into_iter().try_for_each(|blow| {
+        let (mut blows, mut records, mut earlier) =
+            (blows.into_iter(), Vec::new(), Earlier::default());
+        loop {
+            let mut pending = None;
+            earlier = load::run(&address, &import, &recorder, earlier, || {
+                match inflict_until_restore(&mut rig, &mut blows) {
+                    Ok(restore) => pending = restore,
+                    Err(error) => give_up(&recorder, &error),
+                }
                 std::thread::sleep(CALM);
-                rig.inflict(blow)
-            });
-            if let Err(error) = harmed {
-                recorder.incident(format!("{error:#}"));
-                recorder.phase("given up", Service::Unknown);
+            })?;
+            if pending.is_none() {
+                rig.look_for_panics();
             }
-            std::thread::sleep(CALM);
-        })?;
-        rig.look_for_panics();
-        let owners = written_owners(&address, &import, &recorder);
-        drop(rig);
-        Ok(recorder.finish(Import { owners, ..import }, RETENTION))
+            let owners = written_owners(&address, &import, &recorder);
+            let record = recorder.finish(Import { owners, ..import.clone() }, RETENTION);
+            pending.inspect(|it| recorder.go_back(&record, it.epoch, it.is_known()));
+            records.push(record);
+            match pending.map(|pending| rig.restore(pending)) {
+                Some(Ok(())) => {}
+                Some(Err(error)) => {
+                    give_up(&recorder, &error);
+                    records.push(recorder.finish(import, RETENTION));
+                    return Ok(records);
+                }
+                None => return Ok(records),
+            }
+        }
     }
+}
+
+fn inflict_until_restore(
+    rig: &mut Rig,
+    blows: &mut impl Iterator<Item = Blow>,
+) -> anyhow::Result<Option<PendingRestore>> {
+    for blow in blows {
+        std::thread::sleep(CALM);
+        if let Some(restore) = rig.inflict(blow)? {
+            return Ok(Some(restore));
+        }
+    }
+    // After a restore that was the last fault, this is all the load that the new history gets.
+    std::thread::sleep(4 * CALM);
+    Ok(None)
+}
+
+fn give_up(recorder: &Recorder, error: &anyhow::Error) {
+    recorder.incident(format!("{error:#}"));
+    recorder.phase("given up", Service::Unknown);
 }
 
 /// Imports a small graph into the empty cluster at `address`, and records the load for `duration`,
@@ -95,7 +128,7 @@ pub fn observe(
     let recorder = Recorder::new();
     recorder
         .phase("faults from outside", if single_faults { Service::Full } else { Service::Unknown });
-    load::run(address, &import, &recorder, || std::thread::sleep(duration))?;
+    load::run(address, &import, &recorder, Earlier::default(), || std::thread::sleep(duration))?;
     let owners = written_owners(address, &import, &recorder);
     Ok(recorder.finish(Import { owners, ..import }, Duration::ZERO))
 }

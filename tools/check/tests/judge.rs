@@ -50,6 +50,8 @@ fn honest() -> Record {
         attempts: vec![Attempt { call: call(0, 10 * n), altered: false, outcome: Ok(ack(n + 1)) }],
     };
     let mut record = Record {
+        histories: ["first".to_owned()].into(),
+        restore: None,
         version: VERSION,
         import,
         retention: seconds(60),
@@ -227,4 +229,22 @@ fn errors_that_are_late_untrue_or_uncalled_for() {
         record.reads[1].at = At::Epoch(Epoch(2));
         record.reads[1].outcome = Err(failure(Kind::EpochExpired));
     });
+}
+
+#[test]
+fn histories_that_mix_break_promise_nine() {
+    let restored = |old: &str, answered| shoal_check::record::Restore {
+        old_history: Some(old.to_owned()),
+        old_calls: vec![(call(7, 30), answered)],
+    };
+    let broken = |change: &dyn Fn(&mut Record)| {
+        let mut record = honest();
+        change(&mut record);
+        let violations = shoal_check::judge(&record, Duration::ZERO).unwrap().violations;
+        Vec::from_iter(violations.iter().map(|violation| violation.promise))
+    };
+    assert_eq!(broken(&|it| it.restore = Some(restored("earlier", false))), []);
+    assert_eq!(broken(&|it| it.restore = Some(restored("earlier", true))), [Promise::OneHistory]);
+    assert_eq!(broken(&|it| it.restore = Some(restored("first", false))), [Promise::OneHistory]);
+    assert_eq!(broken(&|it| it.histories.extend(["second".to_owned()])), [Promise::OneHistory]);
 }

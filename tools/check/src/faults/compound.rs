@@ -235,7 +235,7 @@ impl Rig<'_> {
         peers
     }
 
-    fn wait_for_writes(&mut self) -> anyhow::Result<()> {
+    pub(super) fn wait_for_writes(&mut self) -> anyhow::Result<()> {
         let enough = self.recorder.acknowledged() + BAIT;
         self.wait_until("writes to be acknowledged", |rig| rig.recorder.acknowledged() >= enough)
     }

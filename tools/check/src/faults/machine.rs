@@ -120,6 +120,12 @@ impl Machine {
         self.platter.settle()
     }
 
+    /// Deletes the stopped server's copy of the catalog, and leaves its replicas.
+    pub fn lose_catalog(&self) -> io::Result<()> {
+        platter::remove(&self.platter.data.join("catalog"))?;
+        self.platter.settle()
+    }
+
     /// Copies the paused server's disk, for [`Self::roll_back`].
     pub fn back_up(&self) -> io::Result<()> {
         platter::copy_folder(&self.platter.data, &self.dir.join("backup"))

@@ -12,6 +12,7 @@ mod moves;
 mod names;
 mod network;
 mod platter;
+mod restores;
 mod rig;
 mod single;
 mod status;
@@ -23,6 +24,7 @@ use strum::VariantArray;
 pub use machine::{Machine, Switches};
 pub use memory::MemoryLimit;
 pub use network::{Host, Link, Network};
+pub use restores::PendingRestore;
 pub use rig::Rig;
 
 /// A kind of fault.
@@ -108,6 +110,12 @@ pub enum Fault {
     Storm,
     /// A storm, while a server is being drained.
     DrainInStorm,
+    /// Every data folder is replaced with an earlier copy.
+    FoldersPutBack,
+    /// Every disk is replaced with an earlier image, which the servers cannot tell from a restart.
+    ImagesPutBack,
+    /// The same, but a majority of the catalog's members have lost its files, and `shoal restore` is run.
+    Restore,
 }
 
 /// A fault, and for one that hits a single server, whether that is to be the catalog's leader.
@@ -136,8 +144,12 @@ pub fn deal(kinds: &[Fault], count: usize, random: &mut impl Rng) -> Vec<Blow> {
 }
 
 impl Rig<'_> {
-    /// Inflicts one fault, undoes it, and waits for the cluster to heal.
-    pub fn inflict(&mut self, Blow { fault, on_leader }: Blow) -> anyhow::Result<()> {
+    /// Inflicts one fault, undoes it, and waits for the cluster to heal. A restore is only prepared: the
+    /// caller stops the load, and then passes it to [`Rig::restore`].
+    pub fn inflict(
+        &mut self,
+        Blow { fault, on_leader }: Blow,
+    ) -> anyhow::Result<Option<PendingRestore>> {
         let victim = self.victim(on_leader);
         let leads = if on_leader && fault.hits_one() { " of the leader" } else { "" };
         self.recorder.next_fault(format!("{}{leads}", <&str>::from(fault)));
@@ -156,8 +168,11 @@ impl Rig<'_> {
             Fault::Trap => self.partition_trap(victim)?,
             Fault::CatalogTrap => self.catalog_trap()?,
             Fault::Storm => self.storm()?,
+            Fault::FoldersPutBack | Fault::ImagesPutBack | Fault::Restore => {
+                return self.copy_every_disk(fault).map(Some);
+            }
             _ => self.single(fault, victim)?,
         }
-        self.recover()
+        self.recover().map(|()| None)
     }
 }

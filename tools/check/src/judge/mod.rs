@@ -6,6 +6,7 @@
 //! which call had ended before which began, and what was broken meanwhile.
 
 mod answers;
+mod history;
 mod model;
 mod order;
 mod service;
@@ -50,6 +51,8 @@ pub enum Promise {
     Layout,
     #[strum(to_string = "8. No amnesia")]
     NoAmnesia,
+    #[strum(to_string = "9. One history")]
+    OneHistory,
     #[strum(to_string = "10. Nothing from the future")]
     NothingFromTheFuture,
     #[strum(to_string = "Service goes on where it can")]
@@ -82,6 +85,8 @@ pub struct Figures {
     pub reads_unavailable: u64,
     /// Calls that had to fail for want of a majority, and did.
     pub calls_rightly_refused: u64,
+    /// Calls of clients that had seen epochs which a restore lost, and that were refused.
+    pub old_calls_refused: u64,
     /// Writes that were acknowledged.
     pub writes_acknowledged: u64,
     /// Writes that were sent more than once.
@@ -128,6 +133,7 @@ pub fn judge(record: &Record, slack: Duration) -> anyhow::Result<Verdict> {
         case.report(Promise::Healing, incident.at, incident.what.clone());
     }
     case.verdict.figures.own_delay_s = record.own_delay.as_secs_f64();
+    history::check(&mut case);
     order::check(&mut case);
     let oracle = model::build(&mut case)?;
     answers::check(&mut case, &oracle);
@@ -143,6 +149,7 @@ impl Figures {
         self.rows_from_cache += other.rows_from_cache;
         self.reads_unavailable += other.reads_unavailable;
         self.calls_rightly_refused += other.calls_rightly_refused;
+        self.old_calls_refused += other.old_calls_refused;
         self.writes_acknowledged += other.writes_acknowledged;
         self.writes_sent_again += other.writes_sent_again;
         raise(&mut self.longest_read_s, other.longest_read_s);

@@ -15,7 +15,10 @@ pub fn check(case: &mut Case) {
 /// However often a write is sent, it is told the same.
 fn one_outcome(case: &mut Case, write: &Write) {
     let (key, first) = (&write.key, write.ack().map(|(_, ack)| ack));
-    case.verdict.figures.writes_acknowledged += u64::from(first.is_some());
+    // A write that a restore kept was counted in the record before.
+    let began = case.record.phases.first().map(|phase| phase.began).unwrap_or_default();
+    let is_new = write.ack().is_some_and(|(call, _)| call.ended >= began);
+    case.verdict.figures.writes_acknowledged += u64::from(is_new);
     case.verdict.figures.writes_sent_again += u64::from(write.attempts.len() > 1);
     for attempt in &write.attempts {
         let what = match &attempt.outcome {

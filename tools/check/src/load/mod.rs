@@ -5,6 +5,7 @@
 //! protect them from a replica that has forgotten. A few hot rows are read and rewritten all the time.
 
 mod nodes;
+mod old_clients;
 mod prober;
 mod reader;
 mod recorder;
@@ -48,12 +49,24 @@ struct Numbered {
     client: Client,
 }
 
+/// What one run of the load leaves for the next, which follows a restore.
+#[derive(Default)]
+pub struct Earlier {
+    /// How many runs there have been. It keeps their keys, rows and new nodes apart.
+    runs: u64,
+    /// The time that their writes reached.
+    now: Option<i64>,
+    /// The last one's clients.
+    clients: Vec<Numbered>,
+}
+
 /// What all readers and writers share.
 struct Load<'a> {
     address: &'a str,
     recorder: &'a Recorder,
     nodes: Nodes<'a>,
     seed: u64,
+    earlier_runs: u64,
     /// The time that writes have reached, in a graph with times.
     now: AtomicI64,
     stopping: AtomicBool,
@@ -65,6 +78,7 @@ impl Load<'_> {
         let options =
             Options { timeout: READ_TIMEOUT, cache_bytes, same_host, ..Options::default() };
         let client = Client::connect(self.address, options)?;
+        self.recorder.history(client.history().to_string());
         Ok(Numbered { number: self.recorder.next_client(), client })
     }
 
@@ -83,11 +97,20 @@ pub fn run(
     address: &str,
     import: &Import,
     recorder: &Recorder,
+    earlier: Earlier,
     meanwhile: impl FnOnce(),
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Earlier> {
     let (nodes, seed) = (Nodes::new(import)?, import.graph.seed);
-    let now = AtomicI64::new(TIMELINE.span());
-    let load = &Load { address, recorder, nodes, seed, now, stopping: AtomicBool::new(false) };
+    let now = AtomicI64::new(earlier.now.unwrap_or(TIMELINE.span()));
+    let load = &Load {
+        address,
+        recorder,
+        nodes,
+        seed,
+        earlier_runs: earlier.runs,
+        now,
+        stopping: AtomicBool::new(false),
+    };
     let shared = &[
         load.connect(LARGE_CACHE, false)?,
         load.connect(SMALL_CACHE, false)?,
@@ -112,16 +135,19 @@ pub fn run(
         }
         threads.spawn(|| prober::run(load));
         threads.spawn(move || scribbler::run(load, last, &shared[2]));
+        threads.spawn(|| old_clients::run(load, &earlier.clients));
         meanwhile();
         load.stopping.store(true, Ordering::Relaxed);
     });
     // Between them, these clients have been told of every write.
     shared.iter().for_each(|client| Reader::new(load, 0, Some(client.clone()), pinned).sweep());
-    Ok(())
+    let now = Some(load.now.load(Ordering::Relaxed));
+    Ok(Earlier { runs: earlier.runs + 1, now, clients: shared.to_vec() })
 }
 
 fn pin(client: &Client) -> Result<Epoch, Error> {
     let snapshot = client.snapshot(shoal_client::At::Newest, &Call::default())?;
+    client.unpin(PIN, &Call::default())?;
     snapshot.pin(PIN, &Call::default())?;
     Ok(snapshot.epoch())
 }

@@ -1,12 +1,16 @@
 //! Where the load and the faults note what happens, and what little they tell each other.
 
+use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use shoal_types::PartitionId;
+use shoal_types::{Epoch, PartitionId};
 
-use crate::record::{self, Call, Import, Incident, Phase, Read, Record, Service, Write};
+use crate::record::{
+    self, Attempt, Call, Import, Incident, Phase, Read, Record, Restore, Service, Write,
+};
 
 pub struct Recorder {
     began: Instant,
@@ -17,6 +21,8 @@ pub struct Recorder {
     writes: Mutex<Vec<Write>>,
     own_delay: Mutex<Duration>,
     overwritten: Mutex<Vec<Call>>,
+    histories: Mutex<BTreeSet<String>>,
+    restore: Mutex<Option<Restore>>,
     clients: AtomicUsize,
     acknowledged: AtomicUsize,
     avoided: Mutex<Vec<PartitionId>>,
@@ -35,6 +41,8 @@ impl Recorder {
             writes: Mutex::default(),
             own_delay: Mutex::default(),
             overwritten: Mutex::default(),
+            histories: Mutex::default(),
+            restore: Mutex::default(),
             clients: AtomicUsize::default(),
             acknowledged: AtomicUsize::default(),
             avoided: Mutex::default(),
@@ -46,22 +54,55 @@ impl Recorder {
     pub fn written_ids(&self) -> Vec<i64> {
         let writes = self.writes.lock();
         let ids = writes.iter().flat_map(|write| write.contents.ids.iter().copied());
-        Vec::from_iter(std::collections::BTreeSet::from_iter(ids))
+        Vec::from_iter(BTreeSet::from_iter(ids))
     }
 
-    pub fn finish(self, import: Import, retention: Duration) -> Record {
+    /// Takes what has been recorded so far.
+    pub fn finish(&self, import: Import, retention: Duration) -> Record {
         Record {
             version: record::VERSION,
             import,
             retention,
-            faults: self.faults.into_inner(),
-            phases: self.phases.into_inner(),
-            incidents: self.incidents.into_inner(),
-            own_delay: self.own_delay.into_inner(),
-            reads: self.reads.into_inner(),
-            overwritten: self.overwritten.into_inner(),
-            writes: self.writes.into_inner(),
+            faults: take(&mut self.faults.lock()),
+            phases: take(&mut self.phases.lock()),
+            incidents: take(&mut self.incidents.lock()),
+            own_delay: take(&mut self.own_delay.lock()),
+            reads: take(&mut self.reads.lock()),
+            overwritten: take(&mut self.overwritten.lock()),
+            writes: take(&mut self.writes.lock()),
+            histories: take(&mut self.histories.lock()),
+            restore: take(&mut self.restore.lock()),
         }
+    }
+
+    /// Begins the record that follows `before`, in a cluster that goes back to `epoch`. If the restore
+    /// `is_known` to the cluster, the history must get another name.
+    pub fn go_back(&self, before: &Record, epoch: Epoch, is_known: bool) {
+        let kept =
+            before.writes.iter().filter(|it| it.ack().is_some_and(|(_, ack)| ack.epoch <= epoch));
+        let acknowledged_only = |write: &Write| {
+            let first = write.attempts.iter().find(|attempt| attempt.outcome.is_ok());
+            // It may have been committed by any earlier attempt, so it counts from the first of them.
+            let stretch = |it: &Attempt| {
+                let began = write.attempts[0].call.began;
+                Attempt {
+                    call: Call { began, timeout: it.call.ended - began, ..it.call },
+                    ..it.clone()
+                }
+            };
+            Write { attempts: Vec::from_iter(first.map(stretch)), ..write.clone() }
+        };
+        *self.writes.lock() = kept.map(acknowledged_only).collect();
+        let old_history = before.histories.first().filter(|_| is_known).cloned();
+        *self.restore.lock() = Some(Restore { old_history, old_calls: Vec::new() });
+    }
+
+    pub(super) fn history(&self, history: String) {
+        self.histories.lock().insert(history);
+    }
+
+    pub(super) fn old_call(&self, call: Call, answered: bool) {
+        self.restore.lock().get_or_insert_default().old_calls.push((call, answered));
     }
 
     pub fn next_fault(&self, kind: String) {

@@ -81,7 +81,7 @@ impl<'a> Writer<'a> {
 
     /// No two writes of a run have the same.
     fn serial(&self) -> u64 {
-        (self.number as u64 + 1) << 32 | self.writes.len() as u64
+        self.load.earlier_runs << 48 | (self.number as u64 + 1) << 32 | self.writes.len() as u64
     }
 
     fn compose(&mut self, dangling: bool) -> Contents {
@@ -109,7 +109,7 @@ impl<'a> Writer<'a> {
 
     fn begin(&mut self, contents: Contents, dangling: bool) {
         let (writer, version) = (self.number, self.serial());
-        let key = format!("check:{writer}:{}", self.writes.len());
+        let key = format!("check:{}:{writer}:{}", self.load.earlier_runs, self.writes.len());
         let contents = Contents { version, ..contents };
         let time =
             self.load.nodes.import.time.map(|_| self.load.now.fetch_add(1, Ordering::Relaxed));
