@@ -31,7 +31,12 @@ fn main() {
         catalogs.apply(Entry { elapsed, retention: rig::RETENTION, leader: 1, commands })
     };
     let addresses = (0..5).map(|id| format!("graph{id}:7400")).collect();
-    let start = |id| Command::Start { server: ServerId(id), after: Incarnation(0), zone: None };
+    let start = |id| Command::Start {
+        server: ServerId(id),
+        after: Incarnation(0),
+        zone: None,
+        versions: shoal_protocol::version::Versions::own(),
+    };
     let found =
         [Command::Found { cluster: ClusterId(1), addresses }].into_iter().chain((0..5).map(start));
     let (name, schema) = ("default".to_owned(), Box::new(rig::schema(GRAPH.0, 5)));

@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Mark;
+use shoal_protocol::version::Versions;
 use shoal_types::{Epoch, GraphId, PartitionId, Position, Schema};
 
 use crate::{
@@ -60,7 +61,11 @@ pub enum Command {
         after: Incarnation,
         /// The zone that the process was started in.
         zone: Option<String>,
+        /// The format versions that its program supports. They must include the one in use.
+        versions: Versions,
     },
+    /// Begins to use the newest format version that every server on the roster supports.
+    Upgrade,
     /// The leader has stopped hearing from a server, or hears from it again.
     SetSilent {
         /// The server.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Lineage;
+use shoal_protocol::version::Versions;
 use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 
 use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Standing, Time};
@@ -16,6 +17,8 @@ pub struct Layout {
     pub version: u64,
     /// None until the cluster is founded.
     pub cluster: Option<ClusterId>,
+    /// The version of the formats in use, from when the first server starts. It only rises.
+    pub format: Option<u8>,
     /// The identities that the cluster had before each restore, oldest first.
     pub predecessors: Vec<ClusterId>,
     /// The latest leaders, oldest first: the first revision of each, and its [`Entry::leader`].
@@ -43,6 +46,8 @@ pub struct Server {
     pub zone: Option<String>,
     /// Its latest start, or zero before the first.
     pub incarnation: Incarnation,
+    /// The format versions that the program of its latest start supports.
+    pub versions: Option<Versions>,
     /// Whether it should hold anything.
     pub standing: Standing,
     /// Since when the leader has not heard from it.

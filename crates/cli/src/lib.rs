@@ -28,6 +28,7 @@ mod status;
 mod tables;
 mod text;
 mod up;
+mod upgrade;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -81,6 +82,8 @@ enum Command {
     Server(server::Args),
     /// Start a new history after a majority of the catalog's disks were lost or put back.
     Restore(restore::Args),
+    /// Begin to use the formats of a new release, once every server runs it.
+    Upgrade(upgrade::Args),
     /// Inflict faults under load, and check each promise against what clients saw.
     #[command(disable_help_flag = true)]
     Check(companion::Args),
@@ -105,6 +108,7 @@ impl Command {
             Self::Plan(args) => plan::run(args),
             Self::Status(args) => status::run(args),
             Self::Server(args) => server::run(args),
+            Self::Upgrade(args) => upgrade::run(args),
             Self::Restore(args) => restore::run(args),
             Self::Check(args) => companion::run("check", args),
         }

@@ -13,6 +13,7 @@ use shoal_protocol::proto::admin_client::AdminClient;
 use shoal_protocol::proto::change_request::Change;
 use shoal_protocol::proto::{
     ChangeRequest, DropRequest, PlanRestoreRequest, RestoreRequest, StatusRequest, SwapRequest,
+    UpgradeRequest,
 };
 pub use shoal_protocol::status::*;
 use shoal_protocol::{Channel, Dialer, Error, ServerId};
@@ -99,6 +100,14 @@ impl Admin {
         let request = SwapRequest { first, second, nonce: fastrand::u64(..) };
         let ask = async |mut server: AdminClient<Channel>| {
             server.swap_graphs(timed(request.clone())).await.map(drop)
+        };
+        self.ask(ask, |()| true)
+    }
+
+    /// Makes the cluster use the newest format version that every server supports.
+    pub fn upgrade(&self) -> Result<(), Error> {
+        let ask = async |mut server: AdminClient<Channel>| {
+            server.upgrade(timed(UpgradeRequest {})).await.map(drop)
         };
         self.ask(ask, |()| true)
     }

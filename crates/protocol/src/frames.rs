@@ -10,11 +10,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::access::Token;
+use crate::version::Versions;
 
 /// The first bytes from a reader, by which a server tells it from an HTTP client.
 pub const MAGIC: [u8; 7] = *b"SHOALRD";
-/// The byte after [`MAGIC`]. It changes whenever a head or a body does.
-pub const VERSION: u8 = 7;
 /// What a reader sends in the clear before a TLS handshake: [`MAGIC`], and a byte that is no version.
 pub const TLS_PREAMBLE: [u8; 8] = *b"SHOALRD\xff";
 
@@ -35,10 +34,12 @@ impl From<Malformed> for io::Error {
     }
 }
 
-/// [`MAGIC`], [`VERSION`], the length of the token in one byte, and the token.
+/// [`MAGIC`], the oldest and newest version that the reader supports, the length of the token in one
+/// byte, and the token.
 pub fn greeting(token: Option<&Token>) -> Vec<u8> {
     let token = token.map_or("", Token::reveal).as_bytes();
-    [&MAGIC[..], &[VERSION, token.len() as u8], token].concat()
+    let Versions { oldest, newest } = Versions::own();
+    [&MAGIC[..], &[oldest, newest, token.len() as u8], token].concat()
 }
 
 /// Appends a frame to `out`, with whatever `body` appends as its body. If `body` fails, `out` is

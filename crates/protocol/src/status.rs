@@ -31,6 +31,8 @@ pub struct ClusterStatus {
     pub pin_bytes: BTreeMap<String, u64>,
     /// The graph's shape, once it is imported.
     pub schema: Option<Schema>,
+    /// The version of the formats that the cluster uses, if the server that was asked knows it.
+    pub format_version: Option<u8>,
     /// The catalog's members.
     pub catalog: CatalogStatus,
     /// Every server that has not been removed.
@@ -104,6 +106,8 @@ pub struct ServerStatus {
     pub days_left: DaysLeft,
     /// Seconds: how long its slowest serving replica has left an epoch unapplied.
     pub lag: f64,
+    /// The format versions that its program supports, as of its latest start.
+    pub format_versions: Option<crate::version::Versions>,
 }
 
 /// The days until a server is full, if it goes on growing as it has for up to a day. None if it is not

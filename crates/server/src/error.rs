@@ -19,8 +19,8 @@ pub enum StartError {
     Folder { path: PathBuf, cause: io::Error },
     #[error("the data folder {} is in use by another server; stop that one, or choose another folder", path.display())]
     FolderInUse { path: PathBuf },
-    #[error("the data folder {} has format {found}, and this program reads {known}; run the version of Shoal that wrote it", path.display())]
-    FolderVersion { path: PathBuf, found: u32, known: u32 },
+    #[error("the data folder {} has format version {found}, and this program supports {known}; run a release of Shoal that supports it", path.display())]
+    FolderVersion { path: PathBuf, found: u8, known: shoal_protocol::version::Versions },
     #[error(
         "the data folder {} belongs to another server, the one at {owner} in cluster {cluster}; \
          give this server its own folder, or an empty one",

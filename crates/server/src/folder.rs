@@ -2,6 +2,8 @@
 //!
 //! The file `identity` says whose folder it is. It is written when the server learns that, and at a
 //! restore. It guards against an operator's mistake, so a damaged one is treated as missing and made again.
+//! The file `version` has the format version that the cluster uses, so that a program which does not
+//! support it refuses the folder.
 //! The file `roster` says whom to ask for the catalog, once the founding servers have been replaced.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -14,14 +16,14 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shoal_catalog::ClusterId;
+use shoal_protocol::version::Versions;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::StartError;
 use crate::replicas::Space;
 
-/// Changes with the layout of the folder, or the format of parts, replicas or the catalog's files.
-const VERSION: u32 = 2;
 const IDENTITY: &str = "identity";
+const VERSION: &str = "version";
 const ROSTER: &str = "roster";
 const DISK_RETRY: Duration = Duration::from_secs(1);
 
@@ -65,7 +67,7 @@ struct Roster {
 
 #[derive(Deserialize)]
 struct Versioned {
-    version: u32,
+    version: u8,
 }
 
 /// A folder that this process has locked.
@@ -102,6 +104,27 @@ impl DataFolder {
         &self.path
     }
 
+    /// The format version of the folder's files, if it says. It fails if this program lacks that version.
+    pub fn version(&self) -> Result<Option<u8>, StartError> {
+        let read = |name| {
+            let contents = fs::read(self.path.join(name)).ok()?;
+            serde_json::from_str(unseal(&contents)?).ok().map(|Versioned { version }| version)
+        };
+        // Builds from before versions were negotiated kept the number in `identity`.
+        match read(VERSION).or_else(|| read(IDENTITY)) {
+            Some(found) if !Versions::own().contains(found) => Err(StartError::FolderVersion {
+                path: self.path.clone(),
+                found,
+                known: Versions::own(),
+            }),
+            version => Ok(version),
+        }
+    }
+
+    pub fn remember_version(&self, version: u8) -> io::Result<()> {
+        self.write(VERSION, json!({ "version": version }))
+    }
+
     /// The cluster that the folder belongs to, if it says, and if it is that of the server at `address`.
     pub fn charter(&self, address: &str) -> Result<Option<Charter>, StartError> {
         let path = self.path.clone();
@@ -111,11 +134,6 @@ impl DataFolder {
             Err(cause) => return Err(StartError::Folder { path, cause }),
         };
         let json = unseal(&contents).unwrap_or_default();
-        if let Ok(Versioned { version: found }) = serde_json::from_str(json)
-            && found != VERSION
-        {
-            return Err(StartError::FolderVersion { path, found, known: VERSION });
-        }
         match serde_json::from_str(json) {
             Ok(Identity { address: owner, charter, .. }) if owner == address => Ok(Some(charter)),
             Ok(Identity { address: owner, charter, .. }) => {
@@ -136,7 +154,7 @@ impl DataFolder {
         pending: Option<Pending>,
     ) -> io::Result<()> {
         let identity = json!({
-            "version": VERSION, "address": address, "charter": charter, "pending": pending,
+            "address": address, "charter": charter, "pending": pending,
         });
         self.write(IDENTITY, identity)
     }
@@ -160,7 +178,7 @@ impl DataFolder {
     }
 
     pub fn remember_roster(&self, addresses: &[String]) -> io::Result<()> {
-        self.write(ROSTER, json!({ "version": VERSION, "addresses": addresses }))
+        self.write(ROSTER, json!({ "addresses": addresses }))
     }
 
     /// Durably replaces a file with a line of JSON and a line with its checksum.
@@ -224,7 +242,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = DataFolder { path: dir.path().to_owned(), locked: File::open(&dir).unwrap() };
         folder.write(IDENTITY, json!({ "version": 1 })).unwrap();
-        let refusal = folder.charter("graph1:7400");
+        let refusal = folder.version();
         assert!(matches!(refusal, Err(StartError::FolderVersion { found: 1, .. })));
     }
 }

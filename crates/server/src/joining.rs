@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Command, Outcome, Receipt, Refusal, Standing};
+use shoal_protocol::version::Versions;
 use shoal_replication::Waiting;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -100,7 +101,7 @@ impl Server {
         let command = match server {
             Some(server) => {
                 let after = state.layout.servers[&server].incarnation;
-                Command::Start { server, after, zone: self.zone.clone() }
+                Command::Start { server, after, zone: self.zone.clone(), versions: Versions::own() }
             }
             None => Command::Add { address: self.address.clone() },
         };
@@ -139,6 +140,21 @@ impl Server {
                 }
             }
             (remembered, version) = (addresses, state.layout.version);
+        }
+    }
+
+    /// Follows the format version that the cluster uses, and keeps it in the folder.
+    pub(crate) async fn remember_version(self: Arc<Self>) {
+        let mut remembered = self.folder.version().ok().flatten();
+        loop {
+            let state = self.mirror.wait_for(|state| state.layout.format > remembered).await;
+            let version = state.layout.format.unwrap_or_default();
+            self.peers.require_version(version);
+            let server = self.clone();
+            match spawn_blocking(move || server.folder.remember_version(version)).await {
+                Ok(Ok(())) => remembered = Some(version),
+                _ => sleep(ATTEMPT).await,
+            }
         }
     }
 

@@ -46,6 +46,7 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let keys = config.load_keys(port.local_addr().map_err(no_port)?)?;
     let folder = DataFolder::open(&config.data)?;
     let peers = Peers::new(keys.dialer(), config.cluster_name.clone());
+    peers.require_version(folder.version()?.unwrap_or_default());
     if let Some(charter) = folder.charter(&address)? {
         let restored = || restore::complete(&folder, &address, &charter, config.retention);
         once_disk_works(folder.path(), restored).await?;
@@ -156,6 +157,7 @@ impl Server {
             serving,
         });
         tasks.spawn(server.clone().remember_roster());
+        tasks.spawn(server.clone().remember_version());
         tasks.spawn(server.clone().take_vitals());
         (server, feeder)
     }

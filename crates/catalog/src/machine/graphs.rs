@@ -238,6 +238,7 @@ fn is_for_cluster(command: &Command) -> bool {
             | Command::Restore { .. }
             | Command::Add { .. }
             | Command::Start { .. }
+            | Command::Upgrade
             | Command::SetSilent { .. }
             | Command::SetStanding { .. }
     )

@@ -99,7 +99,10 @@ impl Catalog {
                 self.once(*nonce, |this| this.restore(*nonce, *cluster))
             }
             Command::Add { address } => self.add(address),
-            Command::Start { server, after, zone } => self.start(*server, *after, zone.as_deref()),
+            Command::Start { server, after, zone, versions } => {
+                self.start(*server, *after, zone.as_deref(), *versions)
+            }
+            Command::Upgrade => self.upgrade(),
             Command::SetSilent { server, silent } => self.set_silent(*server, *silent),
             Command::SetShortOfSpace { by, short } => self.set_short_of_space(*by, *short),
             Command::SetStanding { server, standing } => self.set_standing(*server, *standing),

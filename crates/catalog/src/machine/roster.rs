@@ -2,6 +2,7 @@
 
 use shoal_protocol::ServerId;
 use shoal_protocol::limits::MAX_NAME_BYTES;
+use shoal_protocol::version::Versions;
 
 use super::{Catalog, invalid};
 use crate::placement::REPLICAS;
@@ -48,6 +49,7 @@ impl Catalog {
         id: ServerId,
         after: Incarnation,
         zone: Option<&str>,
+        versions: Versions,
     ) -> Verdict {
         if zone.is_some_and(|zone| zone.is_empty() || zone.len() > MAX_NAME_BYTES) {
             return invalid(format!("a zone's name must have from 1 to {MAX_NAME_BYTES} bytes"));
@@ -60,15 +62,33 @@ impl Catalog {
             ));
         }
         self.require_current(Receipt { server: id, incarnation: after })?;
+        let format = self.state.layout.format.unwrap_or(versions.newest);
+        if !versions.contains(format) {
+            return invalid(format!(
+                "the cluster uses format version {format}, and this program supports {versions}; run a release that supports it"
+            ));
+        }
+        self.edit().format = Some(format);
         let incarnation = Incarnation(after.0 + 1);
         self.edit_server(id, |server| {
             server.incarnation = incarnation;
+            server.versions = Some(versions);
             server.zone = zone.map(str::to_owned);
             hear(server);
         });
         // Its disk may be an old one, or empty.
         self.state.layout.held_by(id).for_each(|partition| self.checkpoints.forget(partition, id));
         Ok(Outcome::Started { incarnation, epoch: self.state.newest() })
+    }
+
+    /// A server that has never started holds nothing back: it is checked when it does.
+    pub(super) fn upgrade(&mut self) -> Verdict {
+        let newest =
+            self.state.layout.roster().filter_map(|(_, it)| Some(it.versions?.newest)).min();
+        if newest > self.state.layout.format {
+            self.edit().format = newest;
+        }
+        Ok(Outcome::Done)
     }
 
     pub(super) fn set_silent(&mut self, id: ServerId, silent: bool) -> Verdict {
@@ -138,8 +158,11 @@ impl Catalog {
         Ok(true)
     }
 
-    /// Takes over the roster of the cluster's root catalog.
+    /// Takes over the roster and the format version of the cluster's root catalog.
     pub(super) fn follow_roster(&mut self, root: &Layout) {
+        if self.state.layout.format != root.format {
+            self.edit().format = root.format;
+        }
         for (&id, server) in &root.servers {
             let own = self.state.layout.servers.get(&id);
             let same_run = own.filter(|own| own.incarnation == server.incarnation);
@@ -181,6 +204,7 @@ fn newcomer(address: &str) -> Server {
     Server {
         address: address.to_owned(),
         zone: None,
+        versions: None,
         incarnation: Incarnation(0),
         standing: Standing::Serving,
         silent_since: None,

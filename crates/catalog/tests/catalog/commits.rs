@@ -41,8 +41,18 @@ fn a_restart_in_the_same_entry_comes_first() {
     let mut rig = Rig::imported(5, 5);
     let commit = Command::Commit(rig.stored(&[0], &[0, 1]));
     let Receipt { server, incarnation: after } = rig.receipt(1);
-    let verdicts =
-        rig.entry(Duration::ZERO, vec![commit, Command::Start { server, after, zone: None }]);
+    let verdicts = rig.entry(
+        Duration::ZERO,
+        vec![
+            commit,
+            Command::Start {
+                server,
+                after,
+                zone: None,
+                versions: shoal_protocol::version::Versions::own(),
+            },
+        ],
+    );
     assert_eq!(verdicts[0], Err(Refusal::NotDurable(vec![0])));
 }
 
@@ -53,7 +63,12 @@ fn a_dead_process_cannot_start_again() {
     rig.restart(1);
     let living = rig.receipt(1);
     assert_eq!(
-        rig.send(Command::Start { server, after, zone: None }),
+        rig.send(Command::Start {
+            server,
+            after,
+            zone: None,
+            versions: shoal_protocol::version::Versions::own()
+        }),
         Err(Refusal::Superseded(living.incarnation))
     );
     assert_eq!(rig.receipt(1), living);

@@ -45,7 +45,16 @@ impl Cluster {
 
     fn restart(&mut self, id: u32) {
         let after = self.mirror.root.layout.servers[&ServerId(id)].incarnation;
-        self.command(0, Command::Start { server: ServerId(id), after, zone: None }).unwrap();
+        self.command(
+            0,
+            Command::Start {
+                server: ServerId(id),
+                after,
+                zone: None,
+                versions: shoal_protocol::version::Versions::own(),
+            },
+        )
+        .unwrap();
     }
 
     /// Commits the same write, with the same key, that the first run of two servers stored.

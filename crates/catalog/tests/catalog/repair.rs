@@ -134,7 +134,15 @@ fn a_server_is_removed_only_when_empty_and_stays_out_until_added() {
     rig.set_standing(3, Standing::Removed).unwrap();
 
     let Receipt { server, incarnation: after } = rig.receipt(3);
-    assert!(rig.send(Command::Start { server, after, zone: None }).is_err());
+    assert!(
+        rig.send(Command::Start {
+            server,
+            after,
+            zone: None,
+            versions: shoal_protocol::version::Versions::own()
+        })
+        .is_err()
+    );
     rig.must(Command::Add { address: "graph3:7400".into() });
     rig.restart(3);
     settle(&mut rig);

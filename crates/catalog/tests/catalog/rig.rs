@@ -89,7 +89,12 @@ impl Rig {
 
     pub fn start_in(&mut self, server: u32, zone: Option<String>) {
         let Receipt { server, incarnation } = self.receipt(server);
-        self.must(Command::Start { server, after: incarnation, zone });
+        self.must(Command::Start {
+            server,
+            after: incarnation,
+            zone,
+            versions: shoal_protocol::version::Versions::own(),
+        });
     }
 
     /// A new write to these partitions, which these servers have just stored.

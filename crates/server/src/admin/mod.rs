@@ -14,7 +14,8 @@ use shoal_protocol::proto::admin_server::Admin;
 use shoal_protocol::proto::change_request::Change;
 use shoal_protocol::proto::{
     ChangeReply, ChangeRequest, DropReply, DropRequest, PlanRestoreReply, PlanRestoreRequest,
-    RestoreReply, RestoreRequest, StatusReply, StatusRequest, SwapReply, SwapRequest,
+    RestoreReply, RestoreRequest, StatusReply, StatusRequest, SwapReply, SwapRequest, UpgradeReply,
+    UpgradeRequest,
 };
 use shoal_protocol::{Error, ServerId};
 use tokio::time::Instant;
@@ -73,6 +74,14 @@ impl Admin for Server {
             None => Err(Error::InvalidArgument("name a change to make".into())),
         };
         Ok(Response::new(ChangeReply { server: server?.0 }))
+    }
+
+    async fn upgrade(
+        &self,
+        request: Request<UpgradeRequest>,
+    ) -> Result<Response<UpgradeReply>, Status> {
+        self.proposer.propose(Command::Upgrade, deadline(&request)).await.map_err(Error::from)?;
+        Ok(Response::new(UpgradeReply {}))
     }
 
     async fn plan_restore(

@@ -125,6 +125,7 @@ impl Survey {
                 .map(|(name, &at)| (name.clone(), self.held_by(at)))
                 .collect(),
             schema: state.schema().copied().filter(|_| !partitions.is_empty()),
+            format_version: state.layout.format,
             catalog: CatalogStatus {
                 leader: self.leader.as_deref().and_then(|leader| self.server_at(leader)),
                 members: seats.keys().copied().collect(),
@@ -181,6 +182,7 @@ impl Survey {
                 .get(&id)
                 .map_or(Standing::Serving, |server| server.standing),
             replicas: self.state.layout.held_by(id).count(),
+            format_versions: self.state.layout.servers.get(&id).and_then(|it| it.versions),
             cores_busy: report.map_or(0.0, |report| report.vitals.cores_busy),
             reads_per_s: report.map_or(0.0, |report| report.vitals.reads_per_s),
             memory_bytes: sum(|replica| replica.memory_bytes),

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::error::Error;
 use std::io;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use serde::de::DeserializeOwned;
 use shoal_catalog::{ClusterId, Cursors};
 use shoal_protocol::proto::Envelope;
 use shoal_protocol::proto::catalog_client::CatalogClient;
+use shoal_protocol::version::Versions;
 use shoal_protocol::{Channel, Dialer};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -31,6 +33,8 @@ pub(crate) struct Peers {
     dialer: Dialer,
     /// The `--cluster-name`, or nothing.
     name: String,
+    /// The format version that the cluster is known to use, or zero.
+    version_in_use: Arc<AtomicU8>,
     charter: Arc<OnceLock<Charter>>,
     /// The cluster that has replaced this one by a restore, once one of its servers has been met.
     successor: watch::Sender<Option<Charter>>,
@@ -45,12 +49,14 @@ pub(crate) struct Unanswered {
     cause: String,
     /// False only if the request surely never left.
     pub maybe_sent: bool,
+    /// The other server has another version or cluster name.
+    is_refusal: bool,
 }
 
 impl Peers {
     pub fn new(dialer: Dialer, name: String) -> Self {
-        let (charter, successor, channels) = Default::default();
-        Self { dialer, name, charter, successor, channels }
+        let (version_in_use, charter, successor, channels) = Default::default();
+        Self { dialer, name, version_in_use, charter, successor, channels }
     }
 
     /// The same peers, over connections of their own.
@@ -71,7 +77,12 @@ impl Peers {
     /// Asks a server who it is. `None` if it does not answer in a second.
     pub async fn greet(&self, address: &str) -> Option<Greeting> {
         let greeting = timeout(GREETING_TIMEOUT, self.ask::<Greeting>(address, &Request::Hello));
-        let greeting = greeting.await.ok()?.ok()?;
+        let greeting = greeting.await.ok()?.inspect_err(|error| {
+            if error.is_refusal {
+                tracing::warn!("{error}");
+            }
+        });
+        let greeting = greeting.ok()?;
         if let (Some(theirs), Some(own)) = (&greeting.charter, self.charter())
             && theirs.succeeds(own)
         {
@@ -108,6 +119,7 @@ impl Peers {
                 address: address.to_owned(),
                 cause: status.message().to_owned(),
                 maybe_sent,
+                is_refusal: status.code() == tonic::Code::FailedPrecondition,
             }
         })
     }
@@ -126,23 +138,36 @@ impl Peers {
         Ok(messages.scan((), move |(), message| ready(open(message))).boxed())
     }
 
+    /// From now on, talks only to servers that support this version, which the cluster uses.
+    pub fn require_version(&self, version: u8) {
+        self.version_in_use.fetch_max(version, Ordering::Relaxed);
+    }
+
+    fn versions(&self) -> Versions {
+        let own = Versions::own();
+        Versions { oldest: own.oldest.max(self.version_in_use.load(Ordering::Relaxed)), ..own }
+    }
+
     pub fn seal(&self, body: Bytes) -> Envelope {
+        let versions = self.versions();
         Envelope {
-            version: wire::VERSION,
+            oldest_version: versions.oldest.into(),
+            newest_version: versions.newest.into(),
             cluster: self.charter().map(|charter| charter.cluster.0),
             body,
             name: self.name.clone(),
         }
     }
 
-    /// The body, unless it is of another version, or from another cluster and not a `greeting`.
+    /// The body, unless its sender shares no version with this server, or from another cluster and not a `greeting`.
     pub fn unseal(&self, envelope: Envelope, greeting: bool) -> Result<Bytes, Status> {
-        let Envelope { version, cluster, body, name } = envelope;
-        if version != wire::VERSION {
-            let message = format!(
-                "version {version} met version {}; run the same Shoal everywhere",
-                wire::VERSION
-            );
+        let Envelope { oldest_version, newest_version, cluster, body, name } = envelope;
+        let [oldest, newest] =
+            [oldest_version, newest_version].map(|it| it.try_into().unwrap_or(u8::MAX));
+        let (theirs, own) = (Versions { oldest, newest }, self.versions());
+        if !theirs.overlaps(own) {
+            let message =
+                format!("a server with {theirs} met one that needs {own}; upgrade the older one");
             return Err(Status::failed_precondition(message));
         }
         match (cluster.map(ClusterId), self.charter()) {

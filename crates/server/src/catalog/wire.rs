@@ -11,9 +11,6 @@ use tokio::time::Instant;
 
 use crate::folder::Charter;
 
-/// Changes whenever anything here does, anything that it carries, or the format of parts.
-pub(crate) const VERSION: u32 = 3;
-
 /// No request or answer is longer.
 pub(crate) const MAX_BYTES: usize = 32 << 20;
 

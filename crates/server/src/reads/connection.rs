@@ -4,8 +4,9 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::access::Right;
-use shoal_protocol::frames::{self, MAGIC, Malformed, PREFIX_BYTES, TLS_PREAMBLE, VERSION};
+use shoal_protocol::frames::{self, MAGIC, Malformed, PREFIX_BYTES, TLS_PREAMBLE};
 use shoal_protocol::reads::{MAX_REQUEST_BYTES, Reply, Request};
+use shoal_protocol::version::Versions;
 
 use super::call::{Call, REQUEST_TIMEOUT};
 use super::shared::Shared;
@@ -63,11 +64,14 @@ async fn greet(shared: &Shared, mut stream: Stream, mut is_private: bool) -> io:
             (stream.into_tls(shared.keys.reads_tls().ok_or_else(no_keys)?)?, true);
         stream.read_exact(&mut opening, until).await?;
     }
-    let [magic @ .., version] = opening;
+    let [magic @ .., oldest] = opening;
     if magic != MAGIC {
         return Err(Malformed("no greeting").into());
     }
-    let refusal = if version == VERSION {
+    let mut newest = [0];
+    stream.read_exact(&mut newest, until).await?;
+    let (theirs, own) = (Versions { oldest, newest: newest[0] }, Versions::own());
+    let refusal = if theirs.overlaps(own) {
         let mut length = [0];
         stream.read_exact(&mut length, until).await?;
         let mut token = vec![0; length[0].into()];
@@ -79,8 +83,7 @@ async fn greet(shared: &Shared, mut stream: Stream, mut is_private: bool) -> io:
         }
     } else {
         Reply::Rejected(format!(
-            "the client speaks version {version} of the read protocol and the server {VERSION}: \
-             install the same release of Shoal on both"
+            "the client supports {theirs} and the server {own}: upgrade the older one"
         ))
     };
     send(&mut stream, &refusal, until).await?;

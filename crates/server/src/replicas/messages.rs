@@ -1,23 +1,19 @@
 //! What one server asks of another's replicas.
 //!
 //! Any question may be lost, delayed or asked twice. Each names the graph and the server that it is
-//! meant for, so that an address taken over by another process is never believed.
+//! meant for, so that an address taken over by another process is never believed. Questions
+//! carry no version, since the catalog lets only servers start that support the one in use.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{Digest, Receipt, WriteId};
-use shoal_graph::{FileEntry, Part};
+use shoal_graph::FileEntry;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId};
 
 use super::parts::{PartName, SealedPart};
 use super::ports::Lane;
-
-/// The first byte of every question.
-const VERSION: u8 = 3;
-// Servers store parts unread, so one that could not apply them must refuse their sender.
-const _: () = assert!(Part::VERSION == 2, "raise this version, the catalog's and the folder's");
 
 /// A kind of question, and what answers it.
 pub(crate) trait Question: Into<Request> {
@@ -143,23 +139,16 @@ pub(crate) struct Addressed {
 
 impl Addressed {
     pub fn encode(&self) -> Bytes {
-        encode(&(VERSION, self))
+        encode(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
-        decode(Self::body(bytes)?)
+        decode(bytes)
     }
 
     /// The graph that an encoded question is about, which is its first field.
     pub fn graph_of(bytes: &[u8]) -> Result<GraphId, String> {
-        decode(Self::body(bytes)?)
-    }
-
-    fn body(bytes: &[u8]) -> Result<&[u8], String> {
-        match bytes.split_first() {
-            Some((&VERSION, body)) => Ok(body),
-            _ => Err(format!("it speaks version {VERSION}: run one release on every server")),
-        }
+        decode(bytes)
     }
 }
 

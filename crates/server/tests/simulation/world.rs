@@ -238,8 +238,17 @@ impl Process {
         let (incarnation, floor) = loop {
             if let Some(after) = run(&self.state()) {
                 let deadline = Instant::now() + Duration::from_secs(2);
-                let outcome =
-                    self.propose(Command::Start { server, after, zone: None }, deadline).await;
+                let outcome = self
+                    .propose(
+                        Command::Start {
+                            server,
+                            after,
+                            zone: None,
+                            versions: shoal_protocol::version::Versions::own(),
+                        },
+                        deadline,
+                    )
+                    .await;
                 if let Ok(Outcome::Started { incarnation, epoch }) = outcome {
                     break (incarnation, epoch);
                 }

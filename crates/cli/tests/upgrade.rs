@@ -1,0 +1,89 @@
+//! An upgrade one server at a time, with two releases running together under reads and writes.
+//!
+//! The newer releases are this program posing as them, which only a debug build can do.
+
+#![cfg(debug_assertions)]
+#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
+
+mod common;
+
+use std::process::{Command, Output};
+
+use common::*;
+use shoal_protocol::version::Versions;
+
+const POSE_AS: &str = "SHOAL_POSE_AS_VERSIONS";
+
+/// The versions of a release whose range begins and ends so much later than this one's newest.
+fn release(oldest: u8, newest: u8) -> String {
+    let now = Versions::own().newest;
+    format!("{}-{}", now + oldest, now + newest)
+}
+
+fn restart_as(service: &mut Service, id: usize, versions: &str) {
+    let mut environments = Vec::from_iter(service.machines.iter().map(|it| it.environment()));
+    environments[id].push((POSE_AS.into(), versions.into()));
+    service.cluster.set_environments(environments);
+    service.cluster.terminate(id);
+    service.cluster.restart(id).unwrap();
+}
+
+fn assert_is_refused(service: &mut Service, id: usize, versions: &str, saying: &str) {
+    restart_as(service, id, versions);
+    eventually(saying, || service.cluster.servers()[id].log_tail().contains(saying));
+}
+
+fn upgrade(service: &Service) -> Output {
+    shoal(&["upgrade", "--cluster", service.cluster.address()])
+}
+
+#[test]
+fn a_cluster_is_upgraded_one_server_at_a_time_while_it_serves() {
+    let (old, new, next) = (release(0, 0), release(0, 1), release(1, 2));
+    let mut service = Service::start(3);
+    let (client, first) = (service.client(), Versions::own().newest);
+    // The first server goes back once, which is allowed until the upgrade is finished.
+    for (step, (id, versions)) in
+        [(0, &new), (1, &new), (0, &old), (0, &new)].into_iter().enumerate()
+    {
+        restart_as(&mut service, id, versions);
+        service.write(&client, service.nth_write(step));
+        service.assert_nothing_is_lost(&client);
+        service.wait_until_healthy();
+        let refusal = String::from_utf8(upgrade(&service).stderr).unwrap();
+        assert!(refusal.contains(&service.cluster.servers()[2].address), "{refusal}");
+    }
+    assert_is_refused(&mut service, 2, &next, "run a release of Shoal that supports it");
+    restart_as(&mut service, 2, &new);
+    service.wait_until_healthy();
+    assert_eq!(service.status().unwrap().format_version, Some(first));
+
+    assert!(upgrade(&service).status.success());
+    assert_eq!(service.status().unwrap().format_version, Some(first + 1));
+    service.write(&client, service.nth_write(10));
+    service.assert_nothing_is_lost(&service.client());
+
+    let noted = service.cluster.servers()[0].data.join("version");
+    eventually("the folder has the new version", || {
+        std::fs::read_to_string(&noted).unwrap().contains(&format!(":{}}}", first + 1))
+    });
+    assert_is_refused(&mut service, 0, &old, "run a release of Shoal that supports it");
+    service.machines[0].wipe().unwrap();
+    assert_is_refused(&mut service, 0, &old, "upgrade the older one");
+    restart_as(&mut service, 0, &next);
+    service.wait_until_healthy();
+    service.write(&client, service.nth_write(11));
+}
+
+#[test]
+fn a_client_that_shares_no_version_is_told_to_upgrade() {
+    let (service, out) = (Service::start(1), tempfile::TempDir::new().unwrap());
+    let export = |versions: String| {
+        let mut command = Command::new(SHOAL);
+        command.args(["export", "--cluster", service.cluster.address(), "--out"]).arg(out.path());
+        command.env(POSE_AS, versions).output().unwrap()
+    };
+    let refusal = String::from_utf8(export(release(1, 2)).stderr).unwrap();
+    assert!(refusal.contains("upgrade the older one"), "{refusal}");
+    assert!(export(release(0, 1)).status.success());
+}
