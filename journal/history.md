@@ -36,6 +36,14 @@ bit, a cluster that was restarted. No string can be stable in one case and chang
 - A read carries about 45 more bytes, and a write one more header.
 - A replica does not apply the first epoch of a branch until the lineage file is synced. With a full disk it falls behind at an election.
 
+## What the fault checks found
+
+- **A race when every folder is a copy.** A member whose own log was the longest counted as caught up at once, and stopped saying that it was a copy. The others then saw
+  a mixed group, and waited for `shoal restore`. It showed once in a test run. Members now say so until a leader has been elected.
+- **"Healthy" too early.** In the first run of `shoal check` with restores, all three seeds failed. After a restore the seats were filled at one in two seconds, and the status was
+  healthy with two members of five. Killing the leader then stopped the catalog for 4 s. The checker also took a server for one without a seat, and spared it, just before it got one. A
+  cluster is now unhealthy while it lacks members, and seats are filled without a pause. The checker did not change.
+
 ## Two servers
 
 With two members, the survivor took part in every decision. So when its partner answers as a stranger, it makes itself the only member without a

@@ -41,6 +41,11 @@ pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     problems.extend(of_growth(status, "memory", |days| days.memory));
     problems.extend(of_growth(status, "disk", |days| days.disk));
 
+    if survey.lacks_members() {
+        problems.push(
+            "the catalog is still adding members; wait for that before stopping a server".into(),
+        );
+    }
     let seats = survey.seats();
     for (id, report) in &survey.reports {
         if let Some(trouble) = &report.vitals.disk_trouble {

@@ -113,6 +113,7 @@ impl Survey {
             healthy: self.majority
                 && replicas_well
                 && disks_well
+                && !self.lacks_members()
                 && seats.values().all(|&well| well),
             problems: Vec::new(),
             lag: self.lag.map(|lag| lag.as_secs_f64()),
@@ -154,6 +155,13 @@ impl Survey {
             .iter()
             .filter_map(|(address, keeps_up)| Some((self.server_at(address)?, *keeps_up)));
         seats.map(|(id, keeps_up)| (id, keeps_up && takes_part(id))).collect()
+    }
+
+    /// Whether the catalog has fewer members than it could, as it has for a moment after a restore.
+    pub fn lacks_members(&self) -> bool {
+        let members = self.seats().into_keys().collect();
+        self.majority
+            && shoal_catalog::repair::seats(&self.state.layout, &members).len() > members.len()
     }
 
     fn server_at(&self, address: &str) -> Option<ServerId> {

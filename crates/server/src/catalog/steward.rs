@@ -63,10 +63,12 @@ impl Steward {
     async fn tend_seats(&self) {
         loop {
             let (_, state) = self.lead().await;
-            if let Err(error) = self.move_seat(&state.layout).await {
+            let moved = self.move_seat(&state.layout).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "cannot move a seat of the catalog yet");
-            }
-            sleep(ROUND).await;
+                false
+            });
+            // The group's status shows a change a moment after it is made.
+            sleep(if moved { ROUND / 10 } else { ROUND }).await;
         }
     }
 
@@ -123,30 +125,30 @@ impl Steward {
         join_all(proposals).await;
     }
 
-    /// Takes one step towards the seats that there should be.
-    async fn move_seat(&self, layout: &Layout) -> Result<(), Error> {
+    /// Takes one step towards the seats that there should be, and says whether there was one to take.
+    async fn move_seat(&self, layout: &Layout) -> Result<bool, Error> {
         let (group, seats) = (self.member.group(), self.member.group().status().seats);
         let ids = seats
             .iter()
             .map(|seat| layout.server_at(&seat.address))
             .collect::<Option<BTreeSet<_>>>();
-        let Some(members) = ids else { return Ok(()) };
+        let Some(members) = ids else { return Ok(false) };
         let can_vote = |seat: &&Seat| {
             layout.server_at(&seat.address).is_some_and(|id| layout.servers[&id].is_available())
         };
         if let Some(learner) = seats.iter().filter(|seat| !seat.voter).find(can_vote) {
-            return group.promote(&learner.address).await;
+            return group.promote(&learner.address).await.map(|()| true);
         }
         let wanted = repair::seats(layout, &members);
         let old = members.difference(&wanted).find_map(|&id| layout.address(id));
         let new = wanted.difference(&members).find_map(|&id| layout.address(id));
         match (old, new) {
-            (None, None) => return Ok(()),
+            (None, None) => return Ok(false),
             (None, Some(new)) => group.add_learner(new).await?,
             (Some(old), None) => group.remove(old).await?,
             (Some(old), Some(new)) => group.replace(old, new).await?,
         }
         tracing::info!(old, new, "moved a seat of the catalog");
-        Ok(())
+        Ok(true)
     }
 }
