@@ -151,7 +151,7 @@ impl Cluster {
                     break;
                 }
             }
-            Err(failures.conclude(!attempts.waiting().is_empty(), deadline))
+            Err(failures.conclude(&attempts, deadline))
         })
     }
 }
@@ -199,15 +199,19 @@ impl Failures {
         true
     }
 
-    fn conclude(self, unanswered: bool, deadline: Deadline) -> Failed {
+    fn conclude(self, attempts: &Attempts<ServerId>, deadline: Deadline) -> Failed {
         let error = self.refusal.unwrap_or_else(|| {
-            let last = self.transport.map(|last| format!(" ({last})")).unwrap_or_default();
+            let last = self
+                .transport
+                .map(|last| format!("; the last failure was at {last}"))
+                .unwrap_or_default();
             Error::unavailable(format!(
-                "no server answered within {:?}{last}: run `shoal status` to see why",
-                deadline.timeout
+                "no server answered within {:?} (tries: {}{last}): run `shoal status` to see why",
+                deadline.timeout,
+                attempts.sent()
             ))
         });
-        Failed { error, in_doubt: self.in_doubt || unanswered }
+        Failed { error, in_doubt: self.in_doubt || !attempts.waiting().is_empty() }
     }
 }
 

@@ -38,6 +38,11 @@ impl<T: Copy + PartialEq> Attempts<T> {
         &self.waiting
     }
 
+    /// How many copies have been sent.
+    pub fn sent(&self) -> usize {
+        self.sent
+    }
+
     /// Makes the next copy due now.
     pub fn hurry(&mut self, now: Instant) {
         self.next_at = now;
@@ -80,11 +85,6 @@ impl Attempts<usize> {
     pub fn next_in_turn(&mut self, count: usize, now: Instant) -> Option<usize> {
         let mut turns = (self.sent..self.sent + count).map(|turn| turn % count);
         self.next(now, |waiting| turns.find(|at| !waiting.contains(at)))
-    }
-
-    /// How many copies have been sent.
-    pub fn sent(&self) -> usize {
-        self.sent
     }
 }
 

@@ -7,26 +7,27 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use shoal_protocol::ServerId;
 
-/// A server is avoided for this long after one failure, and twice as long after each further one.
+/// A server that fails is avoided for this long, and twice as long after each further failure in a row,
+/// up to so many doublings.
 const FIRST_AVOIDANCE: Duration = Duration::from_millis(20);
-const MAX_STRIKES: f32 = 8.0;
+const MAX_STRIKES: u32 = 8;
+/// A server that was silent is avoided for a multiple of the time that was lost on it, up to this.
 const LONGEST_AVOIDANCE: Duration = Duration::from_secs(20);
-/// So many good calls forgive one failure, which makes a server's return gentle.
-const CALLS_TO_FORGIVE: f32 = 4.0;
 
-/// A call is hedged after a silence of this many times the usual longest.
+/// A call is hedged when it has been silent this many times longer than is usual.
 const SILENCE_FACTOR: f32 = 2.0;
-/// The share of calls whose longest silence is more than "the usual longest".
+/// The usual silence is the one that only this share of calls exceed.
 const UNUSUAL_SHARE: f32 = 0.05;
-/// How far one unusual silence moves that estimate.
+/// One unusual silence raises that estimate by about this fraction.
 const SILENCE_STEP: f32 = 0.1;
+/// The shortest and the longest wait before a hedge, in seconds.
 const HEDGE_DELAYS: (f32, f32) = (0.003, 1.0);
 
 /// What is known of a server's pace fades by half in this long, so that it is tried again.
 const PACE_HALF_LIFE: Duration = Duration::from_secs(10);
-/// The weight of one large answer in what is usual.
+/// The weight of one large answer in the average speed of all servers.
 const SPEED_GAIN: f32 = 1.0 / 16.0;
-/// The most that one call says of a server's slowness.
+/// One call can show its server to be at most this many times slower than usual.
 const MAX_SLOWNESS: f32 = 16.0;
 
 /// Each call already under way on a server raises its estimated cost by this fraction.
@@ -65,11 +66,12 @@ pub struct Health {
 #[derive(Clone, Copy, Default)]
 struct Record {
     location: Location,
-    strikes: f32,
+    /// Its failures since it last answered in good time.
+    strikes: u32,
     avoided_until: Option<Instant>,
     /// A moving average of the calls that it said were under way.
     busy: f32,
-    /// By how many times its large answers took longer than others', less one, as of when.
+    /// How much longer than usual its large answers took (1 means twice as long), and when the last came.
     slowness: Option<(f32, Instant)>,
 }
 
@@ -142,19 +144,19 @@ impl Health {
         record.slowness = Some((record.slowness(now).midpoint(slowness), now));
     }
 
-    /// A call is overdue, after so long a silence.
+    /// A call is late, after so long a silence.
     pub(crate) fn hedged(&mut self, server: ServerId, silence: Duration, now: Instant) {
         self.strike(server, now);
         // Asking a silent server costs a whole wait, where one that refuses costs next to nothing.
         let record = self.servers.entry(server).or_default();
-        let avoidance = silence.mul_f32(record.strikes.exp2()).min(LONGEST_AVOIDANCE);
+        let avoidance = (silence * (1 << record.strikes)).min(LONGEST_AVOIDANCE);
         record.avoided_until = record.avoided_until.max(Some(now + avoidance));
     }
 
     /// A server answered in good time.
     pub(crate) fn answered(&mut self, server: ServerId, busy: u32) {
         let record = self.servers.entry(server).or_default();
-        record.strikes = (record.strikes - 1.0 / CALLS_TO_FORGIVE).max(0.0);
+        record.strikes = 0;
         record.busy += (busy as f32 - record.busy) / 2.0;
     }
 
@@ -163,8 +165,8 @@ impl Health {
         // Calls that were already under way when it failed tell nothing new.
         if !self.avoids(server, now) {
             let record = self.servers.entry(server).or_default();
-            record.avoided_until = Some(now + FIRST_AVOIDANCE.mul_f32(record.strikes.exp2()));
-            record.strikes = (record.strikes + 1.0).min(MAX_STRIKES);
+            record.avoided_until = Some(now + FIRST_AVOIDANCE * (1 << record.strikes));
+            record.strikes = (record.strikes + 1).min(MAX_STRIKES);
         }
     }
 

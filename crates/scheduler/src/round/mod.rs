@@ -19,6 +19,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use shoal_protocol::reads::Refusal;
 use shoal_protocol::{ClusterMap, Error, ServerId};
 use shoal_types::{Epoch, PartitionId};
 
@@ -113,9 +114,15 @@ pub struct Terms {
 
 /// Why a replica is being left alone for a while.
 struct Setback {
-    why: String,
+    why: Cause,
     pause: Duration,
     until: Instant,
+}
+
+#[derive(PartialEq, Eq)]
+enum Cause {
+    Refused(Refusal),
+    Unreachable(String),
 }
 
 /// The calls of a read's current step.
@@ -333,7 +340,7 @@ impl Round {
         }
     }
 
-    fn set_back(&mut self, partition: PartitionId, server: ServerId, why: String, now: Instant) {
+    fn set_back(&mut self, partition: PartitionId, server: ServerId, why: Cause, now: Instant) {
         let last = self.setbacks.get(&(partition, server));
         let pause = last.map_or(RETRY_AFTER.0, |last| (2 * last.pause).min(RETRY_AFTER.1));
         self.setbacks.insert((partition, server), Setback { why, pause, until: now + pause });

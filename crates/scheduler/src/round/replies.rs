@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{Refusal, Report};
-use shoal_protocol::{Error, ServerId};
+use shoal_protocol::{Error, ServerId, majority};
 use shoal_types::PartitionId;
 
-use super::{Context, Goal, Round, Stop};
+use super::{Cause, Context, Goal, Round, Stop};
 use crate::call::{Ask, Call};
 
 /// A round that a replica has held up this long by being behind settles for that replica's epoch.
@@ -93,14 +93,15 @@ impl Round {
                 if why == Refusal::Behind {
                     cx.health.strike(server, cx.now);
                 }
-                self.set_back(partition, server, why.to_string(), cx.now);
+                self.set_back(partition, server, Cause::Refused(why), cx.now);
                 // One such server may only have a reused address, but a majority settles it.
                 let replicas = cx.map.replicas(partition);
                 let foreign = replicas.iter().filter(|&&replica| {
                     let setback = self.setbacks.get(&(partition, replica));
-                    setback.is_some_and(|setback| setback.why == Refusal::OtherGraph.to_string())
+                    setback
+                        .is_some_and(|setback| setback.why == Cause::Refused(Refusal::OtherGraph))
                 });
-                if foreign.count() >= shoal_protocol::majority(replicas.len()) {
+                if foreign.count() >= majority(replicas.len()) {
                     self.fail(Error::other_history());
                 }
             }
@@ -139,7 +140,7 @@ impl Round {
             } else if self.is_witness(partition, server) {
                 self.setbacks.remove(&(partition, server));
             } else {
-                self.set_back(partition, server, Refusal::NotServing.to_string(), cx.now);
+                self.set_back(partition, server, Cause::Refused(Refusal::NotServing), cx.now);
             }
         }
         Ok(())
@@ -159,7 +160,7 @@ impl Round {
         if let Some(why) = blame {
             cx.health.strike(server, cx.now);
             for ask in &call.asks {
-                self.set_back(ask.partition, server, format!("cannot be reached: {why}"), cx.now);
+                self.set_back(ask.partition, server, Cause::Unreachable(why.into()), cx.now);
             }
         }
     }

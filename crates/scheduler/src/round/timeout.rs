@@ -4,7 +4,7 @@
 use shoal_protocol::{ClusterMap, Error, ServerId, majority};
 use shoal_types::PartitionId;
 
-use super::{Goal, Round};
+use super::{Cause, Goal, Round};
 
 /// A message names at most this many partitions.
 const PARTITIONS_NAMED: usize = 16;
@@ -70,24 +70,28 @@ impl Round {
 
     /// Whether a replica has failed or refused, or is silent now. One that is sending is only slow.
     fn is_at_fault(&self, partition: PartitionId, server: ServerId) -> bool {
-        let is_silent = self.call(server).is_some_and(|call| {
-            let silence = call.silence(self.terms.waited);
-            (call.late && 2 * silence > call.age(self.terms.waited))
-                || 2 * silence > self.terms.limits.timeout
-        });
-        is_silent || self.setbacks.contains_key(&(partition, server))
+        let has_setback = self.setbacks.contains_key(&(partition, server));
+        let Some(call) = self.call(server) else { return has_setback };
+        let silence = call.silence(self.terms.waited);
+        (has_setback && call.received_bytes == 0)
+            || (call.late && 2 * silence > call.age(self.terms.waited))
+            || 2 * silence > self.terms.limits.timeout
     }
 
     /// What has become of each replica of a partition.
     fn describe(&self, partition: PartitionId, map: &ClusterMap) -> String {
         let replicas = map.replicas(partition).iter().map(|&server| {
             let address = map.servers.get(&server).map_or("no address", String::as_str);
-            let state = match (self.setbacks.get(&(partition, server)), self.call(server)) {
-                (Some(setback), _) => setback.why.clone(),
-                (None, Some(call)) if self.is_at_fault(partition, server) => {
+            let cause = self.setbacks.get(&(partition, server)).map(|setback| &setback.why);
+            let state = match (cause, self.call(server)) {
+                (_, Some(_)) if !self.is_at_fault(partition, server) => {
+                    "was still answering".to_owned()
+                }
+                (Some(Cause::Refused(why)), _) => why.to_string(),
+                (Some(Cause::Unreachable(why)), _) => format!("cannot be reached: {why}"),
+                (None, Some(call)) => {
                     format!("has been silent for {:.1?}", call.silence(self.terms.waited))
                 }
-                (None, Some(_)) => "was still answering".to_owned(),
                 (None, None) if self.is_witness(partition, server) => "is well".to_owned(),
                 (None, None) => "was not asked".to_owned(),
             };
