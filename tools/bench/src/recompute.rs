@@ -86,8 +86,10 @@ fn recompute_timed(
     bar: &ProgressBar,
 ) -> Result<Wrong> {
     let mut history = timed::History::generated(graph, timed.timeline(), timed.rules(graph));
-    let stretch = match (timed, writes.first()) {
-        (Timed::WindowEdges(edges), Some(first)) => {
+    let mut activity =
+        timed.drops_idle().then(|| timed::Activity::of(&history, graph.spec().row_bytes()));
+    let stretch = match (timed.window_edges(), writes.first()) {
+        (Some(edges), Some(first)) => {
             (2 * edges / u64::from(first.stream.mix.edges)).max(1) as usize
         }
         _ => usize::MAX,
@@ -106,7 +108,10 @@ fn recompute_timed(
             let (src, dst, ids, time, attr) =
                 (&write.src, &write.dst, &write.ids, &edges.time, &edges.attr);
             let write = timed::Write { src, dst, time, attr, e_id: &[], ids, x: &x, row_time };
-            Ok(history.apply(written.ack.epoch, &write)?)
+            match &mut activity {
+                Some(activity) => Ok(activity.apply(&mut history, written.ack.epoch, &write)?),
+                None => Ok(history.apply(written.ack.epoch, &write)?),
+            }
         })?;
         let oracle = timed::Oracle::new(history);
         wrong.extend(compare(graph, due, bar, |seeds, held| {

@@ -14,6 +14,8 @@ pub enum Timed {
     AsOf,
     /// The graph keeps about this many of its latest edges, and batches are the usual ones.
     WindowEdges(u64),
+    /// The same, and idle nodes are dropped. Writes create again any that they name.
+    WindowDroppingIdle(u64),
 }
 
 /// The columns that a write has in a graph with times.
@@ -30,11 +32,20 @@ impl Timed {
         if self == Self::AsOf { Timeline::REFERENCE } else { Timeline::TIMES_ALONE }
     }
 
-    pub(crate) fn rules(self, graph: &Graph) -> Rules {
-        let window = match self {
+    pub(crate) fn window_edges(self) -> Option<u64> {
+        match self {
             Self::AsOf => None,
-            Self::WindowEdges(edges) => Some(self.timeline().edge_time(graph, edges).max(1)),
-        };
+            Self::WindowEdges(edges) | Self::WindowDroppingIdle(edges) => Some(edges),
+        }
+    }
+
+    pub(crate) fn drops_idle(self) -> bool {
+        matches!(self, Self::WindowDroppingIdle(_))
+    }
+
+    pub(crate) fn rules(self, graph: &Graph) -> Rules {
+        let window =
+            self.window_edges().map(|edges| self.timeline().edge_time(graph, edges).max(1));
         Rules { directed: false, window, row_step: self.timeline().day }
     }
 
@@ -43,7 +54,8 @@ impl Timed {
         let Rules { window, row_step, .. } = self.rules(graph);
         let which = if self == Self::AsOf { "all" } else { "edges" };
         let flags = [format!("--with-times={which}"), format!("--row-step={row_step}")];
-        flags.into_iter().chain(window.map(|window| format!("--window={window}"))).collect()
+        let flags = flags.into_iter().chain(window.map(|window| format!("--window={window}")));
+        flags.chain(self.drops_idle().then(|| "--drop-idle".to_owned())).collect()
     }
 
     /// The columns of a stream's write that has this place among the writes of all streams.
@@ -56,7 +68,10 @@ impl Timed {
     ) -> Columns {
         let earlier_edges = place * u64::from(stream.mix.edges);
         let edges = self.timeline().written_edge_data(graph, write, earlier_edges);
-        let row_time = Timeline::written_row_times(write, &edges, stream.mix.new_nodes as usize);
+        let mut row_time =
+            Timeline::written_row_times(write, &edges, stream.mix.new_nodes as usize);
+        // Any row may then create its node, so only the service can choose its time.
+        row_time.retain(|_| !self.drops_idle());
         Columns { edges, row_time }
     }
 

@@ -1,8 +1,11 @@
-//! Graph M under the full write load for a long time: does memory follow the edges and nothing else,
-//! and does an epoch pinned at the start replay at the end?
+//! A graph with a window that turns over again and again, while servers are killed and wiped: do memory,
+//! disk and the wait for a batch stay level, and does an epoch that was pinned at the start replay at the end?
 //!
-//! `soak SHOAL DATA OUT DURATION` leaves `memory.csv`, `bench.json` and `replay.txt` in OUT. The load,
-//! and the checking of every batch, are `shoal bench`'s.
+//! `soak SHOAL DATA OUT DURATION TURNOVER DIVISOR [ARGUMENTS OF shoal bench]`
+//!
+//! The graph is M, or M divided by DIVISOR. Its window holds as many edges as the import has, and that many
+//! are written in each TURNOVER. The load, and the checking of every batch, are `shoal bench`'s. OUT gets its
+//! report, `usage.csv`, `turnovers.csv` and `replay.txt`.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -10,86 +13,126 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use shoal_client::admin::Admin;
+use anyhow::{Context, Result, bail, ensure};
 use shoal_client::{At, Call, Client, Options, Sample};
 use shoal_local::{Cluster, Plan};
-use shoal_protocol::Dialer;
-use shoal_workload::{Graph, Shape, Spec};
+use shoal_workload::{Graph, Shape, Spec, Timeline};
 
-const M: Spec =
-    Spec { shape: Shape::Payments, nodes: 5_000_000, edges: 100_000_000, dim: 64, seed: 0 };
 const SERVERS: usize = 8;
-const SAMPLE_EVERY: Duration = Duration::from_secs(10);
-/// The pin is made when the writes have reached this epoch, so that it holds some of them.
-const PIN_FROM_EPOCH: u64 = 100;
+const SAMPLES_A_TURNOVER: u32 = 20;
+/// A server is killed after so many turnovers, and every second time its disk is wiped too.
+const TURNOVERS_A_FAULT: u32 = 4;
 const REPLAYED_BATCHES: u64 = 3;
 
-fn main() -> anyhow::Result<()> {
+fn main() -> Result<()> {
     let args: Vec<_> = std::env::args().skip(1).collect();
-    let [shoal, data, out, duration] = &args[..] else {
-        bail!("usage: soak SHOAL DATA OUT DURATION")
+    let [shoal, data, out, duration, turnover, divisor, more @ ..] = &args[..] else {
+        bail!("usage: soak SHOAL DATA OUT DURATION TURNOVER DIVISOR [ARGUMENTS OF shoal bench]")
     };
-    let out = Path::new(out);
+    let (turnover, divisor) = (humantime::parse_duration(turnover)?, divisor.parse::<u64>()?);
+    let (nodes, edges) = (5_000_000 / divisor, 100_000_000 / divisor);
+    let graph = Graph::new(Spec { shape: Shape::Payments, nodes, edges, dim: 64, seed: 0 })?;
+    let (out, logs) = (Path::new(out), format!("{data}/logs"));
     fs::create_dir_all(out)?;
-    let mut cluster = Cluster::start(Plan::new(shoal, data, SERVERS))?;
+    let mut plan = Plan::new(shoal, data, SERVERS);
+    plan.settings = vec![format!("--retention={}ms", turnover.as_millis() / 5)];
+    let mut cluster = Cluster::start(plan)?;
     let address = cluster.address().to_owned();
-    let import = format!("import --generate payments --nodes {} --edges {}", M.nodes, M.edges);
-    let status =
-        Command::new(shoal).args(import.split(' ')).args(["--cluster", &address]).status()?;
-    ensure!(status.success(), "the import failed");
+    let command = |words: String| {
+        let mut command = Command::new(shoal);
+        command.args(words.split(' '));
+        command
+    };
+    let (size, times) = (format!("--nodes {nodes} --edges {edges}"), Timeline::TIMES_ALONE);
+    let import = format!(
+        "import --cluster {address} --generate payments {size} --with-times=edges --row-step={} --window={} --drop-idle",
+        times.day,
+        times.span()
+    );
+    ensure!(command(import).status()?.success(), "the import failed");
+    connect(&address)?.snapshot(At::Newest, &Call::default())?.pin("soak", &Call::default())?;
+    let before = pinned_bytes(&address, &graph)?;
 
-    let mut bench = Command::new(shoal)
-        .args("bench --size M --trainers 1 --phases waits --throughput 2 --timeout 30s".split(' '))
-        .args(["--cluster", &address, "--duration", duration, "--logs", &format!("{data}/logs")])
-        .arg("--out")
-        .arg(out.join("bench.json"))
-        .spawn()?;
-    let (admin, began) = (Admin::new(&address, &Dialer::from_environment()?)?, Instant::now());
-    let mut csv = File::create(out.join("memory.csv"))?;
-    writeln!(csv, "seconds,epoch,edges,anonymous_bytes,mapped_bytes,disk_bytes")?;
-    let mut before = None;
+    let rate = (edges as f64 / turnover.as_secs_f64()) as u64;
+    let mut bench = command(format!(
+        "bench --cluster {address} --size M {size} --window {edges} --drop-idle --edges-per-second {rate} --duration {duration} --warm-up 1s --timeout 30s --label bench --check-later"
+    ));
+    let mut bench = bench.args(["--logs", &logs]).args(more).spawn()?;
+    let (mut csv, began, mut usage) =
+        (File::create(out.join("usage.csv"))?, Instant::now(), Vec::new());
+    writeln!(csv, "seconds,memory_bytes,disk_bytes,fault")?;
     while bench.try_wait()?.is_none() {
-        if let Ok(status) = admin.status() {
-            let (anonymous, resident) = (memory(&cluster, "RssAnon:"), memory(&cluster, "VmRSS:"));
-            let (seconds, mapped) = (began.elapsed().as_secs(), resident.saturating_sub(anonymous));
-            let disk: u64 = cluster.servers().iter().map(|server| disk(&server.data)).sum();
-            writeln!(
-                csv,
-                "{seconds},{},{},{anonymous},{mapped},{disk}",
-                status.epoch, status.edges
-            )?;
-            if before.is_none() && status.epoch.0 >= PIN_FROM_EPOCH {
-                connect(&address)?
-                    .snapshot(At::Newest, &Call::default())?
-                    .pin("soak", &Call::default())?;
-                before = Some(pinned_bytes(&address)?);
-            }
-        }
-        std::thread::sleep(SAMPLE_EVERY);
+        let sample = usage.len() as u32 + 1;
+        std::thread::sleep(
+            (turnover * sample / SAMPLES_A_TURNOVER).saturating_sub(began.elapsed()),
+        );
+        let disk: u64 = cluster.servers().iter().map(|server| disk(&server.data)).sum();
+        let (memory, between) =
+            (memory(&cluster, "VmRSS:"), SAMPLES_A_TURNOVER * TURNOVERS_A_FAULT);
+        let fault =
+            if sample.is_multiple_of(between) { harm(&mut cluster, sample / between)? } else { "" };
+        writeln!(csv, "{},{memory},{disk},{fault}", began.elapsed().as_secs())?;
+        usage.push([memory, disk]);
     }
 
-    let before = before.context("the writes never got going")?;
-    let same_at_the_end = pinned_bytes(&address)? == before;
-    let killed = Instant::now();
+    let same_at_the_end = pinned_bytes(&address, &graph)? == before;
     cluster.restart_all()?;
-    let restart = killed.elapsed();
-    let same_after_restart = pinned_bytes(&address)? == before;
+    let same_after_restart = pinned_bytes(&address, &graph)? == before;
     let summary = format!(
         "{REPLAYED_BATCHES} batches ({} bytes) at the epoch pinned at the start\n\
          the same bytes at the end: {same_at_the_end}\n\
-         the same bytes after killing and restarting every server ({restart:.1?}): {same_after_restart}\n",
+         the same bytes after killing and restarting every server: {same_after_restart}\n",
         before.len()
     );
     fs::write(out.join("replay.txt"), &summary)?;
     drop(cluster);
+    let checked =
+        command("bench report".into()).args(["--logs", &logs, "--out"]).arg(out).status()?;
+    summarize(out, &usage, turnover)?;
     fs::remove_dir_all(data)?;
     ensure!(same_at_the_end && same_after_restart, "{summary}");
-    ensure!(bench.wait()?.success(), "the benchmark failed");
+    ensure!(bench.wait()?.success() && checked.success(), "the benchmark failed");
     Ok(())
 }
 
-fn connect(address: &str) -> anyhow::Result<Client> {
+/// Inflicts the fault with this number, and says what it was.
+fn harm(cluster: &mut Cluster, number: u32) -> Result<&'static str> {
+    let (victim, wipes) = (number as usize % SERVERS, number.is_multiple_of(2));
+    cluster.kill(victim);
+    if wipes {
+        cluster.wipe(victim)?;
+    }
+    cluster.restart(victim)?;
+    Ok(if wipes { "wipe" } else { "kill" })
+}
+
+/// Writes the means of memory and disk in each turnover, with its batches a second and their p99.
+fn summarize(out: &Path, usage: &[[u64; 2]], turnover: Duration) -> Result<()> {
+    let usage = usage.chunks_exact(SAMPLES_A_TURNOVER as usize);
+    let mut waits = vec![Vec::new(); usage.len()];
+    for line in fs::read_to_string(out.join("bench.csv"))?
+        .lines()
+        .filter(|it| it.contains(",ok,") && !it.starts_with("write"))
+    {
+        let seconds = |at| line.split(',').nth(at)?.parse::<f64>().ok();
+        let (due, done) = seconds(2).zip(seconds(3)).context("a batch has no times")?;
+        if let Some(waits) = waits.get_mut((due / turnover.as_secs_f64()) as usize) {
+            waits.push(done - due);
+        }
+    }
+    let mut csv = File::create(out.join("turnovers.csv"))?;
+    writeln!(csv, "turnover,memory_bytes,disk_bytes,batches_per_s,p99_ms")?;
+    for ((number, usage), mut waits) in (1..).zip(usage).zip(waits) {
+        let mean = |at: usize| usage.iter().map(|it| it[at]).sum::<u64>() / usage.len() as u64;
+        waits.sort_by(f64::total_cmp);
+        let p99 = waits.get(waits.len() * 99 / 100).map_or(f64::NAN, |wait| wait * 1e3);
+        let rate = waits.len() as f64 / turnover.as_secs_f64();
+        writeln!(csv, "{number},{},{},{rate:.1},{p99:.0}", mean(0), mean(1))?;
+    }
+    Ok(())
+}
+
+fn connect(address: &str) -> Result<Client> {
     Ok(Client::connect(
         address,
         Options { timeout: Duration::from_secs(60), ..Options::default() },
@@ -97,9 +140,11 @@ fn connect(address: &str) -> anyhow::Result<Client> {
 }
 
 /// Every byte of some batches at the pinned epoch, through a client that has nothing cached.
-fn pinned_bytes(address: &str) -> anyhow::Result<Vec<u8>> {
+fn pinned_bytes(address: &str, graph: &Graph) -> Result<Vec<u8>> {
     let snapshot = connect(address)?.snapshot(At::Pin("soak"), &Call::default())?;
-    let seeds: Vec<_> = Graph::new(M)?.node_ids(0..1024).collect();
+    let mut seeds: Vec<_> = graph.edge_ids(1024..2048).map(|(payer, _)| payer).collect();
+    seeds.sort_unstable();
+    seeds.dedup();
     let mut bytes = Vec::new();
     for seed in 0..REPLAYED_BATCHES {
         let sample = Sample {

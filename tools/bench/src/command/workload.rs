@@ -42,6 +42,9 @@ pub struct Workload {
     /// Give the edges times, and keep only about this many of the latest.
     #[arg(long, value_name = "EDGES", conflicts_with_all = ["timed", "python", "dtype"])]
     window: Option<u64>,
+    /// Drop the nodes that have had no edge in the window. Seeds are then the busier accounts.
+    #[arg(long, requires = "window", conflicts_with = "seeds")]
+    drop_idle: bool,
 
     /// Trainer processes [default: 5, 16 or 200, by --size].
     #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
@@ -144,7 +147,10 @@ impl Workload {
                 .unwrap_or_else(|| "unknown".to_owned()),
             cluster: String::new(),
             spec,
-            timed: self.window.map(Timed::WindowEdges).or(self.timed.then_some(Timed::AsOf)),
+            timed: self
+                .window
+                .map(if self.drop_idle { Timed::WindowDroppingIdle } else { Timed::WindowEdges })
+                .or(self.timed.then_some(Timed::AsOf)),
             trainers: self.trainers.unwrap_or(self.size.processes().1),
             python: self.python.clone(),
             watchers: 0,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use shoal_client::{Call, Client, Sample};
+use shoal_client::{Call, Client, Error, Sample, Source};
 use shoal_workload::{Graph, Node, Pool};
 
 use crate::SeedKind;
@@ -15,6 +15,9 @@ const MAX_LISTED: usize = 40_000_000;
 const IDS_A_CALL: usize = 1 << 18;
 /// The most of a hub's entries that each trainer draws its pool from.
 const HUB_ENTRIES: i32 = 200_000;
+
+/// An account with this many edges in one window is as good as sure to have one in every later window.
+const BUSY_DEGREE: u64 = 30;
 
 pub(super) fn find(part: &Part, graph: &Graph, client: &Client) -> Result<Pool> {
     let call = Call { timeout: Some(PATIENCE), ..Call::default() };
@@ -39,6 +42,9 @@ pub(super) fn find(part: &Part, graph: &Graph, client: &Client) -> Result<Pool> 
     let home = part.homes[part.rank as usize];
     let alike = |homes: &[Option<u32>]| homes.iter().filter(|&&other| other == home).count() as u32;
     let share = Pool::share(graph, alike(&part.homes[..part.rank as usize]), alike(&part.homes));
+    if part.plan.timed.is_some_and(|timed| timed.drops_idle()) {
+        return busy_accounts(share, graph, client, &call);
+    }
     let Some(home) = home else { return Ok(Pool::Range(share)) };
 
     let (limit, mut places) = (MAX_LISTED / part.homes.len(), Vec::new());
@@ -59,4 +65,30 @@ pub(super) fn find(part: &Part, graph: &Graph, client: &Client) -> Result<Pool> 
     places.sort_unstable();
     let communities = places.chunk_by(|a, b| a.0 == b.0);
     Ok(Pool::of_groups(communities.map(|same| same.iter().map(|&(_, place)| place).collect())))
+}
+
+/// The accounts at these places that will not be dropped as idle.
+fn busy_accounts(
+    share: std::ops::Range<u64>,
+    graph: &Graph,
+    client: &Client,
+    call: &Call,
+) -> Result<Pool> {
+    let (order, source, mut busy) = (Pool::order(graph), Source::Live(client.clone()), Vec::new());
+    for first in share.clone().step_by(IDS_A_CALL) {
+        let mut places = Vec::from_iter(first..share.end.min(first + IDS_A_CALL as u64));
+        let id = |&place: &u64| graph.id(Node(order.at(place)));
+        let degrees = loop {
+            match source.degrees(&Vec::from_iter(places.iter().map(id)), call) {
+                Err(Error::UnknownNode { ids }) => {
+                    let unknown = BTreeSet::from_iter(ids);
+                    places.retain(|place| !unknown.contains(&id(place)));
+                }
+                degrees => break degrees?,
+            }
+        };
+        let found = places.into_iter().zip(degrees).filter(|&(_, degree)| degree >= BUSY_DEGREE);
+        busy.extend(found.map(|(place, _)| place as u32));
+    }
+    Ok(Pool::of(busy))
 }

@@ -68,7 +68,8 @@ impl Writer<'_> {
             let columns =
                 timed.map(|it| it.columns(&self.graph, &self.streams[log.stream], &made, place));
             let (src, dst, ids, key) = (&made.src, &made.dst, &made.ids, Some(&*made.key));
-            let mut write = Write { src, dst, ids, x: &x, key, ..Write::default() };
+            let create_missing = timed.is_some_and(|timed| timed.drops_idle());
+            let mut write = Write { src, dst, ids, x: &x, key, create_missing, ..Write::default() };
             if let Some(Columns { edges, row_time }) = &columns {
                 write = Write { time: &edges.time, edge_attr: &edges.attr, row_time, ..write };
             }

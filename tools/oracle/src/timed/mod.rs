@@ -4,8 +4,10 @@
 //! It works out the clock, and with it the time that each late edge and row must have been given.
 //! The [`Oracle`] made from it answers at any epoch and as of any time.
 
+mod activity;
 mod history;
 mod sample;
 
+pub use activity::Activity;
 pub use history::{History, Refused, Rules, Write};
 pub use sample::{Batch, Oracle, Request};

@@ -1,0 +1,62 @@
+//! Graphs that drop idle nodes, and whose writes create again any node that they name.
+//!
+//! A dropped node has no edge in the window, so its list is the same whether or not it was dropped. What
+//! shows is its row: an edge to it gives it a row of zeros.
+
+use rustc_hash::FxHashMap;
+
+use super::{History, Refused, Write};
+
+/// The time of each node's latest row or edge.
+pub struct Activity {
+    latest: Vec<i64>,
+    row_bytes: usize,
+}
+
+impl Activity {
+    /// For an import whose rows have no times.
+    pub fn of(import: &History, row_bytes: usize) -> Self {
+        let mut latest = vec![i64::MIN; import.ids.len()];
+        for (ends, &time) in import.ends.iter().zip(&import.time) {
+            ends.iter().for_each(|&end| latest[end as usize] = time.max(latest[end as usize]));
+        }
+        Self { latest, row_bytes }
+    }
+
+    /// Adds a write that has `create_missing` set and leaves the times of its rows to the service.
+    pub fn apply(
+        &mut self,
+        history: &mut History,
+        epoch: u64,
+        write: &Write,
+    ) -> Result<(), Refused> {
+        let arrival = history.clock();
+        let horizon =
+            history.rules.window.map_or(i64::MIN, |window| arrival.saturating_sub(window));
+        let is_absent =
+            |id: i64| history.number(id).is_none_or(|it| self.latest[it as usize] < horizon);
+        let mut first_edges = FxHashMap::default();
+        for (&id, &time) in ends(write).filter(|(id, _)| is_absent(**id)) {
+            first_edges.entry(id).and_modify(|first| *first = time.min(*first)).or_insert(time);
+        }
+        let last_edge = write.time.iter().copied().max().unwrap_or(arrival);
+        let given = write.ids.iter().map(|&id| (id, first_edges.remove(&id).unwrap_or(last_edge)));
+        let (mut ids, mut row_time): (Vec<_>, Vec<_>) = given.unzip();
+        (ids, row_time) = ids.into_iter().zip(row_time).chain(first_edges).unzip();
+        let mut x = write.x.to_vec();
+        x.resize(ids.len() * self.row_bytes, 0);
+        history.apply(epoch, &Write { ids: &ids, x: &x, row_time: &row_time, ..*write })?;
+
+        self.latest.resize(history.ids.len(), i64::MIN);
+        for (&id, &time) in ends(write).chain(ids.iter().zip(&row_time)) {
+            let node = history.number(id).ok_or(Refused::UnknownNode(id))? as usize;
+            self.latest[node] = self.latest[node].max(time).max(arrival);
+        }
+        Ok(())
+    }
+}
+
+/// Both ends of each edge, each with the edge's time.
+fn ends<'a>(write: &Write<'a>) -> impl Iterator<Item = (&'a i64, &'a i64)> {
+    write.src.iter().zip(write.time).chain(write.dst.iter().zip(write.time))
+}
