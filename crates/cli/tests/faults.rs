@@ -6,9 +6,13 @@ use common::shoal;
 
 /// These machines may be small and busy, so the limits on time are loose here.
 fn check(seed: &str, kinds: &[&str]) {
+    check_with(&[], seed, kinds);
+}
+
+fn check_with(flags: &[&str], seed: &str, kinds: &[&str]) {
     let (faults, only) = (kinds.len().to_string(), kinds.join(","));
-    let output =
-        shoal(&["check", "--seed", seed, "--faults", &faults, "--only", &only, "--slack", "10s"]);
+    let command = ["check", "--seed", seed, "--faults", &faults, "--only", &only, "--slack", "10s"];
+    let output = shoal(&[&command, flags].concat());
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(output.status.success(), "{said}");
 }
@@ -55,4 +59,9 @@ fn majorities_fail() {
 #[test]
 fn every_disk_is_put_back() {
     check("6", &["folders-put-back", "images-put-back", "restore"]);
+}
+
+#[test]
+fn servers_fail_while_a_window_moves_and_clients_read_the_past() {
+    check_with(&["--time"], "5", &["kill", "wipe", "rollback", "power-loss-all"]);
 }

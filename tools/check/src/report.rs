@@ -18,6 +18,7 @@ const EXAMPLES: usize = 3;
 pub struct Run {
     seed: u64,
     pub(crate) servers: Option<usize>,
+    timed: bool,
     faults: Vec<String>,
     figures: Figures,
     broken: BTreeMap<Promise, usize>,
@@ -110,8 +111,12 @@ impl fmt::Display for Report {
             }
             writeln!(f)?;
         }
+        let has_times = self.runs.iter().any(|run| run.timed);
         for promise in Promise::VARIANTS {
             match self.broken.get(promise) {
+                None if *promise == Promise::NothingFromTheFuture && !has_times => {
+                    writeln!(f, "untried  {promise} (add --time)")?;
+                }
                 None => writeln!(f, "kept     {promise}")?,
                 Some(count) => writeln!(f, "BROKEN   {promise} ({count} times)")?,
             }
