@@ -97,3 +97,8 @@ def test_writing_from_any_language(own_cluster, tmp_path):
     program = program.replace("graph1:7400,graph2:7400", own_cluster.address)
     run(sys.executable, "-c", program, cwd=tmp_path)
     assert own_cluster.connect().sample([900_001], [-1]).n_id.tolist() == [900_001, 17]
+
+
+def test_time():
+    ((_, program),) = code_blocks("docs/time.md")
+    run(sys.executable, "-c", program)

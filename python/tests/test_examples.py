@@ -108,3 +108,13 @@ def test_the_tolokers_example_learns_from_a_file_of_that_layout(start_cluster, t
     cluster = start_cluster(1).load(tmp_path)
     train = [TOLOKERS / "train.py", npz, "--cluster", cluster.address, "--passes", 10]
     assert json.loads(run(sys.executable, *train))["mean"] > 0.9
+
+
+def test_a_model_that_saw_the_future_does_well_in_testing_and_badly_in_service():
+    output = run(
+        sys.executable, ROOT / "examples/payments/train.py", "--cards", 2000, "--passes", 16
+    )
+    leaky, honest = (map(float, line) for line in re.findall(r"time +([\d.]+) +([\d.]+)", output))
+    (leaky_test, leaky_service), (honest_test, honest_service) = leaky, honest
+    assert leaky_test > honest_test
+    assert leaky_service < honest_service

@@ -50,7 +50,8 @@ impl Run {
             *count <= EXAMPLES
         });
         let (seed, faults) = (record.import.graph.seed, record.faults.clone());
-        Ok(Self { seed, servers: None, faults, figures, broken, violations, kept: None })
+        let timed = record.import.time.is_some();
+        Ok(Self { seed, servers: None, timed, faults, figures, broken, violations, kept: None })
     }
 
     /// Takes in the part of the same run that followed a restore.

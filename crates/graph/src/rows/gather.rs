@@ -62,15 +62,10 @@ impl<'a> Gathered<'a> {
         self.reset(slots.len());
         let found = match as_of {
             None => self.find_newest(lease, slots),
-            Some(times) => lease.search(
-                slots.len(),
-                |at| slots[at],
-                |at, history| {
-                    let (version, _) =
-                        lease.as_of(history, times[at]).ok_or(ReadError::Unknown(at))?;
-                    self.put(lease, at, slots[at], version);
-                    Ok(())
-                },
+            Some(times) => lease.search_as_of(
+                slots,
+                |at| times[at],
+                |at, history, place| self.put(lease, at, slots[at], history.get(place)),
             ),
         };
         if let Err(error) = found.and_then(|()| Ok(self.fetch(lease, slots)?)) {
@@ -202,18 +197,12 @@ impl Lease {
         as_of: impl Fn(usize) -> i64,
         ranges: &mut Vec<RangeInclusive<i64>>,
     ) -> Result<(), ReadError> {
-        self.search(
-            slots.len(),
-            |at| slots[at],
-            |at, history| {
-                let (version, next) =
-                    self.as_of(history, as_of(at)).ok_or(ReadError::Unknown(at))?;
-                let next = next.map(|next| history.get(next));
-                let range = self.store.step.map(|step| step.range(&version, next.as_ref()));
-                ranges.push(range.unwrap_or(i64::MIN..=i64::MAX));
-                Ok(())
-            },
-        )
+        self.search_as_of(slots, as_of, |_, history, place| {
+            let next = (place + 1 < history.len()).then(|| history.get(place + 1));
+            let next = next.filter(|next| next.stamp.epoch() <= self.epoch);
+            let range = self.store.step.map(|step| step.range(&history.get(place), next.as_ref()));
+            ranges.push(range.unwrap_or(i64::MIN..=i64::MAX));
+        })
     }
 
     /// Hands over the versions of a node that reads as of `horizon` or later can return, with their times.
@@ -246,15 +235,50 @@ impl Lease {
         Ok(())
     }
 
-    /// The version that answers for a time, and the place of the one after it. A node that was created
-    /// after the start of the time's step answers with its first version.
+    /// Calls `each` with every slot's history in turn, and the place in it of the version that answers for
+    /// its time. A node that was created after that time gets its first version.
+    ///
+    /// A block of slots goes through three passes, each of which prefetches what the next one reads. Only
+    /// the times are searched, since the version found is seldom newer than the epoch.
     #[inline(always)]
-    fn as_of(&self, history: History, time: i64) -> Option<(Version, Option<u32>)> {
-        let count = history.count_at(self.epoch);
-        let shown =
-            self.store.step.map_or(count, |step| history.count_until(count, step.floor(time)));
-        let at = shown.max(1) - 1;
-        (count > 0).then(|| (history.get(at), Some(at + 1).filter(|&next| next < count)))
+    fn search_as_of(
+        &self,
+        slots: &[u32],
+        time: impl Fn(usize) -> i64,
+        mut each: impl FnMut(usize, History, u32),
+    ) -> Result<(), ReadError> {
+        const BLOCK: usize = 64;
+        let (index, mut found) = (&self.store.index, Vec::with_capacity(BLOCK));
+        for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
+            found.extend(
+                block
+                    .iter()
+                    .map(|&slot| (index.history(slot), 0))
+                    .inspect(|it| it.0.prefetch_times()),
+            );
+            for (at, (history, place)) in (first..).zip(&mut found) {
+                if let Some(&later) = slots.get(at + BLOCK) {
+                    index.prefetch_head(later);
+                    index.prefetch_history(later);
+                }
+                let shown = self
+                    .store
+                    .step
+                    .map_or(history.len(), |step| history.count_until(step.floor(time(at))));
+                *place = shown.saturating_sub(1);
+                history.prefetch_version(*place);
+            }
+            for (at, (history, mut place)) in (first..).zip(found.drain(..)) {
+                if history.len() == 0 || history.get(place).stamp.epoch() > self.epoch {
+                    place = history
+                        .count_at(self.epoch)
+                        .checked_sub(1)
+                        .ok_or(ReadError::Unknown(at))?;
+                }
+                each(at, history, place);
+            }
+        }
+        Ok(())
     }
 
     /// Calls `each` with the history of `count` slots in turn, having prefetched it in two steps.

@@ -7,6 +7,7 @@
 //! One thread at a time changes the index, and any number read it without a lock. An array that must
 //! grow or shrink is copied, and the old one is reused only when no reader can still be in it.
 
+use std::hint::select_unpredictable;
 use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::Acquire;
 
@@ -120,13 +121,21 @@ impl History<'_> {
         count_while(self.len(), |at| self.get(at).stamp.epoch() <= epoch)
     }
 
-    /// How many of the first `count` versions have a time up to `time`.
+    /// How many versions have a time up to `time`. The search does not branch on what it reads.
     #[inline(always)]
-    pub fn count_until(&self, count: u32, time: i64) -> u32 {
-        if self.array.length == 0 {
-            return count;
+    pub fn count_until(&self, time: i64) -> u32 {
+        let Array { start, length } = self.array;
+        if length == 0 {
+            return self.len();
         }
-        count_while(count, |at| self.index.times.get((self.array.start + at).into()) as i64 <= time)
+        let is_shown = |record: u32| self.index.times.get(record.into()) as i64 <= time;
+        let (mut first, mut left) = (start, length);
+        while left > 1 {
+            let middle = first + left / 2;
+            first = select_unpredictable(is_shown(middle), middle, first);
+            left -= left / 2;
+        }
+        first - start + u32::from(is_shown(first))
     }
 
     /// The place and the state of a version, unless it has been dropped.
@@ -140,12 +149,21 @@ impl History<'_> {
     pub fn prefetch(&self) {
         let last = u64::from(self.array.start + self.array.length.saturating_sub(1));
         self.index.records.prefetch(2 * last);
-        if self.index.is_timed {
-            let middle = u64::from(self.array.start + self.array.length / 2);
-            self.index.records.prefetch(2 * middle);
-            self.index.times.prefetch(middle);
-            self.index.times.prefetch(last);
+    }
+
+    /// Starts to fetch the times that [`History::count_until`] reads first.
+    #[inline(always)]
+    pub fn prefetch_times(&self) {
+        let Array { start, length } = self.array;
+        for quarter in 0..4 {
+            self.index.times.prefetch(u64::from(start) + u64::from(length) * (2 * quarter + 1) / 8);
         }
+    }
+
+    /// Starts to fetch the version at a place.
+    #[inline(always)]
+    pub fn prefetch_version(&self, at: u32) {
+        self.index.records.prefetch(2 * u64::from(self.array.start + at));
     }
 }
 
