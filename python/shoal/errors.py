@@ -4,7 +4,12 @@ Every error can be built from its message alone, and pickled with its details, b
 PyTorch and `multiprocessing` carry an error out of a worker process.
 """
 
+import os
+import sys
+import warnings
 from collections.abc import Iterable
+from pathlib import Path
+from types import FrameType
 from typing import Any
 
 
@@ -81,3 +86,13 @@ class RetryWarning(UserWarning):
 
 class LagWarning(UserWarning):
     """A result may lack writes that were acknowledged more than five seconds ago."""
+
+
+def warn(warning: Warning) -> None:
+    """Warns at the caller's line, however deep in this package the call has gone."""
+    package = str(Path(__file__).parent) + os.sep
+    frame: FrameType | None = sys._getframe()
+    level = 1
+    while frame is not None and frame.f_code.co_filename.startswith(package):
+        frame, level = frame.f_back, level + 1
+    warnings.warn(warning, stacklevel=level)

@@ -14,8 +14,8 @@ from typing import Any
 import numpy as np
 
 from . import _checks, _command
-from .errors import Error, InvalidArgument, Unauthorized, Unavailable
-from .graph import Graph, connect, warn
+from .errors import Error, InvalidArgument, Unauthorized, Unavailable, warn
+from .graph import Graph, connect
 
 # Row groups are read in parallel, so a large table needs many.
 ROW_GROUP_BYTES = 16 << 20

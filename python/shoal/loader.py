@@ -20,8 +20,8 @@ from numpy.typing import ArrayLike, NDArray
 from . import _checks, _dealing, _native, _seeds, _times
 from ._checks import Ids
 from ._times import Times
-from .errors import InvalidArgument, RetryWarning, Unavailable, UnknownNode
-from .graph import Graph, Snapshot, live_graph, warn
+from .errors import InvalidArgument, RetryWarning, Unavailable, UnknownNode, warn
+from .graph import Graph, Snapshot, live_graph
 from .results import LoaderBatch
 
 STATE_VERSION = 1

@@ -1,0 +1,170 @@
+"""The reads that the live graph and a snapshot both offer."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from . import _checks, _native, _times
+from ._names import Names
+from .errors import InvalidArgument
+from .results import Batch, Rows
+
+SAMPLER = "floyd-mix-1"
+DISJOINT_SAMPLER = "floyd-mix-timed-1"
+
+
+class Reader:
+    """What a `Graph` and a `Snapshot` have in common."""
+
+    dim: int
+    """The number of features in a row."""
+    dtype: str
+    """`"float32"`, `"float16"` or `"bfloat16"`. NumPy gets bfloat16 as its bits, in uint16."""
+    edge_dim: int
+    """The number of float32 attributes on each edge, which is 0 if there are none."""
+    time_unit: str | None
+    """`"ms"`, `"us"` or `"ns"` if the graph's times are timestamps. Results hold such counts."""
+    history: str
+    """Names the history that all its epochs belong to. A restore or another import changes it."""
+    window: int | None
+    """How far behind its clock the graph keeps edges, if it was imported with a window."""
+
+    _has_time: bool
+    _names: Names
+    _source: _native.Source
+
+    def sample(
+        self,
+        seeds: ArrayLike,
+        fanouts: Sequence[int],
+        seed: int | None = None,
+        *,
+        input_time: Any = None,
+        time_window: Any = None,
+        temporal_strategy: str = "uniform",
+        disjoint: bool = False,
+        features: bool = True,
+        dtype: Any = None,
+        sampler: str | None = None,
+        timeout: float | None = None,
+    ) -> Batch:
+        """Draws a batch, all of it at one epoch.
+
+        Args:
+            seeds: The ids to start from. They may repeat only if each has its own subgraph.
+            fanouts: How many neighbors each node draws at each hop; -1 for all.
+            seed: Fixes the draw. Random if left out; the batch says which it was.
+            input_time: A time for each seed, or one for all. Each seed then gets a subgraph of its
+                own, in which no edge or row is later than that time.
+            time_window: Leaves out edges that are more than this much older than the seed's time.
+            temporal_strategy: `"uniform"`, or `"last"` to take each node's latest edges.
+            disjoint: Gives each seed a subgraph of its own even without times.
+            features: False leaves `x` out.
+            dtype: `"bfloat16"` or `"float16"` has the servers round `x` to that type, which halves
+                the bytes on the network and in the cache. By default rows come as they are stored.
+            sampler: The name of the draw, which never changes its meaning. See `docs/draw.md`.
+            timeout: Seconds, in place of the connection's.
+        """
+        seeds = self._ids("seeds", seeds, timeout)
+        sampling = {
+            "fanouts": _checks.fanouts(fanouts),
+            "features": _checks.flag("features", features),
+            "timeout": _checks.seconds("timeout", timeout),
+            **_times.sampling(
+                input_time is not None, time_window, temporal_strategy, disjoint, self.time_unit
+            ),
+        }
+        only = DISJOINT_SAMPLER if sampling["disjoint"] else SAMPLER
+        if sampler is not None and _checks.text("sampler", sampler) != only:
+            raise InvalidArgument(f"there is no sampler {sampler!r} for this batch: only {only!r}")
+        times = self._input_time(input_time, len(seeds))
+        dtype = _checks.dtype(dtype, self.dtype)
+        source = self._source.with_dtype(dtype)
+        fields = source.sample(seeds.tobytes(), times, _checks.seed(seed), sampling)
+        return Batch(**self._hand_over(fields, dtype))
+
+    def features(
+        self,
+        ids: ArrayLike,
+        *,
+        input_time: Any = None,
+        dtype: Any = None,
+        timeout: float | None = None,
+    ) -> Rows:
+        """Reads the rows of these nodes, all at one epoch, and as of `input_time` if given."""
+        ids = self._ids("ids", ids, timeout)
+        times = self._input_time(input_time, len(ids))
+        dtype = _checks.dtype(dtype, self.dtype)
+        source = self._source.with_dtype(dtype)
+        fields = source.features(ids.tobytes(), times, _checks.seconds("timeout", timeout))
+        return Rows(**self._hand_over(fields | {"rows": len(ids)}, dtype))
+
+    def degree(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        """The length of each node's neighbor list, all at one epoch.
+
+        In a directed graph, that is the number of edges that point to the node.
+        """
+        ids, timeout = self._ids("ids", ids, timeout), _checks.seconds("timeout", timeout)
+        return view(self._source.degrees(ids.tobytes(), timeout), np.int64)
+
+    def names(self, ids: ArrayLike, *, timeout: float | None = None) -> list[str]:
+        """The string of each integer id, in a graph that was imported with string ids."""
+        return self._names.names(_checks.ids("ids", ids), _checks.seconds("timeout", timeout))
+
+    def ids_of(self, names: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        """The permanent integer id of each string, in a graph that was imported with string ids."""
+        return self._ids("names", names, timeout)
+
+    def created(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        """The time of each node's first row, or the least int64 if it was imported without one.
+
+        For a node that was created before the horizon, it may be any time up to the horizon.
+        """
+        ids, timeout = self._ids("ids", ids, timeout), _checks.seconds("timeout", timeout)
+        return view(self._source.created(ids.tobytes(), timeout), np.int64)
+
+    @property
+    def clock(self) -> int | None:
+        """The latest time committed, or None in a graph without times. It asks the cluster."""
+        return self._source.clock() if self._has_time else None
+
+    @property
+    def horizon(self) -> int | None:
+        """The clock less the window: no edge is older. None in a graph without a window."""
+        return None if self.window is None else max(self._source.clock() - self.window, -(2**63))
+
+    def _ids(self, name: str, value: Any, timeout: float | None) -> NDArray[np.int64]:
+        return self._names.ids(name, value, _checks.seconds("timeout", timeout))
+
+    def _input_time(self, value: Any, count: int) -> bytes | None:
+        if value is None:
+            return None
+        return _times.times("input_time", value, count, self.time_unit).tobytes()
+
+    def _hand_over(self, fields: dict[str, Any], dtype: str) -> dict[str, Any]:
+        """Lays arrays over a result's buffers, without copying them."""
+        fields["history"] = self.history
+        if "n_id" in fields:
+            fields["n_id"] = view(fields["n_id"], np.int64)
+            fields["edge_index"] = view(fields["edge_index"], np.int64).reshape(2, -1)
+            for name in ("time", "e_id", "batch"):
+                if fields[name] is not None:
+                    fields[name] = view(fields[name], np.int64)
+            if self.edge_dim:
+                fields["edge_attr"] = view(fields["edge_attr"], np.float32).reshape(
+                    -1, self.edge_dim
+                )
+        # A graph may have no features, so the size of `x` does not tell how many rows it has.
+        rows = len(fields["n_id"]) if "n_id" in fields else fields.pop("rows")
+        if fields["x"] is not None:
+            x = view(fields["x"], _checks.NUMPY_DTYPES[dtype])
+            fields["x"] = x.reshape(rows, self.dim)
+        return fields
+
+
+def view(buffer: _native.Buffer, dtype: Any) -> NDArray[Any]:
+    """An array over a buffer's memory."""
+    array: NDArray[Any] = np.asarray(buffer).view(dtype)
+    return array
