@@ -31,7 +31,7 @@ test-rust: ## With cargo-nextest, which is faster, if it is installed
 	then cargo nextest run --no-fail-fast && cargo test --doc; \
 	else cargo test --no-fail-fast; fi
 
-simulate-writes: ## Simulate the write path under faults: 10,000 runs with scattered writers, and as many in convoy
+simulate-writes: ## Simulate the write path under faults: 10,000 runs with scattered writers, as many through one gateway, and as many on nearly full disks
 	SHOAL_SEEDS=0..10000 cargo test -p shoal-server --test simulation random_faults -- --nocapture
 
 simulate-reads: ## Simulate reads under faults: 10,000 small runs, 10 of 1,000 servers, and planted bugs

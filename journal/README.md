@@ -20,6 +20,7 @@ in the history, at the commit that its entry names.
 | --- | --- |
 | [write-path](write-path.md) | What a write waits for, and how that is tested. |
 | [write-cost](write-cost.md) | Small writes meet at one gateway, and share their calls. |
+| [small-writes](small-writes.md) | A writer that waits for each acknowledgement gets shorter timers. |
 | [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
 | [full-disks](full-disks.md) | A server keeps a reserve, and pushes back before its disk is full. |
 | [storage-layout](storage-layout.md) | A replica is one base and one delta, read without locks. |

@@ -36,7 +36,8 @@ waits 25 ms for it before asking a peer, and stops asking the moment that it com
 **Rates.** Copies into one server first shared a fixed 100 MiB/s, which would refill a production server in 27 minutes however idle it was.
 They now have no rate (`replicas/transfer.rs`). Each piece is asked of the next peer that has the file, and is followed by a pause if it took more than twice
 as long as that peer's quickest. We chose delay as the signal because it needs no setting and covers links, disks and cores alike. A
-setting for the link's speed, or the servers' own count of reads (both reasoned about), would each see only one of them. Files are written in aligned pieces of 2 MiB,
+setting for the link's speed, or the servers' own count of reads (both reasoned about), would each see only one of them. On an idle cluster, 1,164 MiB are now
+refilled in 1.1 to 1.2 s against 12.0 to 12.1 ([benchmarks/placement](../benchmarks/placement)). What the faster copy costs a busy cluster was not measured separately. Files are written in aligned pieces of 2 MiB,
 since Linux maps only such files in huge pages.
 
 **A copy yields to reads.** At full load a rebuild [cost 12.2% of the batches](../benchmarks/stragglers), half of that for the dead server. A copy's

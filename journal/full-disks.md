@@ -35,7 +35,8 @@ that, so a server remembers the last minute of epochs.
 - A server that refuses writes still applies those that its two peers accept, and checkpoints them. Below half the reserve it stops fetching
   them. It may fetch a sixteenth of the reserve first: if two disks fill at once, both must still get the last acknowledged write, or reads would stop.
 - Compaction is paid for by writes, so with writes refused nothing would ever expire from the disk. A server at its reserve compacts fully whenever
-  the horizon or the pins have changed.
+  the horizon or the pins have changed, and again after waits that double. At first it did so only once, and a test on an overloaded machine then
+  stayed short of space. We think that a read still held the old files.
 - The planner would rebuild a dead server's replicas on the emptiest servers by count, however full their disks. A server now tells the catalog when
   it is short of space or a copy did not fit, and the move goes elsewhere.
 

@@ -5,6 +5,8 @@
 fifth of the batches. With 64 servers on one busy machine they fell seconds behind: that is 6,400 syncs a second on one
 disk, and 9.4 cores. The profile had no peak. It was wake-ups, system calls and cold caches, so the count had to fall.
 
+The timers and the single gateway described here have since changed: see [small-writes.md](small-writes.md).
+
 Figures on M are in [benchmarks/writes](../benchmarks/writes), and predate 951aaae. The others here are single short runs on a shared
 machine, and only hints.
 

@@ -8,13 +8,14 @@ seed=$1 shoal=${BIN:-target/release}/shoal port=${PORT:-7400} dir=$(mktemp -d)
 graph=(--nodes 1000000 --edges 20000000 --dim 64 --seed "$seed")
 founders=$(seq -s, -f '127.0.0.1:%g' "$port" $((port + 7)))
 pids=()
-trap 'kill -KILL "${pids[@]}" 2>/dev/null; wait; rm -rf "$dir"' EXIT
+trap 'kill -KILL "${pids[@]}" 2>/dev/null; sleep 1; rm -rf "$dir"' EXIT
 
 start() {
     for n in "$@"; do
         taskset -c $((n / 2)) "$shoal" serve --listen "127.0.0.1:$((port + n))" --data "$dir/$n" \
             --cluster "$founders" --zone $((n % 4)) 2>>"$dir/$n.log" &
         pids[n]=$!
+        disown
     done
 }
 until_healthy() { until "$shoal" status --cluster "$founders" >/dev/null 2>&1; do sleep 0.5; done; }

@@ -33,6 +33,8 @@ fn the_page_draws_zones_servers_partitions_and_what_is_wrong() {
     service.cluster.kill(5);
     let address = &service.cluster.servers()[0].address;
     assert!(http_get(address, "/status.json").unwrap().1.contains(r#""healthy":false"#));
+    assert_eq!(http_get(address, "/status.json?graph=default").unwrap().0, 200);
+    assert_eq!(http_get(address, "/status.json?graph=other").unwrap().0, 404);
 
     let text = String::from_utf8(shoal(&["status", "--cluster", address]).stdout).unwrap();
     assert!(text.contains("zone") && text.lines().all(|line| line.chars().count() <= 80), "{text}");

@@ -14,11 +14,11 @@ use crate::admission::Admission;
 use crate::buffer::Pool;
 use crate::caching::Caching;
 use crate::channels::Channels;
-use crate::convoy::Convoy;
 use crate::history::Seen;
 use crate::net::{self, Connections};
 use crate::options::{Deadline, Options};
 use crate::process::{PerProcess, lock};
+use crate::write_router::WriteRouter;
 
 /// One graph on one cluster.
 pub struct Cluster {
@@ -40,7 +40,7 @@ pub struct Process {
     /// One for each type that rows can be read in.
     pub caching: [Caching; Dtype::ALL.len()],
     pub channels: Channels,
-    pub convoy: Mutex<Convoy>,
+    pub router: Mutex<WriteRouter>,
 }
 
 impl Cluster {

@@ -86,7 +86,7 @@ impl Cluster {
         }
     }
 
-    /// Gives the reply, and who sent it. A write in the convoy names its `gateway`.
+    /// Gives the reply, and who sent it. A small write names the `gateway` to try first.
     pub(crate) fn call<Q: Clone, R>(
         &self,
         deadline: Deadline,

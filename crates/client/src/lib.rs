@@ -21,7 +21,7 @@
 //! | how many batches are in flight, and what is refused under load | `admission` |
 //! | when the cache is used, and where a batch's arrays come from | `caching`, `buffer` |
 //! | fetching ahead | `loader` |
-//! | writes, and the server that they go through | `write`, `convoy`, `route`, `control` |
+//! | writes, and the server that they go through | `write`, `write_router`, `route`, `control` |
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
 //! | string ids | `names` |
 //! | what happens after a restore or another import | `history` |
@@ -36,7 +36,6 @@ mod channels;
 mod client;
 mod cluster;
 mod control;
-mod convoy;
 mod history;
 mod loader;
 mod names;
@@ -49,6 +48,7 @@ mod route;
 mod scan;
 mod snapshot;
 mod write;
+mod write_router;
 
 pub use batch::{Batch, EdgeValues, Rows, Sample, Stats, Subgraphs, TimeRules};
 pub use buffer::Buffer;

@@ -10,10 +10,10 @@ use shoal_protocol::{Error, ServerId, proto};
 use shoal_types::{Epoch, Position, Time};
 
 use crate::control::{Failed, Hedging};
-use crate::convoy::Trip;
 use crate::options::Deadline;
 use crate::process::lock;
 use crate::snapshot::checked_name;
+use crate::write_router::Trip;
 use crate::{Call, Client, Mark};
 
 thread_local! {
@@ -155,9 +155,9 @@ impl Client {
         let (process, deadline, sent) =
             (self.cluster.process.get(), self.deadline(call), Instant::now());
         let (planned, overdue) = {
-            let mut convoy = lock(&process.convoy);
-            convoy.begin(&self.cluster.map.load());
-            (convoy.gateway(bytes), convoy.overdue_after())
+            let mut router = lock(&process.router);
+            router.begin(&self.cluster.map.load());
+            (router.gateway(bytes), router.overdue_after())
         };
         let hedging = Hedging::for_bytes(bytes).at_least(overdue.min(deadline.timeout / 2));
         let (acknowledged_by, reply) = self
@@ -185,7 +185,7 @@ impl Client {
         let trip =
             Trip { planned, acknowledged_by, hint: hint.map(ServerId), wait: sent.elapsed() };
         BUSY_UNTIL.set(Some(Instant::now() + trip.wait));
-        lock(&process.convoy).note(trip, Instant::now());
+        lock(&process.router).note(trip, Instant::now());
         let reply = reply.into_inner();
         let mark: Mark = reply.mark.parse()?;
         self.check_history(mark.history)?;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use shoal_catalog::State;
+use shoal_catalog::{Layout, State};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 
@@ -18,13 +18,16 @@ const RATE_TIME: Duration = Duration::from_millis(250);
 
 /// One of the gateways, picked by a `random` number.
 pub(crate) fn advise(state: &State, leader: ServerId, random: u32) -> ServerId {
-    let gateways = 1 + (writes_a_second(state) / WRITES_A_GATEWAY) as usize;
-    // The last servers come first, since the first ones have seats in the catalog.
-    let others = state.layout.servers.iter().rev();
-    let others = others.filter(|&(&id, server)| id != leader && server.is_available());
-    let gateways: Vec<ServerId> =
-        [leader].into_iter().chain(others.map(|(&id, _)| id)).take(gateways).collect();
+    let gateways = gateways(&state.layout, leader, writes_a_second(state));
     gateways[random as usize % gateways.len()]
+}
+
+fn gateways(layout: &Layout, leader: ServerId, writes_a_second: f64) -> Vec<ServerId> {
+    let count = 1 + (writes_a_second / WRITES_A_GATEWAY) as usize;
+    // The last servers come first, since the first ones have seats in the catalog.
+    let others = layout.servers.iter().rev();
+    let others = others.filter(|&(&id, server)| id != leader && server.is_available());
+    [leader].into_iter().chain(others.map(|(&id, _)| id)).take(count).collect()
 }
 
 fn writes_a_second(state: &State) -> f64 {
@@ -32,4 +35,30 @@ fn writes_a_second(state: &State) -> f64 {
     let Some(first) = state.log.after(since).next() else { return 0.0 };
     let writes: usize = state.log.after(since).map(|record| record.writes.len()).sum();
     writes as f64 / state.now.since(first.at).max(RATE_TIME).as_secs_f64()
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_catalog::{Incarnation, Server, Standing, Time};
+
+    use super::*;
+
+    #[test]
+    fn gateways_are_added_as_writes_grow_and_silent_servers_are_passed_over() {
+        let server = |id| Server {
+            address: format!("graph{id}:7400"),
+            zone: None,
+            incarnation: Incarnation(1),
+            standing: Standing::Serving,
+            silent_since: (id == 4).then_some(Time(0)),
+            short_of_space: false,
+            versions: Default::default(),
+        };
+        let servers = (0..6).map(|id| (ServerId(id), server(id))).collect();
+        let layout = Layout { servers, ..Layout::default() };
+        let at = |rate| Vec::from_iter(gateways(&layout, ServerId(1), rate).iter().map(|id| id.0));
+        assert_eq!(at(100.0), [1]);
+        assert_eq!(at(7000.0), [1, 5, 3]);
+        assert_eq!(at(1e6), [1, 5, 3, 2, 0]);
+    }
 }

@@ -22,13 +22,13 @@ use crate::world::{World, schema, simulate};
 struct Crowd {
     writers: i64,
     /// Whether they keep to one gateway until it fails them, and so share its rounds.
-    in_convoy: bool,
+    share_a_gateway: bool,
     /// What the servers' disks have free, if that is little.
     free_mib: Option<u64>,
 }
 
-const SCATTERED: Crowd = Crowd { writers: 3, in_convoy: false, free_mib: None };
-const CONVOY: Crowd = Crowd { writers: 6, in_convoy: true, free_mib: None };
+const SCATTERED: Crowd = Crowd { writers: 3, share_a_gateway: false, free_mib: None };
+const TOGETHER: Crowd = Crowd { writers: 6, share_a_gateway: true, free_mib: None };
 /// No write gives this node a row.
 const NOBODY: i64 = 1 << 40;
 
@@ -46,7 +46,7 @@ fn random_faults_cost_time_but_never_a_write() {
 
 #[test]
 fn random_faults_spare_writes_that_share_their_calls() {
-    run_seeds(CONVOY);
+    run_seeds(TOGETHER);
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn run_seeds(crowd: Crowd) {
 
 #[test]
 fn a_seed_always_gives_the_same_run() {
-    for crowd in [SCATTERED, CONVOY] {
+    for crowd in [SCATTERED, TOGETHER] {
         let run = |seed| run(seed, crowd, &Totals::default());
         (0..5).for_each(|seed| assert_eq!(run(seed), run(seed)));
         assert_ne!(run(0), run(120));
@@ -140,7 +140,7 @@ async fn write(
     let began = Instant::now();
     while !stop.load(Ordering::Relaxed) {
         sleep(world.millis(0..pace_ms)).await;
-        if crowd.in_convoy {
+        if crowd.share_a_gateway {
             // Slow writers would seldom meet, so they set out together.
             let beat = pace_ms as u64 / 2;
             sleep(Duration::from_millis(beat - began.elapsed().as_millis() as u64 % beat)).await;
@@ -155,7 +155,8 @@ async fn write(
         let end = || if world.chance(1) { NOBODY } else { known[world.roll(0..known.len())] };
         let edges: Vec<_> = (0..world.roll(0..5)).map(|_| (end(), end())).collect();
         let (write, mut is_in_doubt) = (world.compose(&edges, &ids), false);
-        let mut usual = world.ids().find(|&id| crowd.in_convoy && world.started(id).is_some());
+        let mut usual =
+            world.ids().find(|&id| crowd.share_a_gateway && world.started(id).is_some());
         loop {
             let gateway = usual.take().unwrap_or_else(|| world.roll(world.ids()));
             match world.write(gateway, &write).await {

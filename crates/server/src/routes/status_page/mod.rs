@@ -4,10 +4,12 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use serde::Deserialize;
 
 use crate::server::Server;
 
@@ -32,8 +34,16 @@ pub(super) fn routes() -> Router<Arc<Server>> {
     })
 }
 
-async fn status(State(server): State<Arc<Server>>) -> impl IntoResponse {
-    reply("application/json", server.status_as_json(None).await.unwrap_or_default())
+#[derive(Deserialize)]
+struct Choice {
+    graph: Option<String>,
+}
+
+async fn status(State(server): State<Arc<Server>>, Query(choice): Query<Choice>) -> Response {
+    match server.status_as_json(choice.graph.as_deref()).await {
+        Ok(json) => reply("application/json", json).into_response(),
+        Err(error) => (StatusCode::NOT_FOUND, error.to_string()).into_response(),
+    }
 }
 
 fn reply(kind: &'static str, body: impl IntoResponse) -> impl IntoResponse {

@@ -44,6 +44,12 @@ function drawFigures({ nodes, edges, epoch, lag, servers }) {
   byId("figures").replaceChildren(...Object.entries(figures).map(figure));
 }
 
+function drawGraphs({ graph, graphs }) {
+  const link = ({ name }) =>
+    name === graph ? element("b", {}, name) : element("a", { href: `?${new URLSearchParams({ graph: name })}` }, name);
+  byId("graphs").replaceChildren(...(graphs.length > 1 ? graphs.map(link) : []));
+}
+
 function describe(server) {
   const zone = server.zone === null ? "" : `, zone ${server.zone}`;
   const head = `Server ${server.id} (${server.address}${zone}): ${server.state}, ${server.standing}, ${server.replicas} replicas`;
@@ -128,6 +134,7 @@ function draw(status) {
   const chosen = status.servers.find((server) => server.id === selected);
 
   showHealth(status.healthy ? "healthy" : "not healthy", status.healthy ? "up" : "down");
+  drawGraphs(status);
   drawFigures(status);
   byId("problems").replaceChildren(...status.problems.map((problem) => element("li", {}, problem)));
   drawServers(sorted, status.catalog);

@@ -1,0 +1,214 @@
+//! Chooses the server that a write is sent to, and how long to wait before sending it to another.
+//!
+//! Small writes that meet at one gateway share their calls to the other servers. So each write goes to
+//! the gateway that the last acknowledgement named. That is only advice: any server takes any write.
+//!
+//! When the gateway stops answering, all writes move to one substitute, which every process chooses
+//! alike. If they scattered, each would call every server by itself, and would do so just as the catalog
+//! is holding an election.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use shoal_protocol::{ClusterMap, ServerId};
+use shoal_types::mix;
+
+/// A larger write costs more in bytes than in calls, and those are better spread.
+const SMALL_BYTES: usize = 256 << 10;
+/// For how long the hints are not followed, after their gateway has failed or said that it is busy.
+const DETOUR: Duration = Duration::from_secs(10);
+/// A write is overdue after so many times the usual wait.
+const OVERDUE_FACTOR: u32 = 3;
+/// Or after this long, whatever is usual.
+const LONGEST_WAIT: Duration = Duration::from_millis(1500);
+/// A gateway that has acknowledged a write within this time is at work, however late another is.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
+
+/// Substitutes are taken in this order. It is not that of the ids, since neighbors often fail together.
+pub fn rank(server: ServerId) -> u64 {
+    mix(!u64::from(server.0))
+}
+
+/// One process's current gateway, and the recent history that it was chosen by.
+#[derive(Default)]
+pub struct WriteRouter {
+    gateway: Option<ServerId>,
+    detour_until: Option<Instant>,
+    usual_wait: Duration,
+    last_acknowledged: Option<Instant>,
+    /// The gateway is a substitute that has acknowledged nothing yet.
+    is_untried: bool,
+    /// When each gateway was last left for its silence.
+    left: HashMap<ServerId, Instant>,
+}
+
+/// Where one write was sent, and what came back.
+pub struct Trip {
+    /// What [`WriteRouter::gateway`] said.
+    pub planned: Option<ServerId>,
+    pub acknowledged_by: ServerId,
+    /// The gateway that the acknowledgement named. A busy server names none.
+    pub hint: Option<ServerId>,
+    pub wait: Duration,
+}
+
+impl WriteRouter {
+    /// Until an acknowledgement has named a gateway, writes keep together at the first substitute.
+    pub fn begin(&mut self, map: &ClusterMap) {
+        if self.last_acknowledged.is_none() && self.gateway.is_none() {
+            self.gateway = map.servers.keys().copied().min_by_key(|&server| rank(server));
+        }
+    }
+
+    /// The server to try first. None for a large write, which may go to any server.
+    pub fn gateway(&self, bytes: usize) -> Option<ServerId> {
+        self.gateway.filter(|_| bytes <= SMALL_BYTES)
+    }
+
+    /// How long a write may go unanswered before a second server is sent it too. That grows with the
+    /// usual wait: when every write is slow, a second copy of each would only make them slower.
+    pub fn overdue_after(&self) -> Duration {
+        (self.usual_wait * OVERDUE_FACTOR).min(LONGEST_WAIT)
+    }
+
+    /// A write is overdue at one server, and goes to a `substitute`. If the first is the gateway, and has
+    /// fallen silent, all the others go too.
+    pub fn overdue(&mut self, at: ServerId, substitute: ServerId, now: Instant) {
+        let is_silent = self.last_acknowledged.is_none_or(|then| then + SIGN_OF_LIFE <= now);
+        if self.gateway == Some(at) && is_silent {
+            (self.gateway, self.detour_until) = (Some(substitute), Some(now + DETOUR));
+            self.left.insert(at, now);
+            self.is_untried = true;
+        }
+    }
+
+    /// Whether a server has been left for its silence `since` then.
+    pub fn has_left(&self, server: ServerId, since: Instant) -> bool {
+        self.left.get(&server).is_some_and(|&left| left >= since)
+    }
+
+    /// Whether a server was left too lately to be a substitute.
+    pub fn shuns(&self, server: ServerId, now: Instant) -> bool {
+        self.left.get(&server).is_some_and(|&left| now < left + DETOUR)
+    }
+
+    /// Learns from an acknowledged write where the next ones should go.
+    pub fn note(&mut self, Trip { planned, acknowledged_by, hint, wait }: Trip, now: Instant) {
+        self.last_acknowledged = Some(now);
+        // A write that needed a substitute has timed a fault, and not the usual wait.
+        if planned.is_none_or(|planned| planned == acknowledged_by) {
+            self.usual_wait = (self.usual_wait * 15 + wait) / 16;
+        }
+        // In an election every gateway is silent, and the substitute may be the one that has failed.
+        if planned.is_some()
+            && std::mem::take(&mut self.is_untried)
+            && let Some(substitute) = self.gateway.filter(|&it| it != acknowledged_by)
+        {
+            self.gateway = Some(acknowledged_by);
+            self.left.remove(&acknowledged_by);
+            self.left.insert(substitute, now);
+        }
+        let was_stood_in_for =
+            planned == self.gateway && planned.is_some_and(|it| it != acknowledged_by);
+        if hint.is_none() {
+            (self.gateway, self.detour_until) = (None, Some(now + DETOUR));
+        } else if was_stood_in_for {
+            (self.gateway, self.detour_until) = (Some(acknowledged_by), Some(now + DETOUR));
+        } else if self.detour_until.is_none_or(|until| until <= now) {
+            self.gateway = hint;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl WriteRouter {
+        pub fn through(gateway: ServerId) -> Self {
+            Self { gateway: Some(gateway), ..Self::default() }
+        }
+    }
+
+    /// Notes a small write, and says where the next one goes.
+    fn after(router: &mut WriteRouter, by: u32, hint: Option<u32>, now: Instant) -> Option<u32> {
+        let (planned, wait) = (router.gateway(100), Duration::from_millis(50));
+        router.note(
+            Trip { planned, acknowledged_by: ServerId(by), hint: hint.map(ServerId), wait },
+            now,
+        );
+        router.gateway(100).map(|server| server.0)
+    }
+
+    #[test]
+    fn small_writes_follow_the_hints() {
+        let (mut router, now) = (WriteRouter::default(), Instant::now());
+        assert_eq!(after(&mut router, 4, Some(1), now), Some(1));
+        assert_eq!(after(&mut router, 1, Some(2), now), Some(2));
+        assert_eq!(router.gateway(1 << 20), None);
+    }
+
+    #[test]
+    fn a_substitute_is_kept_for_a_while() {
+        let (mut router, now) = (WriteRouter::default(), Instant::now());
+        after(&mut router, 4, Some(1), now);
+        assert_eq!(after(&mut router, 3, Some(1), now), Some(3));
+        assert_eq!(after(&mut router, 3, Some(1), now + DETOUR / 2), Some(3));
+        assert_eq!(after(&mut router, 3, Some(1), now + DETOUR), Some(1));
+    }
+
+    #[test]
+    fn a_gateway_is_left_for_one_late_write_only_if_it_acknowledges_no_others() {
+        let (mut router, now) = (WriteRouter::default(), Instant::now());
+        after(&mut router, 1, Some(1), now);
+        router.overdue(ServerId(1), ServerId(2), now + SIGN_OF_LIFE / 2);
+        assert_eq!(router.gateway(100), Some(ServerId(1)));
+        router.overdue(ServerId(1), ServerId(2), now + SIGN_OF_LIFE);
+        assert_eq!(router.gateway(100), Some(ServerId(2)));
+    }
+
+    #[test]
+    fn a_gateway_that_answers_before_its_substitute_gets_the_writes_back() {
+        let (mut router, now) = (WriteRouter::through(ServerId(1)), Instant::now());
+        router.overdue(ServerId(1), ServerId(2), now);
+        let (planned, hint) = (Some(ServerId(1)), Some(ServerId(4)));
+        router.note(Trip { planned, acknowledged_by: ServerId(1), hint, wait: DETOUR }, now);
+        assert_eq!(router.gateway(100), planned);
+        assert!(router.has_left(ServerId(2), now));
+    }
+
+    #[test]
+    fn the_first_writes_keep_together_until_they_have_a_hint() {
+        let servers = (0..64).map(|id| (ServerId(id), String::new())).collect();
+        let (mut router, map) =
+            (WriteRouter::default(), ClusterMap { servers, ..Default::default() });
+        router.begin(&map);
+        let first = router.gateway(100).map(|server| server.0);
+        assert_eq!(first.and_then(|by| after(&mut router, by, Some(99), Instant::now())), Some(99));
+    }
+
+    #[test]
+    fn a_fault_does_not_put_off_the_next_second_copy() {
+        let (mut router, now, slow) =
+            (WriteRouter::default(), Instant::now(), Duration::from_secs(4));
+        let trip = |by| Trip {
+            planned: Some(ServerId(0)),
+            acknowledged_by: ServerId(by),
+            hint: None,
+            wait: slow,
+        };
+        (0..100).for_each(|_| router.note(trip(1), now));
+        assert_eq!(router.overdue_after(), Duration::ZERO);
+        (0..100).for_each(|_| router.note(trip(0), now));
+        assert_eq!(router.overdue_after(), LONGEST_WAIT);
+    }
+
+    #[test]
+    fn a_busy_gateway_is_relieved_for_a_while() {
+        let (mut router, now) = (WriteRouter::default(), Instant::now());
+        after(&mut router, 4, Some(1), now);
+        assert_eq!(after(&mut router, 1, None, now), None);
+        assert_eq!(after(&mut router, 2, Some(1), now + DETOUR / 2), None);
+        assert_eq!(after(&mut router, 3, Some(1), now + DETOUR), Some(1));
+    }
+}
