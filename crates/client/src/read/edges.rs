@@ -29,15 +29,20 @@ impl Edges {
     /// The two rows of `edge_index`.
     pub fn index(&self, pool: &Arc<Pool>) -> Result<Buffer<i64>, Error> {
         let mut index = pool.take(2 * self.neighbors.len(), Writers::Client)?;
-        let (neighbors, mut drawn_by) = index.split_at_mut(self.neighbors.len());
-        for (wide, narrow) in neighbors.chunks_mut(LINE).zip(self.neighbors.chunks(LINE)) {
+        let (first_row, mut second_row) = index.split_at_mut(self.neighbors.len());
+        for (wide, narrow) in first_row.chunks_mut(LINE).zip(self.neighbors.chunks(LINE)) {
             fetch_ahead(wide, 0);
             fetch_ahead(narrow, 0);
             wide.iter_mut().zip(narrow).for_each(|(wide, &label)| *wide = label.into());
         }
         for (label, &count) in (0..).zip(&self.counts) {
-            fetch_ahead(drawn_by, 0);
-            drawn_by.split_off_mut(..count as usize).expect("counts match neighbors").fill(label);
+            fetch_ahead(second_row, 0);
+            // Writing a whole line, of which later nodes overwrite the end, needs no branch on the count.
+            match second_row.first_chunk_mut().filter(|_| count as usize <= LINE) {
+                Some(line) => *line = [label; LINE],
+                None => second_row[..count as usize].fill(label),
+            }
+            second_row = &mut second_row[count as usize..];
         }
         Ok(index)
     }

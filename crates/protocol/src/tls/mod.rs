@@ -2,12 +2,13 @@
 //!
 //! Every byte of every batch passes through here, so it must cost little more than the cipher does.
 //! Rustls makes the handshake and derives all keys. It then hands over the traffic keys, as it would
-//! to the kernel's TLS, and [`records`] encrypts and decrypts with AWS-LC straight between the
+//! to the kernel's TLS, and [`records`] passes each record through a [`cipher`] between the
 //! caller's buffer and the socket's. Rustls's own record layer would copy each byte twice more.
 //!
 //! A client first sends [`TLS_PREAMBLE`] in the clear. That lets a server pass the connection to its
 //! read threads before the handshake, so a crowd of new trainers cannot delay its writes.
 
+mod cipher;
 mod records;
 #[cfg(test)]
 mod tests;

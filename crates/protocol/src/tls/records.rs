@@ -1,18 +1,17 @@
 //! TLS 1.3 records after the handshake, as section 5 of RFC 8446 defines them.
 //!
 //! A record is a header of five bytes, the encrypted contents followed by one byte for their type, and
-//! a tag. Its nonce is the key's IV combined with its number, and its header is authenticated too.
+//! a tag, which authenticates the header too.
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
-use rustls::{ConnectionTrafficSecrets, Error, ExtractedSecrets};
+use rustls::{Error, ExtractedSecrets};
 
+use super::cipher::{Cipher, TAG_BYTES};
 use crate::frames::Malformed;
 
 const HEADER_BYTES: usize = 5;
-const TAG_BYTES: usize = 16;
 const MAX_CONTENT_BYTES: usize = 1 << 14;
 /// What a record adds to its contents.
 const OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + TAG_BYTES;
@@ -42,14 +41,6 @@ pub struct Records {
     receiving: Cipher,
 }
 
-/// One direction's key.
-struct Cipher {
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
-    /// The number of the next record. Only [`Cipher::next_nonce`] changes it.
-    sequence: u64,
-}
-
 impl Records {
     pub fn new(secrets: ExtractedSecrets, schedule: KeySchedule) -> Result<Self, Error> {
         Ok(Self {
@@ -70,14 +61,14 @@ impl Records {
         buffer.resize(buffer.len().max(most), 0);
         let mut end = 0;
         for content in contents {
-            if self.sending.sequence >= RECORDS_PER_KEY {
-                end += self.sending.seal(&KEY_UPDATE, HANDSHAKE, &mut buffer[end..])?;
+            if self.sending.records() >= RECORDS_PER_KEY {
+                end += seal(&mut self.sending, &KEY_UPDATE, HANDSHAKE, &mut buffer[end..])?;
                 self.sending = Cipher::new(match &mut self.schedule {
                     KeySchedule::Client(schedule) => schedule.update_tx_secret()?,
                     KeySchedule::Server(schedule) => schedule.update_tx_secret()?,
                 })?;
             }
-            end += self.sending.seal(content, APPLICATION_DATA, &mut buffer[end..])?;
+            end += seal(&mut self.sending, content, APPLICATION_DATA, &mut buffer[end..])?;
         }
         Ok(&buffer[..end])
     }
@@ -87,10 +78,9 @@ impl Records {
     pub fn open(&mut self, record: &[u8], out: &mut [u8]) -> Result<usize, Malformed> {
         let out = &mut out[..plaintext_room(record)];
         let (header, rest) = record.split_at(HEADER_BYTES);
-        let (ciphertext, tag) = rest.split_at(out.len());
-        let (nonce, key) = (self.receiving.next_nonce(), &self.receiving.key);
-        key.open_separate_gather(nonce, Aad::from(header), ciphertext, tag, out)
-            .map_err(|_| Malformed("a TLS record that fails its check"))?;
+        self.receiving
+            .open(header, rest, out)
+            .ok_or(Malformed("a TLS record that fails its check"))?;
         // Any zeros after the type are padding.
         let end = out.iter().rposition(|&byte| byte != 0).unwrap_or(0);
         match out[end] {
@@ -109,42 +99,14 @@ impl Records {
     }
 }
 
-impl Cipher {
-    fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Result<Self, Error> {
-        use ConnectionTrafficSecrets::{Aes128Gcm, Aes256Gcm, Chacha20Poly1305};
-        let unusable = || Error::General("an unusable traffic key".into());
-        let (algorithm, key, iv) = match &secrets {
-            Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key, iv),
-            Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key, iv),
-            Chacha20Poly1305 { key, iv } => (&aead::CHACHA20_POLY1305, key, iv),
-            _ => return Err(unusable()),
-        };
-        let key = UnboundKey::new(algorithm, key.as_ref()).map_err(|_| unusable())?;
-        let iv = iv.as_ref().try_into().map_err(|_| unusable())?;
-        Ok(Self { key: LessSafeKey::new(key), iv, sequence })
-    }
-
-    fn next_nonce(&mut self) -> Nonce {
-        let mut nonce = self.iv;
-        let low = nonce[NONCE_LEN - size_of::<u64>()..].iter_mut();
-        low.zip(self.sequence.to_be_bytes()).for_each(|(byte, number)| *byte ^= number);
-        self.sequence += 1;
-        Nonce::assume_unique_for_key(nonce)
-    }
-
-    /// Writes one record at the start of `out`, and returns its length.
-    fn seal(&mut self, content: &[u8], kind: u8, out: &mut [u8]) -> Result<usize, Error> {
-        let record = &mut out[..content.len() + OVERHEAD_BYTES];
-        let (header, rest) = record.split_at_mut(HEADER_BYTES);
-        header[..3].copy_from_slice(&HEADER_START);
-        header[3..].copy_from_slice(&(rest.len() as u16).to_be_bytes());
-        let (ciphertext, end) = rest.split_at_mut(content.len());
-        let (nonce, header) = (self.next_nonce(), Aad::from(&*header));
-        self.key
-            .seal_out_of_place_scatter(nonce, header, content, ciphertext, &[kind], end)
-            .map_err(|_| Error::EncryptError)?;
-        Ok(record.len())
-    }
+/// Writes one record at the start of `out`, and returns its length.
+fn seal(cipher: &mut Cipher, content: &[u8], kind: u8, out: &mut [u8]) -> Result<usize, Error> {
+    let record = &mut out[..content.len() + OVERHEAD_BYTES];
+    let (header, rest) = record.split_at_mut(HEADER_BYTES);
+    header[..3].copy_from_slice(&HEADER_START);
+    header[3..].copy_from_slice(&(rest.len() as u16).to_be_bytes());
+    cipher.seal(header, content, kind, rest).ok_or(Error::EncryptError)?;
+    Ok(record.len())
 }
 
 /// The length of the record that `bytes` begin with, if all of it is there.
