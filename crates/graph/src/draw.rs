@@ -40,12 +40,20 @@ pub(crate) fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
     };
     // Floyd's algorithm: a position drawn twice is replaced by the one that has just come in range.
     if out.len() <= SCAN_LIMIT {
+        // Two sets of 64 bits, for the low six bits of the positions taken and for the next six. They
+        // are exact for a short list, where a repeat is a coin toss that nothing should branch on. In a
+        // longer one they rule out nearly every repeat.
+        let bits = |position: u64| (1_u64 << (position % 64), 1_u64 << (position / 64 % 64));
+        let (mut low, mut high) = (0, 0);
         for at in 0..out.len() {
             let last = first_last + at as u64;
             let pick = up_to(last);
-            // In a short list a repeat is a coin toss, so nothing here branches on one.
-            let repeats = out[..at].iter().fold(false, |repeats, &taken| repeats | (taken == pick));
+            let mut repeats = (low & bits(pick).0 != 0) & (high & bits(pick).1 != 0);
+            if u64::from(repeats) * degree > 64 {
+                repeats = is_among(pick, &out[..at]);
+            }
             out[at] = select_unpredictable(repeats, last, pick);
+            (low, high) = (low | bits(out[at]).0, high | bits(out[at]).1);
         }
     } else {
         let mut taken = HashSet::with_capacity_and_hasher(out.len(), RandomState::default());
@@ -54,4 +62,9 @@ pub(crate) fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
             taken.insert(*place);
         }
     }
+}
+
+#[cold]
+fn is_among(position: u64, taken: &[u64]) -> bool {
+    taken.contains(&position)
 }

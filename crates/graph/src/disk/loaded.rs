@@ -53,6 +53,12 @@ impl Loaded {
         &self.memory[..self.memory.len() - PADDING]
     }
 
+    /// The file, and enough zeros after it to read a word from its end.
+    #[inline(always)]
+    pub fn padded(&self) -> &[u8] {
+        &self.memory
+    }
+
     /// The file as little-endian numbers of `N` bytes.
     #[inline(always)]
     pub fn numbers<const N: usize>(&self) -> &[[u8; N]] {

@@ -172,6 +172,17 @@ impl Stripe {
         Handle(self.neighbors.word_at(self.offset(position)) & self.mask)
     }
 
+    /// Gives, for a position up to the number of entries, the eight bytes that its neighbor begins, and
+    /// the mask of its bits.
+    #[inline(always)]
+    pub fn neighbor_words<'a>(&'a self) -> impl Fn(u64) -> (&'a [u8; 8], u64) {
+        let (bytes, width, mask) =
+            (self.neighbors.padded(), usize::from(self.layout.width), self.mask);
+        move |position| {
+            (bytes[position as usize * width..].first_chunk().expect("it is padded"), mask)
+        }
+    }
+
     /// The times of some entries, or nothing if the graph has no times.
     #[inline(always)]
     pub fn times(&self, positions: Range<u64>) -> &[[u8; 8]] {

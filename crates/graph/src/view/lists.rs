@@ -76,28 +76,34 @@ impl View {
         let (mut picks, mut room) = (Picks::new(&self.state.schema, neighbors, edges), limit);
         let (mut drawn, slots) = ([0; CAPACITY], &*self.state.nodes.slots);
         counts.reserve(nodes.len());
-        self.for_each_range(nodes, until, window, |at, slot, list, range| {
-            let degree = range.end - range.start;
-            let count = degree.min(fanout.0.into()) as usize;
-            room = room.checked_sub(count).ok_or(ReadError::TooLarge)?;
-            counts.push(count as u32);
-            let seed = seeds.get(at).copied().unwrap_or(seed);
-            if count > CAPACITY {
-                if last || count as u64 == degree {
-                    picks.extend(list, range.end - count as u64..range.end);
+        self.for_each_range(
+            nodes,
+            until,
+            window,
+            #[inline(always)]
+            |at, slot, list, range| {
+                let degree = range.end - range.start;
+                let count = degree.min(fanout.0.into()) as usize;
+                room = room.checked_sub(count).ok_or(ReadError::TooLarge)?;
+                counts.push(count as u32);
+                let seed = seeds.get(at).copied().unwrap_or(seed);
+                if count > CAPACITY {
+                    if last || count as u64 == degree {
+                        picks.extend(list, range.end - count as u64..range.end);
+                    } else {
+                        let mut positions = Vec::new();
+                        draw::positions(seed, slots.id(slot), degree, fanout, &mut positions);
+                        picks.extend(list, positions.iter().map(|position| range.start + position));
+                    }
                 } else {
-                    let mut positions = Vec::new();
-                    draw::positions(seed, slots.id(slot), degree, fanout, &mut positions);
-                    picks.extend(list, positions.iter().map(|position| range.start + position));
+                    // Drawing as many as there are takes them all, in order.
+                    let among = if last { count as u64 } else { degree };
+                    draw::fill(seed, slots.id(slot), among, &mut drawn[..count]);
+                    picks.add(list, range.end - among, &drawn[..count]);
                 }
-            } else if last || count as u64 == degree {
-                picks.add(list, range.end - count as u64..range.end);
-            } else {
-                draw::fill(seed, slots.id(slot), degree, &mut drawn[..count]);
-                picks.add(list, drawn[..count].iter().map(|position| range.start + position));
-            }
-            Ok(())
-        })?;
+                Ok(())
+            },
+        )?;
         picks.finish();
         Ok(())
     }

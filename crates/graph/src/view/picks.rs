@@ -1,10 +1,9 @@
 //! Positions in lists, gathered so that their entries can be prefetched and read together.
 
-use std::mem::take;
-
 use crate::lists::list::List;
 use crate::lists::stripe::Stripe;
 use crate::lists::tails::Tails;
+use crate::machine::prefetch;
 use crate::{EdgeData, Handle, Schema};
 
 /// How many positions are gathered: few enough that their lines stay in the first-level cache.
@@ -13,16 +12,23 @@ pub(super) const CAPACITY: usize = 256;
 /// How many entries are prefetched together.
 const BURST: usize = 30;
 
+/// Where a neighbor lies in a stripe, and which of the bits there are its own.
+type Word<'a> = (&'a [u8; 8], u64);
+const NO_WORD: Word = (&[0; 8], 0);
+
 pub(super) struct Picks<'a> {
     schema: &'a Schema,
     neighbors: &'a mut Vec<Handle>,
     edges: Option<&'a mut EdgeData>,
-    /// For each pick, in order of output, its stripe and its position there. A pick that is in a tail
-    /// has no stripe, and its position is its place in `in_tails`.
-    picks: Vec<(Option<&'a Stripe>, u64)>,
-    in_tails: Vec<(&'a Tails, u64)>,
-    /// How many of the picks have been prefetched.
+    /// The first `count` are the picks, in order of output. One that is in a tail has no word.
+    words: [Word<'a>; 2 * CAPACITY + BURST],
+    count: usize,
+    /// How many of them have been prefetched.
     asked: usize,
+    /// For each pick that is in a tail, its place among the picks and its address.
+    in_tails: Vec<(usize, &'a Tails, u64)>,
+    /// If there are `edges`, the stripe and the position of each of the other picks.
+    in_stripes: Vec<(&'a Stripe, u64)>,
 }
 
 impl<'a> Picks<'a> {
@@ -32,48 +38,40 @@ impl<'a> Picks<'a> {
         edges: Option<&'a mut EdgeData>,
     ) -> Self {
         let edges = edges.filter(|_| schema.has_edge_data());
-        let picks = Vec::with_capacity(2 * CAPACITY);
-        Self { schema, neighbors, edges, picks, in_tails: Vec::new(), asked: 0 }
+        let (words, in_tails, in_stripes) =
+            ([NO_WORD; 2 * CAPACITY + BURST], Vec::new(), Vec::new());
+        Self { schema, neighbors, edges, words, count: 0, asked: 0, in_tails, in_stripes }
     }
 
-    /// Adds up to [`CAPACITY`] positions of a list.
+    /// Adds up to [`CAPACITY`] positions of a list, which are counted from its entry `first`.
     #[inline(always)]
-    pub fn add(&mut self, list: &List<'a>, positions: impl Iterator<Item = u64>) {
-        let in_tails = &mut self.in_tails;
-        self.picks.extend(positions.map(|position| match position.checked_sub(list.in_stripe) {
-            None => (Some(list.stripe), list.start + position),
-            Some(in_tail) => {
-                let address = list.tail.address(in_tail);
-                list.tail.tails.prefetch_entry(address);
-                in_tails.push((list.tail.tails, address));
-                (None, in_tails.len() as u64 - 1)
-            }
-        }));
-        if self.picks.len() >= self.asked + BURST {
+    pub fn add(&mut self, list: &List<'a>, first: u64, positions: &[u64]) {
+        let (word_at, mut any_in_tail) = (list.stripe.neighbor_words(), false);
+        for (word, position) in
+            self.words[self.count..][..positions.len()].iter_mut().zip(positions)
+        {
+            // Whether a pick is in the tail is as random as the draw, so this does not branch on it.
+            any_in_tail |= first + position >= list.in_stripe;
+            *word = word_at(list.start + (first + position).min(list.in_stripe));
+        }
+        if any_in_tail || self.edges.is_some() {
+            self.note_places(list, first, positions);
+        }
+        self.count += positions.len();
+        if self.count >= self.asked + BURST {
             self.ask();
         }
     }
 
     /// Adds any number of positions of a list.
-    pub fn extend(&mut self, list: &List<'a>, positions: impl Iterator<Item = u64>) {
-        let mut positions = positions.peekable();
-        while positions.peek().is_some() {
-            self.add(list, positions.by_ref().take(CAPACITY));
-        }
-    }
-
-    /// Prefetches the entries that have not been yet, and reads them all if they are enough.
-    #[inline(never)]
-    fn ask(&mut self) {
-        let new = self.picks[self.asked..].iter();
-        let new = new.filter_map(|&(stripe, position)| Some((stripe?, position)));
-        new.clone().for_each(|(stripe, position)| stripe.prefetch_neighbor(position));
-        if self.edges.is_some() {
-            new.for_each(|(stripe, position)| stripe.prefetch_edge(position));
-        }
-        self.asked = self.picks.len();
-        if self.asked >= CAPACITY {
-            self.read();
+    pub fn extend(&mut self, list: &List<'a>, mut positions: impl Iterator<Item = u64>) {
+        let mut some = [0; BURST];
+        loop {
+            let count = some.iter_mut().zip(&mut positions).map(|(to, from)| *to = from).count();
+            self.add(list, 0, &some[..count]);
+            if count < BURST {
+                return;
+            }
         }
     }
 
@@ -83,24 +81,51 @@ impl<'a> Picks<'a> {
         self.read();
     }
 
+    /// Finds and prefetches what is not a neighbor in the stripe, for the picks that are being added.
+    #[inline(never)]
+    fn note_places(&mut self, list: &List<'a>, first: u64, positions: &[u64]) {
+        for (at, position) in (self.count..).zip(positions) {
+            if let Some(in_tail) = (first + position).checked_sub(list.in_stripe) {
+                let address = list.tail.address(in_tail);
+                list.tail.tails.prefetch_entry(address);
+                self.in_tails.push((at, list.tail.tails, address));
+                self.words[at] = NO_WORD;
+            } else if self.edges.is_some() {
+                list.stripe.prefetch_edge(list.start + first + position);
+                self.in_stripes.push((list.stripe, list.start + first + position));
+            }
+        }
+    }
+
+    /// Prefetches the entries that have not been yet, and reads them all if they are enough.
+    #[inline(never)]
+    fn ask(&mut self) {
+        self.words[self.asked..self.count].iter().for_each(|word| prefetch(word.0));
+        self.asked = self.count;
+        if self.count >= CAPACITY {
+            self.read();
+        }
+    }
+
     fn read(&mut self) {
-        let (picks, in_tails) = (&self.picks[..take(&mut self.asked)], &self.in_tails);
-        self.neighbors.extend(picks.iter().map(|&(stripe, position)| match stripe {
-            Some(stripe) => stripe.neighbor(position),
-            None => in_tails[position as usize].0.neighbor(in_tails[position as usize].1),
-        }));
+        let (start, words) = (self.neighbors.len(), &self.words[..self.count]);
+        self.neighbors
+            .extend(words.iter().map(|&(word, mask)| Handle(u64::from_le_bytes(*word) & mask)));
+        for &(at, tails, address) in &self.in_tails {
+            self.neighbors[start + at] = tails.neighbor(address);
+        }
         if let Some(edges) = &mut self.edges {
-            for &(stripe, position) in picks {
-                match stripe {
-                    Some(stripe) => stripe.edge(position, self.schema, edges),
-                    None => {
-                        let (tails, address) = in_tails[position as usize];
-                        tails.edge(address, self.schema, edges);
-                    }
+            let (mut in_tails, mut in_stripes) =
+                (self.in_tails.iter().peekable(), self.in_stripes.drain(..));
+            for at in 0..self.count {
+                if let Some((_, tails, address)) = in_tails.next_if(|pick| pick.0 == at) {
+                    tails.edge(*address, self.schema, edges);
+                } else if let Some((stripe, position)) = in_stripes.next() {
+                    stripe.edge(position, self.schema, edges);
                 }
             }
         }
-        self.picks.clear();
         self.in_tails.clear();
+        (self.count, self.asked) = (0, 0);
     }
 }
