@@ -31,6 +31,7 @@ const MAX_IDLE: usize = 24;
 pub trait Element: FromBytes + IntoBytes + Immutable + Copy {}
 impl Element for u8 {}
 impl Element for i64 {}
+impl Element for [[u32; 8]; 2] {}
 
 /// An array whose memory is used again after it is dropped.
 pub struct Buffer<T> {

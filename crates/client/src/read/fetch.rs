@@ -50,44 +50,21 @@ impl Fetcher {
         features: bool,
         time_at: Option<impl Fn(usize) -> Time>,
     ) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
-        self.pieces.deal(session.schema.partitions, (0..).zip(fetched_ahead(nodes)));
-        self.fetch_pieces(session, features, time_at)
-    }
-
-    /// As [`Fetcher::fetch`], for nodes that have been dealt already. It uses the pieces up.
-    pub fn fetch_dealt(
-        &mut self,
-        session: &mut Session,
-        pieces: &mut Pieces,
-        features: bool,
-    ) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
-        std::mem::swap(&mut self.pieces, pieces);
-        let fetched = self.fetch_pieces(session, features, None::<fn(usize) -> Time>);
-        std::mem::swap(&mut self.pieces, pieces);
-        fetched
-    }
-
-    fn fetch_pieces(
-        &mut self,
-        session: &mut Session,
-        features: bool,
-        time_at: Option<impl Fn(usize) -> Time>,
-    ) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
         let (schema, process) = (session.schema, session.process);
-        let count: usize = self.pieces.nodes.iter().map(Vec::len).sum();
         let row_bytes = if features { schema.row_bytes() } else { 0 };
-        if count.saturating_mul(row_bytes) > MAX_BATCH_ROW_BYTES {
+        if nodes.len().saturating_mul(row_bytes) > MAX_BATCH_ROW_BYTES {
             return Err(Error::too_large().into());
         }
+        self.pieces.deal(schema.partitions, (0..).zip(fetched_ahead(nodes)));
         // A partition whose rows all come from the cache must still be heard from.
         session.touch(&self.pieces.nodes);
         let has_rows =
             |partition: &PartitionId| features && !self.pieces.nodes[partition.index()].is_empty();
         let remote: Vec<_> = session.remote_partitions().into_iter().filter(has_rows).collect();
-        let any_local = features && self.count(&remote) < count;
+        let any_local = features && self.count(&remote) < nodes.len();
         let writers = if any_local { Writers::Servers } else { Writers::Client };
-        let mut ids = process.buffers.take(count, Writers::Client)?;
-        let mut x = process.buffers.take(count * row_bytes, writers)?;
+        let mut ids = process.buffers.take(nodes.len(), Writers::Client)?;
+        let mut x = process.buffers.take(nodes.len() * row_bytes, writers)?;
 
         let (matrix, file) = x.fill(row_bytes);
         let (options, map) = (&session.cluster.options, session.cluster.map.load_full());

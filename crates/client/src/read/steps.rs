@@ -18,7 +18,7 @@ use super::subgraphs::Forest;
 use super::task::{Chunk, Task};
 use crate::batch::{Batch, Rows};
 
-/// The draws of so many nodes are merged at a time, while they are in the core's cache.
+/// The draws of so many nodes are labelled at a time, while they are in the core's cache.
 const MERGED_NODES: usize = 256;
 
 /// Working memory that is kept from one request to the next.
@@ -32,8 +32,6 @@ pub struct Scratch {
     pub fetcher: Fetcher,
     pub draws: Draws,
     labels: Labels,
-    /// By label, the nodes that are expanded. Those of the last hop are not.
-    expanded: Vec<Handle>,
     /// Some of a hop's neighbors, in the batch's order.
     neighbors: Vec<Handle>,
     pub edges: Edges,
@@ -48,16 +46,15 @@ pub struct Steps<'a> {
 
 impl Steps<'_> {
     pub fn sample(&mut self, fanouts: &[Fanout], seed: u64, features: bool) -> Result<Batch, Stop> {
-        let Scratch { given, labels, expanded, edges, edge_values, .. } = &mut *self.scratch;
+        let Scratch { given, labels, edges, edge_values, .. } = &mut *self.scratch;
         let schema = &self.session.cluster.schema;
         edge_values.reset(schema);
-        labels.clear(schema.partitions);
-        expanded.clear();
-        edges.clear();
-        labels.add(given, &mut edges.neighbors);
-        labels.finish(&mut edges.neighbors);
+        labels.clear();
+        labels.reserve(given.len(), &self.session.process.buffers)?;
+        labels.label(given, &mut edges.neighbors);
         edges.clear();
         let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![given.len()], Vec::new());
+        let mut first = 0;
         let partitions = &self.session.remote_partitions();
         let map = self.session.cluster.map.load_full();
         let cache =
@@ -66,17 +63,18 @@ impl Steps<'_> {
         let news = cache.map(|cache| News { cache, partitions });
         for (hop, &fanout) in (1..).zip(fanouts) {
             let news = news.as_ref().filter(|_| hop == fanouts.len());
-            let reached = self.scratch.labels.count();
-            num_sampled_edges.push(self.hop(seed, fanout, news)?);
-            num_sampled_nodes.push(self.scratch.labels.count() - reached);
+            let reached = self.scratch.labels.nodes().len();
+            num_sampled_edges.push(self.hop(first, seed, fanout, news)?);
+            num_sampled_nodes.push(self.scratch.labels.nodes().len() - reached);
+            first = reached;
         }
 
-        let Scratch { labels, expanded, fetcher, edges, edge_values, .. } = &mut *self.scratch;
-        let (n_id, x) = fetcher.fetch_dealt(&mut self.session, &mut labels.pieces, features)?;
+        let Scratch { labels, fetcher, edges, edge_values, .. } = &mut *self.scratch;
+        let (n_id, x) = fetcher.fetch(&mut self.session, labels.nodes(), features)?;
         let edge_index = edges.index(&self.session.process.buffers)?;
         let buffers = &self.session.process.buffers;
         Ok(Batch {
-            edges: edge_values.finish(schema, expanded, &edges.counts, buffers)?,
+            edges: edge_values.finish(schema, labels.nodes(), &edges.counts, buffers)?,
             batch: None,
             n_id,
             edge_index,
@@ -167,25 +165,31 @@ impl Steps<'_> {
         )
     }
 
-    /// Expands the nodes that the last hop reached first, and says how many edges that made.
-    fn hop(&mut self, seed: u64, fanout: Fanout, news: Option<&News>) -> Result<usize, Stop> {
-        let Scratch { pieces, draws, labels, expanded, neighbors, edges, edge_values, .. } =
+    /// Expands the nodes from label `first` on, and says how many edges that made.
+    fn hop(
+        &mut self,
+        first: usize,
+        seed: u64,
+        fanout: Fanout,
+        news: Option<&News>,
+    ) -> Result<usize, Stop> {
+        let Scratch { pieces, draws, labels, neighbors, edges, edge_values, .. } =
             &mut *self.scratch;
         let partitions = self.session.cluster.schema.partitions;
-        let (first, earlier_edges) = (expanded.len(), edges.neighbors.len());
-        labels.list(expanded);
-        let frontier = &expanded[first..];
+        let frontier = &labels.nodes()[first..];
         pieces.deal(partitions, (0..).zip(fetched_ahead(frontier)));
         let task = Task { news, ..Task::new(Work::Draw { seed, fanout }, &pieces.nodes) };
-        let total = draws.fetch(&mut self.session, task, fanout, earlier_edges, edge_values)?;
-        let mut merged = draws.merged();
-        for nodes in frontier.chunks(MERGED_NODES) {
+        let total =
+            draws.fetch(&mut self.session, task, fanout, edges.neighbors.len(), edge_values)?;
+        labels.reserve(total, &self.session.process.buffers)?;
+        let (mut merged, end) = (draws.merged(), labels.nodes().len());
+        for first in (first..end).step_by(MERGED_NODES) {
             neighbors.clear();
+            let nodes = &labels.nodes()[first..end.min(first + MERGED_NODES)];
             merged.take(nodes, &mut edges.counts, neighbors);
-            labels.add(neighbors, &mut edges.neighbors);
+            labels.label(neighbors, &mut edges.neighbors);
         }
-        labels.finish(&mut edges.neighbors[earlier_edges..]);
-        if labels.count() > MAX_BATCH_NODES {
+        if labels.nodes().len() > MAX_BATCH_NODES {
             return Err(Error::too_large().into());
         }
         Ok(total)
