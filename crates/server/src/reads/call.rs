@@ -58,6 +58,7 @@ impl<'a> Call<'a> {
         let nodes: usize = read.pieces.iter().map(|piece| piece.1 as usize).sum();
         let is_bulk = matches!(read.work, Work::Rows | Work::RowsInPlace) && nodes > BULK_NODES;
         self.stream.watch.set_bulk(is_bulk);
+        self.stream.share_link(counted.others + 1)?;
 
         let holdings = shared.graphs.holdings(read.graph);
         let newest_map = || holdings.as_ref().ok().map(|holdings| holdings.map());

@@ -22,9 +22,9 @@ const MAX_HEAD_BYTES: usize = 256 << 10;
 /// How much is read and dropped from a client that is turned away.
 const MAX_DISCARDED_BYTES: usize = 4 << 20;
 
-/// Serves a client until it leaves. `is_private` says that nobody else can see what is sent.
-pub async fn run(shared: &Shared, stream: Stream, is_private: bool) -> io::Result<()> {
-    let mut stream = greet(shared, stream, is_private).await?;
+/// Serves a client until it leaves.
+pub async fn run(shared: &Shared, stream: Stream) -> io::Result<()> {
+    let mut stream = greet(shared, stream).await?;
     loop {
         let until = Instant::now() + REQUEST_TIMEOUT;
         let mut prefix = [0; PREFIX_BYTES];
@@ -54,7 +54,8 @@ pub async fn run(shared: &Shared, stream: Stream, is_private: bool) -> io::Resul
 }
 
 /// Makes the TLS handshake if the client asks for one, and checks its version and its token.
-async fn greet(shared: &Shared, mut stream: Stream, mut is_private: bool) -> io::Result<Stream> {
+async fn greet(shared: &Shared, mut stream: Stream) -> io::Result<Stream> {
+    let mut is_private = stream.is_local();
     let until = Instant::now() + GREETING_TIMEOUT;
     let mut opening = [0; MAGIC.len() + 1];
     stream.read_exact(&mut opening, until).await?;

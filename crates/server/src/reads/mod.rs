@@ -34,9 +34,6 @@ use self::shared::Shared;
 use self::stream::Stream;
 use crate::keys::Keys;
 
-/// Left to itself TCP puts megabytes in flight for each reader, and writes and heartbeats queue behind
-/// them. This is enough to fill a link within a data center.
-const SEND_BUFFER_BYTES: usize = 256 << 10;
 /// Enough for a whole reply to a client on this host, so that the call seldom waits for it.
 const LOCAL_SEND_BUFFER_BYTES: usize = 2 << 20;
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
@@ -81,7 +78,6 @@ impl Reads {
     pub async fn serve(&self, stream: TcpStream) -> io::Result<()> {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
-        set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
         self.spawn(stream.into(), false).await
     }
 
@@ -103,11 +99,11 @@ impl Reads {
         }
     }
 
-    async fn spawn(&self, socket: OwnedFd, is_private: bool) -> io::Result<()> {
+    async fn spawn(&self, socket: OwnedFd, is_local: bool) -> io::Result<()> {
         let (shared, counted) = (self.shared.clone(), self.shared.admission.connection().await);
         self.pool.spawn(socket, |watch| async move {
             let _counted = counted;
-            if let Err(error) = connection::run(&shared, Stream::new(watch), is_private).await {
+            if let Err(error) = connection::run(&shared, Stream::new(watch, is_local)).await {
                 tracing::debug!(%error, "a reader's connection ended");
             }
         })

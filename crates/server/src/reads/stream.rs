@@ -4,12 +4,14 @@
 
 use std::io::{self, BufReader, ErrorKind, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
+use std::ops::RangeInclusive;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Instant;
 
 use rustix::event::epoll::EventFlags;
 use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
 use shoal_protocol::tls::TlsStream;
 
@@ -18,9 +20,17 @@ use super::pool::Watch;
 /// Enough to take a small request in one system call. Larger reads go past this buffer.
 const BUFFER_BYTES: usize = 1024;
 
+/// Left to itself TCP puts megabytes in flight for each reader. When the link is full they all wait in
+/// its queue, and writes and heartbeats wait behind them. So the calls under way share a send buffer of
+/// this size, which Linux doubles. That fills a link within a data center.
+const SHARED_SEND_BYTES: usize = 2 << 20;
+/// The least that a call gets holds a chunk of rows. The most is all that one call can use.
+const SEND_BYTES: RangeInclusive<usize> = 32 << 10..=256 << 10;
+
 pub struct Stream {
     pub watch: Watch,
     transport: Transport,
+    is_local: bool,
 }
 
 enum Transport {
@@ -37,17 +47,32 @@ struct Receiver {
 }
 
 impl Stream {
-    pub fn new(watch: Watch) -> Self {
+    pub fn new(watch: Watch, is_local: bool) -> Self {
         let receiver = Receiver { socket: watch.socket().clone(), file: None };
         let socket = Socket(BufReader::with_capacity(BUFFER_BYTES, receiver));
-        Self { watch, transport: Transport::Plain(socket) }
+        Self { watch, transport: Transport::Plain(socket), is_local }
+    }
+
+    /// Whether the client is on this host, so that no network carries what is sent.
+    pub fn is_local(&self) -> bool {
+        self.is_local
+    }
+
+    /// Takes this connection's share of the bytes in flight, given how many calls are under way.
+    pub fn share_link(&self, calls: u32) -> io::Result<()> {
+        if !self.is_local {
+            let bytes = SHARED_SEND_BYTES / calls.max(1) as usize;
+            let bytes = bytes.clamp(*SEND_BYTES.start(), *SEND_BYTES.end());
+            set_socket_send_buffer_size(self.watch.socket(), bytes)?;
+        }
+        Ok(())
     }
 
     /// From here on the client speaks TLS.
     pub fn into_tls(self, config: Arc<rustls::ServerConfig>) -> io::Result<Self> {
         let Transport::Plain(socket) = self.transport else { return Ok(self) };
         let transport = Transport::Tls(Box::new(TlsStream::accept(socket, config)?));
-        Ok(Self { watch: self.watch, transport })
+        Ok(Self { transport, ..self })
     }
 
     /// The file that came beside the last request, if one did.
