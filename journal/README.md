@@ -34,7 +34,7 @@ in the history, at the commit that its entry names.
 | [rounds](rounds.md) | The calling thread drives a batch, with no async runtime. |
 | [transport](transport.md) | Batches travel in plain frames, and not in gRPC. |
 | [read-pool](read-pool.md) | A pool of threads answers reads, and calls are admitted by the memory that they need. |
-| [tls](tls.md) | Rustls makes the handshake, and AWS-LC encrypts records with no extra copy. |
+| [tls](tls.md) | Rustls makes the handshake, and we frame the records around the fastest cipher. |
 | [same-host](same-host.md) | A server on the trainer's host writes rows straight into the trainer's array. |
 | [cache](cache.md) | Which rows are cached, and how they stay exact. |
 | [communities](communities.md) | Each rank takes seeds from its own host, and on request each batch from one community. |

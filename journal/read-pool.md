@@ -46,6 +46,13 @@ has stalled for half a second is dropped, but only while another call is waiting
 Readers may have half of the limit, and connections that have not yet been let in a quarter. At the limit a new reader waits in the
 backlog while the connection that has been idle longest is closed. Its client connects again when it needs to, without blaming the server.
 
+## Writes on a full link
+
+Niceness protects writes from the readers' CPU, but not from their bytes. Each call could have 512 KiB in flight, all of it in the link's queue, and
+a write crosses that queue several times. On separate machines with full links, acknowledgements had become nearly twice as slow. The calls under
+way now share 4 MiB, and none gets less than a chunk. On a link shaped to 6 Gbit/s, with 24 trainers, the median acknowledgement went from 387, 369 and
+347 ms to 241, 210 and 181, and the batches/s stayed at 33 to 35 ([raw](../benchmarks/read-cpu/full-link.txt)). It has not been tried on separate machines.
+
 ## What went wrong
 
 - A wait for a socket at first returned whenever its task was woken. A request to close an idle connection therefore looked like a new

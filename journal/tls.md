@@ -4,8 +4,8 @@
 and rustls copied it twice more at each end.
 
 **The decision.** Rustls still makes the handshake and derives every key. It then hands over the traffic keys, through the interface that it
-has for the kernel's TLS. `protocol/src/tls/records.rs` frames the records, and AWS-LC encrypts straight from a chunk into the buffer that is
-sent, and decrypts straight into the frame that is read. What travels is plain TLS 1.3, after eight bytes that say "a reader follows".
+has for the kernel's TLS. `protocol/src/tls/records.rs` frames the records, and the cipher works between a chunk and the buffer that is
+sent, or the frame that is read. What travels is plain TLS 1.3, after eight bytes that say "a reader follows".
 
 ## Options
 
@@ -22,9 +22,15 @@ machine, so only the ratio means much. A batch of M moves 70 MB over sockets, tw
 
 The handshake stays on *ring*, as gRPC's does. So a client uses AWS-LC only as a cipher, which has no shared state for a `fork` to break.
 
+## The faster library depends on the processor
+
+We first used AWS-LC everywhere, on the strength of that probe. On Zen 3 it gained nothing: 66 batches/s against 81 without TLS, in single runs,
+with 17% of the cores in `aesni_ctr32_ghash_6x`. AWS-LC has AES-GCM in 512 and in 128 bits, and Zen 3 has 256. *ring* has exactly that width, but
+works only in place, which costs one copy within the cache. `cipher.rs` now chooses by the processor.
+
 ## Why it can be trusted
 
-The tests run each end against rustls's own record layer, for all three ciphers, with a new key every seventh record. In service the key
+The tests run each end against rustls's own record layer, for all three ciphers and both libraries, with a new key every seventh record. In service the key
 changes every 2^23 records, well within what RFC 8446 allows. They also flip a bit in each byte of a record, repeat one and drop one, and
 each ends the stream with nothing wrong delivered. No `close_notify` is sent: every answer ends with a report, so a cut is always noticed.
 

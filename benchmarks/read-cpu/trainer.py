@@ -28,6 +28,4 @@ began = time.thread_time()
 for _ in range(COPIES):
     np.copyto(copy, x)
 copy_ms = (time.thread_time() - began) / COPIES * 1e3 * megabytes / (x.nbytes / 1e6)
-print(
-    f"{megabytes:.0f} MB, {batch_ms:.1f} ms of CPU, {copy_ms:.1f} ms a copy, {batch_ms / copy_ms:.2f}"
-)
+print(f"{megabytes:.0f} MB: {batch_ms:.1f} ms of CPU, and {copy_ms:.1f} ms for a copy")
