@@ -1,17 +1,18 @@
-//! How often each row can be expected to be read.
+//! Estimates how often each node's features will be read, which decides what the cache keeps.
 //!
 //! A row that only just deserves a place in the cache is in one batch of twenty or thirty, so
 //! counting its reads would take hundreds of batches. But the importer numbers each partition's
 //! rows by descending degree, so rows with close numbers are read about equally often. Reads are
 //! therefore counted for each *class*, a range of row numbers in one partition, and a single batch
-//! measures a class well. A row starts with its class's rate. After that its own record takes over:
-//! its hits while it is cached, and its repeated misses while it is not.
+//! measures a class well. A row starts with its class's rate. After that its own hits and misses
+//! adjust the estimate.
 //!
-//! When the seeds move to another part of the graph, the partitions' shares of the reads suddenly
-//! stop matching their history. The history is then replaced at once, and the old rows give way.
+//! When the seeds move to another part of the graph, the partitions' shares of recent reads stop
+//! matching the long-term counts. The counts are then replaced at once, so the old rows are
+//! evicted.
 //!
-//! A read of a partition whose replicas are all busy counts for several, by its [`Price`]. So when
-//! every trainer wants the same partition, their caches take load that three servers could not.
+//! A read of a partition whose replicas are all busy is weighted by its [`Price`]. So when every
+//! trainer wants the same partition, their caches absorb load that three servers could not serve.
 //!
 //! Time is counted in look-ups, and a *period* is a fixed number of them for each row of capacity.
 //! So nothing here depends on the size of the cache or of a batch, or on how many share the cache.
@@ -24,14 +25,15 @@ use crate::set::WAYS;
 
 /// Look-ups in a period, for each row of capacity.
 const PERIOD: u64 = 16;
-/// Four classes to each doubling of the row's number.
+/// The number of classes in a partition. There are four for each doubling of the row number.
 const CLASSES: usize = 128;
 /// Added to a row's number, so that even the first classes have a few rows.
 const FIRST_ROW: u64 = 16;
-/// Recent reads are compared with history once there is one for this many rows of capacity.
+/// Recent reads are compared with the long-term counts when their number reaches the cache's
+/// capacity divided by this.
 const ROWS_PER_RECENT_READ: u64 = 8;
-/// The seeds have moved if recent reads are this many times further from history than they
-/// usually are.
+/// The seeds are taken to have moved when recent reads differ from the long-term counts by this
+/// many times the usual amount.
 const MOVED: f32 = 2.5;
 
 /// How many times more than usual it costs to fetch a row of some partition.
@@ -39,13 +41,14 @@ const MOVED: f32 = 2.5;
 pub struct Price(f32);
 
 impl Price {
-    /// That of a partition which is no more crowded than others.
+    /// The price of a partition whose replicas are no busier than others.
     pub const USUAL: Self = Self(1.0);
     const MOST: f32 = 4.0;
     /// The weight of one request in the average.
     const GAIN: f32 = 0.125;
 
-    /// For a partition whose least crowded replica has so many times the usual queue.
+    /// The price of a partition whose least busy replica has a queue `crowding` times the usual
+    /// length.
     pub fn of_crowding(crowding: f32) -> Self {
         Self(crowding.clamp(1.0, Self::MOST))
     }
@@ -56,14 +59,15 @@ impl Price {
     }
 }
 
-/// What is expected of a row that has no record of its own.
+/// The starting score and the price of a row that has no hits or misses of its own yet.
 #[derive(Clone, Copy)]
 pub struct Prospect {
     pub score: Score,
     pub price: Price,
 }
 
-/// Reads to be expected in a period, times their price, in 32nds. It fits in ten bits.
+/// A row's expected reads in a period, multiplied by their price, in units of 1/32. It fits in ten
+/// bits.
 #[derive(Clone, Copy, Default)]
 pub struct Score(pub u16);
 
@@ -76,13 +80,15 @@ impl Score {
         Self((score as u16).min(Self::MAX))
     }
 
-    /// Whether it is higher by a margin. Without one, equally good rows would evict each other.
+    /// Whether this score is higher than `other` by a margin. Without the margin, equally good rows
+    /// would keep evicting each other.
     #[inline]
     pub fn beats(self, other: Self) -> bool {
         self.0 > other.0 + other.0 / 4 + 1
     }
 
-    /// For a row of this class that has been missed so often lately. Twice is mostly chance.
+    /// The score of a row of this class that has been missed `sightings` times lately. Two misses
+    /// are mostly chance.
     #[inline]
     pub fn given_sightings(self, sightings: u16) -> Self {
         match sightings {
@@ -92,11 +98,12 @@ impl Score {
         }
     }
 
-    /// After a period with so many hits.
+    /// The new score after a period in which the row had `hits` hits.
     pub fn aged(self, hits: u16, Prospect { score, price }: Prospect) -> Self {
         let earned = ((f32::from(hits * Self::ONE_READ) * price.0) as u16).min(2 * Self::MAX);
         let average = (12 * self.0 + 3 * earned + score.0 + 8) / 16;
-        // A row with far fewer hits than its score promised has cooled, and was not just unlucky.
+        // A row with far fewer hits than its score predicted is no longer popular, so cap its
+        // score.
         let plausible = 2 * (earned + score.0) + 3 * Self::ONE_READ;
         Self(average.min(plausible).min(Self::MAX))
     }
@@ -138,7 +145,7 @@ struct Counters<'a> {
     price: &'a AtomicU64,
     /// The reads since they were last compared with history.
     recent: &'a AtomicU64,
-    /// The reads in the window.
+    /// The reads of each class within the current window of look-ups.
     by_class: &'a [AtomicU64; CLASSES],
 }
 
@@ -161,7 +168,8 @@ impl<'a> Counters<'a> {
 pub struct Heat<'a> {
     /// Look-ups since the cache was made.
     clock: &'a AtomicU64,
-    /// The look-ups that the counts are out of. Both are halved now and then, to follow change.
+    /// The number of look-ups that the counts cover. It and the counts are halved now and then, so
+    /// that they follow changes in the workload.
     window: &'a AtomicU64,
     /// Reads since the last comparison with history.
     recent: &'a AtomicU64,
@@ -183,7 +191,8 @@ impl<'a> Heat<'a> {
         Self { clock, window, recent, usual_distance, partitions, capacity }
     }
 
-    /// Counts a request's look-ups, and returns the turns of the sets whose period they end.
+    /// Counts a request's look-ups. Every set is aged once a period, in turn, and this returns the
+    /// turns that have now come due.
     pub fn advance(&self, lookups: usize) -> std::ops::Range<u64> {
         let lookups = lookups as u64;
         let halve = |window| (window > 2 * PERIOD * self.capacity).then_some(window / 2);
@@ -223,7 +232,7 @@ impl<'a> Heat<'a> {
         }))
     }
 
-    /// Takes a whole request's reads, and says whether they show that the seeds have moved.
+    /// Records a whole request's reads. Returns a [`Move`] if they show that the seeds have moved.
     pub fn finish(&self, reads: &[(PartitionId, usize)]) -> Option<Move> {
         for &(partition, reads) in reads {
             self.counters(partition).recent.fetch_add(reads as u64, Relaxed);
@@ -251,8 +260,9 @@ impl<'a> Heat<'a> {
         Some(Move(changes))
     }
 
-    /// The batches of trainers that share a cache but not a partition are always far from history,
-    /// and that is not a move.
+    /// Whether this distance is far above the usual one. Trainers that share a cache but read
+    /// different partitions always differ from the long-term counts, and that must not count as a
+    /// move.
     fn is_unusual(&self, distance: f32) -> bool {
         let usual = f32::from_bits(self.usual_distance.load(Relaxed) as u32);
         let average = if usual == 0.0 { distance } else { usual + (distance - usual) / 8.0 };

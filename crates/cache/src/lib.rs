@@ -1,16 +1,17 @@
-//! Hot rows, exact at every epoch, shared by all the trainers on a host.
+//! A cache of node features that is exact at every epoch and shared by all the trainers on a host.
 //!
-//! **Exactness.** A cached row carries the epoch at which it was fetched, and is *open* until news
-//! comes that it changed. For each partition the cache knows the span of epochs over which it has
-//! heard all such news. A row answers for its own epoch and, while it is open, for any later one in
-//! that span. A gap in the news starts the span afresh: a miss, never a guess.
+//! **Exactness.** A cached row carries the epoch at which it was fetched. It is *open* until a
+//! server reports that the row has changed, which is called an invalidation. For each partition the
+//! cache knows the span of epochs for which it has received every invalidation. A row is valid at
+//! its own epoch and, while it is open, at any later epoch in that span. If invalidations are
+//! missed, the span starts again, so the result is a cache miss and never a stale row.
 //!
-//! **Sharing.** All of the state is in one [`Segment`], and nobody ever waits for anybody. Readers
-//! check a version after they copy; a writer that finds a [set](set) taken goes on without it; news
-//! needs no lock, and may be told twice. A process killed or frozen in the middle of a write costs
-//! the others the four rows of one set.
+//! **Sharing.** All of the state is in one [`Segment`] of shared memory, and no process ever waits
+//! for another. Readers check a version after they copy a row. A writer that finds a [set](set)
+//! locked skips it. Invalidations need no lock, and may be applied twice. A process that is killed
+//! or frozen in the middle of a write costs the others the four rows of one set.
 //!
-//! **What is kept** is whatever is expected to be read most often: see [`heat`].
+//! **Eviction.** The cache keeps the rows that are expected to be read most often: see [`heat`].
 
 mod heat;
 mod newest;
@@ -60,7 +61,7 @@ pub struct Piece<'a> {
     pub places: &'a mut Vec<u32>,
 }
 
-/// One request's dealings with the cache. It can be used again, to save allocating.
+/// The cache's state for one request. It can be reused, to avoid allocating.
 #[derive(Default)]
 pub struct Visit {
     epoch: Epoch,
@@ -83,11 +84,12 @@ struct Wanted {
     score: Score,
 }
 
-/// The segment's words, taken apart.
+/// The shared segment's words, divided into their fields.
 struct Words<'a> {
     sets: &'a [[AtomicU64; SET_WORDS]],
     ids: &'a [AtomicU64],
-    /// For each partition, the first and last epoch of the span over which all news has been heard.
+    /// For each partition, the first and last epoch of the span for which every invalidation has
+    /// been received.
     spans: &'a [[AtomicU64; 2]],
     newest: &'a AtomicU64,
     heat: Heat<'a>,
@@ -104,7 +106,8 @@ impl Cache {
         let usable =
             if bytes < 16 * HUGE_PAGE_BYTES { bytes } else { bytes - bytes % HUGE_PAGE_BYTES };
         let fit = usable.saturating_sub(size_of::<u64>() * fixed_words + 256) / set_bytes;
-        // Indexes step by the number of partitions, and must still reach every set.
+        // A partition's handles are spaced by the number of partitions, and must still reach every
+        // set.
         let mut counts = (1..=fit.min(u32::MAX as usize / WAYS)).rev();
         let Some(sets) = counts.find(|&sets| coprime(sets, partitions)) else { return Ok(None) };
         let (words, rows) = (sets * (SET_WORDS + WAYS) + fixed_words, sets * WAYS * row_bytes);
@@ -134,13 +137,13 @@ impl Cache {
         self.segment.use_huge_pages();
     }
 
-    /// The last epoch whose changes to a partition's rows have been heard, if any have.
+    /// The last epoch for which a partition's invalidations have been received, if any have.
     pub fn heard_through(&self, partition: PartitionId) -> Option<Epoch> {
         Some(Epoch(self.words().spans[partition.index()][1].load(SeqCst))).filter(|e| e.0 > 0)
     }
 
-    /// Takes the news of every row of a partition that changed after [`Cache::heard_through`], as it
-    /// was when the news was asked for, and up to `epoch`.
+    /// Invalidates the `changed` rows of a partition. They must include every row that changed up
+    /// to `epoch` and after the value that [`Cache::heard_through`] had when they were requested.
     pub fn hear(&self, partition: PartitionId, epoch: Epoch, changed: &[Handle]) {
         let words = self.words();
         for (at, node) in changed.iter().enumerate() {
@@ -151,15 +154,17 @@ impl Cache {
         words.spans[partition.index()][1].fetch_max(epoch.0, SeqCst);
     }
 
-    /// Gives up on the news of a partition up to `epoch`, and so on its rows from before that.
+    /// Skips a partition's invalidations up to `epoch`. Its rows from before that epoch then no
+    /// longer serve later epochs.
     pub fn start_afresh(&self, partition: PartitionId, epoch: Epoch) {
-        // The start first: a reader loads the end first, so never pairs a new end with an old start.
+        // Store the start first. A reader loads the end first, so it never sees a new end with an
+        // old start.
         for bound in &self.words().spans[partition.index()] {
             bound.fetch_max(epoch.0, SeqCst);
         }
     }
 
-    /// Begins a request that will look for so many rows.
+    /// Begins a request that will look up `lookups` rows.
     pub fn begin(&self, visit: &mut Visit, epoch: Epoch, lookups: usize) {
         visit.epoch = epoch;
         visit.wanted.clear();
@@ -177,7 +182,7 @@ impl Cache {
         }
     }
 
-    /// Copies what it holds of a piece into `ids` and `x`, and leaves in the piece what it does not.
+    /// Copies the cached rows of a piece into `ids` and `x`. Only the misses remain in the piece.
     pub fn serve(&self, visit: &mut Visit, piece: Piece, ids: &mut [i64], x: &Matrix) {
         let Piece { partition, price, nodes, places } = piece;
         let words = self.words();
@@ -246,7 +251,8 @@ impl Cache {
         x.publish();
     }
 
-    /// Ends a request whose `ids` and `x` are now whole, keeping the rows that are worth it.
+    /// Ends a request whose `ids` and `x` are now complete, and caches the rows that are worth
+    /// keeping.
     pub fn keep(&self, visit: &Visit, ids: &[i64], x: &Matrix) {
         let (words, rows) = (self.words(), self.segment.matrix(self.row_bytes));
         for (at, wanted) in visit.wanted.iter().enumerate() {
@@ -276,8 +282,9 @@ impl Cache {
         (self.owners.of(node), self.row_of(node))
     }
 
-    /// A node's tag and set. Rows are numbered hottest first, so taking the remainder deals the hot
-    /// ones out more evenly than any hash would. A node whose tag does not fit an entry is never kept.
+    /// A node's tag and set. Rows are numbered by descending degree, so a remainder spreads the
+    /// popular ones more evenly than a hash would. A node whose tag does not fit in an entry is
+    /// never cached.
     #[inline]
     fn split(&self, node: Handle) -> (u32, usize) {
         let Some(index) = node.index() else {
@@ -288,7 +295,7 @@ impl Cache {
         (tag, set as usize)
     }
 
-    /// A node's row in its partition, or the greatest row that the estimates of heat tell apart.
+    /// A node's row number in its partition, capped at the largest that [`heat`] distinguishes.
     #[inline]
     fn row_of(&self, node: Handle) -> u32 {
         self.owners.place(node).1.min((u32::MAX - 1).into()) as u32

@@ -1,14 +1,11 @@
-//! One cache line of bookkeeping for four rows.
+//! The metadata of one cache set, which has four slots (*ways*) and fills one CPU cache line.
 //!
-//! | words | what |
-//! | --- | --- |
-//! | 0 to 3 | an [`Entry`] for each way |
-//! | 4 | the version: odd while a writer has the set |
-//! | 5 | the newest epoch of any news about a node that belongs here, cached or not |
-//! | 6 | each way's score, and its hits in this period |
-//! | 7 | four nodes that were missed lately |
+//! Words 0 to 3 hold an [`Entry`] for each way. Word 4 is the version, which is odd while a writer
+//! has locked the set. Word 5 is the newest epoch of any invalidation of a node that maps to this
+//! set, cached or not. Word 6 holds each way's score and its hits in this period. Word 7 holds four
+//! nodes that were missed lately.
 //!
-//! The last two only steer what is kept, so they are updated without care for races.
+//! The last two words only steer eviction, so races in updating them do no harm.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
@@ -25,11 +22,11 @@ const NEWS: usize = 5;
 const TALLIES: usize = 6;
 const MISSED: usize = 7;
 
-/// A way's tally is its score, above this many bits of hits.
+/// Each way's counter holds its hits in this many low bits, and its score above them.
 const HIT_BITS: u32 = 6;
 const MAX_HITS: u16 = (1 << HIT_BITS) - 1;
 
-/// What a way holds: 24 bits of tag, 39 of epoch, and whether it is open. Zero is nothing.
+/// What a way holds: 24 bits of tag, 39 bits of epoch, and whether it is open. Zero means empty.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Entry(u64);
 
@@ -53,7 +50,7 @@ impl Entry {
         Epoch((self.0 & ((1 << Self::TAG_SHIFT) - 1)) >> 1)
     }
 
-    /// Whether no news has come of a change since.
+    /// Whether the row has not been invalidated since it was fetched.
     pub fn is_open(self) -> bool {
         self.0 & Self::OPEN != 0
     }
@@ -63,13 +60,14 @@ impl Entry {
 pub struct Set<'a>(pub &'a [AtomicU64; SET_WORDS]);
 
 impl Set<'_> {
-    /// To be read before the entries. `None` while a writer has the set.
+    /// The set's version, which a reader loads before the entries. It is `None` while a writer has
+    /// locked the set.
     #[inline]
     pub fn version(self) -> Option<u64> {
         Some(self.0[VERSION].load(SeqCst)).filter(|version| version.is_multiple_of(2))
     }
 
-    /// Whether all that was read since [`Set::version`] is whole.
+    /// Whether no writer has touched the set since [`Set::version`] returned `version`.
     #[inline]
     pub fn is_still(self, version: u64) -> bool {
         fence(Acquire);
@@ -81,18 +79,20 @@ impl Set<'_> {
         (0..WAYS).map(|way| (way, self.entry(way))).find(|(_, entry)| entry.tag() == Some(tag))
     }
 
-    /// Takes the news that a node's row changed, at `epoch` or before.
+    /// Invalidates a node's row, which changed at or before `epoch`.
     pub fn close(self, tag: u32, epoch: Epoch) {
-        // Either this sees the entry that a writer is putting, or that writer sees this.
+        // Either this thread sees an entry that a writer is inserting, or that writer sees this
+        // epoch.
         self.0[NEWS].fetch_max(epoch.0, SeqCst);
         if let Some((way, entry)) = self.find(tag).filter(|(_, entry)| entry.epoch() < epoch) {
-            // If the way has changed since, it did so after the news was set down.
+            // If the way has changed meanwhile, its writer has seen the epoch stored above.
             self.0[way].compare_exchange(entry.0, entry.0 & !Entry::OPEN, SeqCst, SeqCst).ok();
         }
     }
 
-    /// Puts an entry in place of an older one for the same node, or of one that scores less, having
-    /// `write` fill that way's row. Does nothing if there is neither, or another writer is here.
+    /// Inserts an entry, replacing an older one for the same node or one with a lower score, and
+    /// calls `write` to fill that way's row. Does nothing if there is no such entry, or if another
+    /// writer has locked the set.
     pub fn put(self, entry: Entry, score: Score, write: impl FnOnce(usize)) {
         let Some(version) = self.version() else { return };
         let held = entry.tag().and_then(|tag| self.find(tag));
@@ -110,7 +110,7 @@ impl Set<'_> {
         fence(Release);
         write(way);
         self.0[way].store(entry.0, SeqCst);
-        // The row may have arrived after the news of its change.
+        // The row may have arrived after its own invalidation.
         if self.0[NEWS].load(SeqCst) > entry.epoch().0 {
             self.0[way].store(entry.0 & !Entry::OPEN, SeqCst);
         }
@@ -153,7 +153,8 @@ impl Set<'_> {
         sightings
     }
 
-    /// Ends a period: folds each way's hits into its score, beside what is `expected` of its tag.
+    /// Ends a period by updating each way's score from its hits and from the `expected` score of
+    /// its tag.
     pub fn age(self, mut expected: impl FnMut(u32) -> Prospect) {
         self.update_tallies(|tag, score, hits| score.aged(hits, expected(tag)).0 << HIT_BITS);
     }

@@ -1,12 +1,13 @@
 //! A cache for rows that are read as of a time.
 //!
-//! A node's row as of a time below the clock never changes. So this cache needs no news: a node and the
-//! start of a version name the same bytes for ever, and the caller looks up only such pairs. Like the
-//! [`Cache`](crate::Cache) of current rows, it is shared without locks. A reader checks a set's version
-//! after it has copied a row, and a writer that finds a set taken goes on without it.
+//! A node's row as of a time before the graph's clock never changes. So this cache needs no
+//! invalidation: a node and the start time of a version identify the same bytes for ever. Like the
+//! [`Cache`](crate::Cache) of current rows, it is shared without locks. A reader checks a set's
+//! version after it has copied a row, and a writer that finds a set locked skips it.
 //!
-//! Each row has a score. It begins as the number of times that its batch used it, rises with every hit,
-//! and falls whenever it keeps a newcomer out, so that versions which are no longer read make way.
+//! Each row has a score. It begins as the number of times that its batch used it, rises with every
+//! hit, and falls whenever a new row is refused its place. So versions that are no longer read are
+//! eventually evicted.
 
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -24,7 +25,8 @@ const NODES: usize = SCORES + WAYS;
 const STARTS: usize = NODES + WAYS;
 const IDS: usize = STARTS + WAYS;
 
-/// What one use adds to a score. Keeping one newcomer out takes one away.
+/// What one use adds to a row's score. The score falls by one each time a new row is refused its
+/// place.
 const USE: u64 = 8;
 const MAX_SCORE: u64 = 64 * USE;
 /// Part of a shared cache's name, so that it is never taken for one of another layout.
@@ -72,8 +74,8 @@ impl VersionCache {
         prefetch_index(self.segment.words(), first + SET_WORDS / 2);
     }
 
-    /// Copies a row that a batch needs so many times to its `place` in `x`, and gives its node's id.
-    /// After `None`, that place may hold anything.
+    /// Copies a cached row to `place` in `x`, and returns its node's id. `uses` is how many times
+    /// the batch needs the row. After `None`, that place may hold anything.
     pub fn get(&self, version: Version, uses: u32, x: &Matrix, place: usize) -> Option<i64> {
         let (number, set) = self.set(version);
         let before = set[0].load(Acquire);
@@ -89,7 +91,8 @@ impl VersionCache {
         Some(id as i64)
     }
 
-    /// Keeps the row at `place` in `x`, which a batch needed so many times, if it is worth a way.
+    /// Caches the row at `place` in `x`, which a batch needed `uses` times, if it scores higher
+    /// than a row in its set.
     pub fn offer(&self, version: Version, uses: u32, id: i64, x: &Matrix, place: usize) {
         let (number, set) = self.set(version);
         let (before, score) = (set[0].load(Acquire), (USE * u64::from(uses)).min(MAX_SCORE));

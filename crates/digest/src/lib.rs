@@ -1,11 +1,11 @@
-//! Eight bytes that stand for a batch: every byte of it, and where that byte is.
+//! A 64-bit digest of a batch, which depends on every byte and on its position.
 //!
-//! Trainers compute it while they are being timed, so it must cost little more than reading the batch.
-//! It is the sum of the rows' hashes, each scrambled together with its position. So the oracle can keep
-//! one hash for each row, and never makes a matrix. The other arrays are cut into blocks and treated as
-//! rows.
+//! Trainers compute it while they are being timed, so it must cost little more than reading the
+//! batch. It is the sum of the rows' hashes, each mixed with its position. So the oracle can keep
+//! one hash for each row, and never has to build a feature matrix. The other arrays are cut into
+//! blocks and treated as rows.
 //!
-//! The keys are fixed: this finds accidents, and would not stop someone who meant to deceive it.
+//! The hash keys are fixed. The digest detects accidents, not deliberate forgery.
 
 mod row_hash;
 

@@ -20,11 +20,11 @@ use crate::{Error, Options};
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-/// The way to a cluster's servers.
+/// Calls a cluster through whichever of its servers answers.
 pub(crate) struct Cluster<'a> {
     pub options: &'a Options,
     pub progress: &'a dyn Progress,
-    /// Those that the user gave. The one that answered last is in front.
+    /// The addresses that the user gave, with the one that answered most recently first.
     addresses: Mutex<Vec<String>>,
     channels: Mutex<HashMap<String, Channel>>,
     pub runtime: Runtime,
@@ -38,13 +38,14 @@ pub(crate) struct Placement {
 }
 
 impl Placement {
-    /// Whether some partition has other servers than it had.
+    /// Whether any partition is now assigned to different servers than in `before`.
     pub fn has_moved_since(&self, before: &Self) -> bool {
         let mut pairs = self.partitions.iter().zip(&before.partitions);
         pairs.any(|(now, before)| now.addresses != before.addresses)
     }
 
-    /// The partitions that fewer replicas have than `enough` makes of their number.
+    /// The partitions that too few replicas have received. `enough` turns a partition's number of
+    /// replicas into the number that must have it.
     pub fn lacking(&self, enough: impl Fn(usize) -> usize) -> Vec<PartitionId> {
         let lacks = |targets: &ImportTargets| {
             targets.installed.iter().filter(|&&has| has).count() < enough(targets.addresses.len())
@@ -104,7 +105,7 @@ impl<'a> Cluster<'a> {
         Ok(Placement { graph, committed: reply.committed, partitions: reply.partitions })
     }
 
-    /// As [`Cluster::begin`], but gives way to an import that has replaced this one.
+    /// Like [`Cluster::begin`], but fails if another import has replaced this one.
     pub fn look_again(&self, plan: &Plan<'_>) -> Result<Placement, Error> {
         if self.survey()?.fingerprint.is_some_and(|theirs| theirs != plan.fingerprint()) {
             return Err(Error::Refused(
@@ -121,7 +122,7 @@ impl<'a> Cluster<'a> {
         self.ask_once(&async |mut client| client.commit(request).await).map(drop)
     }
 
-    /// Goes round the servers until one answers, or patience runs out.
+    /// Tries the servers in turn until one answers or the importer's `patience` has passed.
     fn ask_any<T>(&self, call: impl Call<T>) -> Result<T, Error> {
         let (start, mut told) = (Instant::now(), false);
         loop {
@@ -158,7 +159,7 @@ impl<'a> Cluster<'a> {
 trait Call<T>: AsyncFn(ImportClient<Channel>) -> Result<Response<T>, Status> {}
 impl<T, F: AsyncFn(ImportClient<Channel>) -> Result<Response<T>, Status>> Call<T> for F {}
 
-/// A call's reply, if it comes in time.
+/// Waits for the reply to a call, up to a timeout.
 pub(crate) async fn answer<T>(
     address: &str,
     timeout: Duration,

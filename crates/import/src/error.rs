@@ -22,7 +22,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the same command may well succeed later.
+    /// Whether the failure may be temporary, so that running the same command again is worthwhile.
     pub(crate) fn may_pass(&self) -> bool {
         matches!(
             self,

@@ -41,7 +41,7 @@ pub struct Options {
     pub graph: String,
     /// How many partitions to make. By default, one for each server.
     pub partitions: Option<u32>,
-    /// What shapes the graph, and the limits within which it is built.
+    /// The settings that shape the graph, and the resources that building it may use.
     pub build: shoal_partition::Options,
     /// The partitions that this importer builds and sends.
     pub share: Share,

@@ -25,14 +25,15 @@ use crate::cluster::{CALL_TIMEOUT, Cluster, Placement, RETRY_PAUSE, answer};
 const CHUNK_BYTES: u64 = 256 << 10;
 /// How long a server that is not needed for a majority is waited for.
 const GRACE: Duration = Duration::from_secs(3);
-/// An upload that is slower than this is taken for stuck, and begun again from where it is.
+/// An upload slower than this is treated as stuck, and is restarted from the bytes already sent.
 const MIN_BYTES_PER_S: u64 = 1 << 20;
 
 /// Sends partitions, from many threads at once.
 pub(crate) struct Uploader<'a> {
     cluster: &'a Cluster<'a>,
     placement: &'a Placement,
-    /// Since when each server has failed, so that a dead one costs one wait and not one a partition.
+    /// When each failing server first failed. A dead server is then waited for once, rather than
+    /// once for every partition.
     failing: Mutex<HashMap<String, Instant>>,
 }
 
@@ -59,7 +60,7 @@ impl<'a> Uploader<'a> {
         Err(Error::Unavailable(format!("too few replicas took partition {partition} ({causes})")))
     }
 
-    /// Tries until the server has the partition, or says why not once it is no longer worth it.
+    /// Retries the upload until the server has the partition, or until the time allowed has passed.
     async fn insist(
         &self,
         address: &str,
@@ -131,8 +132,9 @@ impl<'a> Uploader<'a> {
     }
 }
 
-/// Reads each file from its first offset to its second, until no one listens. An upload needs
-/// a chunk to name its partition, so there is an empty one for each file that is whole, or for none.
+/// Reads the given range of each file as chunks, and stops if the receiver is dropped. The server
+/// learns the partition from the first chunk, so an empty chunk is sent for each file that is
+/// already complete, and also if there are no files.
 fn read_chunks(
     files: Vec<(PathBuf, u64, u64)>,
     blank: &UploadChunk,

@@ -1,4 +1,4 @@
-//! A range of addresses that starts on a huge page, and what is mapped there.
+//! A memory mapping that is aligned to huge pages.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -62,8 +62,8 @@ impl Mapping {
         }
     }
 
-    /// Asks for shared memory to be moved to huge pages, which it does not get by default. Every
-    /// process that maps it gains. Where the system declines, the memory is slower and as good.
+    /// Asks the kernel to move shared memory to huge pages, which it does not get by default. Every
+    /// process that maps it benefits. If the kernel declines, the memory still works but is slower.
     pub fn collapse(&self) {
         // SAFETY: the pages are within the mapping, and neither call changes their contents.
         unsafe {
@@ -71,7 +71,8 @@ impl Mapping {
             for at in (0..self.len).step_by(HUGE_PAGE_BYTES) {
                 libc::madvise(self.start.add(at).cast(), 1, libc::MADV_POPULATE_READ);
             }
-            // All at once, since each call waits for every core, and for every other process's call.
+            // Use one call for the whole range, since each call waits for every core and for other
+            // processes' calls.
             libc::madvise(self.start.cast(), self.len, MADV_COLLAPSE);
         }
     }

@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 use crate::copy::{self, CAN_STREAM, LINE_BYTES};
 
-/// The hardware follows a longer row by itself.
+/// Only this much of a row is prefetched. The processor prefetches the rest by itself.
 const PREFETCHED_BYTES: usize = 512;
 
 /// Rows of one width, end to end.
@@ -19,13 +19,14 @@ pub struct Matrix<'a> {
     start: *mut u8,
     rows: usize,
     row_bytes: usize,
-    /// Rows are whole cache lines, and the processor has the stores that pass its caches.
+    /// Whether non-temporal stores can be used: rows are whole cache lines, and the processor has
+    /// them.
     streams: bool,
     memory: PhantomData<&'a [u8]>,
 }
 
 impl<'a> Matrix<'a> {
-    /// Over memory that nobody else can touch.
+    /// A matrix over memory that no other thread or process can touch.
     pub fn new(bytes: &'a mut [u8], row_bytes: usize) -> Self {
         // SAFETY: the borrow lasts as long as the matrix.
         unsafe { Self::from_raw(bytes.as_mut_ptr(), bytes.len(), row_bytes) }
@@ -73,7 +74,7 @@ impl<'a> Matrix<'a> {
         }
     }
 
-    /// Puts every row written so far before whatever this thread does next.
+    /// Makes every row written so far visible before whatever this thread does next.
     #[inline]
     pub fn publish(&self) {
         copy::fence();

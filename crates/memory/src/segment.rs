@@ -19,7 +19,7 @@ const HEADER_BYTES: usize = 128;
 /// How long to wait for another process that is finding or making the same segment.
 const TURN_WAIT: Duration = Duration::from_millis(200);
 
-/// So many atomic words, followed by so many bytes of rows.
+/// Shared memory that holds an array of atomic words followed by rows.
 pub struct Segment {
     mapping: Mapping,
     words: usize,
@@ -34,7 +34,8 @@ impl Segment {
         Ok(segment)
     }
 
-    /// The segment of this name and shape, made if no process of this user has one. Zero is no name.
+    /// Attaches to the segment of this name and size, and creates it if no process of this user
+    /// has. The name must not be zero.
     pub fn named(name: u64, words: usize, row_bytes: usize) -> io::Result<Self> {
         let _turn = take_turn(name);
         for id in candidates(Self::unattached(words, row_bytes)?.mapping.len()) {
@@ -113,7 +114,7 @@ impl Segment {
     }
 }
 
-/// The ids of the host's segments that are so long.
+/// The ids of the host's segments of exactly this size.
 fn candidates(bytes: usize) -> Vec<libc::c_int> {
     let table = std::fs::read_to_string("/proc/sysvipc/shm").unwrap_or_default();
     let id = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
@@ -123,8 +124,9 @@ fn candidates(bytes: usize) -> Vec<libc::c_int> {
     table.lines().filter_map(id).collect()
 }
 
-/// Keeps trainers that start together from each making a segment. An abstract socket's name is a
-/// lock that dies with its holder; if a frozen process holds it, this goes ahead without.
+/// Takes a lock, so that trainers that start together do not each create a segment. The lock is the
+/// name of an abstract socket, which is released when its holder dies. If a frozen process holds
+/// it, this gives up and returns `None`.
 fn take_turn(name: u64) -> Option<UnixDatagram> {
     let user = rustix::process::geteuid().as_raw();
     let address = SocketAddr::from_abstract_name(format!("shoal-segment-{user}-{name:x}")).ok()?;

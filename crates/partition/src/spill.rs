@@ -1,8 +1,9 @@
-//! Records dealt into buckets on disk: the first half of every sort in an import.
+//! Distributes records into buckets on disk. This is the first half of every external sort in an
+//! import.
 //!
-//! A bucket is a file of frames, each a length, a checksum and whole records. Threads append frames
-//! in no particular order, so whoever reads a bucket must sort it. A file is open only while a frame
-//! is written, which leaves the number of buckets free of the limit on open files.
+//! A bucket is a file of frames, each with a length, a checksum and whole records. Threads append
+//! frames in no particular order, so whoever reads a bucket must sort it. A file is open only while
+//! a frame is written, so the limit on open files does not limit the number of buckets.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -31,14 +32,14 @@ impl Spill {
         Ok(Self { dir, lengths: (0..buckets).map(|_| Mutex::new(0)).collect() })
     }
 
-    /// One thread's way in, which buffers about `buffer_bytes` in all.
+    /// Makes a writer for one thread, which buffers about `buffer_bytes` in all.
     pub fn writer(&self, buffer_bytes: usize) -> SpillWriter<'_> {
         let frame_bytes =
             (buffer_bytes / self.lengths.len().max(1)).clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES);
         SpillWriter { spill: self, frame_bytes, frames: vec![Vec::new(); self.lengths.len()] }
     }
 
-    /// A little more than the bytes of a bucket's records.
+    /// The size of a bucket's file, which is slightly more than the size of its records.
     pub fn bytes(&self, bucket: usize) -> u64 {
         *self.lengths[bucket].lock()
     }
@@ -89,7 +90,7 @@ impl Spill {
 
 impl Drop for Spill {
     fn drop(&mut self) {
-        // What stays is removed with the scratch folder, or when the next import opens it.
+        // If this fails, the files go with the scratch folder or when the next import opens it.
         let _ = fs::remove_dir_all(&self.dir);
     }
 }
@@ -108,12 +109,12 @@ fn read_header(file: &mut impl BufRead) -> io::Result<(u64, u64)> {
 pub(crate) struct SpillWriter<'a> {
     spill: &'a Spill,
     frame_bytes: usize,
-    /// Each is empty, or begins with room for its header.
+    /// One buffer for each bucket. A buffer that is not empty begins with space for a frame header.
     frames: Vec<Vec<u8>>,
 }
 
 impl SpillWriter<'_> {
-    /// The end of a bucket, with room for a record of this size, which the caller appends.
+    /// Returns a bucket's buffer with room for a record of this size, which the caller appends.
     #[inline]
     pub fn room(&mut self, bucket: usize, record_bytes: usize) -> Result<&mut Vec<u8>> {
         let frame = &self.frames[bucket];
@@ -146,7 +147,8 @@ impl SpillWriter<'_> {
     }
 }
 
-/// Cuts a sequence of sizes into stretches that each sum to at most `limit`, or are of one item.
+/// Splits a sequence of sizes into consecutive ranges that each sum to at most `limit`. An item
+/// larger than the limit gets a range of its own.
 pub(crate) fn stretches(sizes: impl Iterator<Item = u64>, limit: u64) -> Vec<Range<usize>> {
     let (mut stretches, mut sum) = (Vec::<Range<usize>>::new(), 0);
     for (at, size) in sizes.enumerate() {

@@ -61,14 +61,15 @@ pub struct TimeOptions {
     pub row_step: Option<Span>,
     /// By default a week for timestamps, and no limit for plain integers.
     pub max_late: Option<Span>,
-    /// By default as `max_late` is.
+    /// The default is the same as for `max_late`.
     pub max_jump: Option<Span>,
-    /// It needs a window.
+    /// Whether idle nodes are dropped. This requires a window.
     pub drop_idle: bool,
 }
 
 impl TimeOptions {
-    /// The rules of a graph with these columns, but for its first clock, if it has times at all.
+    /// Resolves these options for a graph with these columns, leaving the first clock to be set
+    /// later. Returns `None` if the graph has no times.
     pub(crate) fn rules(self, columns: EdgeColumns, repeats: Repeats) -> Result<Option<Timed>> {
         if repeats == Repeats::Merge && columns != EdgeColumns::default() {
             let problem = "edges with times, attributes or ids differ, and cannot be merged";

@@ -1,14 +1,15 @@
-//! Threads that take numbered tasks in order, each with a state of its own.
+//! Runs numbered tasks in order on a fixed number of threads, each with its own state.
 //!
-//! Not a work-stealing pool: these tasks hold large buffers and wait for disks and servers, so how
-//! many are under way must be known.
+//! A work-stealing pool would not do: these tasks hold large buffers and wait for disks and
+//! servers, so the number in progress must be bounded.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-/// Runs tasks `0..count`, and gives back the threads' states.
+/// Runs tasks `0..count`, and returns the threads' states.
 ///
-/// After a failure no task is begun. Those before it have all been begun, so the error is always
-/// that of the first task that can fail: bad input is reported at the same row in every run.
+/// No task starts after one has failed. All earlier tasks have already started, so the error
+/// returned is always that of the lowest-numbered failing task. Bad input is therefore reported at
+/// the same row in every run.
 pub(crate) fn run<S: Send, E: Send>(
     threads: usize,
     count: usize,

@@ -1,4 +1,4 @@
-//! The kinds of number that name things.
+//! The integer types that identify nodes, epochs, writes, partitions and graphs.
 
 use std::fmt;
 

@@ -14,12 +14,12 @@ pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
 pub use schema::{Owners, Repeats, Schema};
 pub use time::{TimeUnit, Timed};
 
-/// How many entries of each list a hop takes, at most.
+/// The most neighbors that one hop samples for each node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Fanout(pub u32);
 
 impl Fanout {
-    /// Every entry: what users write as `-1`.
+    /// All neighbors, which users write as `-1`.
     pub const ALL: Self = Self(u32::MAX);
 }
 

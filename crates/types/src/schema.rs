@@ -9,7 +9,7 @@ use crate::{Dtype, GraphId, Handle, NodeId, PartitionId, Time, Timed, mix};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Repeats {
-    /// It is another entry in the list.
+    /// The neighbor appears once more in the neighbor list.
     Keep,
     /// It changes nothing.
     Merge,
@@ -83,12 +83,13 @@ impl Schema {
         self.timed.is_some() || self.attr_dim > 0 || self.edge_ids
     }
 
-    /// The earliest time of an entry in an epoch with this clock. Without a window, none is earlier.
+    /// The earliest time that an edge can have in an epoch with this clock. Without a window, there
+    /// is no such limit.
     pub fn horizon(&self, clock: Time) -> Time {
         self.timed.and_then(|it| it.window).map_or(Time::MIN, |window| clock.saturating_sub(window))
     }
 
-    /// Whether a node goes once its row and all its edges have left the window.
+    /// Whether a node is dropped once its row and all its edges have left the window.
     pub fn drops_idle(&self) -> bool {
         self.timed.is_some_and(|timed| timed.drop_idle && timed.window.is_some())
     }
@@ -153,7 +154,8 @@ impl Owners {
         Handle(row.saturating_mul(self.partitions.into()).saturating_add(partition.0.into()))
     }
 
-    /// The partition and row of a node. What is no handle gets a row that no partition has.
+    /// The partition and row of a node. A value above [`Handle::MAX`] gets a row that no partition
+    /// has.
     #[inline]
     pub fn place(self, node: Handle) -> (PartitionId, u64) {
         let number = node.0.min(Handle::MAX.0 + 1);

@@ -14,7 +14,7 @@ pub struct Timed {
     pub window: Option<i64>,
     /// A read about the past gets each row as it was at the last multiple of this.
     pub row_step: i64,
-    /// Whether a node goes once its row and all its edges have left the window.
+    /// Whether a node is dropped once its row and all its edges have left the window.
     pub drop_idle: bool,
     /// Set if the times are timestamps, counted from the start of 1970 in UTC.
     pub unit: Option<TimeUnit>,
@@ -90,7 +90,7 @@ impl TimeUnit {
 }
 
 impl fmt::Display for TimeUnit {
-    /// As NumPy names it.
+    /// Writes the unit as NumPy names it.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Millis => "ms",

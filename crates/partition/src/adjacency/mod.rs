@@ -41,7 +41,7 @@ impl Block {
         self.first..self.end
     }
 
-    /// A measure of the time that a pass spends here.
+    /// An estimate of the time that one pass spends on this block.
     pub fn work(&self) -> u64 {
         self.neighbors + u64::from(self.end - self.first)
     }
@@ -52,7 +52,7 @@ pub(crate) struct Node<'a> {
     pub rank: u32,
     /// The other end of each of its edges.
     pub neighbors: &'a [u32],
-    /// Those of them that the node samples from.
+    /// The neighbors that the node samples from. In a directed graph these are only some of them.
     pub list: &'a [u32],
 }
 
@@ -62,9 +62,9 @@ pub(crate) struct Adjacency {
     blocks: Vec<Block>,
     /// How many neighbors each node has.
     degrees: Vec<u32>,
-    /// The length of each node's list, or nothing if that is its degree.
+    /// The length of each node's neighbor list. Empty if every length equals the node's degree.
     lengths: Vec<u32>,
-    /// Of the times and other data of the edges, which are not kept here.
+    /// A summary of the edges' times and other data, which are themselves stored elsewhere.
     pub edge_data: Summary,
 }
 
@@ -95,7 +95,7 @@ impl Adjacency {
         *self.lengths.get(rank as usize).unwrap_or(&self.degrees[rank as usize])
     }
 
-    /// How many entries of all lists name a node.
+    /// How many times a node appears in other nodes' neighbor lists.
     #[inline]
     pub fn mentions(&self, rank: u32) -> u32 {
         self.degree(rank) - self.lengths.get(rank as usize).unwrap_or(&0)
@@ -138,7 +138,7 @@ impl Adjacency {
         scratch.save("blocks", &self.blocks)
     }
 
-    /// What an earlier run saved, if all of it is whole.
+    /// Loads the adjacency that an earlier run saved, if it is complete and undamaged.
     pub fn load(scratch: &Scratch) -> Option<Self> {
         let saved = Self {
             dir: scratch.lasting(Self::DIR),

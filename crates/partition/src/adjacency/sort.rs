@@ -172,7 +172,7 @@ struct Bucket<'a> {
     repeats: Repeats,
 }
 
-/// What is left in memory of a bucket that has been written.
+/// The metadata that stays in memory after a bucket has been sorted and written.
 struct Sorted {
     blocks: Vec<Block>,
     /// How many neighbors each slot has.

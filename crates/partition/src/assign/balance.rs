@@ -1,9 +1,10 @@
-//! What is to be even between partitions, and the price of being uneven.
+//! Balancing the load between partitions.
 //!
-//! Three loads count: nodes (a server's memory for rows), entries (its memory for lists) and
-//! expected reads (its time). Hard limits on three loads at once leave most moves blocked. So each
-//! load has a *price* instead, in cut edges, which is nearly nothing near the mean and climbs
-//! steeply towards the tolerance. The nodes that gain least from their place then leave first.
+//! Three loads count: nodes (a server's memory for features), list entries (its memory for neighbor
+//! lists) and expected reads (its CPU time). Hard limits on all three would block most moves. So
+//! each load has a *price* instead, measured in cut edges. The price is almost zero near the mean
+//! and climbs steeply towards the tolerance, so an overloaded partition first loses the nodes that
+//! gain least from being there.
 
 use crate::adjacency::Adjacency;
 use crate::{Balanced, Options};
@@ -11,10 +12,11 @@ use crate::{Balanced, Options};
 /// Nodes, entries and expected reads, in units of one partition's fair share.
 pub(super) type Load = [f64; 3];
 
-/// The distance from the mean at which an average node would give up all its edges to move.
+/// For each load, the distance from the mean at which moving an average node is worth cutting all
+/// of its edges.
 const TOLERANCES: Load = [0.035, 0.07, 0.05];
-/// Entries and reads cannot always be even (think of a star), so their prices stop rising, and they
-/// never outbid the nodes, which can.
+/// List entries and reads cannot always be balanced (think of a star graph), so their prices are
+/// capped. They then never outweigh the number of nodes, which can always be balanced.
 const MAX_PRICES: Load = [f64::INFINITY, 1.5, 1.5];
 
 /// What each node adds to its partition's loads.
@@ -70,9 +72,9 @@ pub(super) fn add(load: &mut Load, weight: &Load, times: f64) {
 /// The partitions' loads.
 pub(super) struct Balance {
     loads: Vec<Load>,
-    /// A partition's share of the edges' ends, or of the nodes if those are more.
+    /// One partition's share of the edge endpoints, or of the nodes if that is larger.
     edges: f64,
-    /// For each load, the partition with least of it, when that was last looked for.
+    /// For each load, the partition that had the least of it at the last check.
     lightest: [usize; 3],
 }
 
@@ -96,10 +98,12 @@ impl Balance {
         });
     }
 
-    /// The cost, in edges, of a node's being in a partition: `holds` says whether it is now.
+    /// The cost, in cut edges, of having a node in a partition. `holds` says whether the node is
+    /// there now.
     #[inline]
     pub fn cost(&self, partition: usize, weight: &Load, holds: bool) -> f64 {
-        // Priced halfway between with it and without, so that a move back gains what the move lost.
+        // Use the load halfway between with and without the node, so that undoing a move also
+        // undoes its cost.
         let half = if holds { -0.5 } else { 0.5 };
         let cost = |kind: usize| {
             let excess =

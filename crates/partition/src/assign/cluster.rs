@@ -12,20 +12,20 @@ use crate::adjacency::{Adjacency, Node};
 use crate::{Progress, Result};
 
 const MAX_PASSES: usize = 6;
-/// A pass that moves less than this part of the nodes is the last.
+/// Clustering stops after a pass that moves less than this fraction of the nodes.
 const SETTLED: f64 = 0.01;
-/// A partition's share, over the largest cluster.
+/// A cluster may grow to the size of a partition divided by this.
 const CLUSTERS_PER_PARTITION: u64 = 3;
 /// Modularity's resolution. Above one it keeps clusters smaller and purer, and METIS joins them.
 const RESOLUTION: f64 = 4.0;
-/// A node with more neighbors goes by an even sample of them.
+/// For a node with more neighbors than this, only an evenly spaced sample of them is counted.
 const MAX_NEIGHBORS: usize = 1024;
 
-/// The clusters, each named by some rank.
+/// The clustering. Each cluster is identified by the rank of some node.
 pub(super) struct Clusters {
     /// Each node's cluster.
     pub of: Vec<u32>,
-    /// Each cluster's nodes and entries together, on one scale: zero if it is empty.
+    /// Each cluster's size, which combines its nodes and its list entries. Zero means empty.
     pub sizes: Vec<u32>,
 }
 
@@ -57,10 +57,10 @@ pub(super) fn find(
 struct Gatherer<'a> {
     graph: &'a Adjacency,
     clusters: Clusters,
-    /// What a node adds to a size beside its degree: about the mean degree.
+    /// Each node adds its degree plus this to its cluster's size. It is about the mean degree.
     node_size: u64,
     max_size: u64,
-    /// That an edge ends in a cluster, for each unit of its size.
+    /// The probability that a random edge ends in a cluster, per unit of the cluster's size.
     chance: f64,
 }
 

@@ -1,8 +1,8 @@
-//! The graph of clusters, bounded in size whatever the input, and its cut by METIS.
+//! Builds a graph whose vertices are the clusters, and partitions it with METIS.
 //!
-//! The largest clusters become vertices, and the rest are heaped by hash into a few more. The edges
-//! are a uniform sample of the input's. On a graph without structure both bounds are reached, and
-//! the cut is then no worse than it would have been anyway.
+//! This graph has a bounded size whatever the input. The largest clusters each become a vertex, and
+//! the rest are grouped by hash into a few more. The edges are a uniform sample of the input's. A
+//! graph without community structure reaches both bounds, but it has no good partitioning to lose.
 
 use metis::Idx;
 use parking_lot::Mutex;
@@ -23,12 +23,12 @@ const TOTAL_WEIGHT: f64 = (1 << 28) as f64;
 /// How far over the mean METIS may put each load.
 const SLACK: [f32; 3] = [1.02, 1.04, 1.04];
 
-/// With three loads to balance, some of METIS's cuts are far worse than others. It gets as many
-/// tries as fit in this many edges' ends, up to the most.
+/// With three loads to balance, some of METIS's results are far worse than others, so it runs
+/// several times. The runs together may process this many edge endpoints.
 const TRIED_ENDS: usize = 1 << 21;
 const MAX_TRIES: usize = 4;
 
-/// METIS seeds and draws from the C library's one generator.
+/// METIS uses the C library's global random generator, so only one call may run at a time.
 static METIS: Mutex<()> = Mutex::new(());
 
 /// The most memory that this step takes for so many edges, METIS's included, as measured on
@@ -60,7 +60,7 @@ pub(super) fn cut(
 /// Each node's vertex, and how many there are.
 fn number(Clusters { mut of, mut sizes }: Clusters, partitions: u32) -> (Vec<u32>, usize) {
     let mut found: Vec<u32> = sizes.iter().copied().filter(|&size| size > 0).collect();
-    // Clusters of this size or less go on the heaps.
+    // Clusters of this size or less are grouped by hash.
     let (small, heaps) = match found.len().checked_sub(MAX_CLUSTERS + 1) {
         Some(place) => (*found.select_nth_unstable(place).1, HEAPS_PER_PARTITION * partitions),
         None => (0, 0),
@@ -145,7 +145,8 @@ impl Coarse {
         })
     }
 
-    /// Nothing, if there is nothing for it to decide, or it fails. Any start will do for refinement.
+    /// Partitions the graph with METIS. Returns `None` if the problem is trivial or METIS fails,
+    /// since refinement can start from any assignment.
     fn by_metis(&self, loads: &[Load], partitions: u32) -> Option<Vec<Label>> {
         if partitions == 1 || self.neighbors.is_empty() || loads.len() <= partitions as usize {
             return None;

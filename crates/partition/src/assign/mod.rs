@@ -29,10 +29,10 @@ pub(crate) use balance::Weights;
 pub(crate) use coarse::bytes as coarse_bytes;
 pub(crate) use given::{open as open_given, read as given};
 
-/// For telling the time left. Each kind of pass goes on until it gains little.
+/// The typical number of passes, used only to estimate the time left.
 const USUAL_PASSES: u64 = 10;
 
-/// A node's partition, as small as it can be kept.
+/// A node's partition, in the smallest type that holds it.
 pub(crate) type Label = u16;
 
 /// What a partitioner says about each node, by rank.

@@ -38,7 +38,8 @@ impl Names {
             names.into_par_iter().map(|name| (candidate(&name, 0), name)).collect();
         entries.par_sort_unstable();
 
-        // Of the names that ask for one id, the least gets it, and the others try their next.
+        // When several names hash to one id, the smallest name gets it and the others try their
+        // next candidate.
         let colliding: Vec<_> =
             (1..entries.len()).filter(|&at| entries[at - 1].0 == entries[at].0).collect();
         let (mut taken, mut moves) = (HashSet::default(), Vec::new());

@@ -1,8 +1,8 @@
-//! Finding the files of a table, and reading stretches of them, here or on an object store.
+//! Finds the files of a table and reads byte ranges from them, on local disk or an object store.
 //!
-//! The decoder asks for one page after another. A [`Reader`] fetches several megabytes at a time and
-//! keeps the last few such windows, so that a distant store is asked seldom and a row group of any
-//! size takes little memory.
+//! The decoder asks for one page after another. A [`Reader`] fetches several megabytes at a time
+//! and keeps the last few such windows, so that a remote store gets few requests and a row group of
+//! any size takes little memory.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -23,7 +23,7 @@ use url::Url;
 
 use crate::{Error, Result};
 
-/// One for each column that is being read, and one to spare.
+/// The number of windows that a reader keeps: one for each column being read, and a spare.
 const WINDOWS: usize = 8;
 const LOCAL_WINDOW_BYTES: u64 = 16 << 10;
 const REMOTE_WINDOW_BYTES: u64 = 4 << 20;
@@ -32,7 +32,7 @@ const MAX_DEPTH: usize = 16;
 
 /// One file of the input.
 pub(super) struct InputFile {
-    /// As the user would write it.
+    /// The file's path or URL, as shown in messages.
     pub name: String,
     /// Its name, length and time of change, or whatever else tells one version from another.
     pub version: String,
@@ -67,8 +67,9 @@ pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
     Ok(files)
 }
 
-/// Writers leave `_SUCCESS`, `_metadata` and `.crc` files beside the data. Everything else must be
-/// data, whatever its name ends in: to pass over a file would be to lose its rows in silence.
+/// Whether a file is one of the `_SUCCESS`, `_metadata` and `.crc` files that writers leave beside
+/// the data. Every other file is treated as data, whatever its extension, because skipping one
+/// would silently lose its rows.
 fn is_aside(name: &str) -> bool {
     name.starts_with(['_', '.']) && !name.contains('=')
 }
@@ -134,7 +135,7 @@ impl InputFile {
         Reader { file: Arc::clone(self), state: Arc::default(), position: 0 }
     }
 
-    /// At least this range, which is within the file.
+    /// Fetches at least this range, which must be within the file.
     fn fetch(&self, range: Range<u64>) -> io::Result<Bytes> {
         let widen = |bytes| range.start..range.end.max(range.start + bytes).min(self.bytes);
         match &self.home {
@@ -168,14 +169,16 @@ pub(super) struct Reader {
 
 #[derive(Default)]
 struct ReaderState {
-    /// Each with its offset; the one used last is at the back.
+    /// The cached byte ranges and their offsets, with the most recently used last.
     windows: VecDeque<(u64, Bytes)>,
-    /// Kept here because the decoder reports every failure as damage.
+    /// The last fetch error. It is kept here because the decoder reports every failure as a damaged
+    /// file.
     failure: Option<String>,
 }
 
 impl Reader {
-    /// Runs a decoder, which panics on some damaged files, and tells those from a failed fetch.
+    /// Runs a decoder and catches its panics, which some damaged files cause. The error says
+    /// whether the file is damaged or a fetch failed.
     pub fn decode<T, E: ToString>(
         &self,
         damaged: impl FnOnce(&str) -> Error,

@@ -15,7 +15,7 @@ pub(super) trait Format: Send + Sync {
     fn schema(&self) -> &SchemaRef;
     /// How many rows each chunk has.
     fn chunk_rows(&self) -> Vec<u64>;
-    /// Decodes some columns of a chunk, so many `rows` at a time.
+    /// Decodes some columns of a chunk, in batches of `rows` rows.
     fn batches(
         &self,
         reader: Reader,

@@ -1,4 +1,4 @@
-//! Ids, out of the forms in which pyarrow, pandas and Spark write them.
+//! Reads node ids from the column types that pyarrow, pandas and Spark write.
 
 use std::borrow::Cow;
 use std::hash::{BuildHasher, Hash};

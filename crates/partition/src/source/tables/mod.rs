@@ -45,7 +45,7 @@ pub struct Tables {
     rows_have_times: bool,
     features: Numbers,
     attributes: Numbers,
-    /// The ends of the edges, ascending, if they stand in for a table of nodes.
+    /// If no table of nodes was given, the distinct endpoints of the edges, in ascending order.
     implied_nodes: Vec<i64>,
     naming: Naming,
 }
@@ -61,12 +61,13 @@ enum Naming {
 }
 
 impl Tables {
-    /// Each is a file or a folder, as a path or as a URL such as `s3://bucket/nodes`.
+    /// Opens both tables. Each is a file or a folder, given as a path or as a URL such as
+    /// `s3://bucket/nodes`.
     pub fn open(nodes: &str, edges: &str) -> Result<Self> {
         Self::open_graph(Some(nodes), edges, Columns::default())
     }
 
-    /// Records to add to a graph. A table that is left out is empty.
+    /// Opens tables of records to add to an existing graph. A table that is left out is empty.
     pub fn open_any(
         nodes: Option<&str>,
         edges: Option<&str>,

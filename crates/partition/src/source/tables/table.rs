@@ -15,7 +15,7 @@ use super::{RUN_BYTES, ids};
 use crate::source::Place;
 use crate::{Error, Result};
 
-/// A table whose chunks are those of its files, but for the empty ones.
+/// A table made of the non-empty chunks of its files.
 #[derive(Default)]
 pub(crate) struct Table {
     /// The columns that are read.

@@ -1,4 +1,4 @@
-//! Times, out of the forms in which pyarrow, pandas and Spark write them.
+//! Reads times from the column types that pyarrow, pandas and Spark write.
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
