@@ -1,8 +1,8 @@
-//! What one batch holds and moves.
+//! Estimates the size of one batch and the traffic that it causes.
 //!
-//! This part depends on the graph's shape. The curves are those of the generator's `payments`, through
-//! what was measured at 5 and at 50 million nodes. For any other graph, measure a batch and say so in
-//! [`Load`](crate::Load).
+//! This part depends on the graph's shape. The curves are fitted to the generator's `payments`
+//! graph, as measured at 5 and at 50 million nodes. For any other graph, measure a batch and put
+//! the result in [`Load`](crate::Load).
 
 use serde::Serialize;
 
@@ -13,20 +13,22 @@ const MOST_EDGES: f64 = 1024.0 * (15.0 + 15.0 * 10.0 + 15.0 * 10.0 * 5.0);
 /// The sizes of graph at which each [`Curves`] was measured.
 const MEASURED_AT: [f64; 2] = [5e6, 5e7];
 
-/// What comes with each row, and what is sent and comes for each edge.
+/// The bytes that the protocol adds to each row, and that it sends and receives for each edge.
 const ROW_OVERHEAD_BYTES: f64 = 8.0;
 const EDGE_BYTES: f64 = 5.5;
-/// Of all rounds together. Small rounds gather on few servers, and the last asks nearly all.
+/// The calls that one batch makes to each server, over all its rounds. Small rounds use few
+/// servers, and the last uses nearly all.
 const CALLS_A_SERVER: f64 = 3.25;
 
-/// With home seeds, a host holds this much more of what its cache misses than a random host would.
+/// With home seeds, this is the extra share of a host's cache misses that its own server holds,
+/// compared with a random host.
 const HOME_SHARE: f64 = 0.15;
 
-/// For one way of choosing seeds, at each size of [`MEASURED_AT`].
+/// The measurements for one way of choosing seeds, at each size in [`MEASURED_AT`].
 struct Curves {
     nodes: [f64; 2],
     edges: [f64; 2],
-    /// A cache with a share `c` of the rows finds `c` to this power of those in a batch.
+    /// A cache that holds a share `c` of the rows has a hit rate of `c` to this power.
     hit_exponent: [f64; 2],
 }
 
@@ -44,7 +46,7 @@ pub struct Batch {
     pub edges: f64,
     /// The share of its rows that come from the cache.
     pub cache_hits: f64,
-    /// What it brings over the network.
+    /// The bytes that it receives over the network.
     pub bytes: f64,
     /// The calls that it makes.
     pub calls: f64,
@@ -59,7 +61,8 @@ impl Batch {
         let nodes = load.batch_nodes.unwrap_or(saturating(curves.nodes, along).min(graph.nodes));
         let edges = saturating(curves.edges, along).max(nodes);
 
-        // Only merchants are hot, so a cache is not trusted to do better on a yet larger graph.
+        // Only merchants are popular, so do not assume that a cache does better on an even larger
+        // graph.
         let exponent = between(curves.hit_exponent, along.min(1.0));
         let cached = (load.cache_bytes / (graph.nodes * graph.row_bytes)).min(1.0);
         let cache_hits = load.cache_hits.unwrap_or(cached.powf(exponent));
@@ -73,7 +76,7 @@ impl Batch {
         Self { nodes, edges, cache_hits, bytes, calls }
     }
 
-    /// Those that a server must send.
+    /// The number of rows that servers must send.
     pub(crate) fn rows_fetched(&self) -> f64 {
         self.nodes * (1.0 - self.cache_hits)
     }

@@ -1,7 +1,7 @@
-//! A model of what a cluster needs and what it can deliver. It is arithmetic, and measures nothing.
+//! A model of what a cluster needs and what it can deliver. It only computes, and measures nothing.
 //!
-//! A [`Scenario`] gives the graph, the load and the machines. `batch` says what one batch then holds
-//! and moves, `speed` how many of those each resource could sustain alone, and `memory` what a server
+//! A [`Scenario`] gives the graph, the load and the machines. `batch` estimates the size of one
+//! batch, `speed` how many batches a second each resource could sustain, and `memory` what a server
 //! must hold. `docs/planning.md` says how the constants were fitted, and how far to trust them.
 
 mod batch;
@@ -21,14 +21,14 @@ pub use self::speed::{Ceiling, Resource, Speed};
 pub struct Estimate {
     /// What one batch holds and moves.
     pub batch: Batch,
-    /// How many batches are delivered, and what stops there being more.
+    /// The throughput, and the resource that limits it.
     pub speed: Speed,
     /// What a server holds, and how that grows.
     pub memory: Memory,
 }
 
 impl Scenario {
-    /// Works the model out.
+    /// Evaluates the model.
     pub fn estimate(&self) -> Estimate {
         let batch = Batch::of(self);
         Estimate { speed: Speed::of(self, &batch), memory: Memory::of(self, &batch), batch }

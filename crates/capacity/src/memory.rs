@@ -4,12 +4,12 @@ use serde::Serialize;
 
 use crate::{Batch, Scenario};
 
-/// In the directory, the table of nodes and the index of rows.
+/// The bytes for each node in the directory, the table of nodes and the index of rows.
 const NODE_BYTES: f64 = 96.0;
 const ENTRY_BYTES: f64 = 4.0;
 /// What has been written and not yet compacted, as a share of the nodes and lists.
 const UNMERGED: f64 = 0.12;
-/// Nodes that writes create, for each edge that they add.
+/// The number of nodes that writes create for each edge that they add.
 const NODES_AN_EDGE: f64 = 1.0 / 200.0;
 /// A server needs room for a fourth replica, so that it can stand in for a dead one.
 const SPARE: f64 = 4.0 / 3.0;
@@ -20,19 +20,20 @@ const DAY_S: f64 = 86_400.0;
 /// One server's memory.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Memory {
-    /// Its replicas, as imported.
+    /// The size of its replicas just after the import.
     pub replicas_bytes: f64,
-    /// With room to stand in for a dead server.
+    /// The same, plus room to take over a replica from a dead server.
     pub needed_bytes: f64,
     /// What the trainers on its machine take, with their shared cache.
     pub trainers_bytes: f64,
-    /// What new edges and nodes add to its need at first.
+    /// How fast new edges and nodes raise the memory needed, just after the import.
     pub growth_bytes_per_day: f64,
-    /// With a window: its need once the imported edges have all left.
+    /// With a window, the memory needed once all the imported edges have expired.
     pub after_window_bytes: Option<f64>,
     /// The longest window of these writes that fits beside the imported nodes.
     pub longest_window_days: Option<f64>,
-    /// Until it no longer fits: zero if it never did, and `None` if it always will.
+    /// The days until the graph no longer fits. It is zero if it never fitted, and `None` if it
+    /// always will.
     pub days_until_full: Option<f64>,
 }
 

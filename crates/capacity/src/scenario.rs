@@ -1,4 +1,4 @@
-//! What the model is told.
+//! The inputs of the model.
 
 /// A graph, a load, and the machines for them.
 #[derive(Clone, Debug)]
@@ -7,13 +7,13 @@ pub struct Scenario {
     pub graph: Graph,
     /// What is asked of it.
     pub load: Load,
-    /// One partition for each.
+    /// The servers. The model assumes one partition for each.
     pub servers: Machines,
-    /// A trainer's share of its host.
+    /// The trainers, each described by its share of a host.
     pub trainers: Machines,
     /// Whether trainers run on the servers' machines, and share their cores, memory and links.
     pub beside_servers: bool,
-    /// Of each server.
+    /// The memory of each server.
     pub server_memory_bytes: f64,
     /// What using the network costs a machine.
     pub network: Network,
@@ -34,7 +34,7 @@ pub struct Graph {
     pub timed: bool,
     /// How long an edge is kept, if not for ever. The imported edges are spread evenly over that time.
     pub window_days: Option<f64>,
-    /// Whether nodes leave with the window too. Only the nodes that writes create are taken to.
+    /// Whether idle nodes expire with the window too. The model assumes that only written nodes do.
     pub drop_idle: bool,
 }
 
@@ -58,7 +58,7 @@ pub struct Load {
 pub struct Machines {
     /// How many there are.
     pub count: u32,
-    /// Of each.
+    /// The cores of each machine.
     pub cores: f64,
     /// The most that each can send or receive.
     pub link_bytes_per_s: f64,

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::{Batch, Scenario};
 
-/// A server's time to draw one neighbor, to find one row, and to copy one of its bytes.
+/// A server's CPU time to sample one neighbor, to find one row, and to copy one byte of a row.
 const DRAW_S: f64 = 70e-9;
 const FIND_ROW_S: f64 = 100e-9;
 const SERVER_BYTE_S: f64 = 0.35e-9;
@@ -13,14 +13,16 @@ const NODE_S: f64 = 170e-9;
 const TRAINER_BYTE_S: f64 = 0.35e-9;
 /// A replica's time to store, apply and compact one written edge, with its share of rewritten rows.
 const WRITTEN_EDGE_S: f64 = 3e-6;
-/// Rounds of writes, syncs and news of epochs cost each server so many calls, however many there are.
+/// The calls a second that each server handles for storing writes and following epochs. It does not
+/// depend on the number of writes.
 const WRITE_CALLS_PER_S: f64 = 250.0;
-/// Batches wait for their slowest server, so the scarcest resource is never quite used up.
+/// The share of the scarcest resource that can be used. It is below one because batches wait for
+/// their slowest server.
 const USABLE: f64 = 0.78;
-/// A core that serves and trains has other work while it waits.
+/// The same for a core that both serves and trains, which has other work to do while it waits.
 const USABLE_BESIDE: f64 = 0.95;
 
-/// What can run out.
+/// A resource that can limit the throughput.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Resource {
@@ -37,7 +39,7 @@ pub enum Resource {
 /// The batches a second at which one resource would be used up.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Ceiling {
-    /// Which.
+    /// The resource.
     pub resource: Resource,
     /// To all trainers together.
     pub batches_per_s: f64,
@@ -48,7 +50,7 @@ pub struct Ceiling {
 pub struct Speed {
     /// To all trainers together.
     pub batches_per_s: f64,
-    /// Lowest first, so the first is the bottleneck.
+    /// Each resource's limit, lowest first, so the first is the bottleneck.
     pub ceilings: Vec<Ceiling>,
     /// What each server then sends.
     pub server_bytes_per_s: f64,

@@ -1,4 +1,4 @@
-//! A cluster that belongs to this process, which may do to its servers what the world does.
+//! A cluster owned by this process, which can kill, pause, wipe and restart its servers.
 
 use std::ffi::OsString;
 use std::fs;
@@ -23,7 +23,7 @@ pub struct Plan {
     pub zones: usize,
     /// More arguments for `shoal serve`, such as `--retention 2s`.
     pub settings: Vec<String>,
-    /// An address for each server, if something stands in front of them; otherwise empty.
+    /// The address that each server advertises, if proxies stand in front of them. Otherwise empty.
     pub advertise: Vec<String>,
 }
 
@@ -40,9 +40,9 @@ impl Plan {
 pub struct Cluster {
     plan: Plan,
     layout: Layout,
-    /// By id. `None` for a server that was stopped from here.
+    /// Each server's process, by id. It is `None` for a server that this process stopped.
     children: Vec<Option<Child>>,
-    /// By id. Added to this process's own.
+    /// Each server's extra environment variables, by id.
     environments: Vec<Vec<(OsString, OsString)>>,
     ports: Vec<Port>,
 }
@@ -169,14 +169,14 @@ impl Cluster {
         self.wait_until_ready()
     }
 
-    /// Returns when every server is ready, but for those stopped from here.
+    /// Returns when every server is ready, except those that this process stopped.
     pub fn wait_until_ready(&self) -> Result<(), Error> {
         let started = |server: &&Server| self.children[server.id].is_some();
         ready::wait(&self.layout.servers.iter().filter(started).collect::<Vec<_>>())
     }
 
     fn signal(&mut self, id: usize, signal: Signal) {
-        // Once a child has been waited for, its pid may be a stranger's.
+        // Once a child has been waited for, its pid may be reused by another process.
         if let (None, Some(pid)) = (self.exit_status(id), self.pid(id)) {
             process::signal(pid, signal);
         }

@@ -18,12 +18,13 @@ const NAME_FLAG: &str = "--cluster-name";
 const GRACE: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(10);
 
-/// What was asked of [`up`]. What is left out is as the folder has it, or else the default.
+/// The options of [`up`]. One that is left out keeps the value saved in the folder, or else the
+/// default.
 #[derive(Clone, Debug, Default)]
 pub struct Up {
     /// How many servers.
     pub servers: Option<usize>,
-    /// How many zones the servers are dealt into.
+    /// How many zones the servers are spread over.
     pub zones: Option<usize>,
     /// The first server's port; the others follow it.
     pub port: Option<u16>,
@@ -73,7 +74,8 @@ pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
     Ok(layout)
 }
 
-/// The same name for a folder before and after it is made, since servers are found by that name.
+/// Resolves a folder's path in the same way whether or not it exists yet, since servers are found
+/// by that path.
 fn real_path(dir: &Path) -> io::Result<PathBuf> {
     let dir = std::path::absolute(dir)?;
     match (dir.canonicalize(), dir.parent().zip(dir.file_name())) {
@@ -113,7 +115,8 @@ fn lay_out(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
         }
         settings.extend(value.into_iter().flat_map(|value| [flag, value]).map(String::from));
     }
-    // The name keeps a new cluster from joining another one that has a server down at one of its ports.
+    // The name keeps a new server from joining another cluster that has a stopped server on the
+    // same port.
     let name = first.and_then(|server| server.setting(NAME_FLAG)).map(String::from);
     let name = name.unwrap_or_else(|| format!("{:016x}", RandomState::new().hash_one(dir)));
     settings.extend([NAME_FLAG.to_owned(), name]);

@@ -36,7 +36,7 @@ pub struct Server {
     pub metrics: String,
     /// The folder that is its whole state.
     pub data: PathBuf,
-    /// Runs it again, in the foreground.
+    /// The command that runs it again, in the foreground.
     pub command: Vec<String>,
     /// Where its output goes.
     pub log: PathBuf,
@@ -59,7 +59,8 @@ impl Layout {
         layout
     }
 
-    /// Deals the servers that have no zone yet into so many zones, named by their numbers.
+    /// Spreads the servers that have no zone yet over `zones` zones, which are named by their
+    /// numbers.
     pub(crate) fn deal_into_zones(&mut self, zones: usize) {
         for server in self.servers.iter_mut().filter(|server| server.setting("--zone").is_none()) {
             let zone = server.id.checked_rem(zones);

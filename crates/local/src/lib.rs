@@ -1,9 +1,9 @@
 //! A cluster of real server processes on one machine, talking over loopback.
 //!
-//! There are two ways to hold one. [`up`] leaves its servers running after the caller has gone, until
-//! [`down`]: that is for users. A [`Cluster`] dies with its owner, and can kill, pause and wipe its
-//! servers: that is for tests, benchmarks and the checker. Both keep the same [`Layout`] in the same
-//! folder, and run the same `shoal serve` that runs on separate machines.
+//! There are two ways to start one. [`up`] is for users, and leaves its servers running until
+//! [`down`] is called. A [`Cluster`] is for tests, benchmarks and the checker: it ends with the
+//! process that owns it, and can kill, pause and wipe its servers. Both keep the same [`Layout`] in
+//! the same folder, and run the same `shoal serve` that runs on separate machines.
 
 mod cluster;
 mod detached;

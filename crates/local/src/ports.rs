@@ -12,7 +12,8 @@ use crate::Error;
 
 const RANGE: Range<u16> = 16384..32768;
 
-/// The right to one TCP port on loopback, until this is dropped or the process ends.
+/// A reservation of one TCP port on loopback, which lasts until this is dropped or the process
+/// ends.
 #[derive(Debug)]
 pub struct Port {
     number: u16,
@@ -32,7 +33,8 @@ impl Port {
 
     fn claim(number: u16) -> Option<Self> {
         let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, number)).ok()?;
-        // Not tested by listening: a child that another thread is starting would share the listener.
+        // Test by connecting rather than listening, because a child that another thread is starting
+        // would inherit the listener.
         let unused = TcpStream::connect((Ipv4Addr::LOCALHOST, number)).is_err();
         unused.then_some(Self { number, _claim: claim })
     }
@@ -42,7 +44,7 @@ impl Port {
         self.number
     }
 
-    /// It as `host:port`.
+    /// The address, as `host:port`.
     pub fn address(&self) -> String {
         address(self.number)
     }

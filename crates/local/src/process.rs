@@ -51,7 +51,7 @@ pub fn spawn_owned(mut command: Command) -> Result<Child, Error> {
     child.recv().map_err(io::Error::other).map_err(Error::io("run", &program))?
 }
 
-/// Sends a signal. A process that has already gone needs none.
+/// Sends a signal, and does nothing if the process has already exited.
 pub(crate) fn signal(pid: u32, signal: Signal) {
     if let Some(pid) = Pid::from_raw(pid as i32) {
         let _ = rustix::process::kill_process(pid, signal);
@@ -61,7 +61,7 @@ pub(crate) fn signal(pid: u32, signal: Signal) {
 /// The process that serves the data folder of `server`.
 ///
 /// The recorded pid is not trusted: the server may have been started again by hand, and after a
-/// reboot the number may be a stranger's.
+/// reboot the number may belong to another process.
 pub(crate) fn find(server: &Server) -> Option<u32> {
     let wanted =
         format!("\0serve\0--listen\0{}\0--data\0{}\0", server.address, server.data.display());

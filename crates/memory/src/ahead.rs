@@ -1,11 +1,11 @@
-//! Going through arrays that are not in the cache.
+//! Prefetching for loops over arrays that are not in the CPU cache.
 //!
-//! A batch's rows push everything else out, and with every core busy the processor does little
-//! prefetching of its own. A plain loop over an array then waits 50 ns for each line.
+//! A batch's rows evict everything else from that cache, and with every core busy the processor
+//! does little prefetching of its own. A plain loop over an array then waits 50 ns for each line.
 
 use prefetch_index::prefetch_index;
 
-/// Far enough for a loop that does next to nothing with each item.
+/// How far ahead to prefetch. It is enough for a loop that does almost nothing with each item.
 const AHEAD_BYTES: usize = 1024;
 
 /// Starts to fetch what comes some way after `items[at]`. It need not be within the slice.

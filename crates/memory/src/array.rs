@@ -1,9 +1,9 @@
-//! A batch's matrix, as its owner and as a server on the same host see it.
+//! A batch's feature matrix, as its owner and as a server on the same host see it.
 //!
-//! To its owner a shared array must behave as private memory does, and two things could break that:
-//! a server that was given up on may write late, and a forked child sees the same pages. Both are
-//! met by [`Array::isolate`], which maps the same file copy-on-write at the same addresses. A late
-//! server writes only bytes that are there already, and what the owner writes is then its own.
+//! To its owner a shared array must behave like private memory. Two things could break that: a
+//! server whose call timed out may still write to it, and a forked child sees the same pages.
+//! [`Array::isolate`] solves both by mapping the same file copy-on-write at the same addresses. A
+//! late server writes only bytes that are there already, and the owner's writes stay private.
 
 use std::cell::RefCell;
 use std::io;
@@ -17,7 +17,8 @@ use rustix::fs::{MemfdFlags, SealFlags};
 use crate::Matrix;
 use crate::mapping::Mapping;
 
-/// Each shared array holds a file open, and a user who hoards batches must not run out of those.
+/// The most shared arrays at once. Each keeps a file open, and a user who keeps many batches must
+/// not run out of file descriptors.
 const MAX_SHARED: usize = 128;
 
 /// Page-aligned bytes, on huge pages where the system allows.
@@ -28,7 +29,8 @@ struct Inner {
     /// What a shared array is mapped from.
     file: Option<OwnedFd>,
     state: Mutex<State>,
-    /// A child process may be looking at the file, so it must never hold anything else.
+    /// Set after a fork. The child may still read the file, so it must never be reused for another
+    /// batch.
     forked: AtomicBool,
 }
 
@@ -43,12 +45,13 @@ enum State {
 }
 
 impl Array {
-    /// At least so many zeros, which no other process can reach.
+    /// An array of at least `bytes` zeros that no other process can reach.
     pub fn private(bytes: usize) -> io::Result<Self> {
         Ok(Self::over(Mapping::anonymous(bytes)?, None))
     }
 
-    /// At least so many zeros, which whoever is sent [`Array::file`] can write.
+    /// An array of at least `bytes` zeros, which any process that receives [`Array::file`] can
+    /// write.
     pub fn shared(bytes: usize) -> io::Result<Self> {
         let mapping = Mapping::anonymous(bytes)?;
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
@@ -84,7 +87,7 @@ impl Array {
         (unsafe { Matrix::from_raw(mapping.start(), mapping.len(), row_bytes) }, self.file())
     }
 
-    /// A hold on the array's memory that may outlive the array.
+    /// A reference to the array's memory that may outlive the array.
     pub fn region(&self) -> Region {
         Region(Arc::clone(&self.0))
     }
@@ -216,7 +219,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub struct Destination(Mapping);
 
 impl Destination {
-    /// Maps a file that came from outside, if it is an array of no more than `max_bytes`.
+    /// Maps a file received from another process, if it is an array of at most `max_bytes`.
     pub fn open(file: BorrowedFd, max_bytes: usize) -> io::Result<Self> {
         // A file that could shrink would let its owner crash this process.
         let sealed = rustix::fs::fcntl_get_seals(file)?.contains(SealFlags::SHRINK);

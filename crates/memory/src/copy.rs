@@ -72,7 +72,7 @@ pub fn prefetch(_address: *const u8) {
     }
 }
 
-/// Puts all that this thread has streamed before whatever it does next.
+/// Makes all of this thread's streamed writes visible before whatever it does next.
 #[inline(always)]
 pub fn fence() {
     #[cfg(target_arch = "x86_64")]

@@ -1,13 +1,13 @@
 //! Memory that processes on one host share, behind interfaces that need no `unsafe` to use.
 //!
-//! - An [`Array`] is a batch's matrix. A server on the same host maps it as a [`Destination`] and
-//!   gathers rows straight into their places.
+//! - An [`Array`] is a batch's feature matrix. A server on the same host maps it as a
+//!   [`Destination`] and copies rows straight into their places.
 //! - A [`Segment`] holds a cache that all of a host's trainers use.
-//! - A [`Matrix`] is how rows are copied in and out of either, while others may be doing the same.
+//! - A [`Matrix`] copies rows in and out of either, while other processes may be doing the same.
 //! - [`fetch_ahead`] keeps a loop over a long array from waiting for memory.
 //! - [`Memory`] says how much memory this process may use, within its control groups.
 //!
-//! Linux only. The system frees all of it when its last user exits, however that happens.
+//! This works on Linux only. The system frees the memory when its last user exits, even by a crash.
 #![allow(unsafe_code)]
 
 mod ahead;

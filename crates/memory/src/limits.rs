@@ -4,13 +4,13 @@ use std::fs::read_to_string;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-/// The memory that a process has to live in, at one moment.
+/// The memory available to this process at one moment.
 #[derive(Clone, Copy, Debug)]
 pub struct Memory {
     /// The least of the machine's memory, the limits of the process's control groups, and `ulimit -m`.
     pub total_bytes: u64,
-    /// What of that is free, or only caches files. Other processes count against it too. It is unknown
-    /// if the kernel does not say, as when the process can open no more files.
+    /// The part of the total that is free or only caches files. Other processes reduce it too. It
+    /// is `None` if the kernel could not be asked, as when the process can open no more files.
     pub available_bytes: Option<u64>,
 }
 
@@ -69,7 +69,8 @@ fn physical() -> u64 {
     (pages as u64).saturating_mul(page_bytes as u64)
 }
 
-/// Linux does not enforce it, but it is how an operator says that others need the rest.
+/// The limit set by `ulimit -m`. Linux does not enforce it, but an operator can use it to reserve
+/// memory for other processes.
 fn resident_limit() -> u64 {
     let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: libc::RLIM_INFINITY };
     // SAFETY: the pointer is to a value of the type that `getrlimit` fills.
@@ -85,12 +86,13 @@ struct Limit {
     unpaged: [&'static str; 2],
 }
 
-/// They are read each time, as a running container can be resized.
+/// The limits of this process's control groups. They are read on every call, because a running
+/// container can be resized.
 fn group_limits() -> Vec<Limit> {
     limits(&read_to_string("/proc/self/cgroup").unwrap_or_default(), Path::new("/sys/fs/cgroup"))
 }
 
-/// Those of the process's `groups` and of all above them, in either version of control groups.
+/// The limits of `groups` and of all their ancestors, in either version of control groups.
 fn limits(groups: &str, root: &Path) -> Vec<Limit> {
     let mut limits = Vec::new();
     for (controllers, own) in groups.lines().filter_map(|line| line.split_once(":/")) {

@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::Result;
 use crate::spill::{Spill, SpillWriter, stretches};
 
-/// A row's number in front of its record, and its place in the table that sorts a bucket.
+/// The extra bytes for each record: its row number, and its slot in the table that sorts a bucket.
 const RECORD_EXTRA_BYTES: u64 = 12;
 
 /// What each node has, by its rank: some records of one size.
@@ -57,7 +57,7 @@ impl<'a> Buckets<'a> {
         self.of[partition.index()].is_some()
     }
 
-    /// One thread's way in.
+    /// Makes a writer for one thread.
     pub fn writer(&self, buffer_bytes: usize) -> SpillWriter<'_> {
         self.spill.writer(buffer_bytes)
     }
@@ -78,8 +78,9 @@ impl<'a> Buckets<'a> {
         Ok(Some(record))
     }
 
-    /// Hands over each rank of a partition, by row, with all its records in no particular order, and
-    /// deletes them. `buffer` is of words, so that lists are aligned.
+    /// Passes each node of a partition to the caller in row order, with all its records in no
+    /// particular order, and then deletes them. `buffer` holds words so that the lists in it are
+    /// aligned.
     pub fn drain(
         &self,
         partition: PartitionId,

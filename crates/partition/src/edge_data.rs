@@ -13,7 +13,7 @@ use crate::{Error, Result};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Summary {
-    /// The same for the same edges, however they are ordered and cut into runs.
+    /// A digest that does not depend on the order of the edges or on how they are split into runs.
     digest: u64,
     pub latest_time: Time,
 }

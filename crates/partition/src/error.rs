@@ -1,4 +1,4 @@
-//! What can go wrong before anything is sent.
+//! The errors that can occur before anything is sent to the cluster.
 
 use std::fmt::Display;
 use std::io;
@@ -41,12 +41,12 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
-    /// The tables of nodes do not fit.
+    /// The tables with an entry for each node do not fit in the memory limit.
     #[error("{nodes} nodes need {} of memory. Give at least that with --memory.", ByteSize(*needed_bytes))]
     Memory {
         /// How many nodes the input has.
         nodes: u64,
-        /// The least limit that will do.
+        /// The smallest memory limit that would be enough.
         needed_bytes: u64,
     },
 }

@@ -105,7 +105,8 @@ impl Nodes {
     }
 }
 
-/// Sums to the same over the same nodes, however they are ordered and cut into runs.
+/// A digest of a run of nodes. The sum over all runs does not depend on the nodes' order or on how
+/// they are split.
 pub(crate) fn digest(run: &NodeRun<'_>, row_bytes: usize) -> u64 {
     let row = |at: usize| &run.x[at * row_bytes..][..row_bytes];
     let name = |at: usize| run.ids[at] as u64 ^ mix(run.time_of(at) as u64);
@@ -113,7 +114,8 @@ pub(crate) fn digest(run: &NodeRun<'_>, row_bytes: usize) -> u64 {
     digests.fold(0, u64::wrapping_add)
 }
 
-/// Reads the input again to say where, since the table of ids does not remember.
+/// The error for a duplicate id. It reads the input again to find the rows, which the table of ids
+/// does not record.
 fn listed_twice(source: &dyn Source, id: i64, time: Time) -> Error {
     let mut first = None;
     let mut look = |run: NodeRun<'_>| {

@@ -13,7 +13,7 @@ pub enum Partitioner {
     /// Keeps neighbors together, and balances nodes, entries and expected reads.
     #[default]
     Locality,
-    /// By a hash of the id, as a node that is written later.
+    /// By a hash of the id.
     Hash,
     /// As this Parquet file or folder says, in the columns `id` and `partition`.
     Given(String),
@@ -74,8 +74,9 @@ impl Default for Options {
     }
 }
 
-/// How the memory limit is shared out. Tables of nodes are held throughout; the rest goes, step by
-/// step, to threads' buffers, to the coarse graph, or to the directories of partitions being built.
+/// How the memory limit is divided. The tables with an entry for each node are held throughout.
+/// Depending on the step, the rest goes to threads' buffers, to the graph of clusters, or to the
+/// directories of the partitions being built.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budget {
     /// How many threads may hold buffers at once.
@@ -87,15 +88,17 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    /// The most that the tables of any step take.
+    /// The most bytes for each node that the tables of any step take.
     const NODE_BYTES: u64 = 32;
     /// The program, and what does not grow with the graph.
     const FIXED_BYTES: u64 = 96 << 20;
-    /// A thread's least: its buffer, and as much again for decoding and sending.
+    /// The least memory that a thread needs: its buffer, and as much again for decoding and
+    /// sending.
     const THREAD_BYTES: u64 = 32 << 20;
     /// Larger buffers are no faster.
     const MAX_BUFFER_BYTES: u64 = 64 << 20;
-    /// An id's pair, and its place in the table that is made of the pairs.
+    /// The bytes for each id while a directory is built: its id and handle, and its slot in the
+    /// hash table.
     const DIRECTORY_ID_BYTES: u64 = 33;
 
     pub fn new(options: &Options, shape: Shape, partitions: u32) -> Result<Self> {

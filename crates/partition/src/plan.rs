@@ -15,7 +15,7 @@ use crate::scratch::Scratch;
 use crate::source::{Shape, Source};
 use crate::{Error, Options, Partitioner, Progress, Report, Result};
 
-/// Everything about an import but its partitions' files.
+/// Everything that an import has computed before it builds the partitions' files.
 pub struct Plan<'a> {
     pub(crate) source: &'a dyn Source,
     pub(crate) options: &'a Options,
@@ -120,8 +120,9 @@ impl<'a> Plan<'a> {
         ranks.map(|&rank| NodeId(self.nodes.ids[rank as usize]))
     }
 
-    /// Leaves the sorted and partitioned graph on disk for the next run of the same import, if that
-    /// could find it, and says where. Dropping a plan deletes it.
+    /// Keeps the sorted and partitioned graph on disk so that the same import can resume, and
+    /// returns its folder. Returns `None` if a later run could not recognize the input. Dropping a
+    /// plan deletes these files.
     pub fn suspend(self) -> Option<PathBuf> {
         self.source.identity().map(|_| self.scratch.keep())
     }

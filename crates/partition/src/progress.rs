@@ -35,9 +35,10 @@ impl fmt::Display for Step {
     }
 }
 
-/// Hears how far an import has come, from many threads.
+/// Receives progress reports from an import, on many threads.
 pub trait Progress: Sync {
-    /// A step begins, and so the one before has ended. It has about this much `work`.
+    /// Reports that a step with about this much `work` has begun, and so that the previous one has
+    /// ended.
     fn begin(&self, step: Step, work: u64);
     /// This much more of the step's work is done.
     fn advance(&self, work: u64);
@@ -45,7 +46,7 @@ pub trait Progress: Sync {
     fn note(&self, text: &str);
 }
 
-/// Tells no one.
+/// Ignores all progress reports.
 #[derive(Clone, Copy, Debug)]
 pub struct Silent;
 

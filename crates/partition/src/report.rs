@@ -12,7 +12,7 @@ use crate::assign::{Label, Weights};
 
 const HUBS: usize = 5;
 
-/// A partitioned graph, in figures.
+/// Statistics of a partitioned graph.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
     /// How many nodes it has.
@@ -88,7 +88,7 @@ impl Report {
         self.cut_edges as f64 / self.edges.max(1) as f64
     }
 
-    /// The least and the most of a load in any partition, over the mean.
+    /// The smallest and largest load of any partition, each divided by the mean.
     pub fn spread(&self, load: impl Fn(&PartitionReport) -> f64) -> [f64; 2] {
         let loads = || self.partitions.iter().map(&load);
         let mean = loads().sum::<f64>() / self.partitions.len() as f64;
@@ -97,7 +97,8 @@ impl Report {
     }
 }
 
-/// The ends of all edges, and those of the cut ones. A self-loop's two ends are one neighbor.
+/// Counts the endpoints of all edges, and of the cut edges. A self-loop is listed once but has two
+/// endpoints.
 fn count_ends(graph: &Adjacency, labels: &[Label]) -> Result<[u64; 2]> {
     let count_block = |buffer: &mut Vec<u32>, block| {
         let (mut ends, mut cut) = (0, 0);

@@ -90,7 +90,7 @@ struct Wave<'a> {
     activity: Arc<Vec<Time>>,
 }
 
-/// The latest time so far of each node, by handle. It is empty if nobody needs to know.
+/// The latest time seen so far for each node, by handle. It is empty unless idle nodes are dropped.
 struct Activity(Vec<AtomicI64>);
 
 impl Activity {

@@ -53,7 +53,7 @@ pub struct Machine {
 pub struct ConductorLog {
     /// What was asked for.
     pub plan: Plan,
-    /// Which import the cluster held. Runs on the same one see each other's writes.
+    /// The id of the graph that the cluster held. Runs on the same graph see each other's writes.
     pub graph: u64,
     /// Its partitions.
     pub partitions: u32,
@@ -96,7 +96,7 @@ pub struct TrainerPhase {
     pub attempts: Vec<Attempt>,
     /// The bytes of its measured batches, by the server that sent them.
     pub bytes_by_server: BTreeMap<u32, u64>,
-    /// What its failures said, those of the warm-up included.
+    /// The error messages of its failed batches, including those in the warm-up.
     pub errors: Messages,
     /// What the trainer used.
     pub usage: Usage,
@@ -109,7 +109,7 @@ pub struct Messages(pub Vec<String>);
 impl Messages {
     const MAX_KINDS: usize = 8;
 
-    /// Keeps a message if it is news.
+    /// Keeps a message unless one of its kind has been kept already.
     pub fn note(&mut self, message: &str) {
         let kind = |message: &str| message.replace(|c: char| !c.is_alphabetic(), "");
         if self.0.len() < Self::MAX_KINDS && self.0.iter().all(|kept| kind(kept) != kind(message)) {
@@ -121,7 +121,7 @@ impl Messages {
 /// One batch that a trainer wanted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attempt {
-    /// Gives its seeds.
+    /// The batch's number, which determines its seeds.
     pub number: u64,
     /// When it was wanted.
     pub due: Moment,
@@ -189,7 +189,7 @@ pub struct StreamLog {
     pub acks: Vec<Ack>,
     /// Calls that failed, and were made again.
     pub errors: u64,
-    /// Why the write after the last acknowledged one was given up, not knowing whether it was applied.
+    /// If the last write was given up without knowing whether it was applied, the reason.
     pub abandoned: Option<String>,
 }
 
@@ -206,7 +206,7 @@ pub struct Ack {
     pub position: u64,
 }
 
-/// What the oracle made of a share of a run's batches.
+/// The oracle's result for a share of a run's batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Verdict {
     /// Which share.
@@ -215,7 +215,7 @@ pub struct Verdict {
     pub checked: u64,
     /// Those that differed.
     pub wrong: u64,
-    /// The first of them, in words.
+    /// A description of the first wrong batch.
     pub first_wrong: Option<String>,
 }
 

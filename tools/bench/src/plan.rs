@@ -72,11 +72,13 @@ impl Size {
 pub enum SeedKind {
     /// All accounts.
     Shuffled,
-    /// Each trainer's from one partition, the partitions being dealt out evenly.
+    /// Each trainer's seeds come from one partition, and trainers are spread evenly over the
+    /// partitions.
     Home,
-    /// As `home`, but each batch's from one community that the import found in the partition.
+    /// Like `home`, but each batch's seeds come from one community that the import found in the
+    /// partition.
     Community,
-    /// Every trainer's from the same partition.
+    /// All trainers' seeds come from the same partition.
     OnePartition,
     /// The accounts that pay one merchant.
     Hub,
@@ -88,7 +90,7 @@ pub enum SeedKind {
 pub enum PhaseKind {
     /// Each keeps two batches in flight.
     Throughput,
-    /// The same, but all meet after each batch.
+    /// The same, but trainers wait for each other after each batch.
     Barrier,
     /// Batches are due at half the throughput, and are timed from when they were due.
     Waits,
@@ -98,12 +100,13 @@ pub enum PhaseKind {
     OneBatch,
     /// One trainer asks for one seed at a time.
     OneSeed,
-    /// Nothing: the writes are alone.
+    /// Trainers are idle, and only the writes run.
     Writes,
 }
 
 impl PhaseKind {
-    /// The multiple of the throughput at which batches are due, if they are.
+    /// The rate at which batches are requested, as a multiple of the throughput, if the phase has a
+    /// fixed rate.
     pub(crate) fn load(self) -> Option<f64> {
         match self {
             Self::Waits => Some(0.5),
@@ -178,7 +181,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Each stream has one write in flight, and so has this long for it before it falls behind.
+    /// The interval between a stream's writes. A stream has one write in flight, so it falls behind
+    /// if a write takes longer.
     const STREAM_PERIOD: Duration = Duration::from_secs(2);
 
     /// Whether the throughput is known by the time that a phase needs it.
@@ -196,7 +200,7 @@ impl Plan {
         (self.cache_share * self.spec.nodes as f64 * self.spec.row_bytes() as f64) as u64
     }
 
-    /// What governs one trainer's seeds.
+    /// The key from which one trainer's seeds are generated.
     pub(crate) fn trainer_key(&self, rank: u32) -> u64 {
         derive(self.run, rank.into())
     }

@@ -13,10 +13,10 @@ use crate::logs::{Ack, Held};
 use crate::plan::FANOUTS;
 use crate::timed::{Columns, Timed};
 
-/// Writes that are made again at once, on all cores, before they are applied in order.
+/// How many writes are regenerated in parallel before they are applied in order.
 const WRITES_AT_ONCE: usize = 256;
 
-/// An acknowledged write: which of its stream's it is, and its place among those of all streams.
+/// An acknowledged write: its number within its stream, and its position among all writes.
 pub(crate) struct Written {
     pub ack: Ack,
     pub stream: Stream,

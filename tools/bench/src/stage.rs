@@ -1,4 +1,5 @@
-//! A run on one machine: the servers, the importer and the roles as processes of this one.
+//! Runs a benchmark on one machine, with the servers, the importer and the roles as child
+//! processes.
 
 use std::ffi::OsStr;
 use std::net::TcpListener;
@@ -39,7 +40,8 @@ impl Drop for Children {
 }
 
 impl Stage {
-    /// An empty stage, with a new folder in `parent`. `program` is the `shoal` binary.
+    /// Creates a new folder in `parent`, and starts no process yet. `program` is the `shoal`
+    /// binary.
     pub fn new(program: PathBuf, parent: &Path) -> Result<Self> {
         let folder = std::fs::create_dir_all(parent)
             .and_then(|()| TempDir::with_prefix_in("shoal-bench-", parent))

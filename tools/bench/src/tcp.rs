@@ -1,8 +1,9 @@
-//! What bare TCP moves between the same machines: the ceiling for batches that cross a network.
+//! Measures the throughput of plain TCP between the same machines, which is the upper bound for
+//! batches that cross a network.
 //!
-//! It has a batch's shape and none of its work. A puller keeps two "batches" in flight, each a request
-//! to every source at once for an equal share of the bytes. Sources send from one small buffer, and
-//! pullers read into another.
+//! The traffic has the shape of a batch but does none of its work. A puller keeps two "batches" in
+//! flight, each a request to every source at once for an equal share of the bytes. Sources send
+//! from one small buffer, and pullers read into another.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};

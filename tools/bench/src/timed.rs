@@ -70,7 +70,7 @@ impl Timed {
         let edges = self.timeline().written_edge_data(graph, write, earlier_edges);
         let mut row_time =
             Timeline::written_row_times(write, &edges, stream.mix.new_nodes as usize);
-        // Any row may then create its node, so only the service can choose its time.
+        // Any of these rows may recreate a dropped node, so the service must choose their times.
         row_time.retain(|_| !self.drops_idle());
         Columns { edges, row_time }
     }

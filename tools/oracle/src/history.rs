@@ -40,7 +40,7 @@ pub struct Write<'a> {
 #[error("no import or acknowledged write had made node {0}")]
 pub struct UnknownNode(pub i64);
 
-/// How much of each thing there was at an epoch.
+/// How many nodes, edges and rows there were at an epoch.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Extent {
     pub(crate) epoch: u64,
@@ -52,7 +52,8 @@ pub(crate) struct Extent {
 /// Everything that has happened to a graph.
 pub struct History {
     pub(crate) rules: Rules,
-    /// If there is one, it has the first nodes and all the imported edges, which are then not stored.
+    /// The generator of the imported graph, if it was generated. Its nodes and edges are then
+    /// recomputed rather than stored.
     pub(crate) generator: Option<Graph>,
     /// By node.
     pub(crate) ids: Vec<i64>,
@@ -179,7 +180,7 @@ impl History {
         generated.map(|node| node.0 as u32).or_else(|| self.numbers.get(&id).copied())
     }
 
-    /// What there was once every write up to `epoch` had been applied.
+    /// The counts after every write up to `epoch` had been applied.
     pub(crate) fn at(&self, epoch: u64) -> Extent {
         match self.extents.partition_point(|extent| extent.epoch <= epoch) {
             0 => Extent { epoch, nodes: 0, written_edges: 0, written_rows: 0 },

@@ -1,13 +1,13 @@
-//! What every batch should have been.
+//! Computes what every batch should have been, so that the service's answers can be checked.
 //!
-//! The oracle holds the whole graph in one process, with no partitions, handles, segments or caches,
-//! and it is written from `docs/draw.md` and `docs/promises.md` alone. It shares no storage or
-//! sampling code with the service, so that a mistake there cannot be repeated here by sharing it.
+//! The oracle holds the whole graph in one process, with no partitions, handles, segments or
+//! caches, and it is written from `docs/draw.md` and `docs/promises.md` alone. It shares no storage
+//! or sampling code with the service, so that a mistake there is not repeated here.
 //!
 //! Give a [`History`] the import and then each acknowledged write, in the order of their positions.
-//! The [`Oracle`] made from it answers at any epoch, from any number of threads. It remembers a hash
-//! of each row rather than its bytes, which is all that a [`digest`] needs. [`timed`] does the same for
-//! graphs with times or edge data.
+//! The [`Oracle`] made from it answers at any epoch, from any number of threads. It remembers a
+//! hash of each row rather than its bytes, which is all that a [`digest`] needs. [`timed`] does the
+//! same for graphs with times or edge data.
 
 mod draw;
 mod history;

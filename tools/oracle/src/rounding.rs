@@ -24,7 +24,7 @@ fn nearest(value: f32, fraction_bits: i32) -> u16 {
         return sign | infinity | (one / 2) | payload;
     }
     let size = f64::from(value.abs());
-    // Below the least exponent, values are as far apart as they are at it.
+    // Subnormal values have the same spacing as those with the smallest exponent.
     let least = 2 - (1 << (14 - fraction_bits));
     let exponent = ((size.to_bits() >> 52) as i32 - 1023).clamp(least, 128);
     let spacing = f64::from_bits(((exponent - fraction_bits + 1023) as u64) << 52);

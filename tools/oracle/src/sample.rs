@@ -45,7 +45,8 @@ pub struct Oracle {
     rewritten: Lists,
 }
 
-/// A drawn entry: its place among the values of some [`Lists`], and its own among a hop's edges.
+/// A sampled neighbor: its index among the values of some [`Lists`], and its index among the hop's
+/// edges.
 struct Pick {
     place: usize,
     edge: usize,

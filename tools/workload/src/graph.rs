@@ -93,7 +93,7 @@ pub enum SpecError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Node(pub u64);
 
-/// What the graph's seed governs.
+/// The separate random streams that are derived from the graph's seed.
 #[derive(Clone, Copy)]
 pub(crate) enum Key {
     Ids,
@@ -200,7 +200,8 @@ impl Graph {
         }
     }
 
-    /// Whom a node that a write created pays: always within the same region, if there are regions.
+    /// Chooses the node that a newly written node pays. It is in the same region, if the graph has
+    /// regions.
     pub(crate) fn draw_payee(&self, newcomer: Node, random: &mut Random) -> Node {
         match &self.model {
             Model::Payments(payments) => {

@@ -52,13 +52,13 @@ impl<const POWER: u32> Zipf<POWER> {
 #[derive(Clone, Debug)]
 pub(crate) struct Payments {
     pub(crate) accounts: u64,
-    /// The share of all edges that the most famous merchant gets.
+    /// The share of all edges that the most popular merchant gets.
     hub_share: f64,
     /// Where each region's accounts start, and where the last one's end. Likewise for merchants.
     first_account: Vec<u64>,
     first_merchant: Vec<u64>,
     local_fame: Vec<Zipf<10>>,
-    /// Among the merchants after the hub.
+    /// The popularity of the merchants other than the hub.
     global_fame: Zipf<5>,
     by_fame: Shuffle,
     by_activity: Shuffle,
@@ -138,7 +138,7 @@ impl Payments {
         firsts.partition_point(|&first| first <= node.0) - 1
     }
 
-    /// The merchant whose fame brings it about this share of all edges, or the nearest there is.
+    /// The merchant whose share of all edges is closest to `share`.
     pub(crate) fn merchant_with(&self, share: f64) -> Node {
         if share >= self.hub_share {
             return self.famous(0);

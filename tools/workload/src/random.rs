@@ -1,4 +1,5 @@
-//! Randomness that can be addressed: a stream for any key, and shuffles that need no table.
+//! Random numbers with random access: an independent stream for any key, and shuffles that need no
+//! table.
 
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 const ODD: [u64; 3] = [0xff51_afd7_ed55_8ccd, 0xc4ce_b9fe_1a85_ec53, 0xd6e8_feb8_6659_fd93];
@@ -22,7 +23,7 @@ fn avalanche(mut x: u64) -> u64 {
     x ^ (x >> 33)
 }
 
-/// A key for one of the things that `key` governs, unrelated to that for any other `number`.
+/// Derives a key from `key` and `number`. Different numbers give unrelated keys.
 #[inline]
 pub fn derive(key: u64, number: u64) -> u64 {
     avalanche(avalanche(key.wrapping_add(GOLDEN)) ^ number)
@@ -33,7 +34,7 @@ pub fn derive(key: u64, number: u64) -> u64 {
 pub struct Random(u64);
 
 impl Random {
-    /// Stream `number` of those that `key` governs.
+    /// The stream with this `number` among those derived from `key`.
     #[inline]
     pub fn new(key: u64, number: u64) -> Self {
         Self(derive(key, number))

@@ -48,7 +48,7 @@ pub struct RowVersions {
 }
 
 impl Timeline {
-    /// The reference workload's, which counts milliseconds.
+    /// The timeline of the reference workload, in milliseconds.
     pub const REFERENCE: Self =
         Self { day: 86_400_000, attr_dim: 2, edge_ids: false, rewrites: true };
     /// Times and nothing else: what a window needs.

@@ -20,7 +20,8 @@ pub struct WriteMix {
     pub edges: u32,
     /// Rewritten rows, taken from the ends of those edges: fewer if they have too few distinct ends.
     pub rows: u32,
-    /// New nodes. Each pays once at once, and as many older newcomers pay again.
+    /// New nodes. Each gets one edge in this write, and as many nodes from earlier writes get
+    /// another.
     pub new_nodes: u32,
     /// Whether every second edge goes to the graph's busiest node.
     pub half_to_hub: bool,

@@ -7,7 +7,8 @@ use crate::adjacency::{Adjacency, Node};
 use crate::{Progress, Result};
 
 const MAX_PASSES: usize = 24;
-/// A pass that gains less than this part of the edges' ends, in cut and balance, is the last.
+/// Refinement stops after a pass whose gain, in cut and balance, is less than this fraction of the
+/// edge endpoints.
 const SETTLED: f64 = 1e-4;
 /// A move must gain this many edges: the tiny prices near the mean are not worth a move.
 const MIN_GAIN: f64 = 1e-3;
@@ -46,7 +47,7 @@ struct Refiner<'a> {
 /// A node's edges to each partition. All zero between nodes.
 struct Tally {
     edges: Vec<u32>,
-    /// The partitions that it has any to, in front.
+    /// The partitions to which the node has any edges, at the front of the vector.
     touched: Vec<Label>,
 }
 
@@ -125,7 +126,8 @@ impl Mover for Refiner<'_> {
     fn decide(&mut self, Proposal { rank, edges_at_home, choices }: Proposal) -> Option<f64> {
         let (home, weight) = (self.labels[rank as usize], self.weights.of(rank));
         let staying = self.worth(Choice { partition: home, edges: edges_at_home }, &weight, true);
-        // A node that only wants to get away will go anywhere that has room by now.
+        // A node that is only leaving an overloaded partition goes to whichever has the most room
+        // now.
         let roomiest = Choice { partition: self.balance.lightest()[0] as Label, edges: 0 };
         let elsewhere = choices.into_iter().chain([roomiest]).filter(|to| to.partition != home);
         let mut gains = elsewhere.map(|to| (to, self.worth(to, &weight, false) - staying));

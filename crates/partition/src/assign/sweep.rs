@@ -1,9 +1,10 @@
-//! One pass of moves over all nodes: parallel, and the same on any number of threads.
+//! One pass of moves over all nodes, which runs in parallel and gives the same result on any number
+//! of threads.
 //!
-//! A pass is many *rounds*, each a few dozen blocks from all over the graph. Within a round every
-//! block proposes moves from the state at the round's start, and then one thread takes or refuses
-//! them in order, knowing the true loads. A round holds at most a 64th of the blocks, so few
-//! neighbors move at once; and those with adjacent ranks see each other's proposals in [`Labels`].
+//! A pass is many *rounds*, each of a few dozen blocks from all over the graph. Within a round
+//! every block proposes moves from the state at the round's start. Then one thread accepts or
+//! rejects them in order, knowing the true loads. A round holds at most a 64th of the blocks, so
+//! few neighbors move at once. Nodes of the same block see each other's proposals in [`Labels`].
 
 use std::ops::Range;
 
@@ -22,7 +23,7 @@ pub(super) trait Mover: Sync {
     type Tally;
     type Proposal: Send;
 
-    /// By rank.
+    /// Each node's label, by rank.
     fn labels(&self) -> &[Self::Label];
     fn tally(&self) -> Self::Tally;
     /// The label that a node would rather have, if any, and what `decide` needs to know.
@@ -32,7 +33,7 @@ pub(super) trait Mover: Sync {
         labels: &Labels<'_, Self::Label>,
         tally: &mut Self::Tally,
     ) -> Option<(Self::Label, Self::Proposal)>;
-    /// Makes the move if it is still a good one, and says what that was worth, by its own measure.
+    /// Makes the move if it is still a good one, and returns its gain.
     fn decide(&mut self, proposal: Self::Proposal) -> Option<f64>;
 }
 
@@ -57,7 +58,7 @@ impl<'a, L: Copy> Labels<'a, L> {
     }
 }
 
-/// Offers every node one move, and says what the moves were worth.
+/// Offers every node one move, and returns the total gain.
 pub(super) fn pass<M: Mover>(
     graph: &Adjacency,
     mover: &mut M,

@@ -95,7 +95,7 @@ pub struct MemoryWithData {
     pub columns: EdgeColumns,
     /// One value in each of those columns for each edge.
     pub edges: EdgeData,
-    /// From when each row holds, or nothing.
+    /// The time from which each row is valid. Empty if rows have no times.
     pub row_times: Vec<Time>,
 }
 

@@ -26,7 +26,7 @@ pub use tables::{Casts, Columns, Tables, push_rounded};
 pub trait Source: Sync {
     /// How much there is.
     fn shape(&self) -> Shape;
-    /// A number that is the same only while the data is, if there is a cheap one. Without it, a
+    /// A fingerprint that changes whenever the data does, if one is cheap to compute. Without it, a
     /// killed import reads everything again.
     fn identity(&self) -> Option<u64>;
     /// The nodes' string ids, if they have any.
@@ -95,12 +95,12 @@ pub struct NodeRun<'a> {
     pub ids: &'a [i64],
     /// Their rows, one after another.
     pub x: &'a [u8],
-    /// From when each row holds, or nothing if rows have no times.
+    /// The time from which each row is valid. Empty if rows have no times.
     pub time: &'a [Time],
 }
 
 impl NodeRun<'_> {
-    /// From when a row holds. One without a time is older than every edge.
+    /// The time from which a row is valid. A row without a time is older than every edge.
     pub fn time_of(&self, at: usize) -> Time {
         self.time.get(at).copied().unwrap_or(Time::MIN)
     }

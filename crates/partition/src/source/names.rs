@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
 use crate::{Error, Result};
 
-/// The least room for a name, and the most.
+/// The smallest and the largest width of a row in the table of names.
 const MIN_WIDTH: u32 = 64;
 const MAX_WIDTH: u32 = 4096;
 const CHUNK_NAMES: usize = 1 << 14;

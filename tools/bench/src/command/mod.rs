@@ -32,16 +32,17 @@ pub struct Args {
     /// Use this cluster, which holds the graph already, instead of starting one.
     #[arg(long, value_name = "ADDRS", requires = "logs", conflicts_with_all = ["servers", "zones", "partitions", "partitioner"])]
     cluster: Option<String>,
-    /// Keep the logs here. Every run against one cluster needs the logs of those before it.
+    /// Keep the logs here. Checking a run needs the logs of all earlier runs against the same
+    /// cluster.
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
-    /// Leave the logs for `shoal bench report`, which builds one oracle for many runs.
+    /// Do not check the batches now. `shoal bench report` can check many runs at once, later.
     #[arg(long, requires = "logs", conflicts_with_all = ["json", "out"])]
     check_later: bool,
     /// Servers to start [default: by --size].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     servers: Option<u32>,
-    /// Deal the servers into this many zones.
+    /// Spread the servers over this many zones.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     zones: Option<u32>,
     /// Partitions to make [default: one for each server].
@@ -77,7 +78,7 @@ struct Joining {
 enum Role {
     /// Lead a run whose trainers, writers and watchers are started by hand, on any machines.
     Conductor {
-        /// The address that they join.
+        /// The address on which to wait for them.
         #[arg(long, value_name = "ADDR")]
         listen: String,
         /// The cluster, which holds the graph already.
@@ -102,7 +103,7 @@ enum Role {
     },
     /// Join a run, and write.
     Writer(Joining),
-    /// Join a run, and note the CPU time and memory of servers on this machine.
+    /// Join a run, and record the CPU time and memory of servers on this machine.
     Watcher {
         #[command(flatten)]
         joining: Joining,
@@ -127,7 +128,7 @@ enum Role {
         /// Write each run's figures to DIR/LABEL.json, and each batch's times to DIR/LABEL.csv.
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
-        /// Check nothing, for a first look. A run that has not been checked has no number.
+        /// Skip the check, for a first look. An unchecked run reports no headline throughput.
         #[arg(long)]
         unchecked: bool,
     },
@@ -137,7 +138,7 @@ enum Role {
         #[arg(long, value_name = "ADDR")]
         listen: String,
     },
-    /// Measure what bare TCP brings to this machine, in requests shaped like a batch's.
+    /// Measure the throughput of plain TCP to this machine, with requests the size of a batch's.
     TcpPull {
         /// The addresses of `tcp-source`.
         #[arg(long, value_name = "ADDRS", value_delimiter = ',', required = true)]
@@ -186,7 +187,8 @@ fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
     let stage = Arc::new(Stage::new(shoal, &args.dir)?);
     let doomed = Arc::downgrade(&stage);
     ctrlc::set_handler(move || {
-        // Held to the end, so that no thread reports what is being cleared away as a fault.
+        // Hold the lock until exit, so that no thread reports the processes being stopped as a
+        // fault.
         let _silence = std::io::stderr().lock();
         doomed.upgrade().inspect(|stage| stage.clear());
         std::process::exit(INTERRUPTED);

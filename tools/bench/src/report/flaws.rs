@@ -1,7 +1,8 @@
-//! The reasons for which a run has no number.
+//! The reasons for which a run is invalid and reports no headline throughput.
 //!
 //! The oracle shows that each batch is right for its epoch. That alone would pass a cluster that
-//! always answered at the import's epoch, so epochs and lags are held to the acknowledgements too.
+//! always answered at the import's epoch, so epochs and lags are also checked against the writers'
+//! acknowledgements.
 
 use std::time::Duration;
 

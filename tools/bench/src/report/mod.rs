@@ -41,11 +41,12 @@ pub struct Report {
     cache_pool: u32,
     machines: Vec<Machine>,
 
-    /// The number, and the two figures that go beside it. `None` if the run has flaws.
+    /// The headline throughput, and the two figures reported with it. Each is `None` if the run has
+    /// flaws.
     batches_per_s: Option<f64>,
     steps_per_s: Option<f64>,
     wait_ms: Option<Spread>,
-    /// Why the run has no number.
+    /// The reasons for which the run is invalid.
     pub flaws: Vec<String>,
 
     /// In all phases, warm-up included.
@@ -59,7 +60,8 @@ pub struct Report {
 }
 
 impl Report {
-    /// The report of a run, which has a number only if it has been [checked](crate::check).
+    /// The report of a run, which has a headline throughput only if the run has been
+    /// [checked](crate::check).
     pub fn new(run: &Run) -> Self {
         let (plan, conductor) = (run.plan(), &run.conductor);
         let phases: Vec<_> =

@@ -1,7 +1,8 @@
 //! The figures of one phase.
 //!
-//! Rates and costs count what was *done* while the phase was measured. Waits count what was *due*
-//! then, however late it came, so that the slowest cannot slip out at the end.
+//! Rates and costs count the batches that *finished* while the phase was measured. Latencies count
+//! the batches that were *due* then, however late they finished, so that the slowest ones are not
+//! left out at the end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +20,7 @@ pub(super) struct PhaseReport {
     pub(super) from_s: f64,
     pub(super) seconds: f64,
     pub(super) due_per_s: Option<f64>,
-    /// Not *the number* unless the run is without flaws.
+    /// The raw throughput. It becomes the headline figure only if the run has no flaws.
     pub(super) delivered_per_s: f64,
     pub(super) steps_per_s: Option<f64>,
     pub(super) failed: usize,
@@ -38,9 +39,9 @@ pub(super) struct PhaseReport {
 pub(super) struct PerBatch {
     pub(super) nodes: f64,
     pub(super) edges: f64,
-    /// Of trainers, writers and the servers that were watched.
+    /// The CPU time of the trainers, the writers and the servers that were watched.
     pub(super) cpu_s: f64,
-    /// Both ways.
+    /// The bytes sent and received.
     pub(super) bytes: f64,
     pub(super) bytes_sent: f64,
     pub(super) calls: f64,
@@ -63,9 +64,9 @@ pub(super) struct WriteReport {
     pub(super) edges_per_s: f64,
     /// The writes due but not acknowledged at the phase's end, in seconds of the write load.
     pub(super) backlog_s: f64,
-    /// From when a write was due.
+    /// The time from when a write was due until it was acknowledged.
     pub(super) acknowledgement_ms: Option<Spread>,
-    /// From its acknowledgement until some trainer had a batch that holds it.
+    /// The time from a write's acknowledgement until some trainer had a batch that includes it.
     pub(super) readable_ms: Option<Spread>,
 }
 

@@ -1,4 +1,4 @@
-//! A report for people.
+//! The human-readable summary of a report.
 
 use std::fmt::{self, Display, Formatter};
 

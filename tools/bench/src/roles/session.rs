@@ -23,7 +23,7 @@ const REDIAL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 struct Heard {
     phases: Vec<Phase>,
-    /// Steps that all trainers have completed in the last of them.
+    /// The steps that all trainers have completed in the latest phase.
     met: u64,
     over: bool,
 }

@@ -1,7 +1,8 @@
-//! A trainer: it asks for batches, notes when they came and their digests, and drops them.
+//! A trainer: it asks for batches, records when they came and their digests, and drops them.
 //!
-//! Each batch in flight is a thread. Phases differ only in how many there are, and in when the next
-//! batch is due. A batch's wait ends before its digest is taken, but the digest's CPU time is counted.
+//! Each batch in flight has a thread. Phases differ only in how many there are, and in when the
+//! next batch is due. Computing the digest does not count towards a batch's latency, but its CPU
+//! time is counted.
 
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -55,7 +56,7 @@ pub fn train(conductor: &str, home: Option<u32>, logs: &Path) -> Result<()> {
 
 enum Source {
     Client(Client),
-    /// One thread asks it, since the batches in flight are its loader's.
+    /// Only one thread calls it, since its own loader keeps the batches in flight.
     Python(Mutex<Python>),
 }
 

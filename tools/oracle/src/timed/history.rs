@@ -52,7 +52,7 @@ pub enum Refused {
     TimeExpired,
 }
 
-/// How much of each thing there was at an epoch.
+/// How many nodes, edges and row versions there were at an epoch.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Extent {
     pub epoch: u64,
@@ -72,7 +72,8 @@ pub(super) struct Version {
 /// Everything that has happened to a graph with times or edge data.
 pub struct History {
     pub(super) rules: Rules,
-    /// If there is one, it has the first nodes, which are then not in `numbers`.
+    /// The generator of the imported graph, if it was generated. Its nodes are then not in
+    /// `numbers`.
     generator: Option<Graph>,
     numbers: FxHashMap<i64, u32>,
     /// By node.
@@ -226,7 +227,7 @@ impl History {
         &self.attr[edge * bytes..][..bytes]
     }
 
-    /// What there was once every write up to `epoch` had been applied.
+    /// The counts after every write up to `epoch` had been applied.
     pub(super) fn at(&self, epoch: u64) -> Extent {
         match self.extents.partition_point(|extent| extent.epoch <= epoch) {
             0 => Extent { epoch, edges: 0, versions: 0, clock: i64::MIN },
