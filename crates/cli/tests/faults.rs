@@ -52,6 +52,11 @@ fn memory_runs_short() {
 }
 
 #[test]
+fn disks_run_short() {
+    check("7", &["disk-limit", "disk-limit"]);
+}
+
+#[test]
 fn majorities_fail() {
     check("3", &["power-loss-all", "two-replicas-gone", "trap", "catalog-trap"]);
 }

@@ -170,3 +170,31 @@ impl Slot {
         loans.extract_if(.., |(_, until)| *until <= now).map(|(checkpoint, _)| checkpoint).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_graph::SegmentWriter;
+    use shoal_types::{Dtype, Schema};
+
+    use super::*;
+
+    #[test]
+    fn missing_files_count_as_damage_only_until_the_replica_has_moved_away() {
+        let (dir, graph, partition) = (tempfile::tempdir().unwrap(), GraphId(1), PartitionId(0));
+        let schema = Schema::plain(graph, 1, 4, Dtype::Float32);
+        let mut writer = SegmentWriter::create(dir.path(), &schema, partition).unwrap();
+        writer.write_directory(&[]).unwrap();
+        writer.finish().unwrap().install(dir.path()).unwrap();
+        let replica = Arc::new(Replica::open(dir.path()).unwrap());
+        let slot = Slot::new(graph, partition, Home::new(dir.path(), graph, partition));
+
+        for (has_moved, damaged) in [(true, 0), (false, 1)] {
+            slot.fill(replica.clone(), Epoch::IMPORT);
+            if has_moved {
+                slot.close();
+            }
+            slot.condemn(&replica, &"a file is missing");
+            assert_eq!(METERS.damaged_replicas.get(), damaged);
+        }
+    }
+}
