@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# One run of the main job, on a graph that is plain and young, has a window, or has had twice its edges written.
+# Usage: compare.sh SHOAL young|window|aged SEED [NODES EDGES]
+set -euo pipefail
+shoal=$1 case=$2 edges=${5:-20000000}
+graph=(--nodes "${4:-1000000}" --edges "$edges" --seed "$3")
+dir=$(mktemp -d)
+trap '"$shoal" down --dir "$dir/cluster" >/dev/null 2>&1; rm -rf "$dir"' EXIT
+job=(bench --size M "${graph[@]}" --phases throughput --warm-up 5s --duration 15s --dir "$dir" --out "$dir/report.json")
+case $case in
+  young) "$shoal" "${job[@]}" ;;
+  window) "$shoal" "${job[@]}" --window "$edges" ;;
+  aged)
+    "$shoal" up --dir "$dir/cluster" --servers 8
+    cluster=(--cluster "$(python3 -c 'import json, sys; print(json.load(sys.stdin)["address"])' <"$dir/cluster/cluster.json")")
+    "$shoal" import "${cluster[@]}" --generate payments "${graph[@]}"
+    "$shoal" bench --size M "${graph[@]}" "${cluster[@]}" --logs "$dir/logs" --check-later --trainers 1 --phases waits \
+      --throughput 2 --warm-up 1s --duration 39s --edges-per-second $((edges / 20))
+    "$shoal" "${job[@]}" "${cluster[@]}" --logs "$dir/logs"
+    ;;
+esac >"$dir/log" 2>&1 || { tail -5 "$dir/log"; exit 1; }
+echo "$case:" "$(grep -E 'batches/s$|^throughput|wait  |a batch|writes  |checked,' "$dir/log" | tail -5 | tr -s ' \n' ' ')"
