@@ -23,8 +23,9 @@ in the history, at the commit that its entry names.
 | [small-writes](small-writes.md) | A writer that waits for each acknowledgement gets shorter timers. |
 | [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
 | [full-disks](full-disks.md) | A server keeps a reserve, and pushes back before its disk is full. |
-| [storage-layout](storage-layout.md) | A replica is one base and one delta, read without locks. |
-| [compaction](compaction.md) | Checkpoints are frequent and cheap, and folds are rare. |
+| [stripes](stripes.md) | Lists are compacted a stripe at a time, with times and edge data beside them, and a window. |
+| [births](births.md) | A written node gets an ordinary handle beside its neighbors, and can be dropped when idle. |
+| [storage-layout](storage-layout.md), [compaction](compaction.md) | The first design: one base and one delta, read without locks and folded whole. |
 | [row-store](row-store.md) | Rows lie in memory that the server manages, and are checked once. |
 | [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |
 | [catch-up](catch-up.md) | A restart, an old disk, an empty disk and damage are mended in one way. |

@@ -1,5 +1,7 @@
 # Compaction
 
+*Checkpoints still work this way. [stripes.md](stripes.md) replaced folds.*
+
 **The problem.** Two things want it, at very different rates. The log of epochs can be cut only below a durable
 state, about every minute. Memory wants the delta merged away, which in production means rewriting 7 GB of lists.
 One operation for both would rewrite gigabytes a minute for a few megabytes written.

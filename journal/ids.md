@@ -1,5 +1,7 @@
 # Ids and handles
 
+*This still holds for imported nodes. Written nodes now get ordinary handles too: see [births.md](births.md).*
+
 **The problem.** Users name nodes by any non-negative int64, and must never see other numbers. A batch
 follows about 600,000 entries, and for each must know which partition to ask and where the node lies
 there. There are 3 billion nodes, so no process can hold a table of them all.

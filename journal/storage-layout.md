@@ -1,5 +1,7 @@
 # How a partition is laid out
 
+*The tails and the reasons for them still hold. [stripes.md](stripes.md) replaced the single base, its ticks and its mapped files.*
+
 **The problem.** Nearly every hot node has written entries and a rewritten row. Reads come from many threads
 on oversubscribed cores, a few epochs behind the applier, and any of some 20,000 epochs must be exact. A
 production partition has 48 GB of rows.

@@ -239,3 +239,11 @@ def test_the_rows_that_create_missing_adds_count_towards_the_limit_of_a_write(st
     graph = shoal.import_graph(start_cluster(1).address, nodes, {"src": [0], "dst": [0]})
     with pytest.raises(shoal.InvalidArgument, match=r"new nodes.*split it"):
         graph.write(src=range(5000), dst=range(5000), create_missing=True, timeout=60)
+
+
+def test_a_new_node_lives_beside_the_node_that_the_write_names(graph, new_ids):
+    old, new = next(iter(graph.ids()))[:3], new_ids(3)
+    graph.write(ids=new, x=graph.features(old).x, near=old)
+    assert graph.owner(new).tolist() == graph.owner(old).tolist()
+    with pytest.raises(shoal.InvalidArgument, match="near"):
+        graph.write(ids=new, x=graph.features(old).x, near=old[:1])

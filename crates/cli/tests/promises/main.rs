@@ -14,4 +14,5 @@ mod one_epoch;
 mod traffic;
 mod uniform;
 mod whole;
+mod window;
 mod writes;

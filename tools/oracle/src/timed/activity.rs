@@ -23,6 +23,13 @@ impl Activity {
         Self { latest, row_bytes }
     }
 
+    /// Whether the node exists after all the writes so far.
+    pub fn exists(&self, history: &History, id: i64) -> bool {
+        let horizon =
+            history.rules.window.map_or(i64::MIN, |it| history.clock().saturating_sub(it));
+        history.number(id).is_some_and(|node| self.latest[node as usize] >= horizon)
+    }
+
     /// Adds a write that has `create_missing` set and leaves the times of its rows to the service.
     pub fn apply(
         &mut self,
@@ -31,12 +38,8 @@ impl Activity {
         write: &Write,
     ) -> Result<(), Refused> {
         let arrival = history.clock();
-        let horizon =
-            history.rules.window.map_or(i64::MIN, |window| arrival.saturating_sub(window));
-        let is_absent =
-            |id: i64| history.number(id).is_none_or(|it| self.latest[it as usize] < horizon);
         let mut first_edges = FxHashMap::default();
-        for (&id, &time) in ends(write).filter(|(id, _)| is_absent(**id)) {
+        for (&id, &time) in ends(write).filter(|(id, _)| !self.exists(history, **id)) {
             first_edges.entry(id).and_modify(|first| *first = time.min(*first)).or_insert(time);
         }
         let last_edge = write.time.iter().copied().max().unwrap_or(arrival);

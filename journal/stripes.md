@@ -1,0 +1,69 @@
+# Lists in stripes
+
+**The problem.** A replica had one base and one delta, and a fold rewrote the whole base. At production size that rewrote each entry 70 to 140 times, needed room for a second copy of
+everything, and held up checkpoints meanwhile. A list stopped all three replicas at 2^32 entries. There was nowhere to put a time or an attribute, and nothing ever left.
+
+**The decision.** The same two pieces for each list, but for one *stripe* of about 32 MiB at a time. Times and edge data are columns beside the neighbors. Stripes are read into the server's own memory and checked once.
+
+**The result.** On a partition of 1.25 billion entries, 13.0 to 13.5 entries are rewritten for each new one, and compaction moves the p99 of a read by 1% at most ([benchmarks/memory](../benchmarks/memory)).
+[benchmarks/window](../benchmarks/window) has a window that turns over thirty times. The price is that the lists must fit in memory.
+
+## Options
+
+Only the last was built. The others were reasoned about.
+
+| | why not |
+| --- | --- |
+| Fold the whole base, less often | The delta is then a large share of memory, and a restart replays all of it. |
+| Runs by time, as in a log-structured tree | Expiry would be free, but every draw needs the degree, and so would visit every run. |
+| A stripe for each remainder of the row | The stripes are equal, but their number is fixed for ever, and the hot rows of an import no longer share cache lines. |
+| **Ranges of rows that split and join** | |
+
+A range needs a way from a row to its stripe, in the inner loop of every draw. The import numbers rows by falling degree, so the first hundredth of the rows may have a fifth of the entries, and ranges of equal width do not work.
+We bucket a row as a floating-point number is bucketed, by its exponent and six more bits. That is 1,728 buckets for 32 bits, one shift and one load from a table of 3 KB, and the largest hubs can each have a stripe to themselves.
+
+## When to merge
+
+We first meant to merge each stripe when a sixteenth of it was new. But all stripes share one log, so a quiet stripe would keep the log from being cut, and a restart would read all of it.
+So stripes simply take turns, and one that has nothing new gives up its turn without writing. A round lasts while a fourteenth of the partition is written, which bounds the rewriting, the tails and the log all at once.
+Each turn waits for its share of the round, or all stripes would be merged back to back and memory would saw up and down as before.
+
+If merges fall three rounds behind, as when a replica catches up, the thread that applies epochs takes a step itself. It does the same before a tail would run out of its 24 bits of epochs. So no accepted write meets a limit.
+
+## Looking back
+
+Ticks, which numbered the readable epochs, are gone. A stripe keeps four bytes for each entry that was written in the retention time, and a degree for each pin after which the list grew. That is half of what marks took when nearly every
+entry has an epoch of its own.
+
+With a window, each readable epoch holds one range of a list, and a merge keeps the union of the ranges. The obvious rule, to keep everything since the oldest pin's horizon, would make a forgotten pin cost the whole history.
+Dropping the middle is safe because positions in a draw count from the start of the range, and an entry that is kept for a pin is outside every later window by its time.
+
+## Finding a time
+
+A draw over a range of times makes two searches, and a hub of five million entries must cost about what one of five thousand does. Halving takes 22 dependent misses against 12. So a step guesses the place from the times at both ends and reads a whole
+cache line, which takes about four steps when times are even. After four guesses every second step halves, which keeps O(log degree) for any times. Thirty-two lists take their steps in turn, so that the misses overlap.
+
+## Checked once, and the price
+
+A line used to carry its own checksum, because the kernel might read a mapped page again at any time. In the server's own memory, an entry takes 4 bytes in place of 4.6, and a draw checks nothing. The handler for lost pages and the
+hand-written CRC went too. But a server whose lists do not fit is now killed, where it used to be slow. With 256 floats a node the lists and their tables are a sixth of the data, so that is rare. With 64 floats, or with wide edge data, it is not.
+Paging the `edge-data` and `neighbors` columns as rows are paged is the next step.
+
+## What went wrong
+
+- **A wrong draw, with `--repeats merge`.** A stripe's tails have a set of their entries, in 16 pieces. Each appender chose the piece with a hasher of its own, and after a merge the sets moved from one appender to another. So an entry that was
+  applied *during* a merge could be admitted again. The model test of random histories never applies during a merge, and the concurrent test failed only once. Our stress loop ran a thousand times without it, because the build that it used
+  had lost the hasher for another reason. We found it by replaying the test's fixed data: the wrong batch was exactly the draw for a degree of 210 in place of 209. There is now a test that fails every time.
+- **Opening on one thread** took 16 to 19 s for the large partition on a busy machine, most of it page faults. Stripes now load and replay on up to eight threads.
+- **The first draw kernel was slower than the one it replaced,** though it checked nothing. In a profile of the main job, draws went from 0.85 to 1.8 times the cost of gathering rows, and the kernel was rewritten. [read-kernels.md](read-kernels.md) has the kernels.
+
+## How types and erasure will fit
+
+**Edge types.** A typed draw takes so many neighbors of each type, so each type needs a list of its own. That is one `Lists` for each edge type over the same slots, with its own attributes, window and stripes, all taking turns in one round.
+The manifest's one list of stripes becomes one for each type, and a record of the log names the type of each run of entries. A draw's key gains the type.
+
+**Node types** differ in the width of their rows and may reuse ids. The simplest fit is that a partition holds one type, so that a handle tells the type as it tells the owner, and the directory is keyed by type and id.
+
+**Erasing an account** has three parts. The node ends as an idle one does, but by a write: its life gains an epoch of death, and the catalog treats the id as it treats a birth. Its row versions are forgotten as an idle node's are.
+The hard part is its entries in its neighbors' lists, since removing one shifts the positions that every later draw uses. The gateway knows those lists from the account's own, if the graph is undirected. It sends each a *tombstone* with the epoch. A list with
+tombstones, which is rare, draws over its length less their number and skips them, until a merge leaves them out. Pins from before the erasure would keep the data, so an erasure with a legal deadline must be able to break them.
