@@ -22,7 +22,7 @@ others to meet any majority that it may have been in, and takes their best vote 
 folder that looks untouched, but an image of a whole disk looks just so.
 
 Hearing the others is not enough. The leader may still hold an acknowledgement that its giver has forgotten, and complete a majority with it later.
-`replication/src/seal.rs` voids such answers. Without it, the simulation loses a command in its first seed.
+`replication/src/token.rs` voids such answers. Without it, the simulation loses a command in its first seed.
 
 The price is in restarts: a member of three needs both others, and one of five needs three. That is why
 [faults.md](../docs/faults.md) asks for five servers.

@@ -1,8 +1,8 @@
-//! How far each pipeline has got in its input, changed in the same step as a write is committed.
+//! Bookmarks record how far a pipeline has read its input. One changes atomically with a write.
 //!
-//! A key makes one write safe to send again, for an hour. A bookmark makes a whole input safe to go on
-//! with after any time, from any machine: a write is accepted only if the bookmark is where its
-//! writer believes, so no part of the input is written twice, and none is passed over.
+//! A key makes one write safe to send again, for an hour. A bookmark lets a pipeline resume after
+//! any time, from any machine. A write is accepted only if the bookmark has the value that its writer
+//! expects, so no input is written twice and none is skipped.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ const MAX_BOOKMARKS: usize = 10_000;
 /// A condition on a write, and what the write changes besides the graph.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BookmarkMove {
-    /// The pipeline's.
+    /// The bookmark's name.
     pub name: String,
     /// What the bookmark must hold. One that does not exist holds nothing.
     pub from: Vec<u8>,

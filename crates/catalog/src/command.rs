@@ -19,14 +19,14 @@ use crate::{
 /// One entry of the Raft log. All the writes that it commits make one epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry<C = Command> {
-    /// What the leader measured since its previous entry, or zero for its first.
+    /// The time that the leader measured since its previous entry, or zero for its first.
     pub elapsed: Duration,
     /// How long a replaced epoch stays readable: the leader's setting.
     pub retention: Duration,
     /// A random number that the leader drew for its term. It tells this term from any other, even
     /// from one with the same Raft term after the disks were put back.
     pub leader: u64,
-    /// Each is accepted or refused by itself.
+    /// The commands. Each is accepted or refused independently of the others.
     pub commands: Vec<C>,
 }
 
@@ -53,7 +53,7 @@ pub enum Command {
         /// Where the server is reached.
         address: String,
     },
-    /// A process takes its server's next incarnation. Gives [`Outcome::Started`].
+    /// A server has started, and takes its next incarnation. Gives [`Outcome::Started`].
     Start {
         /// The server that starts.
         server: ServerId,
@@ -80,7 +80,7 @@ pub enum Command {
         /// True if it has none.
         short: bool,
     },
-    /// Gives a server up for lost, drains it or removes it.
+    /// Marks a server as lost, draining or removed.
     SetStanding {
         /// The server.
         server: ServerId,
@@ -137,14 +137,14 @@ pub enum Command {
         name: String,
         /// An epoch that is still readable.
         epoch: Epoch,
-        /// Drawn at random for the call, and the same in every copy of it.
+        /// Chosen at random for the call, and the same in every copy of it.
         nonce: u64,
     },
     /// Forgets a pin, if it exists.
     Unpin {
         /// The pin's name.
         name: String,
-        /// Drawn at random for the call, and the same in every copy of it.
+        /// Chosen at random for the call, and the same in every copy of it.
         nonce: u64,
     },
     /// Says from which epochs a server's replicas would restart, so that the log can be cut.
@@ -182,12 +182,12 @@ pub enum Command {
     },
 }
 
-/// A server's word that something is on its disk. It is void once that server has started again.
+/// A server's confirmation that something is on its disk. It stops counting when that server restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {
     /// The server.
     pub server: ServerId,
-    /// The run of it that gave its word.
+    /// Which start of the server gave the confirmation.
     pub incarnation: Incarnation,
 }
 
@@ -251,13 +251,13 @@ pub type Verdict = Result<Outcome, Refusal>;
 /// What an accepted command did.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// What was asked.
+    /// The command was carried out.
     Done,
     /// The address is on the roster under this id.
     Added(ServerId),
     /// The process has an incarnation.
     Started {
-        /// What it signs its receipts with.
+        /// The number that its receipts must carry.
         incarnation: Incarnation,
         /// The newest epoch: its replicas answer nothing until they hold it.
         epoch: Epoch,

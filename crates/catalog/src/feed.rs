@@ -1,7 +1,8 @@
-//! How a mirror follows the catalog: it says what it has, and any member sends the difference.
+//! How each server keeps its read-only copy of the catalog, its *mirror*, up to date.
 //!
-//! Updates describe states and not commands, so a mirror needs no keys, may change members between
-//! any two updates, and catches up from nothing in the same way as from a moment ago.
+//! The mirror sends a [`Cursor`] that says what it has, and any member replies with an [`Update`] that
+//! holds the difference. Updates carry state rather than commands. So a mirror needs no write keys, can
+//! switch to another member at any time, and catches up in the same way however far behind it is.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use shoal_types::{Epoch, PartitionId};
 
 use crate::{EpochRecord, Layout, State, Time};
 
-/// An update ends with the epoch that brings it to this many writes.
+/// No further epoch is added to an update that already has this many writes.
 const MAX_WRITES: usize = 5_000;
 
 /// What a mirror has.
@@ -92,9 +93,9 @@ impl State {
         })
     }
 
-    /// Takes in the answer to this state's own cursor, and says whether the state is now whole.
+    /// Applies the update that answered this state's cursor, and returns whether the state is complete.
     ///
-    /// One that is not must be shown to nobody, as its log ends before its fence: ask again.
+    /// An incomplete state lacks the end of its log, so nothing may use it. Ask for another update first.
     #[must_use]
     pub fn absorb(&mut self, update: Update) -> bool {
         let Update {

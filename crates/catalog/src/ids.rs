@@ -1,11 +1,11 @@
-//! The catalog's own kinds of number.
+//! The identifiers and the time that the catalog uses.
 
 use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Drawn at random when a cluster is founded, so that no server or folder is taken for another's.
+/// Drawn at random when a cluster is founded, so that servers and folders of two clusters are never mixed up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
@@ -15,7 +15,7 @@ impl fmt::Display for ClusterId {
     }
 }
 
-/// One run of a server's process, counted from one. What an earlier run stored may be gone.
+/// Counts the starts of a server, from one. What it stored before its latest start may have been lost.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -55,10 +55,11 @@ fn micros(duration: Duration) -> u64 {
 /// Names one attempt to store a write. With a partition, it names a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WriteId {
-    /// [`State::now`](crate::State::now) as the gateway knew it. Once the fence has passed this, the
-    /// attempt can never commit.
+    /// The catalog time that the gateway knew when it began. The attempt can commit only until
+    /// [`State::fence`](crate::State::fence) passes this time.
     pub begun: Time,
-    /// Drawn at random.
+    /// Made from the gateway's server id, its incarnation, a counter and the leader's random number, so
+    /// that no two attempts share it.
     pub nonce: u64,
 }
 

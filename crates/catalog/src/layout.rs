@@ -13,7 +13,7 @@ use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Standing, Time};
 /// The part of the catalog that changes seldom.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
-    /// Rises with every change.
+    /// A counter that rises with every change to the layout.
     pub version: u64,
     /// None until the cluster is founded.
     pub cluster: Option<ClusterId>,
@@ -44,24 +44,24 @@ pub struct Server {
     pub address: String,
     /// The rack or other group of machines that may fail together. A server without one fails alone.
     pub zone: Option<String>,
-    /// Its latest start, or zero before the first.
+    /// How many times it has started.
     pub incarnation: Incarnation,
     /// The format versions that the program of its latest start supports.
     pub versions: Option<Versions>,
     /// Whether it should hold anything.
     pub standing: Standing,
-    /// Since when the leader has not heard from it.
+    /// When the leader stopped hearing from it, if it has.
     pub silent_since: Option<Time>,
     /// Whether its disk has no room for another replica.
     pub short_of_space: bool,
 }
 
-/// The cluster's one graph.
+/// The graph that a catalog holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Graph {
     /// Its shape.
     pub schema: Schema,
-    /// Tells an import that is resumed from a different one.
+    /// A hash of the import's input and options, by which a resumed import is recognized.
     pub fingerprint: u64,
     /// Where each partition is.
     pub placements: Vec<Placement>,

@@ -1,8 +1,9 @@
 //! The log of epochs: which writes each epoch holds, in order, and which partitions they touch.
 //!
-//! A replica is a pure function of this log and the parts that it names. The log is cut from the
-//! front once checkpoints have made it needless. It remembers the last cut epoch that touched each
-//! partition, so a quiet partition can follow on from an old checkpoint without ever making a new one.
+//! A replica's contents depend only on this log and on the stored parts that it names. Old records are
+//! removed (*cut*) once the replicas have them in their checkpoints. For each partition the log
+//! remembers the last removed epoch that changed it. So a replica whose partition gets no writes can
+//! restart from an old checkpoint, and never has to write a new one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use shoal_types::{Epoch, PartitionId, Position};
 
 use crate::{Time, WriteId};
 
-/// A set of partitions, a bit each.
+/// A set of partitions, stored as a bitmap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionSet(Vec<u8>);
 

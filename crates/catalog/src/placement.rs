@@ -1,6 +1,6 @@
 //! Where a partition's replicas are, and when a write to it is durable.
 //!
-//! A replica moves in two steps, and no acknowledged write is on fewer disks afterwards than before.
+//! A replica moves in two steps, and no acknowledged write ends up on fewer disks than before.
 //! From the first step on, a write needs a majority both of the replicas as they are and of the
 //! replicas as they will be. The second step waits until the new replica has on its disk every write
 //! from before the first. So a move can be finished or cancelled at any moment.
@@ -15,7 +15,7 @@ pub(crate) const REPLICAS: usize = 3;
 /// One partition's replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    /// On different servers. Only these answer reads.
+    /// The servers that hold a replica. Only these answer reads.
     pub replicas: Vec<ServerId>,
     /// A replica that is being built.
     pub moving: Option<Move>,

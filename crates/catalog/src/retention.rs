@@ -1,4 +1,5 @@
-//! What may be forgotten: old epochs by their age, and the log of epochs by replicas' checkpoints.
+//! Deciding what to forget. An epoch expires by its age, and its log record is removed once the replicas
+//! have it in their checkpoints.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,26 +10,26 @@ use shoal_types::{Epoch, PartitionId};
 
 use crate::{State, Time};
 
-/// An epoch expires up to this much later than it might.
+/// The ages of epochs are tracked this coarsely, so one can expire up to this much late.
 const GRAIN: Duration = Duration::from_millis(500);
 
 /// How long the log waits for a replica that a majority has left behind. After that, the replica
 /// copies a peer's segments instead.
 const PATIENCE: Duration = Duration::from_secs(20 * 60);
 
-/// Cutting is spread over entries, so that none of them takes long.
+/// One entry removes at most this many log records, so that applying it stays quick.
 const MAX_CUT: usize = 1_000;
 
 /// When epochs were replaced.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ages {
-    /// By each of these times, that epoch had replaced all before it.
+    /// Pairs of a time and an epoch that had been committed by that time, oldest first.
     marks: VecDeque<(Time, Epoch)>,
 }
 
 impl Ages {
-    /// Raises the horizon. To be called before an entry's commits, which may be visible only much
-    /// later than the time that the entry carries.
+    /// Expires old epochs by raising the horizon. Call it before applying an entry's commits: they may
+    /// become visible long after the time in the entry, and must not be dated by it.
     pub(crate) fn advance(&mut self, state: &mut State, retention: Duration) {
         let (now, newest) = (state.now, state.newest());
         if self
@@ -61,7 +62,7 @@ impl Checkpoints {
         self.0.remove(&(partition, server));
     }
 
-    /// Cuts the epochs that no replica needs, or that only a long-lagging minority does.
+    /// Removes the oldest log records, if no replica needs them or only a minority that is far behind does.
     pub(crate) fn cut(&self, state: &mut State) {
         let partitions = state.layout.placements().len() as u32;
         for _ in 0..MAX_CUT {

@@ -10,8 +10,8 @@ use crate::{Layout, Log, Placement, Time};
 
 /// The catalog as of one entry. All its fields are of the same moment, and a clone is cheap.
 ///
-/// One rule tells when a stored part may be dropped: its write began before `fence`, and is not in
-/// `log`. It then either never committed and never can, or is in a majority's checkpoints.
+/// A stored part of a write may be deleted when the write began before `fence` and is not in `log`.
+/// Such a write either can never commit, or is already in the checkpoints of a majority of replicas.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct State {
     /// How many entries have been applied. Of two states, the one with more is the later.

@@ -26,14 +26,14 @@ pub trait Disk: Send + Sync + 'static {
 
     /// A number that stays the same for this disk and, as far as can be arranged, differs for a
     /// copy of it. A member that knows it runs on a copy is not relied on until it has caught up.
-    fn birthmark(&self) -> u64;
+    fn disk_id(&self) -> u64;
 }
 
 /// A folder of the file system, written from the runtime's blocking threads.
 #[derive(Clone, Debug)]
 pub struct Folder {
     path: PathBuf,
-    birthmark: u64,
+    disk_id: u64,
 }
 
 impl Folder {
@@ -45,8 +45,8 @@ impl Folder {
         // Copying a folder preserves neither of these. An image of the whole device does.
         let metadata = fs::metadata(&path).map_err(|error| at(&path, error))?;
         let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let birthmark = metadata.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64;
-        Ok(Self { path, birthmark })
+        let disk_id = metadata.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64;
+        Ok(Self { path, disk_id })
     }
 
     fn on_file<T: Send + 'static>(
@@ -96,8 +96,8 @@ impl Disk for Folder {
         })
     }
 
-    fn birthmark(&self) -> u64 {
-        self.birthmark
+    fn disk_id(&self) -> u64 {
+        self.disk_id
     }
 }
 

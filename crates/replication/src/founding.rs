@@ -1,10 +1,10 @@
-//! How a group comes to exist, once.
+//! Creates the group, exactly once.
 //!
-//! Each founder with an empty disk stores a random identity and asks the others for theirs. The
-//! one with the lowest address writes the charter, and only when *every* founder has answered that
-//! it knows of no group: a majority would not do, since a wiped founder and one that never started
-//! could be that majority. A founder that hears of a charter keeps it, and so never founds again.
-//! If its identity is not in it, it has lost its disk, and will wait to be seated anew.
+//! Each founder with an empty disk stores a random member id, and asks the other founders for theirs.
+//! The one with the lowest address writes the charter, but only when *every* founder has answered that
+//! it knows of no group. A majority would not be enough, because a founder with a wiped disk and one
+//! that never started could form that majority. A founder that learns of a charter stores it, and so never
+//! founds a group again. If its id is not in the charter, it has lost its disk, and waits to be admitted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,9 +12,8 @@ use openraft::BasicNode;
 use tokio::time::sleep;
 
 use crate::Waiting;
-use crate::lifecycle::make_durable;
 use crate::member::Member;
-use crate::report::wait_because;
+use crate::report::{make_durable, wait_because};
 use crate::store::{Identity, Record};
 use crate::timing::{LISTENING, RETRY};
 use crate::types::{Charter, GroupId, MemberId};
@@ -25,7 +24,7 @@ pub fn introduce(member: &Member) -> Response {
     let id = member.store.contents().member();
     match id {
         Some(id) => Response::Founder { member: id, founders: founders(member) },
-        None => Response::Stranger,
+        None => Response::NotMember,
     }
 }
 
@@ -44,9 +43,9 @@ pub async fn found(member: &Member) {
     }
     let stored = member.store.contents().member();
     let id = stored.unwrap_or_else(|| MemberId(member.random()));
-    let birthmark = member.store.birthmark();
-    let birthmark = member.store.contents().identity.as_ref().map_or(birthmark, |i| i.birthmark);
-    member.store.note([Record::Identity(Identity { member: id, charter: None, birthmark })]);
+    let disk_id = member.store.disk_id();
+    let disk_id = member.store.contents().identity.as_ref().map_or(disk_id, |i| i.disk_id);
+    member.store.note([Record::Identity(Identity { member: id, charter: None, disk_id })]);
     make_durable(member).await;
 
     // A lone founder has nobody to ask. If its group exists and has grown, some member will call.
@@ -63,7 +62,7 @@ pub async fn found(member: &Member) {
         sleep(RETRY).await;
     };
     let first = Record::Entry(charter.first_entry());
-    let identity = Identity { member: id, charter: Some(charter), birthmark };
+    let identity = Identity { member: id, charter: Some(charter), disk_id };
     member.store.note([Record::Identity(identity), first]);
 }
 

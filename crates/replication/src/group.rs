@@ -8,40 +8,14 @@ use tokio::sync::{mpsc, watch};
 
 use crate::error::decide;
 use crate::member::Member;
-use crate::seats::Seating;
+use crate::seats::MembershipChange;
 use crate::store::{Machine, Store};
 use crate::types::{Command, Runtime};
 use crate::wire::{self, Response};
 use crate::{
-    Disk, Error, LogIndex, MAX_COMMAND_BYTES, Standing, StateMachine, Status, Transport, Waiting,
-    answer, handover, lifecycle,
+    Config, Disk, Error, LogIndex, MAX_COMMAND_BYTES, Role, StateMachine, Status, Transport,
+    Waiting, handler, handover, lifecycle,
 };
-
-/// How one server takes part.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// The address at which the others reach this server. It names its seat.
-    pub address: String,
-    /// The addresses of the first members, the same set on every founder. A server that is not
-    /// among them waits until it is added.
-    pub founders: Vec<String>,
-    /// A snapshot is taken, and most of the log before it dropped, after this many entries.
-    pub snapshot_every_entries: u64,
-    /// The source of identities and election timeouts. It must differ at every start.
-    pub seed: u64,
-}
-
-impl Config {
-    /// The usual settings, with a random seed.
-    pub fn new(address: impl Into<String>, founders: Vec<String>) -> Self {
-        Self {
-            address: address.into(),
-            founders,
-            snapshot_every_entries: 4096,
-            seed: rand::random(),
-        }
-    }
-}
 
 /// A command that was committed and applied.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,21 +43,20 @@ impl Group {
         transport: impl Transport,
         machine: impl StateMachine,
     ) -> Self {
-        let (summon, summons) = mpsc::channel(1);
-        let member =
-            Member::new(config, Store::new(disk), transport, Machine::new(machine), summon);
+        let (admit, admissions) = mpsc::channel(1);
+        let member = Member::new(config, Store::new(disk), transport, Machine::new(machine), admit);
         let member = Arc::new(member);
         let (stop, mut stopped) = watch::channel(());
         let stopped = async move { stopped.changed().await.unwrap_or(()) };
-        let life = lifecycle::run(member.clone(), summons, stopped);
-        tokio::spawn(Runtime::scope(member.random(), life));
+        let running = lifecycle::run(member.clone(), admissions, stopped);
+        tokio::spawn(Runtime::scope(member.random(), running));
         Self { member, stop }
     }
 
     /// Answers a request that a peer's [`Transport`] brought.
     pub async fn handle(&self, request: Bytes) -> Bytes {
         let response = match wire::decode(&request) {
-            Ok(request) => answer::answer(&self.member, request).await,
+            Ok(request) => handler::answer(&self.member, request).await,
             Err(why) => Err(why),
         };
         wire::encode(&response.unwrap_or_else(Response::Declined))
@@ -123,11 +96,12 @@ impl Group {
     /// Whether every member has started on a copy of its disk, and no command has been proposed
     /// since. The copies may lack committed commands, so the leader's next command should say so.
     pub fn was_put_back(&self) -> bool {
-        let floor = self.member.memory.lock().put_back_to;
+        let required_log = self.member.memory.lock().put_back_to;
         let contents = self.member.store.contents();
-        let mut since = contents.entries.values().rev().take_while(|it| Some(it.log_id) > floor);
-        floor.is_some()
-            && contents.purged <= floor
+        let mut since =
+            contents.entries.values().rev().take_while(|it| Some(it.log_id) > required_log);
+        required_log.is_some()
+            && contents.purged <= required_log
             && !since.any(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
     }
 
@@ -139,22 +113,22 @@ impl Group {
     /// Sends the log to the server at `address`, without a vote. It does nothing to one that has a
     /// seat. Like the other changes of seats, it can be repeated after any error.
     pub async fn add_learner(&self, address: &str) -> Result<(), Error> {
-        Seating::begin(&self.member).await?.add_learner(address).await.map(drop)
+        MembershipChange::begin(&self.member).await?.add_learner(address).await.map(drop)
     }
 
     /// Gives a learner a vote, once it has caught up.
     pub async fn promote(&self, address: &str) -> Result<(), Error> {
-        Seating::begin(&self.member).await?.promote(address).await
+        MembershipChange::begin(&self.member).await?.promote(address).await
     }
 
     /// Takes away a voter's or a learner's seat, unless no live majority would be left.
     pub async fn remove(&self, address: &str) -> Result<(), Error> {
-        Seating::begin(&self.member).await?.remove(address).await
+        MembershipChange::begin(&self.member).await?.remove(address).await
     }
 
     /// Moves a seat: adds `new`, waits for it to catch up, and swaps the two.
     pub async fn replace(&self, old: &str, new: &str) -> Result<(), Error> {
-        Seating::begin(&self.member).await?.replace(old, new).await
+        MembershipChange::begin(&self.member).await?.replace(old, new).await
     }
 
     /// If this server leads, has another member take over. It gives that a second at most.
@@ -165,7 +139,7 @@ impl Group {
     /// Stops taking part, and returns when the disk is no longer in use.
     pub async fn shutdown(&self) {
         self.stop.send_replace(());
-        let stopped = Standing::Waiting(Waiting::Stopped);
-        drop(self.watch().wait_for(|status| status.standing == stopped).await);
+        let stopped = Role::Waiting(Waiting::Stopped);
+        drop(self.watch().wait_for(|status| status.role == stopped).await);
     }
 }

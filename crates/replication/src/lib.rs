@@ -1,48 +1,55 @@
 //! One Raft group over any state machine, whose members may come back with old or empty disks.
 //!
-//! Raft itself is [openraft]'s. It assumes that a member never forgets a vote or an entry, and
-//! most of this crate is what makes that true enough on disks that are restored, wiped or damaged:
+//! Raft itself comes from [openraft]. Raft assumes that a member never forgets a vote or a log entry.
+//! Most of this crate is there to keep it safe when a disk has been restored, wiped or damaged.
 //!
-//! - `store` keeps the log and the snapshot, checksummed, and notices what it can.
-//! - `founding` makes the group, once. A server with an empty disk is a stranger to it afterwards,
-//!   and `seats` lets the leader take it in again under a new identity.
-//! - `rejoin` makes every starting member ask the others what it may have forgotten. [`witness`]
-//!   decides when it has heard enough, and [`seal`] keeps its earlier answers from being counted.
-//! - `lifecycle` takes a server through these steps, and `peers` and `answer` are the two ends of
-//!   the messages in `wire`.
-//! - `restore` goes on after a majority of the disks has been lost.
-//! - `handover` passes the lead on before a planned stop.
+//! A *seat* is a place in the group, and is named by an address. A *member* is the disk that fills a
+//! seat, and is named by a random number. The *charter* is the group's id and its first members.
 //!
-//! The user supplies a [`StateMachine`], a [`Transport`] and a [`Disk`], and holds a [`Group`].
-//! Time is tokio's and chance comes from [`Config::seed`], so a simulation can run all of it.
+//! | module | what it does |
+//! | --- | --- |
+//! | `group` | the handle that the user holds |
+//! | `lifecycle` | takes a server through the steps below, and runs Raft |
+//! | `founding` | creates the group, once |
+//! | `rejoin`, [`quorum`], [`token`] | make a starting member ask the others what it may have forgotten |
+//! | `seats`, `handover` | add and remove members, and pass on the lead before a planned stop |
+//! | `restore` | goes on after a majority of the disks has been lost |
+//! | `network`, `handler`, `wire` | send Raft's messages, answer them, and encode them |
+//! | `member`, `report` | the state that those modules share, and the status that the user sees |
+//! | `store` | the log and the snapshot on disk |
+//!
+//! The user supplies a [`StateMachine`], a [`Transport`] and a [`Disk`], and holds a [`Group`]. Time comes
+//! from tokio and random numbers from [`Config::seed`], so a simulation can run all of it.
 
-mod answer;
+mod config;
 mod disk;
 mod error;
 mod founding;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod group;
+mod handler;
 mod handover;
 mod lifecycle;
 mod member;
-mod peers;
+mod network;
 mod ports;
+pub mod quorum;
 mod rejoin;
 mod report;
 mod restore;
-pub mod seal;
 mod seats;
 mod status;
 mod store;
 mod timing;
+pub mod token;
 mod types;
 mod wire;
-pub mod witness;
 
+pub use config::Config;
 pub use disk::{Disk, Folder};
 pub use error::Error;
-pub use group::{Applied, Config, Group};
+pub use group::{Applied, Group};
 pub use ports::{LogIndex, MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, StateMachine, Transport};
 pub use restore::refound;
-pub use status::{Seat, Standing, Status, Waiting};
+pub use status::{Role, Seat, Status, Waiting};

@@ -1,8 +1,8 @@
-//! The life of one server in the group: read the disk, found or rejoin, and run Raft.
+//! What one server does in the group: it reads its disk, founds or rejoins the group, and runs Raft.
 //!
-//! Raft is stopped and started again, within the process and with nothing forgotten, when the disk
-//! fails and when a leader has lost its majority. At any point a leader may *enlist* a server that
-//! has no seat, which gives it a new identity with no past to account for.
+//! When the disk fails, or a leader has lost its majority, Raft is stopped and started again within
+//! the same process. At any time a leader may *admit* a server that has no seat. The server then takes a
+//! new member id, so nothing that its old disk promised is expected of it.
 
 use std::sync::Arc;
 
@@ -11,27 +11,27 @@ use openraft::{ServerState, SnapshotPolicy};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::member::{Member, Summons};
-use crate::peers::Peers;
-use crate::report::{self, wait_because};
+use crate::member::{AdmissionRequest, Member, Raft};
+use crate::network::Peers;
+use crate::report::{self, make_durable, wait_because};
 use crate::store::{Applier, Identity, Record};
 use crate::timing::{
     ELECTION_MAX, ELECTION_MIN, HEARTBEAT, LEADERLESS, RETRY, SILENCE, SLOW_RETRY,
 };
-use crate::types::{MemberId, Metrics, Raft};
-use crate::wire::{Enlistment, Response};
+use crate::types::{MemberId, Metrics};
+use crate::wire::{Admission, Response};
 use crate::{Waiting, founding, rejoin, seats};
 
 /// Runs until `stop` completes.
 pub async fn run(
     member: Arc<Member>,
-    summons: mpsc::Receiver<Summons>,
+    admissions: mpsc::Receiver<AdmissionRequest>,
     stop: impl Future<Output = ()>,
 ) {
     tokio::select! {
         biased;
         () = stop => {}
-        () = live(&member, summons) => {}
+        () = live(&member, admissions) => {}
     }
     member.memory.lock().loaded = false;
     // First, so that Raft is not left waiting for a write.
@@ -40,21 +40,21 @@ pub async fn run(
     wait_because(&member, Waiting::Stopped);
 }
 
-async fn live(member: &Arc<Member>, mut summons: mpsc::Receiver<Summons>) {
+async fn live(member: &Arc<Member>, mut admissions: mpsc::Receiver<AdmissionRequest>) {
     while let Err(error) = member.store.load().await {
         wait_because(member, Waiting::Disk(error.to_string()));
         sleep(SLOW_RETRY).await;
     }
     member.memory.lock().loaded = true;
     loop {
-        let (enlistment, answer) = tokio::select! {
+        let (admission, answer) = tokio::select! {
             biased;
-            Some(summons) = summons.recv() => summons,
+            Some(admissions) = admissions.recv() => admissions,
             never = take_part(member) => match never {},
         };
         stop_raft(member).await;
-        let enlisted = enlist(member, enlistment).await;
-        answer.send(enlisted.map_or_else(Response::Declined, Response::Enlisted)).ok();
+        let admitted = join(member, admission).await;
+        answer.send(admitted.map_or_else(Response::Declined, Response::Admitted)).ok();
     }
 }
 
@@ -63,7 +63,7 @@ async fn take_part(member: &Arc<Member>) -> std::convert::Infallible {
         founding::found(member).await;
     }
     loop {
-        if member.memory.lock().floor.is_none() {
+        if member.memory.lock().required_log.is_none() {
             make_durable(member).await;
             rejoin::rejoin(member).await;
         }
@@ -84,18 +84,8 @@ async fn take_part(member: &Arc<Member>) -> std::convert::Infallible {
     }
 }
 
-/// Returns once everything in memory is on the disk, however long that takes.
-pub async fn make_durable(member: &Member) {
-    let mut written = member.store.sync().await;
-    while let Err(error) = written {
-        wait_because(member, Waiting::Disk(error.to_string()));
-        sleep(SLOW_RETRY).await;
-        written = member.store.rewrite().await;
-    }
-}
-
 async fn start_raft(member: &Arc<Member>) -> Result<Raft, String> {
-    let own = member.testimony().ok_or("it holds no identity")?;
+    let own = member.state().ok_or("it holds no identity")?;
     let snapshot_every = member.config.snapshot_every_entries.max(1);
     let config = openraft::Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
@@ -104,9 +94,9 @@ async fn start_raft(member: &Arc<Member>) -> Result<Raft, String> {
         backoff: Some("50ms 100ms 200ms ...200ms".into()),
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
-        // Until the log has reached its floor.
+        // Until the log has reached its required log.
         enable_elect: false,
-        // A follower's log may shrink: its floor makes that safe.
+        // A follower's log may shrink: its required log makes that safe.
         allow_log_reversion: Some(true),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_every),
         max_in_snapshot_log_to_keep: snapshot_every / 4,
@@ -151,7 +141,7 @@ async fn supervise(member: &Member, raft: &Raft) {
             tracing::warn!("no majority has answered for {SILENCE:?}, so this member steps down");
             return;
         }
-        mind_floor(member, raft, &metrics);
+        track_catch_up(member, raft, &metrics);
         report::running(member, &metrics);
         if let Ok(Err(_)) = timeout(RETRY, receiver.changed()).await {
             return sleep(RETRY).await;
@@ -159,31 +149,31 @@ async fn supervise(member: &Member, raft: &Raft) {
     }
 }
 
-/// Lets the member stand once its log has reached the floor, and serve once its state has.
-fn mind_floor(member: &Member, raft: &Raft, metrics: &Metrics) {
-    let (floor, caught_up, put_back_to) = {
+/// Lets the member run for election once it has the required log, and serve once it has applied that log.
+fn track_catch_up(member: &Member, raft: &Raft, metrics: &Metrics) {
+    let (required_log, caught_up, put_back_to) = {
         let memory = member.memory.lock();
-        (memory.floor, memory.caught_up, memory.put_back_to)
+        (memory.required_log, memory.caught_up, memory.put_back_to)
     };
-    let may_stand = caught_up || member.store.contents().last_log_id() >= floor;
+    let may_stand = caught_up || member.store.contents().last_log_id() >= required_log;
     if may_stand != raft.runtime_config().is_elect_enabled() {
         raft.runtime_config().elect(may_stand);
     }
-    // An enlisted member has no floor to speak of, but the entry that seats it is newer than it is.
+    // A newly admitted member has forgotten nothing, but must apply the entry that gave it its seat.
     let seats = &metrics.committed_membership_config;
     let is_seated = seats.get_node(&metrics.id).is_some();
-    if !caught_up && is_seated && metrics.last_applied >= floor.max(*seats.log_id()) {
+    if !caught_up && is_seated && metrics.last_applied >= required_log.max(*seats.log_id()) {
         member.memory.lock().caught_up = true;
     }
     // If all members are copies, each must go on saying so until a majority has seen that and elected
     // a leader. The slower ones would otherwise wait for a restore.
     if caught_up && metrics.last_applied > put_back_to {
-        let birthmark = member.store.birthmark();
-        let is_copy = |identity: &&Identity| identity.birthmark != birthmark;
+        let disk_id = member.store.disk_id();
+        let is_copy = |identity: &&Identity| identity.disk_id != disk_id;
         let copied = member.store.contents().identity.as_ref().filter(is_copy).cloned();
         member
             .store
-            .note(copied.map(|identity| Record::Identity(Identity { birthmark, ..identity })));
+            .note(copied.map(|identity| Record::Identity(Identity { disk_id, ..identity })));
     }
 }
 
@@ -195,40 +185,39 @@ async fn watch_seat(member: &Member) {
         let leader_found = status.wait_for(|status| status.leader.is_some());
         if timeout(LEADERLESS, leader_found).await.is_err() && !rejoin::reconsider(member).await {
             let mut memory = member.memory.lock();
-            (memory.floor, memory.caught_up) = (None, false);
+            (memory.required_log, memory.caught_up) = (None, false);
             return;
         }
     }
 }
 
-/// A member gives up its identity only on proof that the group has no use for it.
-pub fn may_enlist(member: &Member, enlistment: &Enlistment) -> Result<(), String> {
+/// A member gives up its id only if a committed membership shows that the group no longer has it.
+pub fn may_join(member: &Member, admission: &Admission) -> Result<(), String> {
     let contents = member.store.contents();
-    let in_other_group = contents.charter().is_some_and(|charter| *charter != enlistment.charter);
+    let in_other_group = contents.charter().is_some_and(|charter| *charter != admission.charter);
     if in_other_group && contents.last_log_id().is_some_and(|last| last.index > 0) {
         return Err("it belongs to another group: empty its data folder".into());
     }
-    let seated = contents.member().is_some_and(|id| enlistment.membership.get_node(&id).is_some());
-    if (seated && !in_other_group)
-        || contents.membership().log_id() > enlistment.membership.log_id()
+    let seated = contents.member().is_some_and(|id| admission.membership.get_node(&id).is_some());
+    if (seated && !in_other_group) || contents.membership().log_id() > admission.membership.log_id()
     {
         return Err("it has a seat already".into());
     }
     Ok(())
 }
 
-async fn enlist(member: &Member, enlistment: Enlistment) -> Result<MemberId, String> {
-    may_enlist(member, &enlistment)?;
-    let Enlistment { charter, membership } = enlistment;
+async fn join(member: &Member, admission: Admission) -> Result<MemberId, String> {
+    may_join(member, &admission)?;
+    let Admission { charter, membership } = admission;
     let id = MemberId(member.random());
     let is_new = member.store.contents().charter() != Some(&charter);
     let first = is_new.then(|| Record::Entry(charter.first_entry()));
-    let birthmark = member.store.birthmark();
-    let identity = Identity { member: id, charter: Some(charter), birthmark };
+    let disk_id = member.store.disk_id();
+    let identity = Identity { member: id, charter: Some(charter), disk_id };
     member.store.note([Record::Identity(identity)].into_iter().chain(first));
     {
         let mut memory = member.memory.lock();
-        (memory.floor, memory.caught_up) = (*membership.log_id(), false);
+        (memory.required_log, memory.caught_up) = (*membership.log_id(), false);
     }
     wait_because(member, Waiting::CatchingUp);
     member.store.rewrite().await.map_err(|error| error.to_string())?;

@@ -1,4 +1,4 @@
-//! What the parts of one server's end of the group share.
+//! The state that all the modules of one member share.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,52 +11,60 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::answer::PartialSnapshot;
-use crate::seal::{Seal, Sighting};
-use crate::store::{Machine, Store};
+use crate::store::{Applier, Machine, Store};
 use crate::timing::QUESTION_CALL;
-use crate::types::{Ballot, LogId, MemberId, Raft};
-use crate::wire::{self, Enlistment, Request, Response, Testimony};
-use crate::{Config, Error, LogIndex, Standing, Status, Transport, Waiting};
+use crate::token::{FirstSeen, Token};
+use crate::types::{Ballot, LogId, MemberId, Types, Vote};
+use crate::wire::{self, Admission, MemberState, Request, Response};
+use crate::{Config, Error, LogIndex, Role, Status, Transport, Waiting};
 
-/// A leader's request to enlist, and where to send the answer.
-pub type Summons = (Enlistment, oneshot::Sender<Response>);
+pub type Raft = openraft::Raft<Types, Applier>;
+
+/// A leader's request to admit this server, and where to send the answer.
+pub type AdmissionRequest = (Admission, oneshot::Sender<Response>);
 
 pub struct Member {
     pub config: Config,
     pub store: Store,
     pub machine: Arc<tokio::sync::Mutex<Machine>>,
     pub status: watch::Sender<Status>,
-    pub summons: mpsc::Sender<Summons>,
+    pub admissions: mpsc::Sender<AdmissionRequest>,
     /// Held during a change of seats.
-    pub seating: tokio::sync::Mutex<()>,
+    pub changing_seats: tokio::sync::Mutex<()>,
     pub memory: Mutex<Memory>,
     transport: Box<dyn Transport>,
-    chance: Mutex<SmallRng>,
-    life: u64,
+    rng: Mutex<SmallRng>,
+    process_id: u64,
 }
 
-/// What a member knows only until its process ends.
+/// The state of a member that is not saved to disk.
 #[derive(Default)]
 pub struct Memory {
     /// The disk has been read, so there is something to tell the others.
     pub loaded: bool,
-    /// The best log that this member may once have held. `None` until it has found out.
-    pub floor: Option<LogId>,
-    /// The floor, if every voter was running on a copy of its disk when this member started.
+    /// The end of the longest log that this member may once have held. `None` until it has found out.
+    pub required_log: Option<LogId>,
+    /// The required log, if every voter was running on a copy of its disk when this member started.
     pub put_back_to: Option<LogId>,
-    /// Its state machine has reached the floor.
+    /// Its state machine has reached the required log.
     pub caught_up: bool,
     pub raft: Option<Raft>,
-    /// The seal kept for each asker.
-    pub seals: BTreeMap<MemberId, Seal>,
-    /// The last seal seen from each peer.
-    pub sightings: BTreeMap<MemberId, (Seal, Sighting<Option<Ballot>>)>,
+    /// The token kept for each asker.
+    pub tokens: BTreeMap<MemberId, Token>,
+    /// The last token seen from each peer.
+    pub first_seen: BTreeMap<MemberId, (Token, FirstSeen<Option<Ballot>>)>,
     /// Members at whose address somebody else answers.
-    pub vanished: BTreeSet<MemberId>,
-    /// The last member to call. It may be the only one that an old disk has no address for.
+    pub replaced: BTreeSet<MemberId>,
+    /// The address of the last member that called. An old disk may not know that address.
     pub caller: Option<String>,
     pub partial_snapshot: Option<PartialSnapshot>,
+}
+
+/// The pieces of a snapshot received so far.
+pub struct PartialSnapshot {
+    /// The sender and the last entry, which identify the snapshot.
+    pub of: (Vote, Option<LogId>),
+    pub parts: Vec<Vec<u8>>,
 }
 
 impl Member {
@@ -65,47 +73,46 @@ impl Member {
         store: Store,
         transport: impl Transport,
         machine: Machine,
-        summons: mpsc::Sender<Summons>,
+        admissions: mpsc::Sender<AdmissionRequest>,
     ) -> Self {
-        let mut chance = SmallRng::seed_from_u64(config.seed);
-        let standing = Standing::Waiting(Waiting::CatchingUp);
-        let status =
-            Status { standing, leader: None, term: 0, seats: vec![], applied: LogIndex(0) };
+        let mut rng = SmallRng::seed_from_u64(config.seed);
+        let role = Role::Waiting(Waiting::CatchingUp);
+        let status = Status { role, leader: None, term: 0, seats: vec![], applied: LogIndex(0) };
         Self {
             config,
             store,
             machine: Arc::new(machine.into()),
             status: watch::Sender::new(status),
-            summons,
-            seating: tokio::sync::Mutex::default(),
+            admissions,
+            changing_seats: tokio::sync::Mutex::default(),
             memory: Mutex::default(),
             transport: Box::new(transport),
-            life: chance.random(),
-            chance: Mutex::new(chance),
+            process_id: rng.random(),
+            rng: Mutex::new(rng),
         }
     }
 
     pub fn random(&self) -> u64 {
-        self.chance.lock().random()
+        self.rng.lock().random()
     }
 
     /// Raft if it is running, or else why not.
     pub fn raft(&self) -> Result<Raft, Error> {
         let raft = self.memory.lock().raft.clone();
-        raft.ok_or_else(|| match &self.status.borrow().standing {
-            Standing::Waiting(why) => Error::Waiting(why.clone()),
+        raft.ok_or_else(|| match &self.status.borrow().role {
+            Role::Waiting(why) => Error::Waiting(why.clone()),
             _ => Error::NotLeader { leader: None },
         })
     }
 
-    /// What this member remembers, if it is one.
-    pub fn testimony(&self) -> Option<Testimony> {
+    /// What this server tells a starting member, if it is a member itself.
+    pub fn state(&self) -> Option<MemberState> {
         let contents = self.store.contents();
         let identity = contents.identity.as_ref()?;
-        Some(Testimony {
+        Some(MemberState {
             member: identity.member,
-            life: self.life,
-            doubtful: identity.birthmark != self.store.birthmark(),
+            process_id: self.process_id,
+            is_copy: identity.disk_id != self.store.disk_id(),
             charter: identity.charter.clone()?,
             vote: contents.vote,
             last_log_id: contents.last_log_id(),

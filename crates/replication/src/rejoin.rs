@@ -1,11 +1,12 @@
 //! How a starting member finds out what it may have forgotten.
 //!
-//! It asks twice. The first round finds the newest membership and who can be heard. The second
-//! has those break their [seals](crate::seal) for everybody else, and takes their testimony; it
-//! counts only if each is still the process that answered the first. From the testimony the member
-//! takes the highest vote as its own, and the best log as its *floor*: it votes for no candidate
-//! below the floor, and does not stand itself until a leader has brought its own log up to it.
-//! Nothing is copied here; that is Raft's work.
+//! It asks the others twice. The first round finds the newest membership, and which members answer.
+//! The second round makes those members change their [tokens](crate::token) for everyone else, and
+//! collects their votes and the ends of their logs. It counts only if none of them restarted in between.
+//!
+//! The member takes the highest vote that it heard as its own, and the longest log as its *required
+//! log*. It votes for no candidate whose log is shorter than that, and does not run for election until
+//! a leader has brought its own log that far. No entries are copied here: Raft does that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,23 +14,23 @@ use openraft::BasicNode;
 use tokio::time::sleep;
 
 use crate::member::Member;
+use crate::quorum::{Heard, heard_enough};
 use crate::report::wait_because;
 use crate::store::Record;
 use crate::timing::{RETRY, SLOW_RETRY};
 use crate::types::{LogId, MemberId};
-use crate::wire::{Request, Response, Testimony};
-use crate::witness::{Word, heard_enough};
+use crate::wire::{MemberState, Request, Response};
 use crate::{Waiting, restore};
 
-/// Each answer may name members that have not been asked. This bounds the chase.
+/// An answer may name members that have not been asked yet. They are asked in at most this many rounds.
 const MAX_HOPS: usize = 4;
 
-/// Returns once this member has its vote and its floor.
+/// Returns once this member has its vote and knows its required log.
 pub async fn rejoin(member: &Member) {
     loop {
-        match take_testimony(member).await {
+        match ask_members(member).await {
             Ok(survey) => {
-                let votes = survey.witnesses().filter_map(|witness| witness.vote);
+                let votes = survey.members().filter_map(|other| other.vote);
                 let highest = votes.max_by_key(|vote| (vote.leader_id, vote.committed));
                 member.store.note(highest.map(Record::Vote));
                 if survey.has_lost_partner() {
@@ -37,8 +38,8 @@ pub async fn rejoin(member: &Member) {
                     restore::stand_alone(&member.store, survey.own.member, &survey.own_address);
                 }
                 let mut memory = member.memory.lock();
-                memory.floor = survey.floor();
-                memory.put_back_to = survey.floor().filter(|_| survey.all_are_copies());
+                memory.required_log = survey.required_log();
+                memory.put_back_to = survey.required_log().filter(|_| survey.all_are_copies());
                 return;
             }
             Err(why) => {
@@ -50,37 +51,37 @@ pub async fn rejoin(member: &Member) {
     }
 }
 
-/// Asks again, for a member that sees no leader. The only holder of its floor may have died with
-/// entries that were never committed, or its own seat may have been taken away unannounced.
+/// Asks again, for a member that sees no leader. The only member that had the required log may have died
+/// with entries that were never committed, or its own seat may have been taken away unannounced.
 /// Returns false if it has no seat any more, or must go on without its only partner.
 pub async fn reconsider(member: &Member) -> bool {
     let Some(mut survey) = Survey::new(member) else { return true };
     survey.explore(member).await;
-    let floor = member.memory.lock().floor;
-    if survey.floor() < floor
-        && let Ok(survey) = take_testimony(member).await
+    let required_log = member.memory.lock().required_log;
+    if survey.required_log() < required_log
+        && let Ok(survey) = ask_members(member).await
     {
-        member.memory.lock().floor = floor.min(survey.floor());
+        member.memory.lock().required_log = required_log.min(survey.required_log());
     }
     survey.judge() != Err(Waiting::NoSeat) && !survey.has_lost_partner()
 }
 
-async fn take_testimony(member: &Member) -> Result<Survey, Waiting> {
+async fn ask_members(member: &Member) -> Result<Survey, Waiting> {
     let mut first = Survey::new(member).ok_or(Waiting::NoSeat)?;
     first.explore(member).await;
     first.judge()?;
 
-    let heard = first.witnesses().map(|witness| witness.member).collect();
-    let request = Request::Testify { group: first.own.charter.group, heard };
+    let heard = first.members().map(|other| other.member).collect();
+    let request = Request::Recover { group: first.own.charter.group, heard };
     let answers = member.ask_all(first.answers.keys().cloned(), &request).await;
-    let lives = first.lives();
+    let process_ids = first.process_ids();
     let second = Survey { answers, ..first };
     second.judge()?;
-    if second.lives() == lives { Ok(second) } else { Err(Waiting::CatchingUp) }
+    if second.process_ids() == process_ids { Ok(second) } else { Err(Waiting::CatchingUp) }
 }
 
 struct Survey {
-    own: Testimony,
+    own: MemberState,
     own_address: String,
     answers: BTreeMap<String, Response>,
 }
@@ -88,7 +89,7 @@ struct Survey {
 impl Survey {
     fn new(member: &Member) -> Option<Self> {
         Some(Self {
-            own: member.testimony()?,
+            own: member.state()?,
             own_address: member.config.address.clone(),
             answers: BTreeMap::new(),
         })
@@ -104,8 +105,8 @@ impl Survey {
         }
     }
 
-    /// The members of this group that were heard, with this one.
-    fn witnesses(&self) -> impl Iterator<Item = &Testimony> {
+    /// The members of this group that answered, and this one.
+    fn members(&self) -> impl Iterator<Item = &MemberState> {
         let others = self.answers.values().filter_map(|answer| match answer {
             Response::Member(other) if other.charter.group == self.own.charter.group => {
                 Some(&**other)
@@ -115,22 +116,22 @@ impl Survey {
         others.chain([&self.own])
     }
 
-    fn lives(&self) -> Vec<(MemberId, u64)> {
-        self.witnesses().map(|witness| (witness.member, witness.life)).collect()
+    fn process_ids(&self) -> Vec<(MemberId, u64)> {
+        self.members().map(|other| (other.member, other.process_id)).collect()
     }
 
-    fn best(&self) -> &Testimony {
-        self.witnesses().max_by_key(|witness| witness.last_log_id).unwrap_or(&self.own)
+    fn best(&self) -> &MemberState {
+        self.members().max_by_key(|other| other.last_log_id).unwrap_or(&self.own)
     }
 
     /// The voters of the best log's membership that were heard.
-    fn voters(&self) -> impl Iterator<Item = &Testimony> {
+    fn voters(&self) -> impl Iterator<Item = &MemberState> {
         let membership = &self.best().membership;
-        self.witnesses().filter(|witness| membership.voter_ids().any(|id| id == witness.member))
+        self.members().filter(|other| membership.voter_ids().any(|id| id == other.member))
     }
 
     /// A learner's log does not count: what it alone holds is not committed, and it cannot lead.
-    fn floor(&self) -> Option<LogId> {
+    fn required_log(&self) -> Option<LogId> {
         let logs = self.voters().map(|voter| voter.last_log_id);
         logs.fold(Some(self.own.charter.first_entry().log_id), Option::max)
     }
@@ -141,23 +142,22 @@ impl Survey {
         let membership = self.best().membership.membership();
         let own = self.own.member;
         // A removed member is still needed while some voter has not learned of the removal.
-        let mut believers = self.voters().chain([self.best()]);
-        if believers.all(|witness| witness.membership.get_node(&own).is_none()) {
+        let mut informed = self.voters().chain([self.best()]);
+        if informed.all(|other| other.membership.get_node(&own).is_none()) {
             let seated = membership.nodes().any(|(_, node)| node.addr == self.own_address);
             return Err(if seated { Waiting::Reseating } else { Waiting::NoSeat });
         }
         for voters in membership.get_joint_config() {
             let others = membership.nodes().filter(|(id, _)| voters.contains(id) && **id != own);
-            let (addresses, words): (Vec<_>, Vec<_>) =
-                others.map(|(id, node)| (&node.addr, self.word(*id, &node.addr))).unzip();
-            if !heard_enough(voters.contains(&own), &words) {
-                let silent = addresses.into_iter().zip(words).filter(|(_, w)| *w == Word::Silent);
-                return Err(Waiting::Witnesses {
-                    silent: silent.map(|(a, _)| a.clone()).collect(),
-                });
+            let (addresses, answers): (Vec<_>, Vec<_>) =
+                others.map(|(id, node)| (&node.addr, self.answer(*id, &node.addr))).unzip();
+            if !heard_enough(voters.contains(&own), &answers) {
+                let silent =
+                    addresses.into_iter().zip(answers).filter(|(_, w)| *w == Heard::Silent);
+                return Err(Waiting::Members { silent: silent.map(|(a, _)| a.clone()).collect() });
             }
-            let forgetful = words.iter().filter(|word| **word == Word::Forgetful).count()
-                + usize::from(self.own.doubtful && voters.contains(&own));
+            let forgetful = answers.iter().filter(|answer| **answer == Heard::Forgetful).count()
+                + usize::from(self.own.is_copy && voters.contains(&own));
             // While the group is being founded, the others have not heard of it yet.
             let has_begun = self.best().last_log_id.is_some_and(|last| last.index > 0);
             if 2 * forgetful > voters.len() && has_begun && !self.all_are_copies() {
@@ -169,7 +169,7 @@ impl Survey {
 
     /// Whether every voter runs on a copy of its disk: the whole group was moved or put back.
     fn all_are_copies(&self) -> bool {
-        let copies = self.voters().filter(|voter| voter.doubtful);
+        let copies = self.voters().filter(|voter| voter.is_copy);
         copies.count() == self.best().membership.voter_ids().count()
     }
 
@@ -178,25 +178,25 @@ impl Survey {
         let membership = self.own.membership.membership();
         let [voters] = membership.get_joint_config().as_slice() else { return false };
         let is_gone = |(id, node): (&MemberId, &BasicNode)| match self.answers.get(&node.addr) {
-            Some(Response::Stranger) => true,
+            Some(Response::NotMember) => true,
             Some(Response::Founder { member, .. }) => member != id,
             Some(Response::Member(other)) => other.member != *id,
             _ => false,
         };
         voters.len() == 2
             && voters.contains(&self.own.member)
-            && !self.own.doubtful
+            && !self.own.is_copy
             && self.best().last_log_id == self.own.last_log_id
             && membership.nodes().filter(|(id, _)| voters.contains(id)).any(is_gone)
     }
 
-    fn word(&self, voter: MemberId, address: &str) -> Word {
-        match self.witnesses().find(|witness| witness.member == voter) {
-            Some(witness) if !witness.doubtful => Word::Sound,
+    fn answer(&self, voter: MemberId, address: &str) -> Heard {
+        match self.members().find(|other| other.member == voter) {
+            Some(other) if !other.is_copy => Heard::Trusted,
             _ if address == self.own_address || self.answers.contains_key(address) => {
-                Word::Forgetful
+                Heard::Forgetful
             }
-            _ => Word::Silent,
+            _ => Heard::Silent,
         }
     }
 }

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use openraft::{Instant, LogIdOptionExt, LogIndexOptionExt, ServerState};
+use tokio::time::sleep;
 
 use crate::member::Member;
-use crate::timing::SILENCE;
+use crate::timing::{SILENCE, SLOW_RETRY};
 use crate::types::{MemberId, Membership, Metrics};
-use crate::{LogIndex, Seat, Standing, Status, Waiting};
+use crate::{LogIndex, Role, Seat, Status, Waiting};
 
 /// A member that lacks no more entries than this is keeping up.
 const MAX_LAG_ENTRIES: u64 = 256;
@@ -16,17 +17,27 @@ const MAX_LAG_ENTRIES: u64 = 256;
 pub fn wait_because(member: &Member, why: Waiting) {
     let membership = member.store.contents().membership();
     let mut status = member.status.borrow().clone();
-    status.standing = Standing::Waiting(why);
+    status.role = Role::Waiting(why);
     status.leader = None;
     status.seats = seats(membership.membership(), |_| None);
     publish(member, status);
 }
 
+/// Returns once everything in memory is on the disk, and reports any failure while it retries.
+pub async fn make_durable(member: &Member) {
+    let mut written = member.store.sync().await;
+    while let Err(error) = written {
+        wait_because(member, Waiting::Disk(error.to_string()));
+        sleep(SLOW_RETRY).await;
+        written = member.store.rewrite().await;
+    }
+}
+
 /// Says that Raft is about to stop.
 pub fn stopped_leading(member: &Member) {
     let mut status = member.status.borrow().clone();
-    if status.standing == Standing::Leader {
-        status.standing = Standing::Follower;
+    if status.role == Role::Leader {
+        status.role = Role::Follower;
     }
     status.leader = None;
     publish(member, status);
@@ -48,17 +59,17 @@ pub fn running(member: &Member, metrics: &Metrics) {
         leader.and_then(|id| Some(membership.get_node(&id)?.addr.clone()))
     };
     let caught_up = member.memory.lock().caught_up;
-    let standing = match (caught_up, membership.get_node(&metrics.id)) {
-        (true, _) if leads => Standing::Leader,
-        (true, Some(_)) if membership.voter_ids().any(|id| id == metrics.id) => Standing::Follower,
-        (true, Some(_)) => Standing::Learner,
-        (true, None) => Standing::Waiting(Waiting::NoSeat),
-        (false, _) if leads || hears_leader => Standing::Waiting(Waiting::CatchingUp),
-        (false, _) => Standing::Waiting(Waiting::NoLeader),
+    let role = match (caught_up, membership.get_node(&metrics.id)) {
+        (true, _) if leads => Role::Leader,
+        (true, Some(_)) if membership.voter_ids().any(|id| id == metrics.id) => Role::Follower,
+        (true, Some(_)) => Role::Learner,
+        (true, None) => Role::Waiting(Waiting::NoSeat),
+        (false, _) if leads || hears_leader => Role::Waiting(Waiting::CatchingUp),
+        (false, _) => Role::Waiting(Waiting::NoLeader),
     };
     let seats = seats(membership, |id| leads.then(|| is_keeping_up(metrics, id)));
     let applied = LogIndex(metrics.last_applied.index().unwrap_or(0));
-    publish(member, Status { standing, leader, term: metrics.current_term, seats, applied });
+    publish(member, Status { role, leader, term: metrics.current_term, seats, applied });
 }
 
 /// Whether a majority has answered this leader lately.
@@ -98,10 +109,10 @@ fn seats(membership: &Membership, keeping_up: impl Fn(MemberId) -> Option<bool>)
 
 fn publish(member: &Member, new: Status) {
     member.status.send_if_modified(|status| {
-        if (&status.standing, &status.leader) != (&new.standing, &new.leader) {
-            match &new.standing {
-                Standing::Waiting(why) => tracing::info!("{why}"),
-                standing => tracing::info!(?standing, leader = new.leader, term = new.term),
+        if (&status.role, &status.leader) != (&new.role, &new.leader) {
+            match &new.role {
+                Role::Waiting(why) => tracing::info!("{why}"),
+                role => tracing::info!(?role, leader = new.leader, term = new.term),
             }
         }
         let changed = *status != new;

@@ -29,7 +29,7 @@ pub async fn refound(disk: impl Disk, address: &str, command: Bytes) -> io::Resu
             return Err(io::Error::other("it holds no log to start from"));
         };
         let charter = Some(Charter { group: GroupId(rand::random()), ..charter });
-        store.note([Record::Identity(Identity { member, charter, birthmark: store.birthmark() })]);
+        store.note([Record::Identity(Identity { member, charter, disk_id: store.disk_id() })]);
         stand_alone(&store, member, address);
         append(&store, None, EntryPayload::Normal(Command(command)));
         store.rewrite().await

@@ -13,16 +13,16 @@ use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::error::decide;
-use crate::member::Member;
+use crate::member::{Member, Raft};
 use crate::report::{is_answering, is_keeping_up};
 use crate::timing::{CATCH_UP, DECISION, QUESTION_CALL, RETRY, SLOW_RETRY, write_call};
-use crate::types::{MemberId, Membership, Metrics, Raft, StoredMembership};
-use crate::wire::{Enlistment, Request, Response};
+use crate::types::{MemberId, Membership, Metrics, StoredMembership};
+use crate::wire::{Admission, Request, Response};
 
 type Nodes = BTreeMap<MemberId, BasicNode>;
 
-/// The sole right to change the seats, and the committed membership to start from.
-pub struct Seating<'a> {
+/// A change of the seats. Only one runs at a time, and it starts from a committed membership.
+pub struct MembershipChange<'a> {
     member: &'a Member,
     raft: Raft,
     current: StoredMembership,
@@ -35,12 +35,12 @@ pub async fn tend(member: &Member, raft: &Raft) {
         sleep(RETRY).await;
         let metrics = raft.metrics().borrow_watched().clone();
         let membership = metrics.membership_config.membership();
-        let vanished = std::mem::take(&mut member.memory.lock().vanished);
+        let replaced = std::mem::take(&mut member.memory.lock().replaced);
         if metrics.state != ServerState::Leader {
             continue;
         }
         let addresses: BTreeSet<_> =
-            vanished.iter().filter_map(|id| Some(&membership.get_node(id)?.addr)).collect();
+            replaced.iter().filter_map(|id| Some(&membership.get_node(id)?.addr)).collect();
         let mut failed = false;
         for address in addresses {
             if let Err(error) = reseat(member, address).await {
@@ -49,7 +49,7 @@ pub async fn tend(member: &Member, raft: &Raft) {
             }
         }
         if membership.get_joint_config().len() > 1 {
-            failed |= Seating::begin(member).await.is_err();
+            failed |= MembershipChange::begin(member).await.is_err();
         }
         if failed {
             sleep(SLOW_RETRY / 2).await;
@@ -58,19 +58,19 @@ pub async fn tend(member: &Member, raft: &Raft) {
 }
 
 async fn reseat(member: &Member, address: &str) -> Result<(), Error> {
-    let mut seating = Seating::begin(member).await?;
-    if seating.members_at(address).is_empty() {
+    let mut change = MembershipChange::begin(member).await?;
+    if change.members_at(address).is_empty() {
         return Ok(());
     }
-    let had_vote = !seating.members_at(address).is_disjoint(&seating.voters());
-    let newcomer = seating.add_learner(address).await?;
-    if had_vote { seating.give_vote(newcomer, &[address]).await } else { Ok(()) }
+    let had_vote = !change.members_at(address).is_disjoint(&change.voters());
+    let newcomer = change.add_learner(address).await?;
+    if had_vote { change.give_vote(newcomer, &[address]).await } else { Ok(()) }
 }
 
-impl<'a> Seating<'a> {
+impl<'a> MembershipChange<'a> {
     /// Waits for its turn, and for any earlier change to be complete.
     pub async fn begin(member: &'a Member) -> Result<Self, Error> {
-        let turn = member.seating.lock().await;
+        let turn = member.changing_seats.lock().await;
         let raft = member.raft()?;
         // A membership before a committed entry is committed too.
         let barrier = decide(raft.write_blank()).await?.log_id;
@@ -78,9 +78,9 @@ impl<'a> Seating<'a> {
         if current.log_id().is_none_or(|id| id.index > barrier.index) {
             return Err(Error::InDoubt("the seats changed meanwhile".into()));
         }
-        let mut seating = Self { member, raft, current, _turn: turn };
-        seating.leave_joint().await?;
-        Ok(seating)
+        let mut change = Self { member, raft, current, _turn: turn };
+        change.leave_joint().await?;
+        Ok(change)
     }
 
     /// Returns the member at `address`, after making it a learner if it has no seat.
@@ -98,10 +98,10 @@ impl<'a> Seating<'a> {
         {
             return Ok(other.member);
         }
-        let request = Request::Enlist(Enlistment { charter, membership: self.current.clone() });
+        let request = Request::Admit(Admission { charter, membership: self.current.clone() });
         let answer = self.member.call(address, &request, |bytes| 4 * write_call(bytes)).await;
-        let Response::Enlisted(id) = answer.map_err(Error::InDoubt)? else {
-            return Err(Error::InDoubt(format!("{address} did not enlist")));
+        let Response::Admitted(id) = answer.map_err(Error::InDoubt)? else {
+            return Err(Error::InDoubt(format!("{address} was not admitted")));
         };
         let (mut nodes, voters) = (self.nodes(), self.voters());
         nodes.retain(|id, _| voters.contains(id) || !seated.contains(id));

@@ -6,11 +6,11 @@ use crate::LogIndex;
 /// [`Group::read_index`](crate::Group::read_index) proves anything.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// The part that this server plays.
-    pub standing: Standing,
+    /// This server's role.
+    pub role: Role,
     /// The address of the member believed to lead.
     pub leader: Option<String>,
-    /// Rises with every election, so two spells of leading never share one.
+    /// Rises with every election, so no two leaderships have the same.
     pub term: u64,
     /// The voters and learners, by address.
     pub seats: Vec<Seat>,
@@ -29,9 +29,9 @@ pub struct Seat {
     pub keeping_up: Option<bool>,
 }
 
-/// The part that a server plays.
+/// A server's role in the group.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Role {
     /// It leads.
     Leader,
     /// It votes, and follows a leader or looks for one.
@@ -42,8 +42,8 @@ pub enum Standing {
     Waiting(Waiting),
 }
 
-impl Standing {
-    /// Whether this server has made up for whatever its disk may have forgotten, and takes part.
+impl Role {
+    /// Whether this server has recovered whatever its disk may have forgotten, and takes part.
     pub fn is_serving(&self) -> bool {
         !matches!(self, Self::Waiting(_))
     }
@@ -71,8 +71,8 @@ pub enum Waiting {
          its disk is old; {} cannot be heard: bring them back",
         silent.join(", ")
     )]
-    Witnesses {
-        /// The members whose word is missing.
+    Members {
+        /// The members that have not answered.
         silent: Vec<String>,
     },
     /// A majority of the members have lost their disks, or run on copies of them.

@@ -1,8 +1,8 @@
-//! Every duration of the protocol, side by side because they depend on each other.
+//! Every timeout of the protocol, kept together because they depend on each other.
 //!
-//! No commit depends on any of them. A follower stands for election 0.8 to 1 s after it last heard
-//! its leader (a lease of `ELECTION_MAX`, then a timeout), and only if a majority has not heard it
-//! either. So a busy machine may miss seven heartbeats in a row without causing an election.
+//! Safety depends on none of them. A follower runs for election 0.8 to 1 s after it last heard from its
+//! leader (a lease of `ELECTION_MAX`, then a timeout), and only if a majority has not heard from the
+//! leader either. So a busy machine can miss seven heartbeats in a row without causing an election.
 
 use std::time::Duration;
 
@@ -21,10 +21,10 @@ pub const SILENCE: Duration = ms(800);
 /// One heartbeat is in flight to a follower at a time, so a lost one must be given up early.
 pub const HEARTBEAT_CALL: Duration = ms(400);
 
-/// For a call that the peer answers from memory.
+/// The timeout of a call that the peer answers from memory.
 pub const QUESTION_CALL: Duration = ms(600);
 
-/// For a call that the peer answers after a write of `bytes`.
+/// The timeout of a call that the peer answers after a write of `bytes`.
 pub fn write_call(bytes: usize) -> Duration {
     ms(1500 + bytes as u64 / 256)
 }
@@ -35,14 +35,14 @@ pub fn election(write: Duration) -> Duration {
     (3 * write).min(ms(5000))
 }
 
-/// How long a leader that is stopping waits for its heir, and the heir for a silent voter.
+/// How long a leader that is stopping waits for its successor, and the successor for a silent voter.
 pub const HANDOVER: Duration = ms(1000);
-pub const KNOCK: Duration = ms(50);
+pub const PING: Duration = ms(50);
 
-/// Between attempts at whatever a member is waiting for.
+/// The pause between attempts at whatever a member is waiting for.
 pub const RETRY: Duration = ms(100);
 
-/// Between looks at something that seldom changes, such as a full disk or a lost seat.
+/// The pause between checks of something that seldom changes, such as a full disk or a lost seat.
 pub const SLOW_RETRY: Duration = ms(1000);
 
 /// A member without a leader for this long asks the others whether it has missed something.
@@ -57,5 +57,5 @@ pub const DECISION: Duration = ms(3000);
 /// How long a learner that keeps answering may take to catch up.
 pub const CATCH_UP: Duration = ms(60_000);
 
-/// Between readings of the files, which would otherwise rot unseen until the next start.
+/// The pause between checks of the files, which could otherwise be damaged without notice until the next start.
 pub const SCRUB: Duration = ms(10_000);

@@ -80,4 +80,3 @@ pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, Vec<Bytes>>;
 pub type Metrics = openraft::RaftMetrics<Types>;
-pub type Raft = openraft::Raft<Types, crate::store::Applier>;

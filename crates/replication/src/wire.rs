@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::MAX_MESSAGE_BYTES;
-use crate::seal::Seal;
+use crate::token::Token;
 use crate::types::{
     Charter, GroupId, LogId, MemberId, SnapshotMeta, StoredMembership, Types, Vote,
 };
@@ -22,16 +22,16 @@ const VERSION: u8 = 1;
 pub enum Request {
     /// Asks whoever is at an address what it knows.
     Hello,
-    /// The same, after breaking the seals of all but these members.
-    Testify { group: GroupId, heard: BTreeSet<MemberId> },
+    /// As `Hello`, but the receiver first changes its tokens for all callers except these members.
+    Recover { group: GroupId, heard: BTreeSet<MemberId> },
     /// Asks a server without a seat to take a new identity, for which the leader will make one.
-    Enlist(Enlistment),
+    Admit(Admission),
     /// Raft's own traffic.
     Raft { envelope: Envelope, call: Call },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Enlistment {
+pub struct Admission {
     pub charter: Charter,
     /// Committed, so a member that is not in it never will be again.
     pub membership: StoredMembership,
@@ -52,8 +52,8 @@ pub enum Call {
     Append(AppendEntriesRequest<Types>),
     Snapshot(SnapshotPiece),
     HandOver(TransferLeaderRequest<Types>),
-    /// Asks for nothing but the seal that every answer carries.
-    Knock,
+    /// Asks only for the token that every reply carries.
+    Ping,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,29 +72,29 @@ pub enum Response {
     /// A founder that knows of no group, and has stored this identity.
     Founder { member: MemberId, founders: BTreeSet<String> },
     /// A member of some group.
-    Member(Box<Testimony>),
+    Member(Box<MemberState>),
     /// Not the member asked for, or no member at all.
-    Stranger,
-    /// The identity taken on enlisting.
-    Enlisted(MemberId),
+    NotMember,
+    /// The new member id of a server that was admitted.
+    Admitted(MemberId),
     /// Raft's answer.
-    Raft { seal: Seal, reply: Reply },
-    /// It cannot say, or will not.
+    Raft { token: Token, reply: Reply },
+    /// The request was refused, for this reason.
     Declined(String),
 }
 
-/// What a member remembers.
+/// A member's vote, log and membership, as it tells them to a starting member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct MemberState {
     pub member: MemberId,
-    /// Drawn anew by every process.
-    pub life: u64,
+    /// A random number that changes at every restart.
+    pub process_id: u64,
     /// It runs on a copy of its disk, and has not caught up.
-    pub doubtful: bool,
+    pub is_copy: bool,
     pub charter: Charter,
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
-    /// The last in its log, committed or not.
+    /// The last membership in its log, committed or not.
     pub membership: StoredMembership,
 }
 

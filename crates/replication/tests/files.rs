@@ -45,10 +45,7 @@ async fn start(folder: &Path) -> Group {
     let group = Group::start(config, Folder::open(folder).unwrap(), Alone, Tape::default());
     let mut status = group.watch();
     let settled = status.wait_for(|status| {
-        matches!(
-            status.standing,
-            Standing::Leader | Standing::Waiting(Waiting::Reseating | Waiting::Disk(_))
-        )
+        matches!(status.role, Role::Leader | Role::Waiting(Waiting::Reseating | Waiting::Disk(_)))
     });
     tokio::time::timeout(Duration::from_secs(60), settled).await.unwrap().unwrap();
     group
@@ -124,11 +121,11 @@ async fn either_file_alone_is_a_lost_disk() {
 #[test]
 fn a_copy_of_a_folder_has_another_birthmark() {
     let (original, copy) = (TempDir::new().unwrap(), TempDir::new().unwrap());
-    let birthmark = |folder: &TempDir| Folder::open(folder.path()).unwrap().birthmark();
-    let first = birthmark(&original);
+    let disk_id = |folder: &TempDir| Folder::open(folder.path()).unwrap().disk_id();
+    let first = disk_id(&original);
     fs::write(original.path().join("log"), "more").unwrap();
-    assert_eq!(birthmark(&original), first);
-    assert_ne!(birthmark(&copy), first);
+    assert_eq!(disk_id(&original), first);
+    assert_ne!(disk_id(&copy), first);
 }
 
 #[tokio::test]

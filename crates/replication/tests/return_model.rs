@@ -5,8 +5,8 @@
 //! earlier disk, at any step. The rules for having heard enough and for counting an answer are the
 //! real ones. No order of steps may commit both commands, and each planted bug must find one that does.
 
-use shoal_replication::seal::Sighting;
-use shoal_replication::witness::{Word, heard_enough};
+use shoal_replication::quorum::{Heard, heard_enough};
+use shoal_replication::token::FirstSeen;
 use stateright::{Checker, Model, Property};
 
 /// Member `i` is the candidate of ballot `i + 1`.
@@ -53,8 +53,8 @@ enum Campaign {
 struct Member {
     disk: Disk,
     phase: Phase,
-    /// When each candidate first saw this member's present seal, if it has.
-    sighted: [Option<Sighting<u8>>; CANDIDATES],
+    /// When each candidate first saw this member's present token, if it has.
+    sighted: [Option<FirstSeen<u8>>; CANDIDATES],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -108,12 +108,12 @@ impl Return {
     }
 
     fn is_enough(&self, member: usize, heard: Set) -> bool {
-        let word = |other| if heard >> other & 1 == 1 { Word::Sound } else { Word::Silent };
+        let word = |other| if heard >> other & 1 == 1 { Heard::Trusted } else { Heard::Silent };
         let mut words: Vec<_> = (0..self.members).filter(|m| *m != member).map(word).collect();
         if self.bug == Some(Bug::HearOneTooFew)
-            && let Some(silent) = words.iter_mut().find(|word| **word == Word::Silent)
+            && let Some(silent) = words.iter_mut().find(|word| **word == Heard::Silent)
         {
-            *silent = Word::Sound;
+            *silent = Heard::Trusted;
         }
         heard_enough(true, &words)
     }
@@ -124,8 +124,8 @@ impl Return {
         (own.disk.log >= floor && own.disk.vote < ballot(candidate)).then_some(())?;
         own.disk.vote = ballot(candidate);
         state.campaigns[candidate] = Campaign::Voting(1 << candidate);
-        // The pre-vote has shown it every seal.
-        let before = Some(Sighting { ballot: 0, entries: 0 });
+        // The pre-vote has shown it every token.
+        let before = Some(FirstSeen { ballot: 0, entries: 0 });
         state.members.iter_mut().for_each(|member| member.sighted[candidate] = before);
         Some(())
     }
@@ -135,15 +135,15 @@ impl Return {
         let member = &mut state.members[to];
         let Phase::Running { floor } = member.phase else { return None };
         (member.disk.vote <= ballot).then_some(())?;
-        let now = Sighting { ballot, entries: u64::from(own.log > 0) };
-        let sighting = *member.sighted[candidate].get_or_insert(now);
+        let now = FirstSeen { ballot, entries: u64::from(own.log > 0) };
+        let first_seen = *member.sighted[candidate].get_or_insert(now);
         let count = |admitted: bool| {
             Set::from(admitted || self.bug == Some(Bug::CountForgottenAnswers)) << to
         };
         match state.campaigns[candidate] {
             Campaign::Voting(votes) if own.log >= member.disk.log.max(floor) => {
                 member.disk.vote = ballot;
-                let votes = votes | count(sighting.admits_vote(&ballot));
+                let votes = votes | count(first_seen.admits_vote(&ballot));
                 state.campaigns[candidate] = Campaign::Voting(votes);
                 if self.is_majority(votes) {
                     state.campaigns[candidate] = Campaign::Won;
@@ -151,7 +151,7 @@ impl Return {
             }
             Campaign::Leading(holders) => {
                 member.disk = own;
-                let holders = holders | count(sighting.admits_acknowledgement(&ballot, 0));
+                let holders = holders | count(first_seen.admits_acknowledgement(&ballot, 0));
                 state.campaigns[candidate] = Campaign::Leading(holders);
                 if self.is_majority(holders) {
                     state.committed |= 1 << own.command;
@@ -178,7 +178,7 @@ impl Return {
         }
     }
 
-    fn take_testimony(&self, state: &mut State, member: usize, witness: usize) -> Option<()> {
+    fn ask_members(&self, state: &mut State, member: usize, witness: usize) -> Option<()> {
         let Phase::Asking { heard, unasked, vote, floor } = state.members[member].phase else {
             return None;
         };
@@ -295,7 +295,7 @@ impl Model for Return {
                     Phase::Asking { heard, unasked: heard, vote: 0, floor: 0 };
             }
             Step::TakeTestimony { member, witness } => {
-                self.take_testimony(&mut state, member, witness)?;
+                self.ask_members(&mut state, member, witness)?;
             }
         }
         self.tidy(&mut state);

@@ -68,8 +68,8 @@ impl Server {
                 return Ok(joined);
             }
             if Instant::now() >= attempt {
-                match self.member.group().status().standing {
-                    shoal_replication::Standing::Waiting(why) if why != Waiting::NoSeat => {
+                match self.member.group().status().role {
+                    shoal_replication::Role::Waiting(why) if why != Waiting::NoSeat => {
                         tracing::warn!("waiting: {why}")
                     }
                     _ => tracing::warn!("waiting for a majority of the catalog's members"),

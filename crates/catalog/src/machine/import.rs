@@ -1,4 +1,4 @@
-//! The import, which stores first and commits afterwards just as a write does.
+//! The commands of an import. Like a write, an import stores its data first and then commits it.
 
 use shoal_types::{Epoch, GraphId, Schema};
 

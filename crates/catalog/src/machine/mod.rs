@@ -1,8 +1,8 @@
 //! Applying entries.
 //!
-//! An entry first advances catalog time, and with it the fence, the horizon and the expiry of keys.
-//! Its other commands follow, and its commits come last, so that they meet every restart and move that
-//! the same entry brings. The commits that are accepted are the next epoch; if none is, there is none.
+//! An entry first advances catalog time, which expires old epochs, write keys and uncommitted writes.
+//! Then its commands run, with the commits last, so that they are checked against any restart or move
+//! in the same entry. The accepted commits form the next epoch. An entry without any makes no epoch.
 
 pub(crate) mod graphs;
 mod history;
@@ -38,7 +38,7 @@ const MAX_STEP: Duration = Duration::from_secs(2);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Catalog {
     state: State,
-    /// That of the last write committed.
+    /// The position of the last write that was committed.
     position: Position,
     /// The graph's clock, once a graph with times has been imported.
     clock: Option<shoal_types::Time>,
@@ -212,7 +212,7 @@ impl Catalog {
         Ack { epoch, position, clock, mark: self.state.layout.lineage.mark(epoch) }
     }
 
-    /// The layout, to be changed. Call it only once the command is known to be accepted.
+    /// Gives the layout for changing, and raises its version. Call it only for a command that is accepted.
     fn edit(&mut self) -> &mut Layout {
         let layout = Arc::make_mut(&mut self.state.layout);
         layout.version += 1;

@@ -1,7 +1,7 @@
 //! Pins, which keep an epoch readable past the horizon.
 //!
-//! Pinning and unpinning undo each other, so a copy of one that waited out a pause must not act again:
-//! a late unpin would let go of the next pin of that name. Each call has a nonce, and is decided once.
+//! A retried call can arrive late, for example from a server that was paused. A late unpin would then
+//! remove a newer pin of the same name. So each call carries a random nonce, and takes effect only once.
 
 use std::collections::VecDeque;
 

@@ -8,7 +8,8 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::OwnedMutexGuard;
 
-use super::{Image, Store};
+use super::contents::SavedSnapshot;
+use super::shared::Store;
 use crate::types::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::{LogIndex, StateMachine};
 
@@ -67,12 +68,17 @@ impl RaftStateMachine<Types> for Applier {
 
     async fn get_snapshot_builder(&mut self) -> Saver {
         let state = self.machine.state.snapshot();
-        Saver { image: Image { meta: self.machine.meta.clone(), state }, store: self.store.clone() }
+        Saver {
+            snapshot: SavedSnapshot { meta: self.machine.meta.clone(), state },
+            store: self.store.clone(),
+        }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, state: Vec<Bytes>) -> io::Result<()> {
-        if self.store.contents().imaged() != meta.last_log_id {
-            self.store.save_image(Image { meta: meta.clone(), state: state.clone() }).await?;
+        if self.store.contents().snapshot_end() != meta.last_log_id {
+            self.store
+                .save_snapshot(SavedSnapshot { meta: meta.clone(), state: state.clone() })
+                .await?;
         }
         self.machine.state.restore(&state)?;
         self.machine.meta = meta.clone();
@@ -80,13 +86,13 @@ impl RaftStateMachine<Types> for Applier {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(self.store.contents().image.clone().map(Snapshot::from))
+        Ok(self.store.contents().snapshot.clone().map(Snapshot::from))
     }
 }
 
 /// A snapshot that has been taken, and is written while commands go on being applied.
 pub struct Saver {
-    image: Image,
+    snapshot: SavedSnapshot,
     store: Store,
 }
 
@@ -94,13 +100,13 @@ impl RaftSnapshotBuilder<Types> for Saver {
     type SnapshotData = Vec<Bytes>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        self.store.save_image(self.image.clone()).await?;
-        Ok(self.image.clone().into())
+        self.store.save_snapshot(self.snapshot.clone()).await?;
+        Ok(self.snapshot.clone().into())
     }
 }
 
-impl From<Image> for Snapshot {
-    fn from(image: Image) -> Self {
-        Self { meta: image.meta, snapshot: image.state }
+impl From<SavedSnapshot> for Snapshot {
+    fn from(snapshot: SavedSnapshot) -> Self {
+        Self { meta: snapshot.meta, snapshot: snapshot.state }
     }
 }

@@ -8,19 +8,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::{Charter, Entry, LogId, MemberId, SnapshotMeta, StoredMembership, Vote};
 
-/// Who a disk belongs to.
+/// Which member and group a disk belongs to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identity {
     pub member: MemberId,
     /// `None` for a founder that has not seen the group yet.
     pub charter: Option<Charter>,
-    /// The [`Disk::birthmark`](crate::Disk::birthmark) on which this member last caught up.
-    pub birthmark: u64,
+    /// The [`Disk::disk_id`](crate::Disk::disk_id) on which this member last caught up.
+    pub disk_id: u64,
 }
 
 /// The state machine as of one entry.
 #[derive(Clone, Debug)]
-pub struct Image {
+pub struct SavedSnapshot {
     pub meta: SnapshotMeta,
     pub state: Vec<Bytes>,
 }
@@ -47,7 +47,7 @@ pub struct Contents {
     pub purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
     /// Set only once it is durable.
-    pub image: Option<Image>,
+    pub snapshot: Option<SavedSnapshot>,
 }
 
 impl Contents {
@@ -67,10 +67,10 @@ impl Contents {
 
     /// The records that make these contents again, beside the snapshot.
     pub fn records(&self) -> Vec<Record> {
-        let entries = self.entries.range(self.imaged().next_index()..);
+        let entries = self.entries.range(self.snapshot_end().next_index()..);
         (self.identity.clone().map(Record::Identity).into_iter())
             .chain(self.vote.map(Record::Vote))
-            .chain(self.imaged().map(Record::Purge))
+            .chain(self.snapshot_end().map(Record::Purge))
             .chain(entries.map(|(_, entry)| Record::Entry(entry.clone())))
             .chain([Record::Committed(self.committed)])
             .collect()
@@ -85,8 +85,8 @@ impl Contents {
     }
 
     /// The last entry that the snapshot holds.
-    pub fn imaged(&self) -> Option<LogId> {
-        self.image.as_ref()?.meta.last_log_id
+    pub fn snapshot_end(&self) -> Option<LogId> {
+        self.snapshot.as_ref()?.meta.last_log_id
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {
@@ -95,7 +95,7 @@ impl Contents {
 
     /// The last membership, committed or not.
     pub fn membership(&self) -> StoredMembership {
-        let mut newest_first = self.entries.range(self.imaged().next_index()..).rev();
+        let mut newest_first = self.entries.range(self.snapshot_end().next_index()..).rev();
         newest_first
             .find_map(|(_, entry)| match &entry.payload {
                 EntryPayload::Membership(membership) => {
@@ -103,7 +103,7 @@ impl Contents {
                 }
                 _ => None,
             })
-            .or_else(|| Some(self.image.as_ref()?.meta.last_membership.clone()))
+            .or_else(|| Some(self.snapshot.as_ref()?.meta.last_membership.clone()))
             .unwrap_or_default()
     }
 }

@@ -13,7 +13,7 @@ use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::contents::{Contents, Image, Record};
+use super::contents::{Contents, Record, SavedSnapshot};
 use crate::types::{SnapshotMeta, Vote};
 
 pub const LOG: &str = "log";
@@ -62,8 +62,8 @@ fn push_frame(mut bytes: Vec<u8>, payload: &impl Serialize) -> Vec<u8> {
 fn seal_frame(frame: &mut [u8]) {
     let (header, payload) = frame.split_at_mut(HEADER_BYTES);
     let length = (payload.len() as u64).to_le_bytes();
-    let words = [length, xxh3_64(&length).to_le_bytes(), xxh3_64(payload).to_le_bytes()];
-    header.copy_from_slice(words.as_flattened());
+    let answers = [length, xxh3_64(&length).to_le_bytes(), xxh3_64(payload).to_le_bytes()];
+    header.copy_from_slice(answers.as_flattened());
 }
 
 /// The payload of the frame at the start of `bytes`, and what follows it.
@@ -114,7 +114,8 @@ pub fn parse(
         && let Some(Head { meta, first, others }) =
             postcard::from_bytes(payloads(snapshot)?[0]).map_err(garbled)?
     {
-        (contents.image, other_parts) = (Some(Image { meta, state: vec![first] }), others);
+        (contents.snapshot, other_parts) =
+            (Some(SavedSnapshot { meta, state: vec![first] }), others);
     }
     join_log_to_snapshot(&mut contents)?;
     Ok((contents, other_parts))
@@ -122,17 +123,21 @@ pub fn parse(
 
 /// The snapshot is written first, so the log may be behind it, but never the other way round.
 fn join_log_to_snapshot(contents: &mut Contents) -> Result<(), Unreadable> {
-    if contents.purged > contents.imaged() {
+    if contents.purged > contents.snapshot_end() {
         return Err(Unreadable::Damaged("a snapshot older than the start of the log"));
     }
-    if let Some(imaged) = contents.imaged() {
+    if let Some(snapshot_end) = contents.snapshot_end() {
         if contents.identity.is_none() {
             return Err(Unreadable::Damaged("a snapshot without a log"));
         }
-        if contents.entries.get(&imaged.index).is_some_and(|entry| entry.log_id != imaged) {
+        if contents
+            .entries
+            .get(&snapshot_end.index)
+            .is_some_and(|entry| entry.log_id != snapshot_end)
+        {
             contents.entries.clear();
         }
-        contents.apply(Record::Purge(imaged));
+        contents.apply(Record::Purge(snapshot_end));
     }
     if !contents.entries.keys().zip(contents.purged.next_index()..).all(|(key, at)| *key == at) {
         return Err(Unreadable::Damaged("a gap in the log"));

@@ -8,7 +8,8 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use tokio::time::Instant;
 
-use super::{Due, Record, Store};
+use super::contents::Record;
+use super::shared::{Due, Store};
 use crate::timing::election;
 use crate::types::{Entry, LogId, Types, Vote};
 

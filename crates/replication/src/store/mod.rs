@@ -1,216 +1,23 @@
 //! A member's durable state: its identity, vote, log and snapshot.
 //!
-//! All of it is held in memory, where a change shows at once. One task writes the changes to the
-//! disk in order, as many as have gathered in one write, and only then tells whoever waits. The
-//! files are read at the start and by the scrub, never to answer anybody.
+//! All of it is kept in memory, where a change is visible at once. One task writes the changes to disk
+//! in order, in batches, and then wakes whoever waits for them. The files are read only at startup and
+//! by the periodic check for damage.
 //!
-//! After a failed write nothing is known about the files (a second fsync may report success for
-//! pages that the first one dropped), so every later write fails too, until [`Store::rewrite`] has
-//! made both files anew from memory. The same cures a file that rots or vanishes under a running
-//! member.
+//! After a failed write the files cannot be trusted, because a second fsync may report success for
+//! pages that the first one dropped. So every later write fails too, until [`Store::rewrite`] has
+//! written the files again from memory. The same repairs a file that is damaged while the member runs.
 
 mod applier;
 mod contents;
 pub mod format;
 mod log;
+mod shared;
 mod snapshot;
 #[cfg(test)]
 mod suite;
 mod writer;
 
-use std::io;
-use std::sync::Arc;
-
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tokio::sync::{Notify, oneshot};
-use tokio::time::Instant;
-
 pub use self::applier::{Applier, Machine};
-pub use self::contents::{Contents, Identity, Image, Record};
-use self::format::{LOG, SNAPSHOT, Unreadable};
-use self::snapshot::SnapshotFiles;
-use crate::Disk;
-
-/// A disk this far behind is treated as failed. Only a leader can get there, since it does not
-/// wait for its own disk.
-const MAX_UNWRITTEN_RECORDS: usize = 4096;
-
-type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
-
-#[derive(Clone)]
-pub struct Store(Arc<Shared>);
-
-struct Shared {
-    disk: Box<dyn Disk>,
-    state: Mutex<State>,
-    work: Notify,
-    /// Held while the snapshot's files are in use.
-    snapshot_files: tokio::sync::Mutex<SnapshotFiles>,
-}
-
-#[derive(Default)]
-struct State {
-    contents: Contents,
-    damaged: bool,
-    unwritten: Vec<Record>,
-    waiting: Vec<Done>,
-    /// What the next write must replace. Nothing may be appended to files that were only read.
-    due: Due,
-    failure: Option<String>,
-    closed: bool,
-    election_ends: Option<Instant>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Due {
-    Append,
-    Log,
-    #[default]
-    BothFiles,
-}
-
-impl Store {
-    /// An empty store, to be [loaded](Self::load). Its writer runs until it is closed.
-    pub fn new(disk: impl Disk) -> Self {
-        let store = Self(Arc::new(Shared {
-            disk: Box::new(disk),
-            state: Mutex::default(),
-            work: Notify::new(),
-            snapshot_files: tokio::sync::Mutex::default(),
-        }));
-        tokio::spawn(writer::run(store.clone()));
-        store
-    }
-
-    /// Reads the files. Damaged ones are left as they are, and the store stays empty.
-    pub async fn load(&self) -> io::Result<()> {
-        let log = self.0.disk.read(LOG).await?;
-        let snapshot = self.0.disk.read(SNAPSHOT).await?;
-        let parsed = match format::parse(log.as_deref(), snapshot.as_deref()) {
-            Ok((mut contents, named)) => {
-                let parts = self.0.snapshot_files.lock().await.read(&*self.0.disk, &named).await?;
-                let parts = parts.ok_or(Unreadable::Damaged("a damaged part of a snapshot"));
-                parts.map(|parts| {
-                    contents.image.iter_mut().for_each(|image| image.state.extend(parts.clone()));
-                    contents
-                })
-            }
-            Err(unreadable) => Err(unreadable),
-        };
-        match parsed {
-            Ok(contents) => self.0.state.lock().contents = contents,
-            Err(Unreadable::OtherFormat(error)) => return Err(error),
-            Err(Unreadable::Damaged(what)) => {
-                tracing::error!("the group's files hold {what}, and are treated as lost");
-                self.0.state.lock().damaged = true;
-            }
-        }
-        Ok(())
-    }
-
-    pub fn contents(&self) -> MappedMutexGuard<'_, Contents> {
-        MutexGuard::map(self.0.state.lock(), |state| &mut state.contents)
-    }
-
-    pub fn birthmark(&self) -> u64 {
-        self.0.disk.birthmark()
-    }
-
-    /// Whether the files were there at the start but could not be read.
-    pub fn was_damaged(&self) -> bool {
-        self.0.state.lock().damaged
-    }
-
-    /// Whether the election of the last vote may still be under way, if the other members' disks
-    /// are as slow as this one was.
-    pub fn is_electing(&self) -> bool {
-        self.0.state.lock().election_ends.is_some_and(|ends| Instant::now() < ends)
-    }
-
-    /// The error that has stopped all writes, if any.
-    pub fn failure(&self) -> Option<String> {
-        self.0.state.lock().failure.clone()
-    }
-
-    /// Makes changes that will go to the disk with the next write.
-    pub fn note(&self, records: impl IntoIterator<Item = Record>) {
-        let mut state = self.0.state.lock();
-        for record in records {
-            state.contents.apply(record.clone());
-            state.unwritten.push(record);
-        }
-        if state.unwritten.len() > MAX_UNWRITTEN_RECORDS {
-            state.failure.get_or_insert_with(|| "writes do not finish".into());
-        }
-    }
-
-    /// Calls `done` when all changes so far are durable, or cannot be made so.
-    fn when_durable(&self, done: Done) {
-        let mut state = self.0.state.lock();
-        if let Some(failure) = state.failure.clone() {
-            drop(state);
-            return done(Err(io::Error::other(failure)));
-        }
-        state.waiting.push(done);
-        self.0.work.notify_one();
-    }
-
-    /// Returns when all changes so far are durable.
-    pub async fn sync(&self) -> io::Result<()> {
-        let (sender, receiver) = oneshot::channel();
-        self.when_durable(Box::new(|result| drop(sender.send(result))));
-        receiver.await.map_err(io::Error::other)?
-    }
-
-    /// Makes both files anew from memory, which ends a failure if it works.
-    pub async fn rewrite(&self) -> io::Result<()> {
-        {
-            let mut state = self.0.state.lock();
-            state.due = Due::BothFiles;
-            state.unwritten.clear();
-            if !state.closed {
-                state.failure = None;
-            }
-        }
-        self.sync().await
-    }
-
-    /// Stores a snapshot unless a newer one is there. It does not hold up writes to the log.
-    async fn save_image(&self, image: Image) -> io::Result<()> {
-        let store = self.clone();
-        // A task of its own, so that a cancelled caller cannot leave two writers on the file.
-        let saving = tokio::spawn(async move {
-            let mut files = store.0.snapshot_files.lock().await;
-            if let Some(failure) = store.failure() {
-                return Err(io::Error::other(failure));
-            }
-            if image.meta.last_log_id >= store.contents().imaged() {
-                let written = files.write(&*store.0.disk, Some(&image)).await;
-                written.inspect_err(|error| store.fail(error))?;
-                store.contents().image = Some(image);
-            }
-            Ok(())
-        });
-        saving.await?
-    }
-
-    fn fail(&self, error: &io::Error) {
-        let mut state = self.0.state.lock();
-        state.failure = Some(error.to_string());
-        state.due = Due::BothFiles;
-    }
-
-    /// Refuses further writes, and returns when those under way have ended.
-    pub async fn close(&self) {
-        let (sender, receiver) = oneshot::channel();
-        {
-            let mut state = self.0.state.lock();
-            state.closed = true;
-            state.failure = Some("the store is closed".into());
-            state.waiting.push(Box::new(|result| drop(sender.send(result))));
-        }
-        self.0.work.notify_one();
-        receiver.await.ok();
-        drop(self.0.snapshot_files.lock().await);
-    }
-}
+pub use self::contents::{Identity, Record};
+pub use self::shared::Store;

@@ -10,7 +10,7 @@ use std::io;
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::contents::Image;
+use super::contents::SavedSnapshot;
 use super::format::{self, Head, SNAPSHOT};
 use crate::Disk;
 
@@ -55,7 +55,11 @@ impl SnapshotFiles {
     }
 
     /// Makes `image` the snapshot on disk. Only the parts that are not there yet are written.
-    pub async fn write(&mut self, disk: &dyn Disk, image: Option<&Image>) -> io::Result<()> {
+    pub async fn write(
+        &mut self,
+        disk: &dyn Disk,
+        image: Option<&SavedSnapshot>,
+    ) -> io::Result<()> {
         let state = image.map_or(&[][..], |image| &image.state);
         let mut others = Vec::new();
         for bytes in state.iter().skip(1) {

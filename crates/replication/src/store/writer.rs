@@ -5,9 +5,11 @@ use std::{io, mem};
 use tokio::time::{Instant, sleep, timeout_at};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::contents::Record;
 use super::format::{self, LOG, SNAPSHOT};
+use super::shared::{Due, Store};
 use super::snapshot::is_intact;
-use super::{Due, Record, Store};
+use crate::Disk;
 use crate::timing::SCRUB;
 
 struct Writer {
@@ -16,8 +18,17 @@ struct Writer {
     log_checksum: Xxh3,
 }
 
+impl Store {
+    /// An empty store, to be [loaded](Self::load). Its writer runs until it is closed.
+    pub fn new(disk: impl Disk) -> Self {
+        let store = Self::without_writer(disk);
+        tokio::spawn(run(store.clone()));
+        store
+    }
+}
+
 /// Runs until the store is closed.
-pub async fn run(store: Store) {
+async fn run(store: Store) {
     tokio::select! {
         biased;
         () = write_log(&store) => {}
@@ -94,8 +105,8 @@ impl Writer {
 
     async fn replace_snapshot(&self) -> io::Result<()> {
         let mut files = self.store.0.snapshot_files.lock().await;
-        let image = self.store.contents().image.clone();
-        files.write(&*self.store.0.disk, image.as_ref()).await
+        let snapshot = self.store.contents().snapshot.clone();
+        files.write(&*self.store.0.disk, snapshot.as_ref()).await
     }
 
     async fn scrub(&mut self) {

@@ -26,7 +26,7 @@ struct File {
 #[derive(Clone)]
 pub struct Platter {
     files: BTreeMap<String, File>,
-    pub birthmark: u64,
+    pub disk_id: u64,
     pub failing: bool,
     pub latency_ms: Range<u64>,
     chance: SmallRng,
@@ -39,7 +39,7 @@ impl SimDisk {
     pub fn new(seed: u64) -> Self {
         let chance = SmallRng::seed_from_u64(seed);
         let files = BTreeMap::new();
-        let platter = Platter { files, birthmark: seed, failing: false, latency_ms: 0..8, chance };
+        let platter = Platter { files, disk_id: seed, failing: false, latency_ms: 0..8, chance };
         Self(Arc::new(Mutex::new(platter)))
     }
 
@@ -136,7 +136,7 @@ impl Disk for SimDisk {
         self.sync(name, failed)
     }
 
-    fn birthmark(&self) -> u64 {
-        self.platter().birthmark
+    fn disk_id(&self) -> u64 {
+        self.platter().disk_id
     }
 }

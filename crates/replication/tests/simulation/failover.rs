@@ -65,7 +65,7 @@ fn a_failed_leader_is_replaced_within_two_seconds() {
 fn a_leader_that_hands_over_needs_no_election_timeout() {
     for (members, seed) in [3, 5].into_iter().flat_map(|n| (0..SEEDS).map(move |seed| (n, seed))) {
         let mut world = World::serving(seed, members, members);
-        // Each leader in turn, as in a rolling restart, so that later heirs meet new seals.
+        // Each leader in turn, as in a rolling restart, so that later heirs meet new tokens.
         for _ in 0..members {
             let leader = world.leader().unwrap();
             let (term, ended) = (world.status(leader).unwrap().term, world.hand_over(leader));

@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use shoal_replication::{Error, Group, Standing, Waiting};
+use shoal_replication::{Error, Group, Role, Waiting};
 
 use crate::world::World;
 
@@ -11,9 +11,9 @@ fn cast<const N: usize>(world: &World) -> [usize; N] {
     std::array::from_fn(|place| (world.leader().unwrap() + place) % N)
 }
 
-fn waiting_for(silent: &[usize]) -> Standing {
+fn waiting_for(silent: &[usize]) -> Role {
     let silent = silent.iter().map(usize::to_string).collect();
-    Standing::Waiting(Waiting::Witnesses { silent })
+    Role::Waiting(Waiting::Members { silent })
 }
 
 fn expect_standstill(world: &mut World) {
@@ -46,7 +46,7 @@ fn founders_start_in_any_order_and_say_whom_they_wait_for() {
             let early = world.servers().filter(|server| *server != last);
             early.clone().for_each(|server| world.start(server));
             world.run(3000);
-            let expected = Standing::Waiting(Waiting::Founders { silent: vec![last.to_string()] });
+            let expected = Role::Waiting(Waiting::Founders { silent: vec![last.to_string()] });
             early.for_each(|server| assert_eq!(world.standing(server), expected));
             world.start(last);
             world.expect_progress(2000);
@@ -66,7 +66,7 @@ fn wiped_founders_never_found_a_second_group() {
     expect_standstill(&mut world);
     world.start(2);
     expect_standstill(&mut world);
-    assert_eq!(world.standing(0), Standing::Waiting(Waiting::Reseating));
+    assert_eq!(world.standing(0), Role::Waiting(Waiting::Reseating));
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn the_trap() {
         world.start(b);
         world.network.heal();
         expect_standstill(&mut world);
-        let why = if wiped { Standing::Waiting(Waiting::Reseating) } else { waiting_for(&[a]) };
+        let why = if wiped { Role::Waiting(Waiting::Reseating) } else { waiting_for(&[a]) };
         assert_eq!(world.standing(b), why);
         world.start(a);
         world.expect_health();
@@ -123,7 +123,7 @@ fn two_members_restored_from_copies_wait_for_the_third_holder() {
     for (server, copy) in copies {
         world.kill(server);
         world.disks[server].platter().roll_back(&copy);
-        world.disks[server].platter().birthmark += 1;
+        world.disks[server].platter().disk_id += 1;
         world.start(server);
     }
     world.network.heal();
@@ -133,7 +133,7 @@ fn two_members_restored_from_copies_wait_for_the_third_holder() {
     world.expect_health();
 }
 
-/// The race of `seal`: the leader holds an acknowledgement that its giver has forgotten.
+/// The race of `token`: the leader holds an acknowledgement that its giver has forgotten.
 #[test]
 fn a_forgotten_acknowledgement_does_not_complete_a_majority() {
     for seed in 0..10 {
@@ -146,9 +146,9 @@ fn a_forgotten_acknowledgement_does_not_complete_a_majority() {
         world.disks[forgetful].platter().roll_back(&old);
         world.network.cuts.extend([(leader, forgetful), (forgetful, leader)]);
         world.start(forgetful);
-        let rejoined = Standing::Waiting(Waiting::NoLeader);
+        let rejoined = Role::Waiting(Waiting::NoLeader);
         world.expect("it has heard three others", 700, |w| w.standing(forgetful) == rejoined);
-        assert_eq!(world.standing(leader), Standing::Leader, "the race is over too early");
+        assert_eq!(world.standing(leader), Role::Leader, "the race is over too early");
         // The entry now reaches one of the three, and then the other two elect with the forgetful.
         world.network.heal();
         world.isolate(&[leader, late]);
@@ -226,7 +226,7 @@ fn full_disks_acknowledge_nothing_and_recover_by_themselves() {
     let [_, b, c] = cast(&world);
     [b, c].iter().for_each(|server| world.disks[*server].platter().failing = true);
     expect_standstill(&mut world);
-    assert!(matches!(world.standing(b), Standing::Waiting(Waiting::Disk(_))));
+    assert!(matches!(world.standing(b), Role::Waiting(Waiting::Disk(_))));
     [b, c].iter().for_each(|server| world.disks[*server].platter().failing = false);
     world.expect_health();
 }
@@ -260,12 +260,12 @@ fn a_member_behind_the_start_of_the_log_gets_a_snapshot_in_pieces() {
 #[test]
 fn a_group_grows_moves_and_shrinks() {
     let mut world = World::serving(10, 1, 4);
-    assert_eq!(world.standing(1), Standing::Waiting(Waiting::NoSeat));
+    assert_eq!(world.standing(1), Role::Waiting(Waiting::NoSeat));
     for (server, address) in [(1, "1"), (2, "2")] {
         at_leader(&mut world, |group| async move { group.add_learner(address).await }.boxed())
             .unwrap();
         world.expect_health();
-        assert_eq!(world.standing(server), Standing::Learner);
+        assert_eq!(world.standing(server), Role::Learner);
         at_leader(&mut world, |group| async move { group.promote(address).await }.boxed()).unwrap();
     }
     assert_eq!(voters(&world), [0, 1, 2]);
@@ -280,7 +280,7 @@ fn a_group_grows_moves_and_shrinks() {
     world.run(5000);
     assert_eq!(voters(&world), [2, 3]);
     for server in [0, 1] {
-        assert_eq!(world.standing(server), Standing::Waiting(Waiting::NoSeat));
+        assert_eq!(world.standing(server), Role::Waiting(Waiting::NoSeat));
     }
 
     at_leader(&mut world, |group| async move { group.replace("2", "1").await }.boxed()).unwrap();

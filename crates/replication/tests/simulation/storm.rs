@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use futures::FutureExt;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use shoal_replication::{Standing, Waiting};
+use shoal_replication::{Role, Waiting};
 
 use crate::disk::Platter;
 use crate::world::World;
@@ -116,8 +116,7 @@ impl Storm {
         }
         self.forgetful.take_if(|(server, since_ms)| {
             let recovered = world.status(*server).is_some_and(|status| {
-                status.standing.is_serving()
-                    || status.standing == Standing::Waiting(Waiting::NoSeat)
+                status.role.is_serving() || status.role == Role::Waiting(Waiting::NoSeat)
             });
             let is_recent = world.now_ms < *since_ms + 1000;
             recovered && !is_recent && world.is_healthy() && world.acknowledged() > acknowledged

@@ -11,7 +11,7 @@ use std::{io, panic};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use shoal_replication::{Config, Error, Group, Standing, Status};
+use shoal_replication::{Config, Error, Group, Role, Status};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::disk::SimDisk;
@@ -158,14 +158,14 @@ impl World {
         Some(self.processes[server].as_ref()?.group.status())
     }
 
-    pub fn standing(&self, server: usize) -> Standing {
-        self.status(server).unwrap().standing
+    pub fn standing(&self, server: usize) -> Role {
+        self.status(server).unwrap().role
     }
 
     /// The server that says it leads in the highest term.
     pub fn leader(&self) -> Option<usize> {
         let statuses = self.servers().filter_map(|server| Some((server, self.status(server)?)));
-        let leaders = statuses.filter(|(_, status)| status.standing == Standing::Leader);
+        let leaders = statuses.filter(|(_, status)| status.role == Role::Leader);
         leaders.max_by_key(|(_, status)| status.term).map(|(server, _)| server)
     }
 
@@ -228,7 +228,7 @@ impl World {
         };
         leader.seats.iter().all(|seat| {
             let own = self.status(seat.address.parse().unwrap());
-            seat.keeping_up == Some(true) && own.is_some_and(|own| own.standing.is_serving())
+            seat.keeping_up == Some(true) && own.is_some_and(|own| own.role.is_serving())
         })
     }
 
@@ -245,7 +245,7 @@ impl World {
             process.runtime.block_on(tick);
             let held = process.ledger.commands.lock().len();
             if held < process.acknowledged_before_start {
-                let waits = !process.group.status().standing.is_serving();
+                let waits = !process.group.status().role.is_serving();
                 self.judge.lock().require(waits, || "a server serves before catching up".into());
             }
         }

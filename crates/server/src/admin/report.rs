@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_replication::{Standing, Waiting};
+use shoal_replication::{Role, Waiting};
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, sleep};
 
@@ -55,8 +55,8 @@ pub(crate) struct ReplicaReport {
 impl Server {
     pub(crate) fn report(&self) -> Report {
         let status = self.member.group().status();
-        let waiting = match &status.standing {
-            Standing::Waiting(why) if *why != Waiting::NoSeat => Some(why.to_string()),
+        let waiting = match &status.role {
+            Role::Waiting(why) if *why != Waiting::NoSeat => Some(why.to_string()),
             _ => None,
         };
         let seats = status
@@ -70,7 +70,7 @@ impl Server {
         Report {
             started: self.serving.get().is_some(),
             waiting,
-            seats: (status.standing == Standing::Leader).then(|| seats.collect()),
+            seats: (status.role == Role::Leader).then(|| seats.collect()),
             replicas: self.serving.get().map(|serving| serving.replicas()).unwrap_or_default(),
             memory_limit_bytes: replicas::memory_limit_bytes(),
             free_bytes: self.folder.free_bytes(),

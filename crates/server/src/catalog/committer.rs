@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use shoal_catalog::{Command, Entry, Order, Refusal, Verdict};
-use shoal_replication::{Group, MAX_COMMAND_BYTES, Standing};
+use shoal_replication::{Group, MAX_COMMAND_BYTES, Role};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -66,7 +66,7 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
     let mut leader = 0;
     while let Some(batch) = gather(&mut queue).await {
         let (status, now) = (group.status(), Instant::now());
-        if batch.is_empty() && status.standing != Standing::Leader {
+        if batch.is_empty() && status.role != Role::Leader {
             continue;
         }
         let since = previous.replace((status.term, now)).filter(|&(term, _)| term == status.term);

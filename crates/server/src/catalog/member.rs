@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::Stream;
 use shoal_catalog::{Command, Cursors, Order, States, Verdict};
-use shoal_replication::{Folder, Group, Standing};
+use shoal_replication::{Folder, Group, Role};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -115,7 +115,7 @@ impl Member {
                 Some((feed, cursor))
             }
         });
-        self.group.status().standing.is_serving().then_some(messages)
+        self.group.status().role.is_serving().then_some(messages)
     }
 
     async fn next_message(mut self, cursor: &Cursors, arrived: Instant) -> Feed {
@@ -126,7 +126,7 @@ impl Member {
         let seats = Seats { term: status.term, leader: status.leader, members };
         let confirmed = self.round.borrow().clone().map(|round| Confirmed::new(round, arrived));
         let state = self.state();
-        let update = state.updates_for(cursor).filter(|_| status.standing.is_serving());
+        let update = state.updates_for(cursor).filter(|_| status.role.is_serving());
         let diverged = state.root.has_diverged(cursor.root.revision, cursor.root.leader);
         Feed { seats, update, diverged, confirmed }
     }
@@ -136,8 +136,8 @@ impl Member {
         loop {
             let (began, status) = (Instant::now(), self.group.status());
             let round = async {
-                match (&status.standing, &status.leader) {
-                    (Standing::Leader, _) => Some((self.confirm().await.ok()?, began)),
+                match (&status.role, &status.leader) {
+                    (Role::Leader, _) => Some((self.confirm().await.ok()?, began)),
                     (_, leader) => self.follow_round(&peers, leader.as_ref()?).await,
                 }
             };
@@ -146,7 +146,7 @@ impl Member {
                 _ = statuses.wait_for(|new| new.leader != status.leader) => continue,
             };
             // A follower keeps the leader's pace by waiting for its answer.
-            let follows = round.is_some() && status.standing != Standing::Leader;
+            let follows = round.is_some() && status.role != Role::Leader;
             if round.is_some() {
                 self.round.send_replace(round);
             }

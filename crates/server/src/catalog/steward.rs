@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use shoal_catalog::{ClusterId, Command, Layout, Order, State, repair};
 use shoal_protocol::ServerId;
-use shoal_replication::{Error, Seat, Standing};
+use shoal_replication::{Error, Role, Seat};
 use shoal_types::GraphId;
 use tokio::time::sleep;
 
@@ -76,7 +76,7 @@ impl Steward {
     async fn lead(&self) -> (u64, Arc<State>) {
         loop {
             let status = self.member.group().status();
-            if status.standing == Standing::Leader && self.member.confirm().await.is_ok() {
+            if status.role == Role::Leader && self.member.confirm().await.is_ok() {
                 return (status.term, self.member.state().root.clone());
             }
             sleep(ROUND / 10).await;

@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 use shoal_catalog::State;
 use shoal_protocol::limits::DEFAULT_GRAPH;
 use shoal_protocol::majority;
-use shoal_replication::Standing;
+use shoal_replication::Role;
 use shoal_types::Epoch;
 
 use super::METERS;
@@ -42,7 +42,7 @@ impl Server {
         let logged = sum(|it| (it.newest().0 - it.log.base().0) as usize);
         let partitions =
             sum(|it| if it.newest() < Epoch::IMPORT { 0 } else { it.layout.placements().len() });
-        let leads = self.member.group().status().standing == Standing::Leader;
+        let leads = self.member.group().status().role == Role::Leader;
         let silent =
             state.layout.roster().filter(|(_, server)| server.silent_since.is_some()).count();
         let moves =

@@ -1,25 +1,21 @@
-//! Answers other servers. Questions are answered in every state; Raft's calls reach Raft only if
-//! they are meant for this very member, and it has found out what it may have forgotten.
+//! Answers the requests of other servers.
+//!
+//! Questions about this member's state are always answered. Raft's own calls are passed to Raft only if
+//! they are addressed to this member's id, and the member has found out what it may have forgotten.
 
 use std::sync::Arc;
 
 use openraft::raft::{AppendError, VoteRequest};
 use tokio::sync::oneshot;
 
-use crate::member::Member;
-use crate::peers::Peers;
-use crate::seal::Seal;
-use crate::types::{LogId, Raft, Snapshot, Types, Vote};
-use crate::wire::{Call, Enlistment, Envelope, Reply, Request, Response, SnapshotPiece};
+use crate::member::{Member, PartialSnapshot, Raft};
+use crate::network::Peers;
+use crate::token::Token;
+use crate::types::{Snapshot, Types};
+use crate::wire::{Admission, Call, Envelope, Reply, Request, Response, SnapshotPiece};
 use crate::{founding, handover, lifecycle};
 
 const MAX_SNAPSHOT_BYTES: usize = 16 << 30;
-
-/// The pieces of a snapshot received so far.
-pub struct PartialSnapshot {
-    of: (Vote, Option<LogId>),
-    parts: Vec<Vec<u8>>,
-}
 
 pub async fn answer(member: &Arc<Member>, request: Request) -> Result<Response, String> {
     if !member.memory.lock().loaded {
@@ -27,28 +23,28 @@ pub async fn answer(member: &Arc<Member>, request: Request) -> Result<Response, 
     }
     match request {
         Request::Hello => Ok(introduce(member)),
-        Request::Testify { group, heard } => {
+        Request::Recover { group, heard } => {
             if member.store.contents().charter().is_some_and(|charter| charter.group == group) {
-                member.memory.lock().seals.retain(|asker, _| heard.contains(asker));
+                member.memory.lock().tokens.retain(|asker, _| heard.contains(asker));
             }
             Ok(introduce(member))
         }
-        Request::Enlist(enlistment) => enlist(member, enlistment).await,
+        Request::Admit(admission) => join(member, admission).await,
         Request::Raft { envelope, call } => serve(member, envelope, call).await,
     }
 }
 
 fn introduce(member: &Member) -> Response {
-    match member.testimony() {
-        Some(testimony) => Response::Member(Box::new(testimony)),
+    match member.state() {
+        Some(state) => Response::Member(Box::new(state)),
         None => founding::introduce(member),
     }
 }
 
-async fn enlist(member: &Member, enlistment: Enlistment) -> Result<Response, String> {
-    lifecycle::may_enlist(member, &enlistment)?;
+async fn join(member: &Member, admission: Admission) -> Result<Response, String> {
+    lifecycle::may_join(member, &admission)?;
     let (sender, receiver) = oneshot::channel();
-    member.summons.try_send((enlistment, sender)).map_err(|_| "it is enlisting already")?;
+    member.admissions.try_send((admission, sender)).map_err(|_| "it is being admitted already")?;
     receiver.await.map_err(|_| "it has been shut down".into())
 }
 
@@ -60,15 +56,15 @@ async fn serve(member: &Arc<Member>, envelope: Envelope, call: Call) -> Result<R
             && contents.charter().is_none_or(|charter| charter.group == envelope.group)
     };
     if !is_addressee {
-        return Ok(Response::Stranger);
+        return Ok(Response::NotMember);
     }
     let raft = member.raft().map_err(|why| why.to_string())?;
     if *raft.node_id() != envelope.to {
-        return Ok(Response::Stranger);
+        return Ok(Response::NotMember);
     }
     let reply = match call {
         Call::PreVote(request) => {
-            check_floor(member, &request)?;
+            check_required_log(member, &request)?;
             let response = raft.pre_vote(request).await;
             if member.store.is_electing() {
                 return Err("it has just voted".into());
@@ -76,7 +72,7 @@ async fn serve(member: &Arc<Member>, envelope: Envelope, call: Call) -> Result<R
             response.map(Reply::Vote)
         }
         Call::Vote(request) => {
-            check_floor(member, &request)?;
+            check_required_log(member, &request)?;
             raft.vote(request).await.map(Reply::Vote)
         }
         Call::Append(request) => raft.append_entries(request).await.map(|result| match result {
@@ -90,19 +86,19 @@ async fn serve(member: &Arc<Member>, envelope: Envelope, call: Call) -> Result<R
                 Peers { member: member.clone(), group: envelope.group, own_id: envelope.to };
             Ok(handover::take(peers, &raft, request).await?)
         }
-        Call::Knock => Ok(Reply::Present),
+        Call::Ping => Ok(Reply::Present),
     };
     let reply = reply.map_err(|error| error.to_string())?;
-    // Read last: a reply under an unbroken seal is then one that any later testimony includes.
-    let fresh = Seal(member.random());
-    let seal = *member.memory.lock().seals.entry(envelope.from).or_insert(fresh);
-    Ok(Response::Raft { seal, reply })
+    // The token is read last, so any state that is sent after it changes includes this reply.
+    let fresh = Token(member.random());
+    let token = *member.memory.lock().tokens.entry(envelope.from).or_insert(fresh);
+    Ok(Response::Raft { token, reply })
 }
 
 /// Until it has caught up, a member votes as if it held the best log that it heard of.
-fn check_floor(member: &Member, request: &VoteRequest<Types>) -> Result<(), String> {
+fn check_required_log(member: &Member, request: &VoteRequest<Types>) -> Result<(), String> {
     let memory = member.memory.lock();
-    if !memory.caught_up && request.last_log_id < memory.floor {
+    if !memory.caught_up && request.last_log_id < memory.required_log {
         return Err("it has heard of a better log than the candidate's".into());
     }
     Ok(())

@@ -13,8 +13,8 @@ use openraft::raft::{
 use openraft::{BasicNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 
 use crate::member::Member;
-use crate::seal::{Seal, Sighting};
 use crate::timing::{HEARTBEAT_CALL, write_call};
+use crate::token::{FirstSeen, Token};
 use crate::types::{Ballot, GroupId, MemberId, Snapshot, Types, Vote};
 use crate::wire::{Call, Envelope, Reply, Request, Response, SnapshotPiece};
 
@@ -23,7 +23,7 @@ const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
 /// A lost piece is sent this many times before the whole snapshot starts again.
 const PIECE_ATTEMPTS: usize = 3;
 
-/// One member's way to the others.
+/// Creates the connections from one member to the others.
 #[derive(Clone)]
 pub struct Peers {
     pub member: Arc<Member>,
@@ -52,8 +52,8 @@ fn failure(why: impl Into<String>) -> Failure {
 }
 
 impl Peer {
-    /// Returns the reply, and when its seal was first seen.
-    async fn call(&self, call: Call) -> Result<(Reply, Sighting<Option<Ballot>>), Failure> {
+    /// Returns the reply, and when its token was first seen.
+    async fn call(&self, call: Call) -> Result<(Reply, FirstSeen<Option<Ballot>>), Failure> {
         let Peers { member, group, own_id } = &self.from;
         let is_heartbeat = matches!(&call, Call::Append(append) if append.entries.is_empty());
         let limit = |bytes| if is_heartbeat { HEARTBEAT_CALL } else { write_call(bytes) };
@@ -61,37 +61,37 @@ impl Peer {
         let envelope = Envelope { group: *group, from: *own_id, from_address, to: self.id };
         let request = Request::Raft { envelope, call };
         match member.call(&self.address, &request, limit).await.map_err(failure)? {
-            Response::Raft { seal, reply } => Ok((reply, self.sight(seal))),
+            Response::Raft { token, reply } => Ok((reply, self.note_token(token))),
             _ => {
-                member.memory.lock().vanished.insert(self.id);
+                member.memory.lock().replaced.insert(self.id);
                 Err(failure(format!("{} has lost its disk", self.address)))
             }
         }
     }
 
-    /// Comes to know the member's seal, if it answers.
-    pub async fn knock(&self) {
-        drop(self.call(Call::Knock).await);
+    /// Learns the member's token, if it answers.
+    pub async fn ping(&self) {
+        drop(self.call(Call::Ping).await);
     }
 
-    fn sight(&self, seal: Seal) -> Sighting<Option<Ballot>> {
+    fn note_token(&self, token: Token) -> FirstSeen<Option<Ballot>> {
         let member = &self.from.member;
         let now = {
             let contents = member.store.contents();
             let ballot = contents.vote.map(|vote| vote.leader_id);
-            Sighting { ballot, entries: contents.last_log_id().next_index() }
+            FirstSeen { ballot, entries: contents.last_log_id().next_index() }
         };
         let mut memory = member.memory.lock();
-        let seen = memory.sightings.entry(self.id).or_insert((seal, now));
-        if seen.0 != seal {
-            *seen = (seal, now);
+        let seen = memory.first_seen.entry(self.id).or_insert((token, now));
+        if seen.0 != token {
+            *seen = (token, now);
         }
         seen.1
     }
 
-    fn may_acknowledge(&self, sighting: &Sighting<Option<Ballot>>, vote: &Vote) -> bool {
+    fn may_acknowledge(&self, first_seen: &FirstSeen<Option<Ballot>>, vote: &Vote) -> bool {
         let committed = self.from.member.store.contents().committed.next_index();
-        sighting.admits_acknowledgement(&Some(vote.leader_id), committed)
+        first_seen.admits_acknowledgement(&Some(vote.leader_id), committed)
     }
 
     fn not_counted(&self) -> Failure {
@@ -121,7 +121,7 @@ impl Peer {
             }
             match answer? {
                 (Reply::PieceTaken, _) if !is_last => {}
-                // A snapshot holds only committed entries, so its seal does not matter.
+                // A snapshot holds only committed entries, so its token does not matter.
                 (Reply::SnapshotInstalled(vote), _) => return Ok(vote),
                 _ => break,
             }
@@ -140,7 +140,7 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let vote = request.vote;
         match self.call(Call::Append(request)).await? {
-            (Reply::Appended(matched), sighting) if self.may_acknowledge(&sighting, &vote) => {
+            (Reply::Appended(matched), first_seen) if self.may_acknowledge(&first_seen, &vote) => {
                 Ok(Ok(matched))
             }
             (Reply::Conflict(log_id), _) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
@@ -156,8 +156,8 @@ impl RaftNetworkV2<Types> for Peer {
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let ballot = Some(request.vote.leader_id);
         match self.call(Call::Vote(request)).await? {
-            (Reply::Vote(response), sighting)
-                if !response.vote_granted || sighting.admits_vote(&ballot) =>
+            (Reply::Vote(response), first_seen)
+                if !response.vote_granted || first_seen.admits_vote(&ballot) =>
             {
                 Ok(response)
             }
@@ -165,7 +165,7 @@ impl RaftNetworkV2<Types> for Peer {
         }
     }
 
-    /// This is also how a candidate comes to know the seals before its ballot begins.
+    /// This is also how a candidate learns the tokens before its ballot begins.
     async fn pre_vote(
         &mut self,
         request: VoteRequest<Types>,

@@ -1,0 +1,27 @@
+//! A member's settings.
+
+/// The settings of one member.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The address at which the others reach this server. It names its seat.
+    pub address: String,
+    /// The addresses of the first members, the same set on every founder. A server that is not
+    /// among them waits until it is added.
+    pub founders: Vec<String>,
+    /// A snapshot is taken, and most of the log before it dropped, after this many entries.
+    pub snapshot_every_entries: u64,
+    /// Seeds the random member ids and election timeouts. It must differ at every start.
+    pub seed: u64,
+}
+
+impl Config {
+    /// The usual settings, with a random seed.
+    pub fn new(address: impl Into<String>, founders: Vec<String>) -> Self {
+        Self {
+            address: address.into(),
+            founders,
+            snapshot_every_entries: 4096,
+            seed: rand::random(),
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! How many other members a starting member must hear from.
+//!
+//! A restart on an old disk looks like any other restart. So each start assumes that this member
+//! helped a majority to decide something, and has forgotten it. To find out, it must hear from another
+//! member of that majority, whichever majority it was. That is certain once the voters that it has
+//! *not* heard from, together with itself, are too few to be a majority. So it needs both of the
+//! other two, or three of the other four.
+//!
+//! A member that is itself starting counts, or else a cold start could never finish. A member that is
+//! known to have lost its state does not count. Once every address has answered there is nobody left to
+//! wait for, and `rejoin` decides whether what was heard is enough.
+
+/// What a starting member heard from another voter's address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Heard {
+    /// The voter sent its vote and the end of its log, and its disk is not a copy.
+    Trusted,
+    /// It runs on a copy of its disk and has not caught up, or the disk is gone.
+    Forgetful,
+    /// Nothing answered.
+    Silent,
+}
+
+/// Whether a starting member may go on, given what it heard from each *other* voter of one configuration.
+pub fn heard_enough(is_voter: bool, others: &[Heard]) -> bool {
+    let own = usize::from(is_voter);
+    let majority = (others.len() + own) / 2 + 1;
+    let unknown = own + others.iter().filter(|answer| **answer != Heard::Trusted).count();
+    unknown < majority || !others.contains(&Heard::Silent)
+}
