@@ -23,6 +23,7 @@ from matplotlib.figure import Figure
 HERE = Path(__file__).parent
 BLUE, ORANGE, RED, GREY = "#0072b2", "#e69f00", "#d55e00", "#8c8c8c"
 HEADLINE = {"peers": GREY, "baseline": ORANGE, "one-machine": BLUE}
+LOADS = {"throughput": "full", "waits": "half", "overload": "twice the full"}
 # A fixed salt keeps a redrawn file the same, byte for byte.
 rcParams.update({"svg.hashsalt": "shoal", "svg.fonttype": "none", "font.size": 9})
 
@@ -65,7 +66,7 @@ def draw_bars(name: str, bars: list[tuple[str, list[float], str]]) -> None:
     axes.set_yticks(range(len(bars)), [label for label, _, _ in bars])
     axes.invert_yaxis()
     axes.margins(x=0.08)
-    axes.set_xlabel("batches/s: the median, with a mark for each run")
+    axes.set_xlabel("Batches a second at full load: the median, with a mark for each run")
     save(figure, name)
 
 
@@ -86,13 +87,16 @@ def draw_timeline(path: Path) -> None:
         waits = (1e3 * (done - due)[chosen & (due // 1 == second)] for second in seconds)
         return [np.percentile(some, percentile) if len(some) else np.nan for some in waits]
 
+    report = json.loads(path.with_name(f"{label}.json").read_text())
+    load = LOADS[report["phases"][0]["kind"]]
+    title = f"{report['servers']} servers, {report['trainers']} trainers, {report['seeds']} seeds"
     figure = Figure(figsize=(8, 4.5), layout="constrained")
     waits, counts = figure.subplots(2, sharex=True, height_ratios=[3, 2])
     waits.plot(seconds, each_second(batch, 100), color=ORANGE, label="slowest batch")
     waits.plot(seconds, each_second(batch, 50), color=BLUE, label="median batch")
     if write.any():
         waits.plot(seconds, each_second(write, 100), color=GREY, lw=0.8, label="slowest write")
-    waits.set(title=label, ylabel="wait, ms, by when due", ylim=(0, None))
+    waits.set(title=title, ylabel=f"Batch latency at {load} load (ms)", ylim=(0, None))
     for chosen, color, name in [(batch, BLUE, "delivered"), (failed, RED, "failed")]:
         if chosen.any():
             counts.plot(seconds[:-1], np.histogram(done[chosen], seconds)[0], color, label=name)
@@ -100,7 +104,7 @@ def draw_timeline(path: Path) -> None:
 
     events = path.with_name(f"{label}.events")
     if events.exists():
-        began = json.loads(path.with_name(f"{label}.json").read_text())["began_unix_s"]
+        began = report["began_unix_s"]
         for line in events.read_text().splitlines():
             unix, what = line.split(maxsplit=1)
             for axes in (waits, counts):

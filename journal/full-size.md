@@ -1,6 +1,6 @@
 # What showed only at full size
 
-64 servers of two cores, 200 trainers of one, and L. The final figures are in [benchmarks/full-size](../benchmarks/full-size). Those
+64 servers of two cores, 200 trainers of one, and L. The final figures are in [benchmarks/first-full-size](../benchmarks/full-size). Those
 here are single short runs whose batches were not checked. 64 servers on one machine, and 16 on separate ones, had shown none of this.
 
 ## The writes fell behind

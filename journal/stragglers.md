@@ -13,7 +13,7 @@ Both gather small pieces on few servers and spread large ones. The *blind* one d
 weighs each replica by its *pace*, how much longer its large answers have been taking, and by the calls under way that it
 last reported. The blind one was on main from `ea4c85c` until `7c5887b`.
 
-M on 16 servers and 16 trainers of one core each, in alternating runs ([raw](../benchmarks/stragglers/policies)):
+M on 16 servers and 16 trainers of one core each, in alternating runs. Their commit is no longer in the history, so the raw files were removed and these figures cannot be repeated:
 
 | | blind | by pace and queue |
 | --- | --- | --- |

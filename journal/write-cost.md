@@ -99,7 +99,7 @@ nothing. Without the knock, the test of a rolling restart fails.
 
 ## A leader that is cut off
 
-With the leader cut off, a write once waited 6.3 s [at full size](../benchmarks/full-size), and 2.9 s in [the audit](audit.md). The limit is 3 s,
+With the leader cut off, a write once waited 6.3 s [at full size](../benchmarks/first-full-size), and 2.9 s in [the audit](audit.md). The limit is 3 s,
 and the election takes one. We took these for one problem, and they were two.
 
 **Writes scattered.** Each overdue write chose its second server at random, and new writes went on trying the silent one first. So for some seconds there

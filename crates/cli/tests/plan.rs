@@ -4,7 +4,7 @@ mod common;
 
 use serde_json::Value;
 
-/// The machines of `benchmarks/full-size`.
+/// The machines of `benchmarks/first-full-size`.
 const MACHINES: &str = "--server-cores 2 --server-memory 8GiB --server-gbit 3 --trainer-cores 1 \
                         --trainer-gbit 3 --core-moves 300MB --call-cost 150us";
 const L: &str = "--nodes 50e6 --edges 1e9 --dim 64 --cache 256MB --servers 64 --trainers 200";
@@ -22,7 +22,7 @@ fn number(value: &Value) -> f64 {
 #[test]
 fn it_expects_the_bytes_and_calls_that_the_full_size_had() {
     let report: Value =
-        serde_json::from_str(include_str!("../../../benchmarks/full-size/shuffled.json"))
+        serde_json::from_str(include_str!("../../../benchmarks/first-full-size/shuffled.json"))
             .expect("a report");
     let (expected, measured) =
         (&plan(&format!("{L} {MACHINES}"))["batch"], &report["phases"][0]["per_batch"]);
