@@ -21,6 +21,8 @@ pub struct Record {
     pieces: Vec<(usize, usize)>,
     /// The least and the greatest epoch that the current fetch has asked for.
     fetched_at: Option<(Epoch, Epoch)>,
+    /// How often the read has begun to fetch.
+    pub fetches: u32,
     flaw: Option<String>,
 }
 
@@ -33,12 +35,13 @@ struct Claim {
 
 impl Record {
     pub fn new(wanted: Wanted, partitions: usize) -> Self {
-        let (claims, pieces, fetched_at, flaw) = Default::default();
-        Self { wanted, touched: vec![false; partitions], claims, pieces, fetched_at, flaw }
+        let (claims, pieces, fetched_at, fetches, flaw) = Default::default();
+        Self { wanted, touched: vec![false; partitions], claims, pieces, fetched_at, fetches, flaw }
     }
 
     pub fn begin_fetch(&mut self) {
         self.fetched_at = None;
+        self.fetches += 1;
     }
 
     pub fn begin_round(&mut self, sizes: &[usize]) {

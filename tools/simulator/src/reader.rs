@@ -183,7 +183,8 @@ impl Reader {
             }
             Err(error) => {
                 outcome.failed += 1;
-                (!world.schedule.had_outage(began, now)).then(|| format!("it failed: {error}"))
+                (!world.schedule.had_outage(began, now))
+                    .then(|| format!("it failed in fetch {}: {error}", record.fetches))
             }
         };
         let describe = |what| {

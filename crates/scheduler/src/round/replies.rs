@@ -165,11 +165,18 @@ impl Round {
         }
     }
 
-    /// Gives up on the epoch, if a replica that the round still needs has stayed behind it.
+    /// Gives up on the epoch, if a replica has stayed behind it and the others make no majority. That
+    /// throws away all that the read has fetched, so one replica that is behind must never cause it.
     fn settle_if_held_up(&mut self, partition: PartitionId, server: ServerId, cx: &Context) {
         let held = self.terms.evidence.held(partition, server);
         let held = held.filter(|held| (self.terms.min_epoch..self.terms.epoch).contains(held));
+        let replicas = cx.map.replicas(partition);
+        let may_serve = |&&other: &&ServerId| {
+            !self.setbacks.contains_key(&(partition, other))
+                && self.call(other).is_none_or(|call| !call.late)
+        };
         if let Some(epoch) = held
+            && replicas.iter().filter(may_serve).count() < majority(replicas.len())
             && cx.now - self.began > SETTLE_AFTER
             && (!self.left(partition).is_empty() || self.witnesses_missing(partition, cx.map) > 0)
         {
