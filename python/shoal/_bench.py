@@ -17,7 +17,7 @@ from . import Error, Loader, LoaderBatch, _native, connect
 
 
 def main() -> None:
-    # Stopping and cleaning up is the business of `shoal bench`, so there is nothing to say here.
+    # `shoal bench` does the stopping and cleaning up, so exit silently on Ctrl-C.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     requests = lines()
@@ -34,7 +34,7 @@ def main() -> None:
 
 
 def lines() -> Iterator[Any]:
-    """Ends the program with its input, which is cut off anywhere if `shoal bench` is stopped."""
+    """Yields the lines of input, and exits when the input ends, even in the middle of a line."""
     while (line := sys.stdin.readline()).endswith("\n"):
         yield json.loads(line)
     sys.exit()

@@ -36,7 +36,7 @@ def shuffled(count: int, seed: int) -> NDArray[np.int64]:
 
 
 def deal(order: NDArray[np.int64], rank: int, world_size: int) -> Share:
-    """Gives `rank` its share of `order`, going round the ranks as `DistributedSampler` does."""
+    """Gives `rank` its share of `order`, round-robin, as `DistributedSampler` does."""
     return _padded(order[rank::world_size], order, rank, world_size)
 
 
@@ -72,7 +72,7 @@ def by_community(
     own, padding = np.split(share.positions, [len(share.positions) - share.padding])
     own = own[np.argsort(communities[own], kind="stable")]
     if seed is not None:
-        # Starting anywhere keeps the last, partial batch from always holding the same community.
+        # A random rotation keeps the last, partial batch from always holding the same community.
         own = np.roll(own, seed % max(len(own), 1))
         full = own[: len(own) - len(own) % batch_size].reshape(-1, batch_size)
         full[:] = full[shuffled(len(full), seed)]

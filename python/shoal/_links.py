@@ -97,7 +97,9 @@ class LinkLoader(Loader):
         return self._request_seeds(positions, np.concatenate(src + dst), times, seed)
 
     def _keep_known(self, request: Request) -> Ids:
-        """The pairs whose ends both exist. A negative that has gone is never drawn again."""
+        """Keeps the pairs whose ends both exist. A negative node that has gone is never drawn
+        again.
+        """
         if how := self._negatives:
             gone = request.seeds[~_seeds.exist(self.graph, request.seeds, None, self._timeout)]
             self._negatives = how.select(np.flatnonzero(~np.isin(how.ids, gone)))

@@ -21,7 +21,9 @@ class Names:
         self._table: _native.Names | None = None
 
     def ids(self, name: str, value: Any, timeout: float | None, *, lenient: bool = False) -> Ids:
-        """Ids to read. An unknown string is an error, or if `lenient` an id that no node has."""
+        """Converts nodes to ids for reading. An unknown string is an error or, if `lenient`, gets
+        an id that no node has.
+        """
         if not self.exist or (strings := _strings(name, value)) is None:
             return _checks.ids(name, value)
         ids = _int64s(self._connect(timeout).ids(strings, False, timeout))

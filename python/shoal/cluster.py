@@ -16,7 +16,7 @@ from .errors import Unavailable
 PORTS = range(10_000, 30_000)
 ATTEMPTS = 3
 
-# This script outlives Python. When its input ends, however Python went, it stops the servers.
+# This shell script stops the servers when its input closes, however Python has exited.
 WATCHER = 'read -r _; "$0" down --dir "$1"; [ "$2" = keep ] || rm -rf "$1"'
 
 

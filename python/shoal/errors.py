@@ -47,7 +47,7 @@ class WriteInDoubt(Error):
 
 
 class UnknownNode(Error):
-    """A seed, a row or an edge's end that this epoch does not hold."""
+    """A seed, a requested node or an edge's endpoint does not exist at this epoch."""
 
     ids: list[Any]
     """The ids that were not found. A string that the graph has never had is given as it is."""

@@ -85,7 +85,7 @@ class Graph(Reader):
     num_partitions: int
     """How many partitions the graph has."""
     directed: bool
-    """Whether an edge is listed at `dst` alone, rather than at both ends."""
+    """Whether edges are directed, so that a node samples only the nodes that point to it."""
 
     def __init__(self, settings: dict[str, Any], min_epoch: int) -> None:
         self._settings = settings

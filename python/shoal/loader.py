@@ -145,7 +145,7 @@ class Loader:
         self._communities = self._find_communities() if self.locality else None
         # The partitions on each rank's host, if the ranks have told each other.
         self._hosts: list[list[int]] | None = None
-        # What those were when a pass that is being resumed began, by the number of that pass.
+        # The value of `_hosts` when a resumed pass first began, by the number of that pass.
         self._resumed_hosts: dict[int, list[list[int]] | None] = {}
 
         self._shares_seeds = True  # False if the other ranks have seeds of their own.
@@ -154,7 +154,7 @@ class Loader:
         self._place = self._next  # The first batch that the latest loop has not handed over.
 
     def __len__(self) -> int:
-        """Batches in a pass: the same on all ranks that share the seeds."""
+        """The number of batches in a pass. It is the same on all ranks that share the seeds."""
         seeds = len(self._seeds if self.sampler is None else self.sampler)
         if self._shares_seeds:
             seeds = -(-seeds // self.world_size)
@@ -179,7 +179,7 @@ class Loader:
             self._next = self._place = (number, 0)
 
     def state_dict(self) -> dict[str, Any]:
-        """Where the run stands, in plain values. Any rank's will do for all."""
+        """The loader's position, in plain values. One rank's state can be loaded on every rank."""
         return {
             "version": STATE_VERSION,
             "pass": self._place[0],
@@ -192,7 +192,7 @@ class Loader:
         }
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        """Makes the next loop go on from the first batch that had not been handed over."""
+        """Makes the next loop resume at the first batch that had not been returned."""
         if not isinstance(state, Mapping) or state.get("version") != STATE_VERSION:
             raise InvalidArgument("this is not what state_dict() returns in this version of Shoal")
         for name, ours in self._describe_deal().items():
@@ -260,7 +260,8 @@ class Loader:
         fetcher.ask(request.seeds.tobytes(), times, request.seed)
 
     def _take(self, fetcher: _native.Loader, request: Request) -> tuple[dict[str, Any], Request]:
-        """The next batch of `fetcher`, and its request less any inputs that had to be skipped."""
+        """The next batch of `fetcher`, and its request without any inputs that had to be skipped.
+        """
         while True:
             fetcher.advance_to(self._floor)  # Another loop over this loader may have raised it.
             try:
@@ -321,7 +322,8 @@ class Loader:
         return communities
 
     def _describe_deal(self) -> dict[str, Any]:
-        """All but the seed that decides which seeds a batch holds."""
+        """Describes every setting that decides which seeds a batch holds, except the random seed.
+        """
         communities = self._communities if self._shares_seeds else None
         return {
             "input_nodes": digest(self._seeds) if self._shares_seeds else "each rank's own",
@@ -356,7 +358,7 @@ class _Pass(Iterator[LoaderBatch]):
         return self._length
 
     def _begin(self) -> None:
-        """A pass is used up only once it is read from. Lightning makes loops that it never uses."""
+        """Starts the pass on first use, because Lightning creates iterators that it never reads."""
         loader = self._loader
         if (loader._next, loader.seed) != ((self._number, self._handed), self._seed):
             self._prepare()

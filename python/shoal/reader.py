@@ -132,7 +132,8 @@ class Reader:
 
     @property
     def horizon(self) -> int | None:
-        """The clock less the window: no edge is older. None in a graph without a window."""
+        """The clock minus the window. No edge is older than this. None in a graph without a window.
+        """
         return None if self.window is None else max(self._source.clock() - self.window, -(2**63))
 
     def _ids(self, name: str, value: Any, timeout: float | None) -> NDArray[np.int64]:
@@ -144,7 +145,7 @@ class Reader:
         return _times.times("input_time", value, count, self.time_unit).tobytes()
 
     def _hand_over(self, fields: dict[str, Any], dtype: str) -> dict[str, Any]:
-        """Lays arrays over a result's buffers, without copying them."""
+        """Wraps a result's buffers in NumPy arrays, without copying them."""
         fields["history"] = self.history
         if "n_id" in fields:
             fields["n_id"] = view(fields["n_id"], np.int64)

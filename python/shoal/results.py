@@ -34,13 +34,14 @@ class Batch:
     num_sampled_edges: list[int]
     """The number of edges drawn at each hop."""
     epoch: int
-    """Every neighbor and every byte of `x` is what this epoch held."""
+    """The graph epoch that every neighbor and every byte of `x` was read at."""
     history: str
     """The history that `epoch` belongs to. Save it with the epoch."""
     seed: int
-    """With the epoch, the seeds and the fanouts, all that is needed to replay this batch."""
+    """The random seed. With the epoch, the seed nodes and the fanouts, it replays this batch."""
     lag: float
-    """No write acknowledged more than this many seconds before hand-over is missing."""
+    """How stale the result may be. It includes every write that was acknowledged more than `lag`
+    seconds before you received it."""
     stats: dict[str, int]
     """What the batch cost: `calls`, `bytes_received`, `rows_from_cache`, `hedges` and more."""
 
@@ -76,22 +77,25 @@ class Rows:
     x: NDArray[Any]
     """`[len(ids), dim]`, in the order asked for."""
     epoch: int
-    """Every byte of `x` is what this epoch held."""
+    """The graph epoch that every byte of `x` was read at."""
     history: str
     """The history that `epoch` belongs to. Save it with the epoch."""
     lag: float
-    """No write acknowledged more than this many seconds before hand-over is missing."""
+    """How stale the result may be. It includes every write that was acknowledged more than `lag`
+    seconds before you received it."""
 
 
 @dataclass(frozen=True)
 class Ack:
-    """A write is durable."""
+    """The acknowledgement that a write is durable."""
 
     epoch: int
     """The first epoch that holds it."""
     position: int
     """Its place in the order of all writes."""
     clock: int | None = None
-    """The graph's clock just before this write, if it has one. Anything earlier got this time."""
+    """The graph's clock just before this write, if it has one. Any earlier time in the write was
+    replaced by this one.
+    """
     history: str = field(kw_only=True)
     """The history that `epoch` belongs to. Save it with the epoch."""

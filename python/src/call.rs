@@ -17,7 +17,7 @@ import_exception!(shoal.errors, Unavailable);
 import_exception!(shoal.errors, UnknownNode);
 import_exception!(shoal.errors, WriteInDoubt);
 
-/// Looking for a signal takes the GIL, which a busy thread keeps for 5 ms: so not more often.
+/// How often to check for signals. A check takes the GIL, which a busy thread may keep for 5 ms.
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Makes a call, with a timeout in seconds.

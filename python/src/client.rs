@@ -125,7 +125,7 @@ impl Client {
                     create_missing,
                     near,
                     keep_rows: false,
-                    // The package has checked that.
+                    // The Python package has already checked this.
                     ids_have_names: true,
                     key,
                 },

@@ -131,7 +131,8 @@ fn stats<'py>(py: Python<'py>, stats: &Stats) -> PyResult<Bound<'py, PyDict>> {
     counts.into_py_dict(py)
 }
 
-/// Read last, and with the GIL held, so that it counts the wait for the GIL too.
+/// The lag in seconds. Call it last and with the GIL held, so that it includes the wait for the
+/// GIL.
 fn seconds(lag: Lag) -> f64 {
     match lag.now() {
         Duration::MAX => f64::INFINITY,

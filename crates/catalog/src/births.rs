@@ -1,8 +1,9 @@
-//! Creating nodes: giving each its row, and seeing to it that no id is created twice.
+//! Creates nodes: gives each a row number, and makes sure that no id is created twice.
 //!
-//! A gateway chooses a partition for each node that its write creates, and the catalog gives out that
-//! partition's next rows when it commits the write. The gateway has found the ids missing from the
-//! directory at some epoch, so the catalog only has to remember which ids were created since.
+//! A gateway chooses a partition for each node that its write creates, and the catalog assigns that
+//! partition's next row numbers when it commits the write. The gateway has already found the ids
+//! missing from the directory at some epoch, so the catalog only has to remember which ids were
+//! created since.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,9 +13,10 @@ use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema};
 
 use crate::{Refusal, Time, WriteId};
 
-/// Ids are remembered for this long, which is well over the lag of any replica that is serving...
+/// How long created ids are remembered. This is well over the lag of any replica that is serving.
 const MEMORY: Duration = Duration::from_secs(10);
-/// ...unless there are more than this. A write that looked before the forgotten ones must look again.
+/// The most ids that are remembered. A write whose look-up is older than a forgotten id must look
+/// again.
 const MOST_IDS: usize = 1 << 22;
 
 /// The nodes that one write creates.
@@ -41,7 +43,7 @@ struct Created {
     ids: Arc<Vec<NodeId>>,
 }
 
-/// What the catalog knows of all the nodes.
+/// What the catalog records in order to create nodes.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Register {
     /// For each partition, how many rows have been given out.
@@ -56,7 +58,7 @@ pub(crate) struct Register {
 }
 
 impl Register {
-    /// For an import whose partitions have so many nodes.
+    /// The register of an import whose partitions have these numbers of nodes.
     pub fn new(rows: Vec<u64>) -> Self {
         Self { rows, ..Self::default() }
     }
@@ -108,7 +110,8 @@ impl Register {
         births.counts.iter().map(give).collect()
     }
 
-    /// No write that began before the `fence` can commit any more.
+    /// Forgets old ids, and the announcements of writes that began before `fence` and so can never
+    /// commit.
     pub fn expire(&mut self, now: Time, fence: Time) {
         while self.announced.get_min().is_some_and(|((write, _), _)| write.begun < fence) {
             self.announced = self.announced.without_min().1;

@@ -16,8 +16,9 @@ pub struct WriteTimes {
     pub earliest: Time,
     /// The latest time that the writer gave.
     pub latest: Time,
-    /// The latest first row of a new node that has an earlier edge in this write. The write stands
-    /// only if the clock has passed it, since both are then late and get the same time.
+    /// Among new nodes that have an edge earlier than their first row, the latest time of such a
+    /// row. The write is valid only if the clock has passed it, since the row and the edge then
+    /// both get the clock's time.
     pub first_row_after_edge: Option<Time>,
 }
 

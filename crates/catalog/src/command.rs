@@ -24,7 +24,7 @@ pub struct Entry<C = Command> {
     /// How long a replaced epoch stays readable: the leader's setting.
     pub retention: Duration,
     /// A random number that the leader drew for its term. It tells this term from any other, even
-    /// from one with the same Raft term after the disks were put back.
+    /// from one with the same Raft term after the disks were rolled back.
     pub leader: u64,
     /// The commands. Each is accepted or refused independently of the others.
     pub commands: Vec<C>,
@@ -110,7 +110,8 @@ pub enum Command {
     AbortImport(GraphId),
     /// Makes a stored write part of the next epoch. Gives [`Outcome::Committed`].
     Commit(Commit),
-    /// Gives some of the ids that a write creates ahead of its commit, which they would not all fit in.
+    /// Sends some of the ids that a write creates ahead of its commit, when they do not all fit in
+    /// one command.
     Announce {
         /// As [`Commit::write`].
         write: WriteId,
@@ -119,15 +120,16 @@ pub enum Command {
         /// At most [`Births::COMMAND_IDS`](crate::Births::COMMAND_IDS).
         ids: std::sync::Arc<Vec<shoal_types::NodeId>>,
     },
-    /// Changes nothing. Answered as a commit would be if the key is in use, else by [`Outcome::Done`].
+    /// Looks up a write's key and changes nothing. If the key has been used, the answer is what a
+    /// commit would get. Otherwise it is [`Outcome::Done`].
     Recall {
         /// As in [`Commit`].
         key: Digest,
         /// As in [`Commit`].
         contents: Digest,
     },
-    /// Moves the graph's clock forward to this time, unless it is there already, in an epoch of its
-    /// own if the entry has no writes. Gives [`Outcome::Clock`].
+    /// Moves the graph's clock forward to this time, unless it is there already. If the entry has
+    /// no writes, this makes an epoch of its own. Gives [`Outcome::Clock`].
     MoveClock(shoal_types::Time),
     /// Changes nothing. Gives [`Outcome::Bookmark`].
     ReadBookmark(String),
@@ -147,7 +149,8 @@ pub enum Command {
         /// Chosen at random for the call, and the same in every copy of it.
         nonce: u64,
     },
-    /// Says from which epochs a server's replicas would restart, so that the log can be cut.
+    /// Reports the epochs from which a server's replicas would restart, so that the log can be
+    /// truncated.
     Checkpointed {
         /// Who reports.
         by: Receipt,
@@ -202,10 +205,11 @@ pub struct Commit {
     pub contents: Digest,
     /// The partitions that have a part.
     pub partitions: PartitionSet,
-    /// The servers that have synced *all* the parts that are theirs by `layout`.
+    /// The servers that have synced *all* the parts that `layout` assigns to them.
     pub receipts: Vec<Receipt>,
-    /// The [`Layout::version`](crate::Layout::version) by which the parts were sent out. If one of
-    /// the partitions has been placed otherwise since, they must be stored again: so a refusal is final.
+    /// The [`Layout::version`](crate::Layout::version) that the parts were sent out under. If one
+    /// of the partitions has moved since, the commit is refused for good and the parts must be
+    /// stored again.
     pub layout: u64,
     /// The nodes that it creates.
     pub births: crate::Births,
@@ -241,7 +245,8 @@ pub struct Ack {
     pub position: Position,
     /// Which history the epoch belongs to.
     pub mark: Mark,
-    /// The graph's clock just before that, if it has one. Whatever was earlier got this time.
+    /// The graph's clock just before this write, if it has one. Any earlier time in the write was
+    /// replaced by this one.
     pub clock: Option<shoal_types::Time>,
 }
 

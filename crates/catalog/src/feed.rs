@@ -45,7 +45,7 @@ pub struct Update {
 }
 
 impl Update {
-    /// What a mirror at `before` has once it has absorbed this.
+    /// The cursor of a mirror that was at `before` and has absorbed this update.
     pub fn advance(&self, before: Cursor) -> Cursor {
         let newest =
             self.records.last().map_or(before.newest.max(self.base), |record| record.epoch);
@@ -56,7 +56,7 @@ impl Update {
 }
 
 impl State {
-    /// What to ask a member with.
+    /// The cursor with which to ask a member for updates.
     pub fn cursor(&self) -> Cursor {
         Cursor {
             revision: self.revision,

@@ -22,7 +22,7 @@ use crate::{Layout, Placement, Standing};
 /// On a ring of up to this many servers, each already shares a partition with almost all the others.
 const SMALL_RING: usize = 8;
 
-/// So many swaps are tried for each copyset.
+/// The number of swaps that are tried for each copyset.
 const SWAPS: usize = 100;
 
 /// The servers that a new graph may use. One that is down is used only if a replica would otherwise be
@@ -80,7 +80,7 @@ fn is_up(layout: &Layout, id: ServerId) -> bool {
 struct Copysets<'a> {
     layout: &'a Layout,
     sets: Vec<Vec<ServerId>>,
-    /// In how many copysets each two servers meet.
+    /// For each pair of servers, the number of copysets that contain both.
     meetings: BTreeMap<(ServerId, ServerId), usize>,
 }
 
@@ -96,7 +96,8 @@ impl<'a> Copysets<'a> {
         copysets
     }
 
-    /// Tries random swaps and keeps those that help, or with `freely`, all that do no harm.
+    /// Tries random swaps and keeps those that lower the penalty. With `freely`, it also keeps
+    /// those that leave it unchanged.
     fn shuffle(&mut self, freely: bool) {
         let (count, width) = (self.sets.len(), self.sets[0].len());
         if width < REPLICAS {
@@ -120,8 +121,8 @@ impl<'a> Copysets<'a> {
         }
     }
 
-    /// Swaps two servers, each named by its copyset and its place there. Gives the faults of the two
-    /// copysets before and after.
+    /// Swaps two servers, each given by its copyset and its place there. Returns the penalty of the
+    /// two copysets before and after.
     fn swap(&mut self, one: (usize, usize), other: (usize, usize)) -> (usize, usize) {
         let before = self.leave(one.0) + self.leave(other.0);
         let taken = self.sets[one.0][one.1];
@@ -129,20 +130,21 @@ impl<'a> Copysets<'a> {
         (before, self.enter(one.0) + self.enter(other.0))
     }
 
-    /// Counts a copyset's meetings, and gives its faults.
+    /// Adds a copyset's pairs to `meetings`, and returns its penalty.
     fn enter(&mut self, set: usize) -> usize {
         let faults = self.faults(set);
         pairs(&self.sets[set]).for_each(|pair| *self.meetings.entry(pair).or_default() += 1);
         faults
     }
 
-    /// Undoes [`Copysets::enter`], and gives the copyset's faults.
+    /// Undoes [`Copysets::enter`], and returns the copyset's penalty.
     fn leave(&mut self, set: usize) -> usize {
         pairs(&self.sets[set]).for_each(|pair| *self.meetings.entry(pair).or_default() -= 1);
         self.faults(set)
     }
 
-    /// Two servers of one zone weigh far more than two that also meet in another copyset.
+    /// A copyset's penalty. Two servers in one zone cost far more than two that also share another
+    /// copyset.
     fn faults(&self, set: usize) -> usize {
         let fault = |pair: (ServerId, ServerId)| {
             let meetings = self.meetings.get(&pair).copied().unwrap_or(0);

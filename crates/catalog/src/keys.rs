@@ -16,12 +16,14 @@ use shoal_types::{Epoch, Position};
 
 use crate::{Digest, Refusal, Time};
 
-/// The hour that is promised, and some slack.
+/// How long a key is kept: the promised hour, plus some slack.
 const LIFETIME: Duration = Duration::from_secs(65 * 60);
 
-/// So many bytes of a key's digest are kept. At the full rate, two live keys collide once in 10^9 years.
+/// The number of bytes of a key's digest that are kept. At the full rate, two live keys collide
+/// once in 10^9 years.
 const KEY_BYTES: usize = 12;
-/// So many bytes of the digest of a write's contents are kept. They only detect a key used twice.
+/// The number of bytes of a write's content digest that are kept. They only detect a key reused for
+/// a different write.
 const CONTENTS_BYTES: usize = 4;
 
 /// A slot of the index is a `u32`: the record's number plus one in these low bits, and a tag above.

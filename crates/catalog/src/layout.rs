@@ -29,7 +29,7 @@ pub struct Layout {
     pub lineage: Lineage,
     /// The cluster's graphs by name. Only the root catalog has them: see [`Catalogs`](crate::Catalogs).
     pub names: BTreeMap<String, GraphId>,
-    /// The roster. No server ever leaves it, so no id is used for two addresses.
+    /// The roster of servers. Removed servers stay in it, so no id is ever used for two addresses.
     pub servers: BTreeMap<ServerId, Server>,
     /// The graph, from the moment that its import is begun.
     pub graph: Option<Graph>,
@@ -70,7 +70,7 @@ pub struct Graph {
 }
 
 impl Server {
-    /// Whether it can be given a replica or a seat.
+    /// Whether it can be given a replica or made a member of the catalog.
     pub fn is_available(&self) -> bool {
         self.standing == Standing::Serving && self.silent_since.is_none()
     }
@@ -92,7 +92,7 @@ impl Layout {
         self.servers.iter().find(|(_, server)| server.address == address).map(|(&id, _)| id)
     }
 
-    /// Whether a server can be given a replica or a seat.
+    /// Whether a server can be given a replica or made a member of the catalog.
     pub fn is_available(&self, server: ServerId) -> bool {
         self.servers.get(&server).is_some_and(Server::is_available)
     }

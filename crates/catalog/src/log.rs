@@ -82,7 +82,7 @@ impl EpochRecord {
         self.new_clock.is_some() || self.writes_to(partition).next().is_some()
     }
 
-    /// The partitions that it changes, among so many. Some may be given more than once.
+    /// The partitions that this epoch changes, out of `of`. Some may be given more than once.
     pub(crate) fn partitions(&self, of: u32) -> impl Iterator<Item = PartitionId> + '_ {
         let all = (0..if self.new_clock.is_some() { of } else { 0 }).map(PartitionId);
         all.chain(self.writes.iter().flat_map(|write| write.partitions.iter()))
@@ -127,7 +127,7 @@ impl Log {
         self.records.get(epoch.0.checked_sub(self.base.0 + 1)? as usize).map(Arc::as_ref)
     }
 
-    /// Drops the oldest record of a graph with so many partitions.
+    /// Drops the oldest record. `partitions` is the graph's number of partitions.
     pub(crate) fn cut(&mut self, partitions: u32) {
         let Some(record) = self.records.pop_front() else { return };
         self.base = record.epoch;

@@ -1,8 +1,8 @@
-//! Deciding what should move next.
+//! Decides which replicas should move next.
 //!
-//! The leader asks every second or so. Nothing is remembered between two askings, so a new leader
-//! carries on where the last one stopped. First come the partitions that lack a replica or have one on
-//! a lost or draining server. Then replicas that share a zone are separated, and last the load is
+//! The leader calls this every second or so. It keeps no state between calls, so a new leader
+//! carries on where the last one stopped. First come the partitions that lack a replica or have one
+//! on a lost or draining server. Then replicas that share a zone are separated. Last the load is
 //! evened out, which is how an added server gets its share.
 
 use std::collections::BTreeSet;
@@ -14,7 +14,7 @@ use shoal_types::{Epoch, PartitionId};
 use crate::spread::{Spread, Step};
 use crate::{Command, Layout, Standing, State};
 
-/// The catalog's members, where there are that many servers.
+/// The number of catalog members, if the cluster has that many servers.
 pub const SEATS: usize = 5;
 
 /// A server builds at most this many replicas at once to replace lost ones.
@@ -60,10 +60,11 @@ pub fn plan(state: &State, replace_after: Duration) -> Vec<Command> {
     commands
 }
 
-/// Who should be the catalog's members, given who is. It differs by one seat at most.
+/// The servers that should be the catalog's members. The result differs from `members` by one
+/// server at most.
 ///
-/// A lost member keeps its seat until another server can take it, so that it counts again if it
-/// comes back. A draining one gives its seat up in any case. Seats are spread evenly over the zones.
+/// A lost member stays until another server can replace it, so that it counts again if it comes
+/// back. A draining one leaves in any case. Members are spread evenly over the zones.
 pub fn seats(layout: &Layout, members: &BTreeSet<ServerId>) -> BTreeSet<ServerId> {
     let standing =
         |id: &ServerId| layout.servers.get(id).map_or(Standing::Removed, |server| server.standing);
@@ -82,7 +83,8 @@ pub fn seats(layout: &Layout, members: &BTreeSet<ServerId>) -> BTreeSet<ServerId
         Standing::Lost => !spares.is_empty() || members.len() > SEATS,
         Standing::Draining | Standing::Removed => !spares.is_empty() || members.len() > 1,
     });
-    // A seat changes zones only while every member answers, since the change needs a majority.
+    // Rebalance members between zones only while all of them answer, since the change needs a
+    // majority.
     let all_answer = members.iter().all(|id| layout.is_available(*id));
     let crowded = members.iter().max_by_key(|&&id| neighbors(id, members)).filter(|&&id| {
         let is_better = |spare| neighbors(spare, members) < neighbors(id, members);
@@ -98,8 +100,8 @@ pub fn seats(layout: &Layout, members: &BTreeSet<ServerId>) -> BTreeSet<ServerId
     seats
 }
 
-/// Gives up the servers that have been silent too long, unless half are silent: that is a cut in the
-/// network, and the rest have no room for what those hold.
+/// Declares lost the servers that have been silent too long. It does nothing if half are silent,
+/// since that suggests a network partition, and the rest would have no room for their replicas.
 fn give_up(state: &State, replace_after: Duration) -> Vec<Command> {
     let serving =
         || state.layout.roster().filter(|(_, server)| server.standing == Standing::Serving);

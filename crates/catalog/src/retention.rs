@@ -13,8 +13,8 @@ use crate::{State, Time};
 /// The ages of epochs are tracked this coarsely, so one can expire up to this much late.
 const GRAIN: Duration = Duration::from_millis(500);
 
-/// How long the log waits for a replica that a majority has left behind. After that, the replica
-/// copies a peer's segments instead.
+/// How long the log keeps epochs for a replica that has fallen behind a majority. After that, the
+/// replica copies a peer's files instead.
 const PATIENCE: Duration = Duration::from_secs(20 * 60);
 
 /// One entry removes at most this many log records, so that applying it stays quick.

@@ -100,7 +100,7 @@ impl<'a> Spread<'a> {
         targets: &[ServerId],
     ) -> Option<Step> {
         let replicas = &self.placements[partition.index()].replicas;
-        // Of equal servers the last is taken, since the first ones also run the catalog.
+        // Break ties towards the last server, since the first ones also run the catalog.
         let targets = targets.iter().rev().copied().filter(|to| !replicas.contains(to));
         let to = targets.min_by_key(|&to| {
             let (is_full, load) = (self.load(to) >= self.ceiling, self.load(to));
@@ -156,7 +156,8 @@ impl<'a> Spread<'a> {
         at_rest.map(|(partition, placement)| (partition, &placement.replicas[..]))
     }
 
-    /// Those of them whose replicas all answer. No other is moved without need.
+    /// The partitions that are not moving and whose replicas all answer. Only these are moved just
+    /// to improve the balance.
     fn whole(&self) -> impl Iterator<Item = (PartitionId, &[ServerId])> {
         let answers = |id: &ServerId| self.layout.is_available(*id);
         self.at_rest().filter(move |(_, replicas)| replicas.iter().all(answers))
@@ -181,7 +182,7 @@ impl<'a> Spread<'a> {
         staying.filter(|&&id| self.layout.share_a_zone(server, id)).count()
     }
 
-    /// Adds a partition's future replicas to the counts, or with `-1` takes them away.
+    /// Adds a partition's future replicas to the counts, or subtracts them if `change` is -1.
     fn count(&mut self, partition: usize, change: isize) {
         let replicas: Vec<ServerId> = self.placements[partition].future().collect();
         for (index, &server) in replicas.iter().enumerate() {

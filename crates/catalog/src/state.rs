@@ -8,7 +8,7 @@ use shoal_types::{Epoch, PartitionId, Schema};
 
 use crate::{Layout, Log, Placement, Time};
 
-/// The catalog as of one entry. All its fields are of the same moment, and a clone is cheap.
+/// The catalog as of one entry. All its fields are from the same moment, and a clone is cheap.
 ///
 /// A stored part of a write may be deleted when the write began before `fence` and is not in `log`.
 /// Such a write either can never commit, or is already in the checkpoints of a majority of replicas.
@@ -43,8 +43,8 @@ impl State {
         self.layout.lineage.mark(self.newest())
     }
 
-    /// Whether this state has passed `revision`, and another leader than `leader` made that entry.
-    /// The two then come from different histories.
+    /// Whether this state has passed `revision`, and that entry was made by a leader other than
+    /// `leader`. If so, the two come from different histories.
     pub fn has_diverged(&self, revision: u64, leader: u64) -> bool {
         let own = self.layout.leaders.iter().rfind(|&&(first, _)| first <= revision);
         revision <= self.revision && own.is_some_and(|&(_, own)| own != leader)

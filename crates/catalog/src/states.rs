@@ -8,10 +8,10 @@ use shoal_types::GraphId;
 
 use crate::{Cursor, State, Update};
 
-/// Something of the root catalog, and the same of each graph's, all as of one entry.
+/// One value for the root catalog and one for each graph's catalog, all as of the same entry.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PerCatalog<T> {
-    /// That of the catalog which has the roster and the names.
+    /// The value for the root catalog, which has the roster and the graphs' names.
     pub root: T,
     /// That of each graph.
     pub graphs: BTreeMap<GraphId, T>,
@@ -31,7 +31,7 @@ impl Cursors {
 }
 
 impl Updates {
-    /// What a mirror at `before` has once it has absorbed this.
+    /// The cursors of a mirror that was at `before` and has absorbed these updates.
     pub fn advance(&self, before: &Cursors) -> Cursors {
         let graphs = self.graphs.iter().map(|(&id, update)| (id, update.advance(before.of(id))));
         Cursors { root: self.root.advance(before.root), graphs: graphs.collect() }
@@ -39,7 +39,7 @@ impl Updates {
 }
 
 impl States {
-    /// What to ask a member with.
+    /// The cursors with which to ask a member for updates.
     pub fn cursors(&self) -> Cursors {
         let graphs = self.graphs.iter().map(|(&id, state)| (id, state.cursor()));
         Cursors { root: self.root.cursor(), graphs: graphs.collect() }

@@ -1,4 +1,4 @@
-//! `shoal clock`: shows a graph's clock, and moves it on after a real gap in the writes.
+//! `shoal clock`: shows a graph's clock, and moves it forward after a long gap in the writes.
 
 use std::time::{Duration, UNIX_EPOCH};
 

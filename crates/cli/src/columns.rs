@@ -32,7 +32,7 @@ pub struct Args {
     /// Round values that the graph's type cannot hold exactly, such as most float64 values.
     #[arg(long)]
     round: bool,
-    /// The number, or nan, that takes the place of a null feature [default: refuse nulls].
+    /// Replace null features with this number, which may be nan [default: refuse nulls].
     #[arg(long, value_name = "NUMBER", allow_hyphen_values = true)]
     fill_nulls: Option<f64>,
 }

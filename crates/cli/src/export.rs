@@ -27,13 +27,14 @@ pub struct Args {
     cluster: Cluster,
     #[command(flatten)]
     graph: GraphName,
-    /// Gets the folders `nodes` and `edges`, and `export.json`, which says what they are.
+    /// The folder to write to. It gets the folders `nodes` and `edges`, and a description in
+    /// `export.json`.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// The epoch to export [default: the newest].
     #[arg(long, value_name = "N")]
     epoch: Option<u64>,
-    /// How many files to write at once. Each takes about as much from the cluster as a trainer.
+    /// How many files to write at once. Each loads the cluster about as much as one trainer.
     #[arg(long, value_name = "N", default_value = "4")]
     jobs: std::num::NonZeroUsize,
     /// How long to wait for a partition that does not answer.
@@ -86,7 +87,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// For the calls to the catalog, which an export can do without.
+/// A short deadline for calls to the catalog. An export can go on if they fail.
 fn briefly() -> Call<'static> {
     Call { timeout: Some(Duration::from_secs(10)), ..Call::default() }
 }
@@ -116,7 +117,8 @@ impl Pin {
             Err(Error::InvalidArgument(_)) => (true, pin()),
             Err(_) => (false, pin()),
         };
-        // A backup is most wanted when the cluster is unwell, and needs only the right to read.
+        // Go on without a pin. A backup matters most when the cluster is failing, and should need
+        // only the right to read.
         if let Err(error) = &pinned {
             eprintln!(
                 "warning: the export must end within the retention time, as it has no pin: {error}"

@@ -1,4 +1,4 @@
-//! `shoal generate`: a made-up graph, as the Parquet files that `shoal import` reads.
+//! `shoal generate`: writes a synthetic graph as the Parquet files that `shoal import` reads.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -23,7 +23,8 @@ const FIRST_DAY_FILE: u64 = 90_000;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// payments, flat, rmat, or hub (payments with a merchant ten times as busy).
+    /// The kind of graph: payments, flat, rmat, or hub (payments with a merchant ten times as
+    /// busy).
     graph: Shape,
     /// How many nodes: at least 100.
     #[arg(long)]
@@ -31,7 +32,7 @@ pub struct Args {
     /// How many edges.
     #[arg(long)]
     edges: u64,
-    /// Floats in a row.
+    /// The number of float32 features for each node.
     #[arg(long, default_value_t = 64)]
     dim: u32,
     /// The same seed gives the same graph.
@@ -40,7 +41,7 @@ pub struct Args {
     /// Give the graph times.
     #[arg(long, value_name = "WHICH")]
     with_times: Option<WithTimes>,
-    /// Gets the folders `nodes` and `edges`.
+    /// The folder to write to. It gets the folders `nodes` and `edges`.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
 }

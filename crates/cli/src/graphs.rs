@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::text::table;
 
 const HEADINGS: [&str; 7] = ["graph", "state", "history", "epoch", "nodes", "edges", "dim"];
-/// So many of those columns hold words, and the rest numbers.
+/// The number of leading columns that hold text. The rest hold numbers.
 const WORDS: usize = 3;
 
 #[derive(clap::Args)]

@@ -69,22 +69,22 @@ enum Command {
     Serve(serve::Args),
     /// Make a cluster's certificates and tokens.
     Keys(keys::Args),
-    /// Write a made-up graph as Parquet.
+    /// Write a synthetic graph as Parquet.
     Generate(generate::Args),
     /// Measure the reference workload, and check every batch.
     #[command(disable_help_flag = true)]
     Bench(companion::Args),
     /// Estimate what a cluster would need and deliver.
     Plan(plan::Args),
-    /// Show how a cluster is doing, and what to do about a problem.
+    /// Show the health of a cluster, and what to do about each problem.
     Status(status::Args),
     /// Add, drain, replace or remove a server.
     Server(server::Args),
-    /// Start a new history after a majority of the catalog's disks were lost or put back.
+    /// Start a new history after most of the catalog's disks were lost or rolled back.
     Restore(restore::Args),
     /// Begin to use the formats of a new release, once every server runs it.
     Upgrade(upgrade::Args),
-    /// Inflict faults under load, and check each promise against what clients saw.
+    /// Inject faults under load, and check each promise against what clients saw.
     #[command(disable_help_flag = true)]
     Check(companion::Args),
 }
@@ -122,7 +122,7 @@ pub fn run(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitC
     let cli = match Cli::try_parse_from(args) {
         Ok(cli) => cli,
         Err(usage) => {
-            // Help that cannot be printed has no one to be reported to.
+            // If the help cannot be printed, an error about that could not be printed either.
             let _ = usage.print();
             return ExitCode::from(if usage.use_stderr() { 2 } else { 0 });
         }

@@ -4,7 +4,7 @@ use std::io::{IsTerminal, stderr};
 
 use tracing_subscriber::EnvFilter;
 
-/// Shoal's own news, and nothing of the Raft library's, which reports every missed heartbeat.
+/// Logs Shoal's own messages but not the Raft library's, which reports every missed heartbeat.
 const DEFAULT_FILTER: &str = "info,openraft=off";
 
 /// How a line of the log is laid out.
@@ -21,7 +21,7 @@ enum Format {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// How to write logs. SHOAL_LOG chooses which, as in `debug` or `info,openraft=debug`.
+    /// The format of the logs. SHOAL_LOG sets their level, as in `debug` or `info,openraft=debug`.
     #[arg(long, global = true, env = "SHOAL_LOG_FORMAT", default_value = "text")]
     log_format: Format,
 }

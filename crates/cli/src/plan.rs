@@ -11,16 +11,16 @@ const GBIT_BYTES: f64 = 1e9 / 8.0;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Nodes, such as 3e9.
+    /// The number of nodes, such as 3e9.
     #[arg(long, value_parser = positive)]
     nodes: f64,
-    /// Edges, such as 40e9.
+    /// The number of edges, such as 40e9.
     #[arg(long, value_parser = positive)]
     edges: f64,
-    /// Features in a row.
+    /// The number of features for each node.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     dim: u32,
-    /// Rows are float16 or bfloat16.
+    /// Features are float16 or bfloat16.
     #[arg(long)]
     half: bool,
     /// Edges have times.
@@ -42,10 +42,12 @@ pub struct Args {
     #[arg(long)]
     json: bool,
 
-    /// Trainers, each always asking for batches of 1,024 seeds with fanouts 15, 10, 5.
+    /// The number of trainers. Each asks continuously for batches of 1,024 seeds with fanouts 15,
+    /// 10, 5.
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Load")]
     trainers: u32,
-    /// The cache that a trainer reads: its own, or the one that its host's trainers share.
+    /// The size of the cache that a trainer reads: its own, or the one that its host's trainers
+    /// share.
     #[arg(long, value_name = "SIZE", default_value = "256MiB", help_heading = "Load")]
     cache: ByteSize,
     /// Each trainer's seeds come from one partition, as with `locality=True`.
@@ -57,7 +59,7 @@ pub struct Args {
     /// The nodes in a batch of your own graph [default: as in the generator's payments].
     #[arg(long, value_name = "N", value_parser = positive, help_heading = "Load")]
     batch_nodes: Option<f64>,
-    /// The share of their rows that your cache finds [default: as in the generator's payments].
+    /// Your cache's hit rate, in percent [default: as in the generator's payments].
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(..=100), help_heading = "Load")]
     cache_hits: Option<u8>,
 
@@ -83,7 +85,8 @@ pub struct Args {
     /// Each trainer's share of its host's link, in Gbit/s.
     #[arg(long, value_name = "N", default_value = "25", value_parser = positive, help_heading = "Hardware")]
     trainer_gbit: f64,
-    /// What one core sends or receives in a second with bare TCP: see `shoal bench tcp-pull`.
+    /// The bytes a second that one core can send or receive over plain TCP: see `shoal bench
+    /// tcp-pull`.
     #[arg(long, value_name = "SIZE", default_value = "1.5GB", help_heading = "Hardware")]
     core_moves: ByteSize,
     /// The CPU time of one small call, at each end.

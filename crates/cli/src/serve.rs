@@ -15,7 +15,8 @@ pub struct Args {
     /// The host:port to listen on.
     #[arg(long, value_name = "ADDR")]
     listen: String,
-    /// Where others reach this server, if neither --listen nor the cluster's list tells.
+    /// The host:port at which others reach this server, if it cannot be inferred from --listen or
+    /// the cluster's list.
     #[arg(long, value_name = "ADDR")]
     advertise: Option<String>,
     /// The folder for all of this server's state. It is created if need be.
@@ -39,7 +40,7 @@ pub struct Args {
     /// How long an epoch stays readable after a newer one replaced it.
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     retention: Duration,
-    /// How long a server may be silent before what it holds is rebuilt elsewhere.
+    /// How long a server may be unreachable before its replicas are rebuilt on other servers.
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     replace_after: Duration,
     /// The `server` folder that `shoal keys` made. Callers then need TLS and a token.
@@ -82,7 +83,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         insecure,
     };
 
-    // Every trainer has connections to every server, which the usual soft limit does not allow for.
+    // Raise the limit on open files, since every trainer has connections to every server.
     let mut files = getrlimit(Resource::Nofile);
     files.current = files.maximum;
     setrlimit(Resource::Nofile, files).ok();
@@ -103,7 +104,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         anyhow::Ok(shoal_server::serve(config, stop).await?)
     });
-    // Whatever is still being written was never acknowledged.
+    // It is safe to abandon disk writes in progress, since they have not been acknowledged.
     runtime.shutdown_timeout(Duration::from_secs(1));
     match ending.as_ref().map_err(anyhow::Error::downcast_ref) {
         Err(Some(restart @ StartError::Restart(_))) => {
@@ -120,7 +121,8 @@ fn start_again() -> std::io::Error {
     Command::new(words.next().unwrap_or_default()).args(words).exec()
 }
 
-/// Reads and disks have threads of their own, so a few are enough, and more only wake each other.
+/// The number of async worker threads. Reads and disks have their own threads, so a few are enough,
+/// and more would only add wake-ups.
 fn workers() -> usize {
     let cores = std::thread::available_parallelism().map_or(2, usize::from);
     (cores / 8).clamp(2, 8).min(cores)

@@ -28,7 +28,8 @@ enum Action {
         /// Its host:port.
         address: String,
     },
-    /// Move a server's replicas and seat elsewhere, and wait until it holds nothing.
+    /// Move a server's replicas and catalog membership to other servers, and wait until it holds
+    /// nothing.
     Drain {
         /// Its id or address.
         server: String,
@@ -38,7 +39,8 @@ enum Action {
         /// Its id or address.
         server: String,
     },
-    /// Drain a server, dead or alive, and then take it off the roster. If it runs, it stops.
+    /// Drain a server, dead or alive, and then remove it from the cluster. If it is running, it
+    /// stops.
     Remove {
         /// Its id or address.
         server: String,
@@ -109,7 +111,8 @@ fn replace(admin: &Admin, server: &str) -> anyhow::Result<ServerId> {
     Ok(id)
 }
 
-/// Repeats a change that the cluster may refuse only because it has not yet seen what this command has.
+/// Retries a change for a while, since the cluster may refuse it only because it has not yet
+/// noticed that a server is down.
 fn insist(change: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
     let deadline = Instant::now() + NOTICE;
     while Instant::now() < deadline {

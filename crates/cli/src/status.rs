@@ -15,7 +15,7 @@ const WATCH_EVERY: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 const HEADINGS: [&str; 9] =
     ["id", "address", "zone", "state", "replicas", "cores", "reads/s", "memory", "free"];
-/// So many columns hold words, and the rest numbers.
+/// The number of leading columns that hold text. The rest hold numbers.
 const WORDS: usize = 4;
 
 #[derive(clap::Args)]
@@ -133,7 +133,7 @@ fn size(bytes: u64) -> String {
     if bytes == 0 { "-".to_owned() } else { ByteSize(bytes).display().iec_short().to_string() }
 }
 
-/// A value under the name that the JSON gives it.
+/// Formats a value with the name that it has in the JSON output.
 fn word(value: &impl std::fmt::Debug) -> String {
     format!("{value:?}").to_lowercase()
 }

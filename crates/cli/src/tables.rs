@@ -25,7 +25,7 @@ pub const TIME: &str = "time";
 pub const EDGE_ATTR: &str = "edge_attr";
 pub const EDGE_ID: &str = "e_id";
 
-/// Row groups are what readers share out, so each stays small.
+/// The size of a row group. Row groups are read in parallel, so each stays small.
 const GROUP_BYTES: usize = 16 << 20;
 
 /// Makes a folder for one table. Files of an earlier table would be read as part of this one.
@@ -91,7 +91,7 @@ fn times(times: Vec<Time>, unit: Option<TimeUnit>) -> ArrayRef {
     }
 }
 
-/// So many lists of `dim` little-endian numbers each.
+/// A column of `count` lists, each of `dim` little-endian numbers.
 fn lists(rows: &[u8], count: usize, dim: u32, dtype: Dtype) -> Result<ArrayRef> {
     let narrow = || rows.as_chunks().0.iter().copied().map(u16::from_le_bytes);
     let features: ArrayRef = match dtype {

@@ -33,7 +33,7 @@ pub fn table(rows: &[Vec<String>], words: usize) -> String {
     rows.iter().map(line).collect()
 }
 
-/// Takes out the middle, since names of hosts and zones differ at either end.
+/// Shortens text by cutting out its middle, since names of hosts and zones differ at either end.
 fn shortened(text: &str, width: usize) -> String {
     let (length, head) = (text.chars().count(), width * 2 / 3);
     if length <= width {

@@ -16,7 +16,7 @@ pub struct Args {
     /// How many servers to run [default: 5].
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_SERVERS))]
     servers: Option<u16>,
-    /// Deal the servers into this many zones, to try out the loss of a rack.
+    /// Spread the servers over this many zones, to try out the loss of a rack.
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_SERVERS))]
     zones: Option<u16>,
     /// The first server's port; the others take those after it [default: 7400].

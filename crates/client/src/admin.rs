@@ -25,7 +25,7 @@ use crate::channels::Channels;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const NEXT_SERVER_AFTER: Duration = Duration::from_millis(500);
-/// How long a poor answer waits for a better one.
+/// After an answer that is not good enough, how long to wait for a better one from another server.
 const SECOND_OPINION: Duration = Duration::from_millis(1500);
 
 /// A connection for an operator. Its calls block.
@@ -35,7 +35,7 @@ pub struct Admin {
 }
 
 impl Admin {
-    /// For the cluster at these addresses, separated by commas. Nothing is sent yet.
+    /// Prepares to call the cluster at these addresses, separated by commas. Nothing is sent yet.
     pub fn new(addresses: &str, dialer: &Dialer) -> Result<Self, Error> {
         let channels = Channels::default();
         let dial = |address: &str| {
@@ -49,7 +49,7 @@ impl Admin {
         Ok(Self { servers, channels })
     }
 
-    /// How the cluster is doing, by a server that hears a majority of the catalog if any does.
+    /// The cluster's status, preferably from a server that can reach a majority of the catalog.
     pub fn status(&self) -> Result<ClusterStatus, Error> {
         self.status_of(None)
     }
@@ -70,12 +70,12 @@ impl Admin {
         self.change(&Change::Add(address.to_owned()))
     }
 
-    /// Begins to move a server's replicas and seat elsewhere.
+    /// Begins to move a server's replicas and catalog membership to other servers.
     pub fn drain(&self, server: ServerId) -> Result<(), Error> {
         self.change(&Change::Drain(server.0)).map(drop)
     }
 
-    /// Begins to rebuild a silent server's replicas and seat elsewhere.
+    /// Begins to rebuild a silent server's replicas and catalog membership on other servers.
     pub fn replace(&self, server: ServerId) -> Result<(), Error> {
         self.change(&Change::Replace(server.0)).map(drop)
     }

@@ -1,9 +1,10 @@
-//! Keeping one process's large batches from drowning each other.
+//! Admission control for one process's large batches.
 //!
-//! More batches in flight than a process has cores to receive only lengthen every queue between it and
-//! the servers, where writes wait too. And under overload, batches start with less and less of their
-//! time left, do most of their work and are thrown away. The cheapest place to stop both is before the
-//! first call: a batch waits here for its turn, and is refused once it would be late anyway.
+//! Having more batches in flight than cores to receive them only lengthens the queues between the
+//! process and the servers, where writes wait too. And under overload, batches start with less and
+//! less time left, do most of their work and then miss their deadline. It is cheapest to stop both
+//! before the first call. So a batch waits here for its turn, and is refused once it would be late
+//! anyway.
 
 use std::num::NonZero;
 use std::sync::{Condvar, Mutex, PoisonError};
@@ -16,7 +17,7 @@ use crate::process::lock;
 
 /// Batches of fewer nodes are never held back.
 const LARGE_BATCH: usize = 20_000;
-/// A batch needs this many deviations more time than the mean to be let in.
+/// A batch is admitted only if its time left exceeds the mean duration by this many deviations.
 const DEVIATIONS: f32 = 4.0;
 /// The weight of one batch in the moving averages.
 const GAIN: f32 = 0.125;
@@ -31,7 +32,7 @@ pub struct Admission {
 #[derive(Default)]
 struct State {
     in_flight: usize,
-    /// That of the last large batch. One of another shape starts the averages afresh.
+    /// The shape of the last large batch. A batch of another shape resets the averages.
     shape: Option<u64>,
     mean_s: f32,
     deviation_s: f32,
@@ -53,13 +54,15 @@ impl Default for Admission {
 }
 
 impl Admission {
-    /// `shape` is the same for batches that should take about as long.
+    /// Waits until a batch may start. `shape` is the same for batches that should take about
+    /// equally long.
     pub fn admit(&self, shape: u64, deadline: &Deadline) -> Result<Admitted<'_>, Error> {
         loop {
             let mut state = lock(&self.state);
             let counted = state.shape == Some(shape);
             let needed = Duration::from_secs_f32(state.mean_s + DEVIATIONS * state.deviation_s);
-            // What was learnt during a fault must not refuse a batch that has most of the usual time.
+            // Cap the estimate, so that slow batches during a fault do not get a batch with a
+            // nearly full timeout refused.
             let late = deadline.left() <= needed.min(deadline.usual / 2);
             let full = state.in_flight >= self.max_in_flight;
             if counted && late && state.in_flight > 0 {
@@ -81,7 +84,7 @@ impl Admission {
 }
 
 impl Admitted<'_> {
-    /// The batch came, with so many nodes.
+    /// Records that the batch was delivered with this many nodes.
     pub fn delivered(self, nodes: usize) {
         if nodes < LARGE_BATCH {
             return;
@@ -116,7 +119,7 @@ mod tests {
         Deadline::new(&Call { timeout: Some(timeout), interrupted: None }, &options)
     }
 
-    /// It has learnt that a batch of [`SHAPE`] takes so long.
+    /// An `Admission` that has learned that a batch of [`SHAPE`] takes `mean_s` seconds.
     fn knowing(mean_s: f32, max_in_flight: usize) -> Admission {
         let state = State { shape: Some(SHAPE), mean_s, ..State::default() };
         Admission { state: Mutex::new(state), freed: Condvar::new(), max_in_flight }

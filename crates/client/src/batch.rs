@@ -14,7 +14,7 @@ use crate::buffer::Buffer;
 pub struct Sample<'a> {
     /// The nodes to start from: each once, if they share a subgraph.
     pub seeds: &'a [i64],
-    /// For each hop, how many entries of each list to draw; `-1` for all.
+    /// For each hop, how many neighbors to sample for each node. `-1` takes all of them.
     pub fanouts: &'a [i32],
     /// Fixes the draws.
     pub seed: u64,

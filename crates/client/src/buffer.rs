@@ -1,11 +1,12 @@
 //! The arrays of a batch, and the pool that they return to.
 //!
-//! A batch is a hundred megabytes, and fresh pages cost more to fault in than the batch does to
-//! gather. So large arrays live in mappings, on huge pages where the system allows, that are used
-//! again once their owner, and any server that was given up on, has let go of them.
+//! A batch is a hundred megabytes, and faulting in fresh pages costs more than gathering the batch.
+//! So large arrays live in reusable mappings, on huge pages where the system allows. A mapping is
+//! reused once its owner has dropped it and no server can still write to it.
 //!
-//! A paused server on this host keeps an array out of use, just when batches are late already. Making
-//! another can take ten times as long as a batch, so the pool keeps one spare, made in the background.
+//! A paused server on this host keeps an array out of use, just when batches are late already.
+//! Making another can take ten times as long as a batch, so the pool keeps one spare, made in the
+//! background.
 
 use std::fmt;
 use std::marker::PhantomData;
@@ -55,7 +56,8 @@ struct Mapped {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Writers {
     Client,
-    /// Servers on this host too, if the array is large enough and the system allows.
+    /// Servers on this host may write to it too, if the array is large enough and the system
+    /// allows.
     Servers,
 }
 
@@ -76,7 +78,7 @@ fn roomy(bytes: usize) -> usize {
 
 #[derive(Default)]
 pub(crate) struct Pool {
-    /// The longest idle comes first.
+    /// The idle mappings, with the one that has been idle longest first.
     idle: Mutex<Vec<Mapped>>,
     is_making_spare: AtomicBool,
 }
@@ -154,8 +156,8 @@ impl Buffer<u8> {
         }
     }
 
-    /// Ends the filling, whether it went well or not. Calls that were given up on meanwhile are kept
-    /// from touching what the owner writes, and the array is not used again until they have ended.
+    /// Ends the filling, whether it succeeded or not. The array is isolated from any cancelled
+    /// calls that may still write to it, and is not reused until they have ended.
     pub(crate) fn filled(&mut self, stragglers: Vec<Straggler>) -> Result<(), Error> {
         if let Memory::Mapped(mapped, ..) = &mut self.memory {
             mapped.stragglers = stragglers;

@@ -1,8 +1,9 @@
-//! When the cache is used: it is opened by the first request that could gain from it, and mostly
-//! passed by while it is not gaining anything.
+//! Decides when the feature cache is used. It is opened by the first request that could gain from
+//! it, and is mostly bypassed while its hit rate is too low.
 //!
-//! A cache is named by the graph's history, and outlasts elections. If it turns out to hold epochs
-//! that were lost in a restore that nobody detected, the client moves to another, named by its branch.
+//! A cache is named by the graph's history, so it survives elections. If it turns out to hold
+//! epochs that were lost in an undetected restore, the client moves to another cache, named by its
+//! branch.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -20,9 +21,10 @@ const ROWS_PER_CACHED_ROW: u64 = 50;
 const MIN_TRAINER_BYTES: u64 = 256 << 20;
 /// By default a host's trainers together take at most one part in this many of its memory.
 const HOST_BYTES_PER_CACHE_BYTE: u64 = 4;
-/// A request of this many rows says something about the cache's worth, and justifies its memory.
+/// A request of at least this many rows counts towards the hit rate, and justifies committing the
+/// cache's memory.
 const LARGE_REQUEST: usize = 20_000;
-/// Below this share of hits, in thousandths, looking costs more than finding saves.
+/// Below this hit rate, in thousandths, look-ups cost more than hits save.
 const USELESS: u32 = 40;
 /// A useless cache still sees one large request in this many, in case things change.
 const TRIED_ONCE_IN: u32 = 16;
@@ -84,14 +86,15 @@ fn trainer_bytes(graph_bytes: u64, trainers: u64, host_bytes: u64) -> u64 {
     wanted.min(useful.min(host_bytes / HOST_BYTES_PER_CACHE_BYTE) / trainers)
 }
 
-/// One process's way to the cache.
+/// One process's access to the cache.
 pub struct Caching {
     opened: Mutex<Opened<Cache>>,
     /// Whether the memory of that cache has been committed.
     committed: AtomicBool,
     /// The cache of rows as of a time.
     past_rows: Mutex<Opened<VersionCache>>,
-    /// A moving average of large requests' share of hits, in thousandths. It starts hopeful.
+    /// A moving average of large requests' hit rate, in thousandths. It starts high, so that the
+    /// cache gets tried.
     hit_share: AtomicU32,
 }
 

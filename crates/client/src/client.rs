@@ -1,4 +1,4 @@
-//! The client, and the floor that keeps its reads from going back.
+//! The client, which remembers the newest epoch that it has seen so that its reads never go back.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -106,7 +106,7 @@ impl Client {
         self.read_newest(call, |reader, wanted| self.read_live(reader, sample, wanted))
     }
 
-    /// Samples a batch that is held to `max_lag`, and raises the floor.
+    /// Samples a batch within `max_lag`, and records its epoch as seen.
     pub(crate) fn read_live(
         &self,
         reader: Reader,
@@ -146,9 +146,10 @@ impl Client {
         all.filter(|&partition| map.replicas(partition).iter().any(is_local)).collect()
     }
 
-    /// A read may be a moment behind other clients' writes, and its `lag` says so. `UnknownNode` has
-    /// no lag, and is taken for final. So before giving it, this looks for the nodes in the catalog's
-    /// newest epoch. If that cannot be done soon, the first answer stands.
+    /// Reads the newest epoch. A read may be a moment behind other clients' writes, which its `lag`
+    /// reports. But an `UnknownNode` error has no lag, and callers treat it as final. So before
+    /// returning one, this looks for the nodes in the catalog's newest epoch. If that cannot be
+    /// done quickly, the first answer stands.
     pub(crate) fn read_newest<T>(
         &self,
         call: &Call,

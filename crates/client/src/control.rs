@@ -1,7 +1,7 @@
 //! The gRPC calls: writes and pins, through any server that will take them.
 //!
-//! Every one of these calls is safe to repeat. So a server that fails is followed by another, and
-//! one that stays silent is joined by another, until the first real answer or the deadline.
+//! Every one of these calls is safe to repeat. So if a server fails or stays silent, the call is
+//! also sent to another, until the first real answer or the deadline.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -21,7 +21,8 @@ use crate::route::Route;
 
 /// The most servers that hold one call at a time.
 const MAX_COPIES: usize = 5;
-/// A server is told a deadline earlier by this share, so that its reason arrives before ours passes.
+/// The server's deadline is earlier than the caller's by one part in this many, so that its error
+/// arrives in time.
 const REPLY_SHARE: u32 = 10;
 
 /// How long a server may be silent before another is sent the same call.
@@ -57,7 +58,7 @@ impl Cluster {
             .map(|reply| Epoch(reply.epoch))
     }
 
-    /// A small call whose outcome, if unknown, is as good as a failure.
+    /// Makes a small call that changes nothing, so that an unknown outcome is simply a failure.
     pub(crate) fn ask<Q: Clone, R>(
         &self,
         deadline: Deadline,
@@ -156,7 +157,7 @@ impl Cluster {
     }
 }
 
-/// What the copies of a call have come to so far.
+/// The failures of a call's attempts so far.
 #[derive(Default)]
 struct Failures {
     /// The most telling error that a server sent.
@@ -173,7 +174,7 @@ impl Failures {
         self.refusal.is_some() || self.transport.is_some()
     }
 
-    /// Says whether another try could go better.
+    /// Records a failure, and returns whether another attempt could succeed.
     fn note(&mut self, address: &str, status: &Status) -> bool {
         match Error::from_status(status) {
             None => {

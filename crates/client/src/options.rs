@@ -26,11 +26,12 @@ pub struct Options {
     pub history: Option<HistoryId>,
     /// Another client's [`mark`](crate::Client::mark). Calls fail if its epoch has been lost.
     pub mark: Option<Mark>,
-    /// A read of the newest epoch fails rather than lag by more.
+    /// If set, a read of the newest epoch fails when its lag would exceed this.
     pub max_lag: Option<Duration>,
-    /// The secret that gives this client its rights, if not `SHOAL_TOKEN`.
+    /// The access token. The default is `SHOAL_TOKEN`.
     pub token: Option<String>,
-    /// The certificate that the servers' own are checked against, if not `SHOAL_TLS_CA`.
+    /// The CA certificate that the servers' certificates are checked against. The default is
+    /// `SHOAL_TLS_CA`.
     pub tls_ca: Option<PathBuf>,
     /// Whether a server on this host is read through shared memory.
     pub same_host: bool,
@@ -62,9 +63,9 @@ impl Default for Options {
 /// How one call behaves.
 #[derive(Clone, Copy, Default)]
 pub struct Call<'a> {
-    /// In place of the client's.
+    /// The timeout of this call, in place of the client's.
     pub timeout: Option<Duration>,
-    /// Asked every few hundredths of a second. If it says yes, the call stops.
+    /// Called every few hundredths of a second. If it returns true, the call stops.
     pub interrupted: Option<&'a dyn Fn() -> bool>,
 }
 

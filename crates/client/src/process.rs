@@ -49,7 +49,8 @@ impl<T> Drop for PerProcess<T> {
     }
 }
 
-/// Locks state that is right after any panic: hints, and pools of things not in use.
+/// Locks a mutex and ignores poisoning. Use it only for state that stays valid after a panic, such
+/// as hints and pools of idle things.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

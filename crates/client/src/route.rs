@@ -15,7 +15,7 @@ pub struct Route<'a> {
     servers: VecDeque<ServerId>,
     /// Whether the call is a small write, which goes where the process's other small writes go.
     is_routed: bool,
-    /// Who got the last copy, and when.
+    /// The server that got the latest copy of the call, and when.
     latest: Option<(ServerId, Instant)>,
 }
 
@@ -35,7 +35,7 @@ impl<'a> Route<'a> {
         Self { process, servers: servers.into(), is_routed: gateway.is_some(), latest: None }
     }
 
-    /// Who gets the next copy, now that `holders` have kept theirs too long.
+    /// The server that gets the next copy of the call, now that `holders` have been too slow.
     pub fn next(&mut self, holders: &[ServerId], now: Instant) -> Option<ServerId> {
         let turn = self.servers.iter().position(|server| !holders.contains(server))?;
         let server = self.servers[turn];
@@ -49,7 +49,8 @@ impl<'a> Route<'a> {
         Some(server)
     }
 
-    /// Says, once, that the process's other writes have given up on the server that has the last copy.
+    /// Returns true, once, if the process's other writes have given up on the server that has the
+    /// latest copy.
     pub fn is_left_behind(&mut self) -> bool {
         let has_left = |&mut (server, sent): &mut _| {
             self.is_routed && lock(&self.process.router).has_left(server, sent)

@@ -130,7 +130,8 @@ impl<'a> Scan<'a> {
     fn next_versions(&mut self) -> Result<Option<NodePage>, Error> {
         let Some(nodes) = self.take_open()? else { return Ok(None) };
         let (epoch, limit) = (self.snapshot.epoch(), self.page_nodes / nodes.len().max(1));
-        // One more shows whether there are more, and whether the last was replaced at its own time.
+        // Ask for one extra version, to learn whether there are more and whether the last was
+        // replaced at its own time.
         let versions = self.reader().versions(
             epoch,
             self.partition,

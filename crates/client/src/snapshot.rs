@@ -1,4 +1,4 @@
-//! Looking back: snapshots and pins.
+//! Snapshots and pins, which read the graph at a fixed epoch.
 
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::proto::graph_client::GraphClient;
@@ -37,8 +37,8 @@ impl Client {
                 self.cluster.resolve(Some(checked_name("a pin's name", name)?), deadline)?
             }
             At::Epoch(epoch) => {
-                // Only the catalog can say that an epoch does not exist, but it is not needed to
-                // say that one does.
+                // A replica can confirm that an epoch exists. Only the catalog can say that it does
+                // not.
                 let mut newest = probe(Wanted::Newest(Epoch::IMPORT))?;
                 if epoch > newest {
                     newest = self.cluster.resolve(None, deadline)?;
@@ -71,7 +71,7 @@ impl Client {
         Ok(reply)
     }
 
-    /// Lets go of a pin, if there is one of this name.
+    /// Removes a pin, if there is one of this name.
     pub fn unpin(&self, name: &str, call: &Call) -> Result<(), Error> {
         let name = checked_name("a pin's name", name)?;
         let request = proto::UnpinRequest { name: name.clone(), nonce: getrandom::u64().ok() };

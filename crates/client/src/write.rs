@@ -43,15 +43,17 @@ pub struct Write<'a> {
     pub row_time: &'a [Time],
     /// Creates each end of an edge that does not exist and is not among `ids`, with a row of zeros.
     pub create_missing: bool,
-    /// If given, one for each of `ids`: an existing node, in whose partition that id is to live if the write
-    /// creates it. A negative or unknown one is ignored.
+    /// Optional placement hints, one for each of `ids`. If the write creates that id, the new node
+    /// goes in the same partition as the existing node named here. A negative or unknown hint is
+    /// ignored.
     pub near: &'a [i64],
     /// Leaves the row of each of `ids` that exists already as it is.
     pub keep_rows: bool,
     /// Promises that every node that this may create has been [registered](crate::Names::register).
     /// In a graph with string ids, only such a write can create nodes.
     pub ids_have_names: bool,
-    /// Makes it safe to send again. One is made up if none is given.
+    /// The idempotency key, which makes the write safe to send again. One is generated if none is
+    /// given.
     pub key: Option<&'a str>,
 }
 
@@ -73,7 +75,8 @@ pub struct Ack {
     pub epoch: Epoch,
     /// Its place in the order of all writes.
     pub position: Position,
-    /// The graph's clock just before that, if it has one. Whatever was earlier got this time.
+    /// The graph's clock just before this write, if it has one. Any earlier time in the write was
+    /// replaced by this one.
     pub clock: Option<Time>,
 }
 
@@ -83,8 +86,8 @@ impl Client {
         self.send(write, None, call)
     }
 
-    /// Writes and moves a bookmark, both or neither. If that is not where it is expected, the error is
-    /// [`Error::InvalidArgument`].
+    /// Writes and moves a bookmark atomically. If the bookmark does not hold what is expected, the
+    /// error is [`Error::InvalidArgument`].
     pub fn write_and_move(
         &self,
         write: &Write,
@@ -199,7 +202,8 @@ impl Client {
     }
 }
 
-/// From the system, since a generator in memory would repeat itself on both sides of a fork.
+/// A random key from the operating system. A generator in memory would give the same keys on both
+/// sides of a fork.
 fn made_up_key() -> Result<String, Error> {
     let mut bytes = [0; 16];
     getrandom::fill(&mut bytes).map_err(|error| {

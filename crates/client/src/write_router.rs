@@ -13,15 +13,17 @@ use foldhash::HashMap;
 use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::mix;
 
-/// A larger write costs more in bytes than in calls, and those are better spread.
+/// Only writes up to this size share a gateway. Larger ones cost more in bytes than in calls, so
+/// they are better spread out.
 const SMALL_BYTES: usize = 256 << 10;
-/// For how long the hints are not followed, after their gateway has failed or said that it is busy.
+/// How long hints are ignored after their gateway has failed or said that it is busy.
 const DETOUR: Duration = Duration::from_secs(10);
-/// A write is overdue after so many times the usual wait.
+/// A write is overdue after this many times the usual latency.
 const OVERDUE_FACTOR: u32 = 3;
-/// Or after this long, whatever is usual.
+/// A write is always overdue after this long.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
-/// A gateway that has acknowledged a write within this time is at work, however late another is.
+/// A gateway that has acknowledged any write within this time counts as alive, however late another
+/// write is.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 
 /// Substitutes are taken in this order. It is not that of the ids, since neighbors often fail together.
@@ -38,7 +40,7 @@ pub struct WriteRouter {
     last_acknowledged: Option<Instant>,
     /// The gateway is a substitute that has acknowledged nothing yet.
     is_untried: bool,
-    /// When each gateway was last left for its silence.
+    /// When each gateway was last abandoned for being silent.
     left: HashMap<ServerId, Instant>,
 }
 
@@ -71,8 +73,8 @@ impl WriteRouter {
         (self.usual_wait * OVERDUE_FACTOR).min(LONGEST_WAIT)
     }
 
-    /// A write is overdue at one server, and goes to a `substitute`. If the first is the gateway, and has
-    /// fallen silent, all the others go too.
+    /// Records that a write is overdue at one server and goes to a `substitute`. If that server is
+    /// the gateway and has fallen silent, all later writes go to the substitute too.
     pub fn overdue(&mut self, at: ServerId, substitute: ServerId, now: Instant) {
         let is_silent = self.last_acknowledged.is_none_or(|then| then + SIGN_OF_LIFE <= now);
         if self.gateway == Some(at) && is_silent {
@@ -82,12 +84,12 @@ impl WriteRouter {
         }
     }
 
-    /// Whether a server has been left for its silence `since` then.
+    /// Whether a server has been abandoned for being silent at any time after `since`.
     pub fn has_left(&self, server: ServerId, since: Instant) -> bool {
         self.left.get(&server).is_some_and(|&left| left >= since)
     }
 
-    /// Whether a server was left too lately to be a substitute.
+    /// Whether a server was abandoned too recently to be a substitute.
     pub fn shuns(&self, server: ServerId, now: Instant) -> bool {
         self.left.get(&server).is_some_and(|&left| now < left + DETOUR)
     }
@@ -95,7 +97,8 @@ impl WriteRouter {
     /// Learns from an acknowledged write where the next ones should go.
     pub fn note(&mut self, Trip { planned, acknowledged_by, hint, wait }: Trip, now: Instant) {
         self.last_acknowledged = Some(now);
-        // A write that needed a substitute has timed a fault, and not the usual wait.
+        // The latency of a write that needed a substitute measures a fault, so leave it out of the
+        // usual latency.
         if planned.is_none_or(|planned| planned == acknowledged_by) {
             self.usual_wait = (self.usual_wait * 15 + wait) / 16;
         }

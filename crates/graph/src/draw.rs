@@ -40,9 +40,9 @@ pub(crate) fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
     };
     // Floyd's algorithm: a position drawn twice is replaced by the one that has just come in range.
     if out.len() <= SCAN_LIMIT {
-        // Two sets of 64 bits, for the low six bits of the positions taken and for the next six. They
-        // are exact for a short list, where a repeat is a coin toss that nothing should branch on. In a
-        // longer one they rule out nearly every repeat.
+        // Two 64-bit sets record the low six bits of the positions taken, and the next six. For a
+        // short list they are exact, which avoids an unpredictable branch on whether a position
+        // repeats. For a longer one they rule out nearly every repeat.
         let bits = |position: u64| (1_u64 << (position % 64), 1_u64 << (position / 64 % 64));
         let (mut low, mut high) = (0, 0);
         for at in 0..out.len() {

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Schema, Time, packed};
 
-/// One value in each column for each of some entries. A column that the graph lacks is empty.
+/// The times, attributes and ids of some entries, as columns. A column that the graph lacks is
+/// empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EdgeData {
     /// Each edge's time.

@@ -1,4 +1,5 @@
-//! The wrapping of small messages that are stored or sent: a kind, a version, a body and a checksum.
+//! The envelope of small messages that are stored or sent: a kind, a version, a body and a
+//! checksum.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -25,7 +25,7 @@ impl Damage {
 /// Why bytes are not a [`Part`](crate::Part) or a [`Manifest`](crate::Manifest).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    /// They were cut short or changed, or never were one.
+    /// The bytes are truncated, damaged or of another kind.
     #[error("the bytes are cut short, changed, or of another kind")]
     Malformed,
     /// They are intact, but another release wrote them.
@@ -120,7 +120,7 @@ pub enum ReadError {
 }
 
 impl ReadError {
-    /// The same error, of a request that had so many more nodes in front.
+    /// The same error, with its position shifted by `nodes`.
     pub(crate) fn after(self, nodes: usize) -> Self {
         match self {
             Self::Unknown(at) => Self::Unknown(nodes + at),

@@ -1,8 +1,8 @@
-//! Long arrays of numbers inside messages and files, for `#[serde(with)]`.
+//! Serializes long arrays of numbers as raw bytes, for `#[serde(with)]`.
 //!
-//! Serde takes an array number by number, and gives each as few bytes as it needs. That is a branch which
-//! cannot be predicted and a small copy for each, and saves little when the numbers are as good as
-//! random. Here an array is a string of bytes, little-endian, and is copied whole.
+//! Serde encodes an array number by number, with variable widths. That costs an unpredictable
+//! branch and a small copy for each, and saves little when the numbers are close to random. Here an
+//! array is a little-endian byte string, and is copied whole.
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -27,7 +27,7 @@ pub(crate) mod numbers {
     }
 }
 
-/// Handles: 32 bits each, and then in full those that are no index.
+/// Serializes handles as 32 bits each, followed in full by those that do not fit.
 pub(crate) mod handles {
     use super::*;
 

@@ -74,8 +74,8 @@ impl Part {
         }
     }
 
-    /// Gives whatever is late the time at which it arrived, which is the `clock` just before its write.
-    /// Then puts the entries in order of time, with ties in the write's order.
+    /// Replaces each time that is earlier than `clock`, the clock just before this write, by
+    /// `clock`. Then sorts the entries by time, with ties in the write's order.
     pub fn stamp(&mut self, clock: Time, schema: &Schema) {
         let of_ids = self.active_ids.iter_mut().map(|(_, time)| time);
         let active = of_ids.chain(self.active_sources.iter_mut().map(|(_, time)| time));

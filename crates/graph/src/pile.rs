@@ -1,7 +1,7 @@
 //! A queue that is cheap to copy, so that each state can have its own and readers need no lock.
 //!
-//! It is a few shared, immutable runs. A push joins runs of like size, as a binary counter carries,
-//! until they are a mebibyte long; what was pushed together stays in one run.
+//! It is made of a few shared, immutable runs. A push merges runs of similar size until they are a
+//! mebibyte long. Items that were pushed together stay in one run.
 
 use std::sync::Arc;
 

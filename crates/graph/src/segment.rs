@@ -19,7 +19,8 @@ use crate::retention::Retention;
 use crate::rows::RowsWriter;
 use crate::{EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, Repeats, Schema, Time};
 
-/// Merging a stripe of this size takes a fraction of a second, and its columns still fill huge pages.
+/// The target size of a stripe. Merging one takes a fraction of a second, and its columns still
+/// fill huge pages.
 const STRIPE_BYTES: u64 = 32 << 20;
 
 /// Writes the files of one partition of an import.

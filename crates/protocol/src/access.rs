@@ -1,8 +1,8 @@
-//! Who may do what, and how a client shows it.
+//! Access rights, and the tokens with which clients prove them.
 //!
 //! A *token* is a random secret that gives one [`Right`]. It travels only inside TLS: as a bearer
-//! header in gRPC, and in the greeting of a reader. A server is known by its certificate, which must
-//! be for [`SERVER_NAME`] and signed by the cluster's own authority. No host name is in it, so
+//! header in gRPC, and in the greeting of a reader. A server is known by its certificate, which
+//! must be for [`SERVER_NAME`] and signed by the cluster's own authority. No host name is in it, so
 //! machines can come and go without new certificates.
 
 use std::fmt;

@@ -24,10 +24,11 @@ use crate::{Error, Names};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Either end gives up a gRPC connection whose bytes the other's kernel has not taken for this long.
+/// Either end closes a gRPC connection if its peer's kernel has acknowledged no data for this long.
 ///
-/// TCP doubles its pause after each loss. A connection that sat out a cut would stay silent for as
-/// long again after the cut had ended, where a new one works at once.
+/// TCP doubles its retransmission delay after each loss. A connection that survived a network
+/// partition could stay silent for as long again after the network had healed, whereas a new one
+/// works at once.
 pub const UNDELIVERED: Duration = Duration::from_secs(2);
 
 /// Makes connections to servers. The default has no TLS and no token.
@@ -55,8 +56,8 @@ struct Credentials {
 }
 
 impl Dialer {
-    /// With a user's token and authority. What is not given is taken from `SHOAL_TOKEN` and
-    /// `SHOAL_TLS_CA`. Without an authority there is no TLS, and then the token is never sent.
+    /// A dialer with a user's token and certificate authority. Either one defaults to `SHOAL_TOKEN`
+    /// or `SHOAL_TLS_CA`. Without an authority there is no TLS, and then the token is never sent.
     pub fn new(token: Option<&str>, tls_ca: Option<&Path>) -> Result<Self, Error> {
         let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
         let token = token.map(str::to_owned).or_else(|| variable("SHOAL_TOKEN"));
@@ -68,12 +69,12 @@ impl Dialer {
         }
     }
 
-    /// With `SHOAL_TOKEN` and `SHOAL_TLS_CA`, if they are set.
+    /// A dialer that uses `SHOAL_TOKEN` and `SHOAL_TLS_CA`, if they are set.
     pub fn from_environment() -> Result<Self, Error> {
         Self::new(None, None)
     }
 
-    /// With TLS, trusting only the certificates in a PEM file.
+    /// A dialer that uses TLS and trusts only the certificates in a PEM file.
     pub fn secure(token: Option<Token>, authority: &Path) -> Result<Self, Error> {
         let unusable = |cause: &dyn std::fmt::Display| {
             Error::InvalidArgument(format!(
@@ -94,7 +95,8 @@ impl Dialer {
             reads.with_safe_default_protocol_versions().map_err(|cause| unusable(&cause))?;
         let mut reads = reads.with_root_certificates(roots).with_no_client_auth();
         reads.enable_secret_extraction = true;
-        // Its store has a lock, which a forked child could find held for ever.
+        // Disable session resumption, because a forked child could find the lock of its store held
+        // for ever.
         reads.resumption = Resumption::disabled();
         let credentials = Some(Arc::new(Credentials { token, grpc, reads: Arc::new(reads) }));
         Ok(Self { credentials, ..Self::default() })
@@ -129,7 +131,7 @@ impl Dialer {
         };
         let names =
             if self.process == std::process::id() { self.names.clone() } else { Names::default() };
-        // Pings find a connection that was cut while it only waited for answers.
+        // Pings detect a connection that breaks while it is only waiting for answers.
         let connection = endpoint
             .map_err(not_an_address)?
             .http2_keep_alive_interval(Duration::from_secs(1))
@@ -159,8 +161,8 @@ fn bearer(token: &Token) -> HeaderValue {
 
 type Connection = tonic::transport::Channel;
 
-/// A connection to one server, which signs each call. It connects on first use, and again after a
-/// failure.
+/// A connection to one server, which adds the token to each call. It connects on first use, and
+/// again after a failure.
 #[derive(Clone, Debug)]
 pub struct Channel {
     connection: Connection,
@@ -190,7 +192,7 @@ mod tests {
 
     use super::*;
 
-    /// Without root no packet can be dropped, but to TCP a peer that takes no more bytes is as bad.
+    /// Dropping packets needs root, so this uses a peer that stops reading, which TCP treats alike.
     #[tokio::test]
     async fn a_connection_that_delivers_nothing_is_given_up()
     -> Result<(), Box<dyn std::error::Error>> {

@@ -13,7 +13,7 @@ pub fn widths(schema: &Schema) -> [usize; 3] {
     [number(schema.timed.is_some()), schema.attr_bytes(), number(schema.edge_ids)]
 }
 
-/// The three columns at the end of a body that holds so many edges.
+/// Splits the three columns off the end of a body that holds `edges` edges.
 pub fn take<'a>(body: &'a [u8], edges: usize, schema: &Schema) -> Result<[&'a [u8]; 3], Malformed> {
     let [times, attrs, ids] = widths(schema).map(|width| width * edges);
     let start =

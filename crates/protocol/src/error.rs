@@ -8,9 +8,9 @@ use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES};
 use crate::proto::Failure;
 use crate::proto::failure::Kind;
 
-/// So many ids are named in a message.
+/// The most ids that an error message lists.
 const IDS_SHOWN: usize = 5;
-/// So many ids or partitions travel with a gRPC status, whose trailers are small.
+/// The most ids or partitions that are sent with a gRPC status, whose trailers are small.
 const ITEMS_SENT: usize = 256;
 
 /// Why a call failed. Messages say what happened and what to do.
@@ -75,7 +75,7 @@ fn some_of(ids: &[i64]) -> String {
 }
 
 impl Error {
-    /// [`Error::Unavailable`], through no fault of any one partition.
+    /// An [`Error::Unavailable`] that names no partition.
     pub fn unavailable(message: impl Into<String>) -> Self {
         Self::Unavailable { partitions: Vec::new(), message: message.into() }
     }
@@ -107,7 +107,7 @@ impl Error {
         ))
     }
 
-    /// [`Error::OtherHistory`] for a client that the cluster has left behind.
+    /// [`Error::OtherHistory`] for a client whose graph has been restored or replaced.
     pub fn other_history() -> Self {
         Self::OtherHistory(
             "the graph that this client connected to has been restored from a copy, dropped or \

@@ -14,10 +14,11 @@ use crate::version::Versions;
 
 /// The first bytes from a reader, by which a server tells it from an HTTP client.
 pub const MAGIC: [u8; 7] = *b"SHOALRD";
-/// What a reader sends in the clear before a TLS handshake: [`MAGIC`], and a byte that is no version.
+/// What a reader sends unencrypted before a TLS handshake: [`MAGIC`], and a byte that is not a
+/// valid version.
 pub const TLS_PREAMBLE: [u8; 8] = *b"SHOALRD\xff";
 
-/// A frame begins with so many bytes, which hold its [`lengths`].
+/// The size of the prefix that begins every frame and holds its [`lengths`].
 pub const PREFIX_BYTES: usize = 8;
 const MAX_HEAD_BYTES: usize = 4 << 20;
 /// An empty inbox reads at most this much, which is a frame or so, and fits a core's own cache.
@@ -89,9 +90,10 @@ pub fn head<H: DeserializeOwned>(bytes: &[u8]) -> Result<H, Malformed> {
     postcard::from_bytes(bytes).map_err(|_| Malformed("unreadable head"))
 }
 
-/// Gathers bytes from a stream, blocking or not, into whole frames.
+/// Collects bytes from a stream, blocking or not, into whole frames.
 ///
-/// It grows only as bytes really arrive, so a length alone makes it allocate nothing.
+/// It grows only as bytes really arrive, so a peer cannot make it allocate memory by sending a
+/// large length.
 #[derive(Debug)]
 pub struct Inbox {
     buffer: Vec<u8>,
@@ -113,7 +115,8 @@ impl Inbox {
             self.buffer.copy_within(self.start..self.end, 0);
             (self.start, self.end) = (0, self.end - self.start);
         }
-        // Reading little past the frame's end leaves little to move to the front next time.
+        // Read only a little past the frame's end, so that little has to be moved to the front next
+        // time.
         let wanted = match self.lengths()? {
             Some((head, body)) => (PREFIX_BYTES + head + body).max(self.end) + 512,
             None => READ_BYTES,

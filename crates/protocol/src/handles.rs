@@ -14,7 +14,8 @@ use crate::limits::MAX_BATCH_EDGES;
 use crate::reads::take_array;
 
 const BLOCK: usize = BitPacker4x::BLOCK_LEN;
-/// No block is narrower, so that a short body cannot ask for much memory or work.
+/// The smallest width of a packed number. It stops a short body from expanding into a great many
+/// handles.
 const LEAST_BITS: u8 = 8;
 
 /// Appends any handles.
@@ -67,7 +68,8 @@ fn put_numbers(out: &mut Vec<u8>, handles: &[Handle], shorten: impl Fn(u32) -> u
     out.extend(wide.into_iter().flat_map(u64::to_le_bytes));
 }
 
-/// The number one stands for the index `first`, and each after it for one `step` further.
+/// Unpacks numbers into handles. The number 1 stands for the index `first`, and each further number
+/// adds `step`.
 fn take_numbers(
     body: &mut &[u8],
     count: usize,
@@ -78,7 +80,7 @@ fn take_numbers(
     if count > MAX_BATCH_EDGES {
         return Err(Malformed("too many nodes"));
     }
-    // Zero wraps around to what is no index.
+    // Zero, which marks a wide handle, wraps around to an invalid index.
     let handle = |number: u32| {
         Handle(u64::from(number.wrapping_sub(1)) * u64::from(step) + u64::from(first))
     };

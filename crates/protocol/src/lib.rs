@@ -30,7 +30,7 @@ pub const GRAPH_NAME_HEADER: &str = "shoal-graph-name";
 /// The gRPC header in which a caller may give the [`history::Mark`] of the newest epoch it has seen.
 pub const MARK_HEADER: &str = "shoal-mark";
 
-/// The messages and services of `proto/`.
+/// The messages and services that are generated from `proto/`.
 #[allow(missing_docs, clippy::all, clippy::unwrap_used)]
 pub mod proto {
     tonic::include_proto!("shoal.v1");

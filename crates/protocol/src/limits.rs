@@ -17,8 +17,8 @@ pub const MAX_NAME_BYTES: usize = 256;
 /// Bytes in any gRPC message: the largest write, with room for what surrounds it.
 pub const MAX_MESSAGE_BYTES: usize = 4 * MAX_WRITE_BYTES;
 
-/// An acknowledgement names in this header the server that small writes had best go through. It is
-/// left out by a server that has more writes than one should take.
+/// The header in which an acknowledgement suggests the server to send small writes through. A
+/// server that is already handling too many writes leaves it out.
 pub const GATEWAY_HEADER: &str = "shoal-gateway";
 
 impl crate::proto::WriteRequest {

@@ -1,4 +1,4 @@
-//! Where everything is, as far as a reader needs to know.
+//! The map of servers and replicas that a reader needs.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -20,8 +20,9 @@ impl fmt::Display for ServerId {
     }
 }
 
-/// The roster and the placement. A stale map costs time, never an answer: a server speaks only for
-/// what it holds, and sends a newer map to whoever asks with an older one.
+/// The cluster's servers, and which of them hold each partition. A stale map can slow a read but
+/// never make it wrong: a server answers only for the replicas that it holds, and sends a newer map
+/// to any client that has an older one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     /// Rises whenever anything below changes. Zero from a server that has not yet heard the catalog.
@@ -43,7 +44,7 @@ impl ClusterMap {
     }
 }
 
-/// How many of so many make a majority.
+/// The size of a majority of `of` replicas.
 pub fn majority(of: usize) -> usize {
     of / 2 + 1
 }

@@ -23,17 +23,18 @@ pub const MAX_REQUEST_BYTES: usize = 16 * MAX_BATCH_NODES;
 /// The longest body of a reply: a batch's edges, all of them to written nodes.
 pub const MAX_REPLY_BYTES: usize = 13 * MAX_BATCH_EDGES;
 
-/// Rows are copied four times on their way, and a chunk this small stays in the cache for each. It is
-/// also just under the 64 KiB that the kernel sends in one piece.
+/// The size of a chunk of rows. Rows are copied four times on their way, and a chunk this small
+/// stays in the CPU cache throughout. It is also just under the 64 KiB that the kernel sends in one
+/// piece.
 const CHUNK_BYTES: usize = 56 << 10;
 const CHUNK_NODES: usize = 4096;
 
 /// What a client sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered by the [`Reply::Map`] of the graph that has this history, if one is given and some
-    /// graph has it, or else of the graph of this name. It has no schema if there is no such graph.
-    /// The name [`COMPANION_PREFIX`](crate::limits::COMPANION_PREFIX) alone asks for the companion of
+    /// Asks for a graph's [`Reply::Map`]. The graph is found by its history, if one is given and
+    /// matches, and otherwise by its name. The map has no schema if there is no such graph. The
+    /// name [`COMPANION_PREFIX`](crate::limits::COMPANION_PREFIX) alone asks for the companion of
     /// the graph with that history.
     Map(String, Option<HistoryId>),
     /// The body is each piece's nodes in turn, as [`handles::put_piece`] writes them.
@@ -61,7 +62,8 @@ pub struct Read {
     pub dtype: Option<Dtype>,
     /// A partition and a number of nodes. A piece of no nodes asks only whether the epoch is held.
     pub pieces: Vec<(PartitionId, u32)>,
-    /// Pieces that are to begin with [`Reply::Changes`] after some epoch, for the client's cache.
+    /// For the client's cache: these pieces begin with the [`Reply::Changes`] since the given
+    /// epoch.
     pub changes_since: Vec<(PartitionId, Epoch)>,
 }
 
@@ -86,8 +88,8 @@ pub enum Work {
         /// Whether any later epoch will do. Then only the nodes that every such epoch holds are found.
         or_newer: bool,
     },
-    /// A draw from each list, as [`put_drawn`] writes them, and then the
-    /// [data of those edges](crate::edge_data), if the graph has any.
+    /// Samples each node's neighbors. The body is what [`put_drawn`] writes, followed by the [data
+    /// of those edges](crate::edge_data) if the graph has any.
     Draw {
         /// The batch's seed.
         seed: u64,
@@ -101,32 +103,35 @@ pub enum Work {
     /// As [`Work::Rows`], through a [`Door`], with the client's array passed beside the request. Each
     /// piece's nodes are followed by their places in it, and a chunk holds only their ids.
     RowsInPlace,
-    /// A stretch of the partition's nodes, written as if drawn from one list with a fanout of `limit`.
-    /// A piece has one node, which means nothing.
+    /// Lists a range of the partition's nodes, encoded like a sample of one list with a fanout of
+    /// `limit`. The piece has one placeholder node.
     Scan {
         /// How many nodes to pass over.
         from: u64,
         /// The most to give.
         limit: u32,
     },
-    /// A stretch of each list, written as if drawn with a fanout of `limit`.
+    /// Returns a range of each node's neighbor list, encoded like a sample with a fanout of
+    /// `limit`.
     Lists {
         /// How many entries to pass over.
         from: u64,
         /// The most to give of each.
         limit: u32,
     },
-    /// The epoch's clock, and then for each node the first time for which its row is the same as at
-    /// its own time. That names the row's version. It is later only if the node did not exist yet.
+    /// Returns the epoch's clock, and then for each node the start time of the row version that is
+    /// valid at the node's requested time. The start identifies the version. It is after the
+    /// requested time only if the node did not exist yet.
     RowStarts,
-    /// A stretch of the versions of each node's row: their number as a u32, then each one's time and row.
+    /// Returns a range of the versions of each node's row: their count as a u32, then each one's
+    /// time and row.
     Versions {
         /// How many versions to pass over.
         from: u64,
         /// The most to give of each node.
         limit: u32,
     },
-    /// The epoch's clock. A piece has one node, which means nothing.
+    /// Returns the epoch's clock. The piece has one placeholder node.
     Clock,
     /// The length of each node's list, as a u64.
     Degrees,
@@ -169,58 +174,61 @@ pub enum Reply {
 /// Why a server did not finish a piece.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// Another replica may do better.
+    /// This server has no usable replica of the partition. Try another replica.
     #[error("is not serving that partition")]
     NotServing,
-    /// Another replica, or this one in a moment, may do better.
+    /// The replica has not reached the epoch yet. Try another, or this one again in a moment.
     #[error("has not reached the epoch")]
     Behind,
-    /// Another replica may do better, or this one later.
+    /// The server has too many calls. Try another replica, or this one later.
     #[error("is overloaded")]
     Overloaded,
     /// The server does not have the client's graph, or has another history of it.
     #[error("holds another graph or history than this client connected to")]
     OtherGraph,
-    /// No replica will do better.
+    /// The epoch has expired. Every replica would say the same.
     #[error("no longer holds the epoch")]
     Expired,
-    /// The epoch does not hold these nodes. No replica will do better.
+    /// The epoch does not hold these nodes. Every replica would say the same.
     #[error("does not know some nodes")]
     Unknown(Vec<Handle>),
-    /// The answer would be over a limit. No replica will do better.
+    /// The answer would exceed a limit. Every replica would say the same.
     #[error("was asked for too much")]
     TooLarge,
 }
 
-/// What a server holds as it ends a call. Promises 3 and 5 rest on these.
+/// The epochs that a server holds as it ends a call. The client uses these to confirm that a
+/// batch's epoch is on a majority of replicas, and to compute its lag.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// Who is speaking.
+    /// The server that sends this report.
     pub server: ServerId,
     /// Each replica that is serving, with its newest epoch.
     pub held: Vec<(PartitionId, Epoch)>,
-    /// No write acknowledged longer ago than this is missing from the epoch asked for.
+    /// How stale the requested epoch may be. It includes every write acknowledged longer ago than
+    /// this.
     pub lag: Option<Duration>,
     /// The newest epoch that all of the call's partitions hold here, if any of them is serving.
     pub newest: Option<Epoch>,
     /// As `lag`, for `newest`.
     pub newest_lag: Option<Duration>,
-    /// The newest epoch when this server started, or last opened a replica. It vouches for none
-    /// older as the newest.
+    /// The newest epoch when this server started or last opened a replica. The server never
+    /// presents an older epoch as the newest.
     pub floor: Epoch,
     /// Calls under way on this server, apart from this one.
     pub busy: u32,
-    /// The way in for a client on the same host.
+    /// The Unix socket at which a client on the same host can reach this server.
     pub door: Option<Door>,
 }
 
-/// A server's abstract Unix socket. Only a client on the same host finds anything by this name, and
-/// it needs the same greeting there as over TCP.
+/// A server's abstract Unix socket. Only a client on the same host can connect to it, and that
+/// client must send the same greeting as over TCP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Door {
     /// Drawn at random each time that the server starts.
     pub number: u64,
-    /// The user that the server runs as. Anyone else who listens by this name is an impostor.
+    /// The user that the server runs as. A client refuses a socket of this name that another user
+    /// owns.
     pub user: u32,
 }
 

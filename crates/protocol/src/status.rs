@@ -20,7 +20,8 @@ pub struct ClusterStatus {
     pub healthy: bool,
     /// What is wrong or under way, and what to do about it.
     pub problems: Vec<String>,
-    /// Seconds: no write acknowledged longer ago is missing from `epoch`. None if that is not known.
+    /// How stale `epoch` may be, in seconds. It includes every write acknowledged longer ago than
+    /// this. None if that is not known.
     pub lag: Option<f64>,
     /// The oldest epoch that is readable without a pin.
     pub horizon: Epoch,
@@ -64,12 +65,12 @@ pub struct GraphStatus {
     pub healthy: bool,
 }
 
-/// Who decides.
+/// The catalog's Raft group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CatalogStatus {
     /// None without a majority.
     pub leader: Option<ServerId>,
-    /// The servers that have a seat.
+    /// The servers that are members of the group.
     pub members: Vec<ServerId>,
     /// Whether a majority answered just now. If not, the rest is as of `lag` ago.
     pub majority: bool,
@@ -86,13 +87,13 @@ pub struct ServerStatus {
     pub zone: Option<String>,
     /// Whether it answers.
     pub state: ServerState,
-    /// Whether it should hold replicas and a seat.
+    /// Whether it should hold replicas and be a member of the catalog.
     pub standing: Standing,
     /// The replicas that it has or is building.
     pub replicas: usize,
     /// Its CPU time over the last moments, in cores.
     pub cores_busy: f64,
-    /// The readers' calls that it answered meanwhile.
+    /// The read calls that it answered each second, over the same interval.
     pub reads_per_s: f64,
     /// What its replicas need in memory, to answer without reading the disk.
     pub memory_bytes: u64,
@@ -124,19 +125,19 @@ pub struct DaysLeft {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ServerState {
-    /// It does, and the catalog has let it start.
+    /// It answers, and the catalog has let it start.
     Up,
-    /// It does, but waits for the catalog.
+    /// It answers, but is waiting for the catalog.
     Starting,
-    /// It does not.
+    /// It does not answer.
     Down,
 }
 
-/// Whether a server should hold replicas and a seat.
+/// Whether a server should hold replicas and be a member of the catalog.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Standing {
-    /// It takes its share.
+    /// It holds its share of the replicas.
     Serving,
     /// What it holds is rebuilt elsewhere. It serves again if it comes back.
     Lost,
@@ -180,9 +181,9 @@ pub enum ReplicaState {
     Serving,
     /// It answers, but at epochs that are seconds old.
     Behind,
-    /// It answers nothing until it has made up for a restart, a lost disk or damage.
+    /// It answers nothing until it has recovered from a restart, a lost disk or damage.
     CatchingUp,
-    /// It is new on this server, and does not count yet.
+    /// It is new on this server, and does not count towards a majority yet.
     Building,
     /// Its server does not answer.
     Down,

@@ -1,7 +1,7 @@
 //! Hedging for a request that any one server can answer, and that is safe to repeat.
 //!
-//! Finding the cluster, writes, pins and an operator's commands all work the same way: a server that
-//! fails is followed by another, and one that stays silent is joined by another, until one answers.
+//! Finding the cluster, writes, pins and an operator's commands all work the same way. If a server
+//! fails or stays silent, the request is also sent to another, until one answers.
 
 use std::time::{Duration, Instant};
 
@@ -61,7 +61,7 @@ impl<T: Copy + PartialEq> Attempts<T> {
         Some(server)
     }
 
-    /// A server has failed, or has given an answer that will not do.
+    /// Records that a server has failed, or has given an unusable answer.
     pub fn failed(&mut self, server: T, now: Instant) {
         self.waiting.retain(|&other| other != server);
         if self.free_failures > 0 {
@@ -75,8 +75,8 @@ impl<T: Copy + PartialEq> Attempts<T> {
 }
 
 impl Attempts<usize> {
-    /// For a list of so many addresses, any of which may be out of date. Pauses begin only once as
-    /// many have failed as there are.
+    /// Attempts on a list of `count` addresses, any of which may be out of date. There is no pause
+    /// between failures until `count` have happened.
     pub fn among(count: usize, hedge_delay: Duration, now: Instant) -> Self {
         Self { free_failures: count, ..Self::new(hedge_delay, now) }
     }

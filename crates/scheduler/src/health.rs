@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use shoal_protocol::ServerId;
 
-/// A server that fails is avoided for this long, and twice as long after each further failure in a row,
-/// up to so many doublings.
+/// A server that fails is avoided for this long. The time doubles with each further failure in a
+/// row, up to a limit.
 const FIRST_AVOIDANCE: Duration = Duration::from_millis(20);
 const MAX_STRIKES: u32 = 8;
 /// A server that was silent is avoided for a multiple of the time that was lost on it, up to this.
@@ -129,7 +129,7 @@ impl Health {
         (1.0 + least.unwrap_or(0.0)) / (1.0 + all / self.servers.len().max(1) as f32)
     }
 
-    /// Each byte of a large answer took so long.
+    /// Records the time that each byte of a large answer took.
     pub(crate) fn observe_speed(&mut self, server: ServerId, byte_s: f32, now: Instant) {
         let usual = self.usual_byte_s.get_or_insert(byte_s);
         let pace = byte_s / *usual;
@@ -137,14 +137,14 @@ impl Health {
         self.observe_pace(server, pace, now);
     }
 
-    /// A large answer took, or was going to take, so many times as long as is usual.
+    /// Records how many times longer than usual a large answer took, or was going to take.
     pub(crate) fn observe_pace(&mut self, server: ServerId, pace: f32, now: Instant) {
         let record = self.servers.entry(server).or_default();
         let slowness = (pace - 1.0).clamp(0.0, MAX_SLOWNESS);
         record.slowness = Some((record.slowness(now).midpoint(slowness), now));
     }
 
-    /// A call is late, after so long a silence.
+    /// Records that a call was hedged after this much silence.
     pub(crate) fn hedged(&mut self, server: ServerId, silence: Duration, now: Instant) {
         self.strike(server, now);
         // Asking a silent server costs a whole wait, where one that refuses costs next to nothing.
@@ -160,7 +160,7 @@ impl Health {
         record.busy += (busy as f32 - record.busy) / 2.0;
     }
 
-    /// A server was unreachable, slow or behind.
+    /// Records that a server was unreachable, slow or behind.
     pub fn strike(&mut self, server: ServerId, now: Instant) {
         // Calls that were already under way when it failed tell nothing new.
         if !self.avoids(server, now) {
@@ -170,7 +170,7 @@ impl Health {
         }
     }
 
-    /// A call's longest silence was at least this.
+    /// Records that a call's longest silence was at least this long.
     pub(crate) fn observe_silence(&mut self, silence: Duration) {
         let unusual = f32::from(silence.as_secs_f32() > self.usual_silence);
         let moved = self.usual_silence * (SILENCE_STEP * (unusual - UNUSUAL_SHARE)).exp();

@@ -21,7 +21,8 @@ use crate::health::{Location, Opinion};
 const CALL_COST: (usize, usize) = (256 << 10, 1 << 20);
 /// Once a round has this many calls to keep servers busy, more would only add to its cost.
 const ENOUGH_CALLS: usize = 24;
-/// A call costs this many times more on a server that the read has heard from. Others bring witnesses.
+/// A call costs this many times more on a server that the read has already heard from, since calls
+/// to other servers also help to confirm the epoch.
 const HEARD: f32 = 1.25;
 /// To shorten the longest call, a piece may move to a server that is this much slower.
 const ABOUT_AS_FAST: f32 = 1.3;

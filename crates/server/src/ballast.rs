@@ -1,8 +1,8 @@
-//! A file that holds some of the disk back for the catalog.
+//! The ballast, a file that reserves disk space for the catalog.
 //!
-//! A server keeps its own data from filling the disk, but another program may fill it. The catalog then
-//! cannot write, and without the catalog nothing can be deleted. So the ballast is deleted when the disk
-//! is almost full, and made again once there is plenty of room.
+//! A server keeps its own data from filling the disk, but another program may fill it. The catalog
+//! then cannot write, and without the catalog nothing can be deleted. So the ballast is deleted
+//! when the disk is almost full, and made again once there is plenty of room.
 
 use std::fs::{self, File};
 use std::io;

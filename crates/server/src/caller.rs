@@ -1,7 +1,8 @@
-//! An HTTP connection, which is on probation until one of its calls has been let in.
+//! An HTTP connection, which is on probation until one of its calls has been authorized.
 //!
-//! One that is still on probation after a while is closed, however busily or slowly it talks. So a
-//! stranger holds nothing for long, while a server's stream may stay open for ever.
+//! A connection that is still on probation after a while is closed, however much or little it
+//! sends. So an unauthorized caller cannot hold resources for long, while a server's stream may
+//! stay open for ever.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -14,7 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Sleep;
 use tonic::transport::server::Connected;
 
-/// A connection's place among those that have not been let in, and when it must give it up.
+/// A connection's slot among the unauthorized ones, and the deadline for giving it up.
 pub(crate) struct Probation {
     pub ends: Pin<Box<Sleep>>,
     pub _place: OwnedSemaphorePermit,

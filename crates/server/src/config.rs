@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::StartError;
 use crate::keys::Keys;
 
-/// One server's settings. All but the first four are the same on every machine.
+/// One server's settings. All but the first four should be the same on every machine.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The `host:port` to listen on.
@@ -33,7 +33,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// Reads the keys, or checks that it is all right to have none on this socket.
+    /// Reads the keys, or checks that this socket may be served without any.
     pub(crate) fn load_keys(&self, bound: SocketAddr) -> Result<Keys, StartError> {
         match &self.keys {
             Some(folder) => Keys::load(folder),

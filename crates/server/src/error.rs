@@ -1,4 +1,4 @@
-//! Why a server does not start, or stops unasked.
+//! The reasons why a server fails to start, or stops by itself.
 
 use std::io;
 use std::path::PathBuf;

@@ -1,10 +1,10 @@
-//! The data folder: one server's whole state, used by one process at a time.
+//! The data folder, which holds one server's whole state and is used by one process at a time.
 //!
-//! The file `identity` says whose folder it is. It is written when the server learns that, and at a
-//! restore. It guards against an operator's mistake, so a damaged one is treated as missing and made again.
-//! The file `version` has the format version that the cluster uses, so that a program which does not
-//! support it refuses the folder.
-//! The file `roster` says whom to ask for the catalog, once the founding servers have been replaced.
+//! The file `identity` says which server and cluster the folder belongs to. It is written when the
+//! server learns that, and at a restore. It only guards against an operator's mistake, so a damaged
+//! one is treated as missing and made again. The file `version` has the format version that the
+//! cluster uses, so that a program which does not support it refuses the folder. The file `roster`
+//! lists the servers to ask for the catalog, in case the founding servers have been replaced.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
@@ -212,8 +212,8 @@ pub(crate) fn unseal(contents: &[u8]) -> Option<&str> {
     (u64::from_str_radix(checksum, 16).ok()? == xxh3_64(json.as_bytes())).then_some(json)
 }
 
-/// Does a step of starting, again and again for as long as the disk under `path` is full or failing.
-/// A server that is running outlasts such a spell, so one that restarts during it must too.
+/// Retries a step of starting for as long as the disk under `path` is full or failing. A running
+/// server survives such a fault, so one that restarts during it must too.
 pub(crate) async fn once_disk_works<T, F: Future<Output = io::Result<T>>>(
     path: &Path,
     mut step: impl FnMut() -> F,

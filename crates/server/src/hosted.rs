@@ -43,7 +43,7 @@ pub(crate) struct Hosted {
 pub(crate) struct Graphs {
     me: Receipt,
     folder: PathBuf,
-    /// The root catalog's. It already shows this run of the server.
+    /// The root catalog's mirror, which already shows this run of the server.
     mirror: Mirror,
     proposer: Proposer,
     peers: Arc<dyn Peers>,

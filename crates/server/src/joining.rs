@@ -1,8 +1,9 @@
-//! From a process that listens to a server of the cluster.
+//! Turns a process that is listening into a server of the cluster.
 //!
-//! Founding, restarting, coming back with an empty folder and joining are one procedure, so that one
-//! command serves for all: learn which cluster this is, find this address on its roster or add it, and
-//! take the next incarnation. That voids every receipt of the process before, whose disk this may not be.
+//! Founding, restarting, coming back with an empty folder and joining are one procedure, so that
+//! one command serves for all. The server learns which cluster this is, finds its address on the
+//! roster or adds it, and takes the next incarnation. That cancels every receipt of the previous
+//! process, whose disk may have been replaced.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,11 +24,11 @@ use crate::server::Server;
 
 const ATTEMPT: Duration = Duration::from_secs(5);
 
-/// Asks the listed servers which cluster they are. A folder that belongs to none takes theirs, and one
-/// that belongs to another is refused.
+/// Asks the listed servers which cluster they belong to. A folder that belongs to none adopts
+/// theirs, and one that belongs to another is refused.
 ///
-/// Only a server that the catalog has let start is believed against the folder, and only if none
-/// agrees with it. So the stranger stops, and not those whom it meets.
+/// The folder is refused only if a server that the catalog has started disagrees with it and none
+/// agrees. So it is the misplaced server that stops, and not the ones that it contacts.
 pub(crate) async fn greet(
     peers: &Peers,
     folder: &DataFolder,

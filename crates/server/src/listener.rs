@@ -23,10 +23,12 @@ use crate::reads::max_descriptors;
 use crate::server::Server;
 use crate::serving::Serving;
 
-/// How many connections may be waiting to be let in, and for how long. More wait in the backlog.
+/// How many connections may be waiting to be authorized, and for how long. Any more wait in the
+/// listen backlog.
 const MAX_ON_PROBATION: usize = 4_096;
 const PROBATION: Duration = Duration::from_secs(10);
-/// First bytes. No method of HTTP that is answered here begins with either.
+/// The first byte of a reader's connection and of a TLS handshake. No HTTP method that is served
+/// here begins with either.
 const READER: u8 = MAGIC[0];
 const TLS_HANDSHAKE: u8 = 22;
 const PAUSE: Duration = Duration::from_millis(20);
@@ -73,7 +75,8 @@ async fn accept(
 ) {
     let places = Arc::new(Semaphore::new(MAX_ON_PROBATION));
     while let Ok(_place) = places.clone().acquire_owned().await {
-        // They may have a quarter of the descriptors, and readers a half. The rest are for files.
+        // Unauthorized connections may have a quarter of the file descriptors, and readers a half.
+        // The rest are for files.
         while (MAX_ON_PROBATION - places.available_permits()) as u64 > max_descriptors() / 4 {
             sleep(Duration::from_millis(1)).await;
         }
@@ -122,7 +125,8 @@ async fn sort(
     Ok(Some(Caller::new(TlsAcceptor::from(tls).accept(stream).await?, true, probation)))
 }
 
-/// Not for readers, who may leave a long answer unread while they work on another.
+/// Sets the timeouts of an HTTP connection. Readers get none, since they may leave a long answer
+/// unread while they work on another.
 fn limit_silence(stream: &TcpStream) -> io::Result<()> {
     Ok(set_tcp_user_timeout(stream, UNDELIVERED.as_millis() as u32)?)
 }

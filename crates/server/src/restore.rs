@@ -29,7 +29,7 @@ use crate::server::Server;
 const SURVEY: Duration = Duration::from_secs(2);
 /// How often a server that hears no majority asks the others whether there has been a restore.
 const LOOKOUT: Duration = Duration::from_secs(1);
-/// Time for the answer to `shoal restore` to leave before the process is replaced.
+/// The delay before the process is replaced, so that the answer to `shoal restore` can be sent.
 const FAREWELL: Duration = Duration::from_millis(200);
 
 /// Completes the change of history that the last run of this server began, if it began one.

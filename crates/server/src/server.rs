@@ -1,4 +1,5 @@
-//! A server's life: listen, take part in the catalog, join, serve, stop.
+//! A server's life cycle: it listens, starts its catalog member, joins the cluster, serves and
+//! stops.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

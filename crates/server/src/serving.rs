@@ -22,7 +22,7 @@ use crate::replicas::line::{Answering, Lines};
 pub(crate) struct Context {
     /// This server and this run of it.
     pub me: Receipt,
-    /// The data folder, of which `identity`, `roster` and `catalog/` are taken.
+    /// The data folder. The names `identity`, `roster` and `catalog/` in it are already in use.
     pub data: PathBuf,
     /// It already shows this run.
     pub mirror: Mirror,
@@ -37,7 +37,8 @@ pub(crate) struct Serving {
 }
 
 impl Serving {
-    /// The parts, and their work, which goes on until it is dropped.
+    /// Starts the components, and returns them with a future that does their work until it is
+    /// dropped.
     pub async fn start(context: Context) -> io::Result<(Self, impl Future<Output = ()>)> {
         let Context { me, data, mirror, proposer, keys } = context;
         let peers = Arc::new(Lines::new(mirror.clone(), keys.dialer()));

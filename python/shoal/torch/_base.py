@@ -87,7 +87,7 @@ class BaseLoader:
         return self._loader.skipped
 
     def __len__(self) -> int:
-        """Batches in a pass: the same on all ranks that share the seeds."""
+        """The number of batches in a pass. It is the same on all ranks that share the seeds."""
         return len(self._ready())
 
     def __iter__(self) -> Iterator[Data]:
@@ -104,15 +104,15 @@ class BaseLoader:
         return f"{type(self).__name__}()"
 
     def set_epoch(self, number: int) -> None:
-        """Makes the next loop pass `number`, as `DistributedSampler`'s does. Optional."""
+        """Sets the number of the next pass, as `DistributedSampler.set_epoch` does. Optional."""
         self._loader.set_epoch(number)
 
     def state_dict(self) -> dict[str, Any]:
-        """Where the run stands, in plain values. Any rank's will do for all."""
+        """The loader's position, in plain values. One rank's state can be loaded on every rank."""
         return self._ready().state_dict()
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        """Makes the next loop go on from the first batch that had not been handed over."""
+        """Makes the next loop resume at the first batch that had not been returned."""
         self._ready().load_state_dict(state)
 
     def _inputs(self) -> Ids:

@@ -104,7 +104,7 @@ class _Pinned:
             return region.address in self._regions
 
     def hold_until(self, copied: torch.cuda.Event, arrays: list[Any]) -> None:
-        """Keeps `arrays` until the event has happened, and lets go of those of earlier events."""
+        """Keeps `arrays` alive until the event completes, and releases those of finished events."""
         with self._lock:
             self._copying.append((copied, arrays))
             while self._copying and self._copying[0][0].query():

@@ -76,7 +76,7 @@ class Comparison:
             self._count("used", 1)
 
     def end_pass(self) -> None:
-        """Raises if the other ranks never take their shares, which nobody would then see."""
+        """Raises if the other ranks never read their shares, since those seeds would be missed."""
         if self._shared:
             self._wait_until_all_have("used")
 

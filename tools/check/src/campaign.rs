@@ -50,7 +50,7 @@ impl Campaign {
                 });
             }
         });
-        // Refused, rightly, if a trial's folder was kept.
+        // This fails if a trial's folder was kept, which is intended.
         let _ = fs::remove_dir(&self.dir);
         let mut runs = runs.into_inner();
         runs.sort_by_key(|(seed, _)| *seed);

@@ -9,7 +9,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use crate::{Campaign, Fault, Record, Report, Run};
 
-/// Inflict faults under load, and check each promise against what clients saw.
+/// Inject faults under load, and check each promise against what clients saw.
 #[derive(clap::Args)]
 pub struct Args {
     /// Chooses the graph, the load and the faults.
@@ -18,7 +18,7 @@ pub struct Args {
     /// Give the graph times and edge data, and read about the past. Odd seeds have a window.
     #[arg(long)]
     time: bool,
-    /// Added to every limit on time, for a machine too small or too busy to keep them.
+    /// Extra time added to every time limit, for a machine too small or too busy to meet them.
     #[arg(long, default_value = "0s")]
     slack: humantime::Duration,
     /// Also write the report to this file, as JSON.
@@ -49,7 +49,8 @@ struct Local {
     /// How many servers. Given several numbers, seeds take them in turn.
     #[arg(long, value_delimiter = ',', default_value = "5", value_parser = clap::value_parser!(u8).range(3..))]
     servers: Vec<u8>,
-    /// Where the clusters live, and those that break a promise stay [default: a temporary folder].
+    /// The folder for the clusters' data, which is kept if a promise is broken [default: a
+    /// temporary folder].
     #[arg(long)]
     dir: Option<PathBuf>,
 }
@@ -57,7 +58,8 @@ struct Local {
 #[derive(clap::Args)]
 #[command(next_help_heading = "On a running cluster, whose faults come from outside")]
 struct Running {
-    /// Its servers. It must hold no graph: a small one is imported.
+    /// The servers of a running cluster to check. It must hold no graph, since a small one is
+    /// imported.
     #[arg(long, value_name = "ADDRS")]
     cluster: Option<String>,
     /// How long the load runs. The faults must be over by then.
@@ -66,7 +68,7 @@ struct Running {
     /// Only one server is faulty at a time, so no read may fail and no write may stall.
     #[arg(long, requires = "cluster")]
     single_faults: bool,
-    /// With --cluster, where to keep the record. Without, a record to check.
+    /// With --cluster, where to save the record. Without it, a saved record to check.
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
 }

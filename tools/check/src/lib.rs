@@ -1,12 +1,14 @@
-//! Load, faults, and the promises checked against what clients saw.
+//! Runs load and faults, and checks the promises against what clients saw.
 //!
-//! The three parts meet only in the [`Record`]. `load` runs real clients, caches and all, and notes
-//! what each call sent and got, and when. `faults` does harm to real server processes, and notes when,
-//! and what service is still owed meanwhile. [`judge`] reads the finished record and nothing else, so
-//! it can as well be given one from a cluster on other machines, whose faults came from outside.
+//! The three parts share only the [`Record`]. `load` runs real clients with their caches, and
+//! records what each call sent and got, and when. `faults` injects faults into real server
+//! processes, and records when, and what service is still expected meanwhile. [`judge`] reads only
+//! the finished record, so it can also check one from a cluster on other machines, whose faults
+//! came from outside.
 //!
-//! A seed fixes the graph, the order of faults and what each client asks. It cannot fix how processes
-//! are scheduled, so a failing seed makes a failure likely again, not certain: keep its record.
+//! A seed fixes the graph, the order of faults and what each client asks. It cannot fix how
+//! processes are scheduled, so a seed that failed may pass the next time. Keep the record of a
+//! failure.
 
 mod campaign;
 pub mod command;

@@ -90,18 +90,18 @@ pub struct Contents {
     pub version: u64,
 }
 
-/// A stretch of time in which the same is owed to clients.
+/// A period in which clients are owed the same level of service.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Phase {
     /// When it began.
     pub began: Duration,
     /// What is happening.
     pub name: String,
-    /// What is owed, beyond right answers and errors on time, which always are.
+    /// The service that is owed. Right answers, and errors within the deadline, are always owed.
     pub service: Service,
 }
 
-/// What a call that lies wholly within a phase may, and must, come to.
+/// Which outcomes are allowed or required for a call that lies wholly within a phase.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Service {
     /// At most one server is faulty: no read fails, and writes stall only briefly.

@@ -24,8 +24,8 @@ use crate::{Fault, Record};
 
 /// Short, so that epochs expire and logs are cut many times in a run.
 const RETENTION: Duration = Duration::from_secs(5);
-/// One seed in ten has rows this wide. Its answers come in many chunks, and its writes amount to
-/// enough for segments to be folded, at the price of some gigabytes of disk.
+/// One seed in ten has rows this wide. Its answers come in many chunks, and its writes are enough
+/// to trigger compaction, at the price of some gigabytes of disk.
 const WIDE_DIM: u32 = 256;
 /// The load runs undisturbed for so long before the first fault, and after each.
 const CALM: Duration = Duration::from_millis(500);

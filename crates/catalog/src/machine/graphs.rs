@@ -93,9 +93,10 @@ impl Catalogs {
         Some(all)
     }
 
-    /// Applies the next entry, and answers its orders in their order.
+    /// Applies the next entry, and answers its orders in sequence.
     ///
-    /// Changes to the roster come first, so that the entry's commits meet them. Changes of names come last.
+    /// Changes to the roster are applied first, so that the entry's commits are checked against
+    /// them. Changes of names come last.
     pub fn apply(&mut self, entry: Entry<Order>) -> Vec<Verdict> {
         let Entry { elapsed, retention, leader, commands: orders } = entry;
         self.root.apply(&Entry { elapsed, retention, leader, commands: Vec::new() });

@@ -1,4 +1,4 @@
-//! Applying entries.
+//! Applies Raft entries to the catalog.
 //!
 //! An entry first advances catalog time, which expires old epochs, write keys and uncommitted writes.
 //! Then its commands run, with the commits last, so that they are checked against any restart or move

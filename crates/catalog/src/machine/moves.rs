@@ -1,4 +1,4 @@
-//! What replicas report, and moving them. See [`Placement`] for why a move loses nothing.
+//! Commands that report on replicas and move them. See [`Placement`] for why a move loses nothing.
 
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, PartitionId};

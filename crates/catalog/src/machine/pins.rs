@@ -1,4 +1,4 @@
-//! Pins, which keep an epoch readable past the horizon.
+//! Pins, which keep an epoch readable after its retention time.
 //!
 //! A retried call can arrive late, for example from a server that was paused. A late unpin would then
 //! remove a newer pin of the same name. So each call carries a random nonce, and takes effect only once.

@@ -81,7 +81,8 @@ impl Catalog {
         Ok(Outcome::Started { incarnation, epoch: self.state.newest() })
     }
 
-    /// A server that has never started holds nothing back: it is checked when it does.
+    /// Raises the format version. A server that has never started does not block this, and is
+    /// checked when it starts.
     pub(super) fn upgrade(&mut self) -> Verdict {
         let newest =
             self.state.layout.roster().filter_map(|(_, it)| Some(it.versions?.newest)).min();

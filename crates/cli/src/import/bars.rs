@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use shoal_import::partition::{Progress, Step};
 
 const TEMPLATE: &str = "{msg:<24} {bar:40} {percent:>3}%  {eta} left";
-/// Between the lines of a log.
+/// The time between progress lines when standard error is not a terminal.
 const LINE_GAP: Duration = Duration::from_secs(10);
 
 pub struct Bars {

@@ -36,16 +36,16 @@ pub struct Args {
     /// How many partitions to make [default: one for each server].
     #[arg(long, value_name = "N")]
     partitions: Option<u32>,
-    /// List an edge at dst alone, so that a node samples those that point to it.
+    /// Treat edges as directed: a node samples only the nodes that point to it.
     #[arg(long)]
     directed: bool,
-    /// Whether a second edge between the same two nodes is a second entry, now and in later writes.
+    /// Whether to keep or merge repeated edges between the same two nodes, now and in later writes.
     #[arg(long, default_value = "keep")]
     repeats: RepeatsArg,
-    /// How nodes are given their partitions.
+    /// How nodes are assigned to partitions.
     #[arg(long, default_value = "locality")]
     partitioner: PartitionerArg,
-    /// What to keep even between partitions.
+    /// What to balance between partitions.
     #[arg(long, default_value = "all")]
     balance: BalanceArg,
     /// About how many edges your batches have. The partitioner uses it to balance reads.
@@ -83,7 +83,8 @@ pub struct Args {
     /// The most disk for partitions not yet sent [default: two thirds of what is free].
     #[arg(long, value_name = "SIZE", help_heading = "Resources")]
     disk: Option<ByteSize>,
-    /// Build and send only this share of the partitions, as in 2/4. The last share to end commits.
+    /// Build and send only this share of the partitions, as in 2/4. The last share to finish
+    /// commits the import.
     #[arg(long, value_name = "I/N", default_value = "1/1", help_heading = "Resources")]
     share: Share,
     /// How long to wait for servers that do not answer.
@@ -93,10 +94,10 @@ pub struct Args {
     /// Import what `shoal generate` would write, without its files: payments, hub, flat or rmat.
     #[arg(long, value_name = "GRAPH", help_heading = "Generator")]
     generate: Option<Shape>,
-    /// Features in a row.
+    /// The number of features for each node.
     #[arg(long, default_value = "64", requires = "generate", help_heading = "Generator")]
     dim: u32,
-    /// Chooses the ids and the edges.
+    /// The random seed, which determines the ids and the edges.
     #[arg(long, default_value = "0", requires = "generate", help_heading = "Generator")]
     seed: u64,
     /// Give the graph times.
@@ -119,7 +120,7 @@ enum RepeatsArg {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum PartitionerArg {
-    /// Keep neighbors together, and balance nodes, entries and expected reads.
+    /// Keep neighbors together, and balance nodes, neighbor lists and expected reads.
     Locality,
     /// By a hash of the id.
     Hash,

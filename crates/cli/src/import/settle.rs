@@ -7,11 +7,13 @@ use shoal_client::admin::Admin;
 use shoal_protocol::Dialer;
 use shoal_protocol::status::{ClusterStatus, ReplicaState};
 
-/// Replicas open in a moment. One that must first copy its partition is not waited for.
+/// How long to wait. It is enough for a replica to open, but not for one that must first copy its
+/// partition.
 const PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 
-/// The import has succeeded whatever is heard here, so a failure to ask only ends the wait.
+/// Waits until the graph is served. The import has already succeeded, so an error here only ends
+/// the wait.
 pub fn wait(cluster: &str, graph: &str) -> anyhow::Result<()> {
     let (admin, began) = (Admin::new(cluster, &Dialer::from_environment()?)?, Instant::now());
     while began.elapsed() < PATIENCE

@@ -13,13 +13,15 @@ pub struct Args {
     /// Also drop a node once its row and all its edges have left the window.
     #[arg(long, requires = "window")]
     drop_idle: bool,
-    /// Keep one version of each row for every step of this length [default: 1].
+    /// Keep one version of each node's features for every interval of this length [default: 1].
     #[arg(long, value_name = "N")]
     row_step: Option<Span>,
-    /// Refuse a write that is later than this [default: 7d for timestamps, else no limit].
+    /// Refuse a write whose time is more than this far before the graph's clock [default: 7d for
+    /// timestamps, else no limit].
     #[arg(long, value_name = "N")]
     max_late: Option<Span>,
-    /// Refuse a write that is further ahead than this [default: 7d for timestamps, else no limit].
+    /// Refuse a write whose time is more than this far after the graph's clock [default: 7d for
+    /// timestamps, else no limit].
     #[arg(long, value_name = "N")]
     max_jump: Option<Span>,
 }

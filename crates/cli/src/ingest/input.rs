@@ -18,7 +18,7 @@ pub enum Record {
 }
 
 impl Record {
-    /// The digest of an input that ends with this record, from that of all before it.
+    /// Extends `before`, the digest of all earlier records, with this record.
     pub fn chain(&self, before: u64) -> u64 {
         let (numbers, bytes) = match self {
             Self::Edge { src, dst, time, attr, e_id } => {
@@ -65,7 +65,8 @@ pub fn read_files(
         let (nodes, edges) =
             group.split_at(group.partition_point(|it| matches!(it.table, Table::Nodes)));
         std::thread::scope(|scope| {
-            // A failure comes in its place among the rows, so that no edge is taken past it.
+            // Errors go through the same channel as rows, so that no edge after a failed row is
+            // written.
             let (send, rows) = sync_channel(ROWS_AHEAD);
             scope.spawn(move || {
                 let outcome = read_in_order(source, nodes, schema, |row| drop(send.send(Ok(row))));

@@ -13,7 +13,7 @@ use super::names::Registrar;
 use crate::clock::parse_time;
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
-/// The string ids of so many bytes of lines are looked up together, if that many are at hand.
+/// The size of the input buffer. The string ids of the lines in it are looked up together.
 const BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Deserialize)]
@@ -29,7 +29,7 @@ struct Line {
     e_id: Option<Value>,
 }
 
-/// One JSON object a line. Other fields, and blank lines, are passed over.
+/// Reads one JSON object from each line. Unknown fields and blank lines are skipped.
 pub fn read(
     input: impl Read,
     schema: &Schema,
@@ -71,7 +71,8 @@ pub fn read(
     Ok(())
 }
 
-/// In a graph with string ids, it adds those to `names`, and the record has their places there.
+/// Parses one line. In a graph with string ids, the strings are appended to `names` and the record
+/// holds their indexes there.
 fn parse(line: &str, schema: &Schema, names: &mut Vec<String>) -> Result<Record> {
     const FORMS: &str = r#"write {"src": 1, "dst": 2} or {"id": 1, "x": [0.5, ...]}"#;
     let line: Line = serde_json::from_str(line).context(FORMS)?;

@@ -1,8 +1,8 @@
 //! `shoal ingest`: streams files or standard input into a live graph, each record exactly once.
 //!
-//! It keeps no state of its own. Each write moves a bookmark in the catalog, which says how many
-//! records are in the graph and what they were. So whatever goes wrong, there is one remedy, here and
-//! after a restart: read the bookmark, and pass over what it covers. A write that was given up, or
+//! The command keeps no state of its own. Each write moves a bookmark in the catalog, which holds
+//! the number of records written so far and their digest. So recovery is the same after any failure
+//! or restart: read the bookmark, and skip the records that it covers. A write that timed out, or
 //! one from another copy of this command, can commit only if the bookmark has not moved.
 
 mod input;
@@ -42,7 +42,8 @@ pub struct Args {
     cluster: Cluster,
     #[command(flatten)]
     graph: GraphName,
-    /// Names this input. Run again under the same name, it goes on where it stopped.
+    /// A name for this input. Running the command again with the same name resumes where it
+    /// stopped.
     #[arg(long)]
     name: String,
     /// The nodes, in Parquet or CSV: a file, a folder, or a URL such as s3://bucket/nodes.
@@ -51,13 +52,13 @@ pub struct Args {
     /// The edges, in the same way. They are written after the nodes.
     #[arg(long, value_name = "PATH")]
     edges: Option<String>,
-    /// Standard input leaves out so many records at its start, which were ingested before.
+    /// The number of records, already ingested, that are missing from the start of standard input.
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with_all = ["nodes", "edges"])]
     after: u64,
     /// Only print how many records have been ingested under the name.
     #[arg(long, conflicts_with_all = ["nodes", "edges", "after"])]
     count: bool,
-    /// Only forget the name, whose input must then never be given again.
+    /// Only forget the name. Giving the same input again afterwards would write it twice.
     #[arg(long, conflicts_with_all = ["nodes", "edges", "after", "count"])]
     forget: bool,
     /// How long to go on trying while the cluster takes no writes.
@@ -110,7 +111,7 @@ pub fn run(args: Args) -> Result<()> {
     let schema = ingest.client.schema();
     let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(schema.row_bytes() + 64));
     let reader = std::thread::spawn(move || {
-        // Nobody is listening only once the command has failed, and is about to end.
+        // Sending fails only when the command has already failed and is about to exit.
         let each = |record| drop(records.send(record));
         match files {
             None => lines::read(std::io::stdin(), &schema, registrar.as_deref(), each),
@@ -118,7 +119,7 @@ pub fn run(args: Args) -> Result<()> {
         }
     });
     let written = ingest.write_all(Backlog::new(arrivals, after), before, order);
-    // An input that broke off explains more than what came of that.
+    // If reading the input failed, report that error rather than its consequences.
     if written.is_ok() || reader.is_finished() {
         reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
     }
@@ -141,7 +142,8 @@ struct Ingest {
 }
 
 impl Ingest {
-    /// One write is in flight at a time, and takes all that arrived during the last.
+    /// Writes all the records. One write is in flight at a time, and holds the records that arrived
+    /// during the previous one.
     fn write_all(
         &self,
         mut backlog: Backlog,
@@ -279,7 +281,7 @@ impl Ingest {
     }
 }
 
-/// Whether to try again. If so, it has said why and paused.
+/// Whether the error is worth retrying. If so, this has already printed it and paused.
 fn is_passing(error: &Error, since: Instant, patience: Duration) -> bool {
     let is_passing = matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. })
         && since.elapsed() < patience;

@@ -13,7 +13,8 @@ use super::input::Record;
 const WRITE_BYTES: usize = 1 << 20;
 const VERSION: u8 = 2;
 
-/// The first so many records of an input. This is what the bookmark holds.
+/// How many records of an input have been written, and their digest. This is what the bookmark
+/// holds.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Progress {
     pub records: u64,
@@ -43,9 +44,10 @@ impl Progress {
 pub struct Backlog {
     arrivals: Receiver<Record>,
     held: VecDeque<Record>,
-    /// All that came before them.
+    /// The progress just before the first of these records.
     passed: Progress,
-    /// False while `passed` has records that were left out of the input, and so a wrong digest.
+    /// False while `passed` counts records that were missing from the input, so that its digest is
+    /// wrong.
     is_checked: bool,
     /// The latest time among them.
     latest: Option<Time>,
@@ -62,7 +64,7 @@ pub struct Batch {
     edge_attr: Vec<u8>,
     e_id: Vec<i64>,
     row_time: Vec<Time>,
-    /// Once it is committed.
+    /// The progress once this batch is committed.
     pub progress: Progress,
 }
 
@@ -127,9 +129,10 @@ impl Backlog {
                 + batch.x.len()
                 + batch.edge_attr.len();
             let Some(record) = self.held.get(place).filter(|_| bytes < WRITE_BYTES) else { break };
-            // The first time of an input goes alone, so that later batches know how far they may reach.
+            // The first record with a time is written alone, so that later batches know the graph's
+            // clock.
             let is_too_far = max_jump.is_some() && record.time() > reach;
-            // A write's rows have times either all or none.
+            // Either all of a write's rows have times or none do.
             let is_first_time = latest.is_none() && record.time().is_some();
             if place > 0 && (is_too_far || is_first_time) {
                 break;
@@ -142,7 +145,7 @@ impl Backlog {
                     batch.edge_attr.extend_from_slice(attr);
                     batch.e_id.extend(e_id);
                 }
-                // A row without a time of its own is as late as what came before it.
+                // A row without a time of its own gets the time of the records before it.
                 Record::Row { id, x, time } => match (rows.entry(*id), time.or(latest)) {
                     (Entry::Vacant(at), time) => {
                         at.insert(batch.x.len());
@@ -150,7 +153,8 @@ impl Backlog {
                         batch.x.extend_from_slice(x);
                         batch.row_time.extend(time);
                     }
-                    // A write has one row for a node, and no epoch could have shown the earlier one.
+                    // A write may hold only one row for a node. Keep the later one, since no epoch
+                    // could show the earlier.
                     (Entry::Occupied(at), None) => {
                         batch.x[*at.get()..][..x.len()].copy_from_slice(x)
                     }

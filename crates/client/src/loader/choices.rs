@@ -1,8 +1,9 @@
-//! The epochs that a loader's batches have chosen, kept in the order of the batches.
+//! Keeps the epochs that a loader's batches choose in the order of the batches.
 //!
-//! Two batches asked for a moment apart hear from different servers, and the later may well choose
-//! the older epoch. So each choice is moved, if it must be, to lie between those that its neighbors
-//! have made. Nobody waits for anybody. This only saves work: hand-over checks the order again.
+//! Two batches requested a moment apart hear from different servers, and the later one may choose
+//! the older epoch. So each choice is clamped between those of the batches before and after it,
+//! without waiting for any. This only saves refetching: the loader checks the order again when it
+//! returns a batch.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,7 @@ use shoal_types::Epoch;
 pub struct Choices(BTreeMap<u64, Epoch>);
 
 impl Choices {
-    /// The epoch that a batch should read, given the one that it would.
+    /// The epoch that a batch should read, given the one that it has chosen by itself.
     pub fn agree(&mut self, batch: u64, wanted: Epoch) -> Epoch {
         let before = self.0.range(..batch).next_back().map_or(wanted, |(_, &epoch)| epoch);
         let after = self.0.range(batch..).next().map_or(Epoch(u64::MAX), |(_, &epoch)| epoch);

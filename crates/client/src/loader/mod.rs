@@ -1,15 +1,14 @@
-//! Batches fetched ahead, and handed over in order.
+//! Prefetches batches, and returns them in order.
 //!
-//! Each batch under way has a thread to itself, which makes one ordinary call and then holds the
-//! result until it is taken. So a loader holds no more batches than were asked for, and each one's
-//! deadline runs from the moment of asking.
+//! Each batch in flight has its own thread, which makes one ordinary call and then holds the result
+//! until it is taken. So a loader holds no more batches than were requested, and each deadline
+//! starts at the request. The caller decides which seeds make a batch.
 //!
-//! Calls that overlap [agree](choices) on epochs that are in order, but a fault can still push one
-//! back, and a batch grows older while it waits. Both are settled at hand-over:
-//! a batch that is older than the one before it, or over `max_lag`,
-//! is fetched again. In the first case that is at the epoch of the one before, not at the newest:
-//! a newer one would make every batch behind it too old in its turn, and so on without end.
-//! Which seeds make a batch is the caller's business.
+//! Overlapping calls [agree](choices) on epochs that are in order. But a fault can still push one
+//! back, and a batch grows stale while it waits. So when a batch is taken, it is fetched again if
+//! it is older than the one before it or its lag is over `max_lag`. In the first case it is
+//! refetched at the epoch of the one before. Using the newest epoch would make every batch behind
+//! it too old in turn, without end.
 
 mod choices;
 
@@ -207,10 +206,10 @@ impl Loader {
         if let Source::Live(client) = &self.shared.source {
             let over_max_lag = client.options().max_lag.is_some_and(|most| batch.lag() > most);
             if over_max_lag || batch.epoch < self.floor {
-                // Its memory serves for the new one.
+                // Drop the old batch first, so that the new one reuses its memory.
                 drop(batch);
                 let (sample, call) = self.shared.request(&order, interrupted);
-                // The caller has been waiting already, and has one deadline.
+                // The time that the caller has already waited counts against its deadline.
                 let timeout = call.timeout.unwrap_or(client.options().timeout);
                 let rest =
                     || Call { timeout: Some(timeout.saturating_sub(began.elapsed())), ..call };

@@ -14,7 +14,7 @@ use super::link::{self, Link};
 use super::pool::Connections;
 use crate::options::{Deadline, Options};
 
-/// How long the addresses already asked have before one more is.
+/// How long to wait for the addresses already asked before asking one more.
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(50);
 
 /// Asks one address after another, without waiting long for any, until one has a graph.

@@ -24,9 +24,9 @@ const LONGEST_HANDSHAKE: Duration = Duration::from_secs(3);
 
 pub struct Link {
     socket: Arc<Socket>,
-    /// Never through a door, which no network lies behind.
+    /// The TLS state. A Unix socket never has any, since its bytes do not cross a network.
     tls: Option<Box<TlsStream<Unsignalled>>>,
-    /// Whether it goes through a door.
+    /// Whether this is a Unix socket to a server on the same host.
     local: bool,
     /// A file to send beside the next bytes.
     file: Option<OwnedFd>,
@@ -87,13 +87,13 @@ impl Link {
         self.local
     }
 
-    /// Has a file go with the next request, if it can.
+    /// Attaches a file descriptor to the next request, if the link can carry one.
     pub fn attach(&mut self, file: BorrowedFd) -> bool {
         self.file = self.local.then(|| file.try_clone_to_owned().ok()).flatten();
         self.file.is_some()
     }
 
-    /// Gives up on the call under way, but keeps a way to tell when the server has.
+    /// Abandons the call in flight. The result can tell when the server has stopped working on it.
     pub fn abandon(self) -> Straggler {
         self.socket.shutdown(Shutdown::Write).ok();
         Straggler(self.socket)

@@ -58,7 +58,8 @@ pub struct Lease<'a> {
     pub server: ServerId,
     /// `None` until it is opened, if there was no idle one.
     pub link: Option<Link>,
-    /// The link had been idle, so its failure may mean only that the server closed it meanwhile.
+    /// Whether the link came from the idle pool. If so, a failure may only mean that the server has
+    /// closed it meanwhile.
     pub reused: bool,
     /// Whether the link goes back to the pool.
     keep: bool,
@@ -77,8 +78,9 @@ impl Default for Connections {
 }
 
 impl Connections {
-    /// Reserves a connection, unless all of the server's are in use. A read that has waited too long
-    /// may `insist`, so that no frozen thread can hold up the others. Its connection is not kept.
+    /// Reserves a connection, unless all of the server's are in use. A read that has waited too
+    /// long may `insist` on an extra one, so that a frozen thread cannot block the others. The
+    /// extra connection is closed after use.
     pub fn lease(&self, server: ServerId, insist: bool) -> Option<Lease<'_>> {
         let mut state = lock(&self.state);
         let entry = state.servers.entry(server).or_default();

@@ -20,7 +20,8 @@ struct Drawn {
 }
 
 impl Draws {
-    /// Has the owners draw for a batch that has `earlier` edges so far, and says how many more it got.
+    /// Has the owners sample neighbors for a batch that has `earlier` edges so far, and returns how
+    /// many more edges it got.
     pub fn fetch(
         &mut self,
         session: &mut Session,

@@ -37,7 +37,8 @@ impl Edges {
         }
         for (label, &count) in (0..).zip(&self.counts) {
             fetch_ahead(second_row, 0);
-            // Writing a whole line, of which later nodes overwrite the end, needs no branch on the count.
+            // Write a whole cache line, which needs no branch on the count. Later nodes overwrite
+            // the excess.
             match second_row.first_chunk_mut().filter(|_| count as usize <= LINE) {
                 Some(line) => *line = [label; LINE],
                 None => second_row[..count as usize].fill(label),

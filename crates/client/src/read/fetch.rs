@@ -56,7 +56,7 @@ impl Fetcher {
             return Err(Error::too_large().into());
         }
         self.pieces.deal(schema.partitions, (0..).zip(fetched_ahead(nodes)));
-        // A partition whose rows all come from the cache must still be heard from.
+        // A partition must confirm the epoch even if all its rows come from the cache.
         session.touch(&self.pieces.nodes);
         let has_rows =
             |partition: &PartitionId| features && !self.pieces.nodes[partition.index()].is_empty();
@@ -125,7 +125,8 @@ impl Fetcher {
     }
 }
 
-/// Asks for whatever news the cache still lacks, beside the least work that there is.
+/// Fetches the invalidations that the cache still lacks, with calls that do as little else as
+/// possible.
 fn catch_up(news: &News, session: &mut Session) -> Result<(), Stop> {
     let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
     for &partition in news.partitions {

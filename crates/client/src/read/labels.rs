@@ -21,13 +21,14 @@ const AHEAD: usize = 64;
 const WAYS: usize = 8;
 /// If every neighbor were new, buckets would hold this many on average.
 const MAX_LOAD: usize = 6;
-/// A batch that has come to this share of the last one's size will likely be as large.
+/// Once a batch has reached the last one's size divided by this, it is assumed to be as large.
 const LIKE_THE_LAST: usize = 8;
 
-/// Keys, which fill from the front, and then their labels. A key is an index plus one, and zero is none.
+/// A bucket's keys, filled from the front, and then their labels. A key is an index plus one, and
+/// zero means empty.
 type Bucket = [[u32; WAYS]; 2];
 
-/// The nodes of a batch so far, and the way from a handle to its place among them.
+/// The nodes of a batch so far, and a hash table from each handle to its position among them.
 #[derive(Default)]
 pub struct Labels {
     /// The first `count` are the batch's. The rest is room.

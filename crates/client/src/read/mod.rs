@@ -1,16 +1,22 @@
-//! A batch's pipeline: the client steers, and the owners compute.
+//! The steps of a batch. The client coordinates them, and the servers that own the nodes do the
+//! work.
 //!
-//! 1. **Locate** the seeds in the directory. The answers also say which epoch is widely held.
-//! 2. For each hop, have the owners **draw** from the nodes first reached in the last one.
-//! 3. **Fetch** each node's id and row, once, from the cache or an owner, straight into the arrays
-//!    that the caller gets, and hear from a majority of every partition touched.
+//! **Locate** looks up the seeds in the directory. The answers also say which epoch most replicas
+//! hold.
 //!
-//! When each seed has a subgraph of its own, [`subgraphs`] takes the place of step 2, and as of a time
-//! [`past_rows`] adds a round to step 3.
+//! **Sample** runs once for each hop. The owners sample neighbors for the nodes first reached in
+//! the previous hop.
 //!
-//! Each step is a [task](task), which the [session](session) has the servers do in one round of calls.
-//! The calling thread does all of it, so nothing is handed between threads. Which replicas are asked,
-//! and at which epoch, is up to the `shoal-scheduler` crate.
+//! **Fetch** gets each node's id and row once, from the cache or an owner, straight into the arrays
+//! that the caller gets. It also confirms the epoch with a majority of each partition that the
+//! batch touched.
+//!
+//! When each seed has a subgraph of its own, [`subgraphs`] does the sampling. For a batch as of a
+//! time, [`past_rows`] adds a round to the fetch.
+//!
+//! Each step is a [task](task), which the [session](session) sends to the servers in one round of
+//! calls. The calling thread does all of it, so nothing is handed between threads. The
+//! `shoal-scheduler` crate decides which replicas are asked, and at which epoch.
 
 mod draws;
 mod edge_values;

@@ -1,7 +1,7 @@
-//! Telling the cache which rows have changed.
+//! Cache invalidation: telling the cache which rows have changed.
 //!
-//! The news rides on the calls of a batch's last hop, which reach nearly every partition. Only what
-//! is still missing after that takes a round of its own.
+//! Invalidations are piggybacked on the calls of a batch's last hop, which reach nearly every
+//! partition. Only those still missing after that need a round of their own.
 
 use shoal_cache::Cache;
 use shoal_protocol::frames::Malformed;
@@ -16,7 +16,8 @@ pub struct News<'a> {
 }
 
 impl News<'_> {
-    /// The epoch after which the cache needs a partition's news to answer for `epoch`, if it needs any.
+    /// If the cache needs a partition's invalidations in order to serve `epoch`, the epoch after
+    /// which it needs them.
     pub fn unheard(&self, partition: PartitionId, epoch: Epoch) -> Option<Epoch> {
         self.partitions.binary_search(&partition).ok()?;
         let heard = self.cache.heard_through(partition);

@@ -1,9 +1,10 @@
-//! Rows as of a time: seeing to it that each distinct one crosses the network once at most.
+//! Fetches rows as of a time, so that each distinct version crosses the network at most once.
 //!
-//! A popular node is in many of a batch's subgraphs, at different times, and only its owner knows which
-//! of those share a version of its row. So the owners are first asked where each row's version starts,
-//! which takes eight bytes. Each version is then taken from the cache or fetched once, and copied to
-//! its other places. A server on this host is spared all that, since it writes every row in place.
+//! A popular node is in many of a batch's subgraphs, at different times, and only its owner knows
+//! which of those share a version of its row. So the owners are first asked when each row's version
+//! starts, which takes eight bytes. Each version is then taken from the cache or fetched once, and
+//! copied to its other places. None of this is needed for a server on this host, which writes every
+//! row in place.
 
 use std::collections::hash_map::Entry;
 

@@ -1,4 +1,4 @@
-//! Dealing nodes out to their owners.
+//! Groups nodes by the partition that owns them.
 
 use shoal_memory::fetch_ahead;
 use shoal_types::{Handle, Owners};
@@ -8,7 +8,7 @@ use shoal_types::{Handle, Owners};
 pub struct Pieces {
     /// For each partition, its nodes.
     pub nodes: Vec<Vec<Handle>>,
-    /// For each partition, where each of its nodes stood.
+    /// For each partition, the position of each of its nodes in the input.
     pub places: Vec<Vec<u32>>,
 }
 
@@ -30,7 +30,7 @@ impl Pieces {
         }
     }
 
-    /// Replaces `column` with a value for each node, by the place where it stood.
+    /// Replaces `column` with a value for each node, looked up by the node's position in the input.
     pub fn fill_beside<T>(&self, column: &mut Vec<Vec<T>>, value_at: impl Fn(usize) -> T) {
         column.resize_with(self.places.len(), Vec::new);
         for (values, places) in column.iter_mut().zip(&self.places) {

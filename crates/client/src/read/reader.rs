@@ -34,7 +34,7 @@ pub struct Reader<'a> {
     workspaces: &'a Workspaces,
     dtype: Dtype,
     deadline: Deadline<'a>,
-    /// Given the epoch that the request would read, says which it is to try first.
+    /// Given the epoch that the request has chosen, returns the one to try first.
     agree: Option<&'a dyn Fn(Epoch) -> Epoch>,
 }
 
@@ -48,7 +48,7 @@ impl<'a> Reader<'a> {
         Self { cluster, process: cluster.process.get(), workspaces, dtype, deadline, agree: None }
     }
 
-    /// Lets a loader move the choice of an epoch, though never below the floor.
+    /// Lets a loader adjust the chosen epoch, though never to one older than the client has seen.
     pub fn agreeing(self, agree: &'a dyn Fn(Epoch) -> Epoch) -> Self {
         Self { agree: Some(agree), ..self }
     }
@@ -135,7 +135,7 @@ impl<'a> Reader<'a> {
                     if let Some(agree) = self.agree.take() {
                         steps.session.prefer(agree(steps.session.epoch));
                     }
-                    // An earlier result's memory serves for the new one.
+                    // Drop any earlier result first, so that the new one reuses its memory.
                     drop(fetched.take());
                     let epoch = steps.session.epoch;
                     self.cluster

@@ -23,7 +23,7 @@ use crate::net::{self, Lease, Straggler};
 use crate::options::Deadline;
 use crate::process::lock;
 
-/// A link is read this many times in a row, while its inbox is in the core's cache.
+/// The most consecutive reads from one link, which reuse its inbox while that is in the CPU cache.
 const READS_A_TURN: usize = 64;
 /// A round that is waiting both for replies and for a free connection looks for the latter this often.
 const LEASE_TICK: Duration = Duration::from_millis(1);
@@ -210,8 +210,9 @@ impl<'a> Session<'a> {
         link.flush()
     }
 
-    /// Waits until some calls can make progress, and says which, and how long that took. If the round
-    /// lacks a connection, `leases_ended` is that count from before it asked for one.
+    /// Waits until some calls can make progress, and returns them and the time waited. If the round
+    /// is waiting for a connection, `leases_ended` is the pool's count from before it asked for
+    /// one.
     fn wait(
         &mut self,
         calls: &[Call],
@@ -229,7 +230,8 @@ impl<'a> Session<'a> {
                 net::wait(calls.iter().filter_map(|call| call.lease.link.as_ref()), timeout)
             }
         };
-        // Beyond the timeout, it was this process that was not running.
+        // Any time beyond the timeout was this process not being scheduled, and is not the server's
+        // fault.
         let waited = before.elapsed().min(timeout);
         self.read.round().waited(waited);
         (ready, waited)
@@ -316,8 +318,8 @@ impl<'a> Session<'a> {
         self.stragglers.extend(writing.map(net::Link::abandon));
     }
 
-    /// Nobody knows in advance how much a draw near a hub will bring, and each server keeps only its own
-    /// answer within the limits. So a round ends once all its answers together are over them.
+    /// Ends a round once all its answers together exceed the limits of a batch. The size of a
+    /// sample near a hub is not known in advance, and each server can only limit its own answer.
     fn check_size(&mut self, task: &Task, received_bytes: usize) {
         if task.is_for_rows() {
             return;
@@ -328,7 +330,7 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Asking may mean taking Python's lock, so it is done only now and then.
+    /// Checks for an interruption. That may take Python's GIL, so it is done only now and then.
     fn check_interrupted(&mut self) {
         if self.last_interruption_check.elapsed() >= Deadline::TICK {
             self.last_interruption_check = Instant::now();

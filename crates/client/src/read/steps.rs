@@ -18,7 +18,7 @@ use super::subgraphs::Forest;
 use super::task::{Chunk, Task};
 use crate::batch::{Batch, Rows};
 
-/// The draws of so many nodes are labelled at a time, while they are in the core's cache.
+/// The number of nodes whose samples are labelled at a time, so that they stay in the CPU cache.
 const MERGED_NODES: usize = 256;
 
 /// Working memory that is kept from one request to the next.

@@ -22,7 +22,7 @@ pub struct Task<'a> {
     pub confirm: bool,
     /// The array that a server on this host may write rows into, and the pieces' places in it.
     pub in_place: Option<(BorrowedFd<'a>, &'a [Vec<u32>])>,
-    /// Is told which rows have changed, in each partition that has a piece.
+    /// Receives the invalidations of each partition that has a piece.
     pub news: Option<&'a News<'a>>,
     /// Beside the pieces, the seed that each node draws with, and the time as of which it is read.
     pub seeds: Option<&'a [Vec<u64>]>,

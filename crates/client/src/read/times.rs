@@ -1,4 +1,5 @@
-//! The steps that deal with times: that a request's times can be answered, and reading the clock.
+//! The steps that deal with times: checking that a request's times can be answered, and reading the
+//! clock.
 
 use shoal_protocol::Error;
 use shoal_protocol::reads::{self, Work};

@@ -14,13 +14,13 @@ use crate::{Epoch, Schema, Time};
 pub(crate) struct Totals {
     /// How many slots have ever been used.
     pub slots: u32,
-    /// The entries that were imported or written, whether or not they have left the window.
+    /// The entries that were imported or written, including those that have left the window.
     pub entries: EntryCount,
     /// The weight of all the log's records, including those that have been cut from it.
     pub logged: u64,
 }
 
-/// The point in the log up to which a stripe, or the files of nodes, need nothing from it.
+/// How much of the log a stripe, or the files of nodes, already include.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Progress {
     pub epoch: Epoch,

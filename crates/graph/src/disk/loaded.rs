@@ -31,7 +31,7 @@ impl Loaded {
         let (mut file, path) = (entry.open(dir)?, dir.join(&entry.name));
         let bytes = entry.bytes as usize;
         let mut memory = MmapMut::map_anon(bytes + PADDING).map_err(StoreError::at(&path))?;
-        // This is only advice: small pages are slower, and as right.
+        // This is only advice. If it fails, small pages still work but are slower.
         #[cfg(target_os = "linux")]
         let _ = memory.advise(memmap2::Advice::HugePage);
         let mut hasher = Xxh3Default::new();

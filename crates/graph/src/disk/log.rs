@@ -91,7 +91,7 @@ impl LogFile {
         Ok(Self { epoch: file.set().epoch, path: dir.join(&file.name), loaded })
     }
 
-    /// Hands over each record, in order, until one is refused as making no sense.
+    /// Passes each record to `each` in order, and stops if one is rejected as invalid.
     pub fn replay(&self, mut each: impl FnMut(&Record) -> bool) -> Result<(), Damage> {
         let mut left = self.loaded.bytes();
         while !left.is_empty() {

@@ -1,7 +1,8 @@
-//! The list of a replica's files, and the one point at which its folder changes.
+//! The manifest, which lists a replica's files. Replacing it is the only way that a replica changes
+//! on disk.
 //!
-//! New files are written and fsynced first, then the manifest is replaced by a rename. A crash at any
-//! step leaves the old replica or the new one, and at worst some files that nothing names.
+//! New files are written and fsynced first, then the manifest is replaced by a rename. A crash at
+//! any step leaves the old replica or the new one, and at worst some unused files.
 
 use std::collections::HashSet;
 use std::fs::{self, File};

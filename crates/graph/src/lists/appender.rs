@@ -11,7 +11,7 @@ use super::{Lists, LiveStripe};
 use crate::disk::log::Record;
 use crate::{Epoch, Handle, Repeats, Schema, mix};
 
-/// How many entries ahead of an append its memory is asked for.
+/// How many entries ahead an append prefetches.
 const AHEAD: usize = 16;
 
 /// How many lists are searched for a repeat side by side.
@@ -30,11 +30,11 @@ struct Written {
     seen: Vec<HashSet<(u32, Handle), RandomState>>,
 }
 
-/// The right to add to the tails of some stripes.
+/// The single writer of some stripes' tails.
 pub(crate) struct Appender {
     schema: Schema,
     pub lists: Arc<Lists>,
-    /// The slots that it appends to. It passes over entries of any other.
+    /// The slots that it appends to. It skips entries for any other slot.
     slots: Range<u64>,
     /// For each stripe.
     written: Vec<Written>,

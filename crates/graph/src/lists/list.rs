@@ -6,7 +6,8 @@ use super::stripe::Stripe;
 use super::tails::Tail;
 use crate::{Epoch, Handle, Time};
 
-/// A search is likely to pass all of a list's entries in the stripe if they are no more than this.
+/// If a list has at most this many entries in the stripe, a search will probably continue into its
+/// tail.
 const SHORT_ENTRIES: u64 = 4;
 
 /// Positions count from the first entry that is stored, which may have left the window.

@@ -18,7 +18,7 @@ use crate::{EdgeData, Epoch, Handle, Repeats, StoreError};
 /// A long list is copied this many entries at a time.
 const PIECE_ENTRIES: u64 = 1 << 14;
 
-/// How many slots ahead of the one in hand the tails are asked for.
+/// How many slots ahead the tails are prefetched.
 const AHEAD: u32 = 8;
 
 /// A number of entries, and how many of them name their own node.
@@ -49,7 +49,7 @@ impl std::ops::AddAssign for EntryCount {
     }
 }
 
-/// The bytes that a neighbor takes, if the handles have no bits but these.
+/// The bytes needed to store a neighbor, given the bitwise OR of all the handles.
 pub(crate) fn width_for(neighbor_bits: u64) -> u8 {
     NARROW_BYTES.max((u64::BITS - neighbor_bits.leading_zeros()).div_ceil(8) as u8)
 }
@@ -74,7 +74,7 @@ pub(crate) trait Merger {
     fn next_files(&mut self) -> FileSet;
     /// The handle of the node in a slot.
     fn handle(&self, slot: u32) -> Handle;
-    /// Is told each amount of work done, in bytes, and may sleep.
+    /// Reports each amount of work done, in bytes. It may sleep to limit the rate.
     fn pace(&mut self, bytes: usize);
 }
 

@@ -19,7 +19,8 @@ const MARK_WORDS: usize = 3;
 type Word = [u8; 4];
 
 pub(crate) struct Past {
-    /// Where each node's words start, and then where the last one's end. Empty if no node has any.
+    /// Where each node's words start, followed by where the last node's end. Empty if no node has
+    /// any.
     starts: Loaded,
     words: Loaded,
 }

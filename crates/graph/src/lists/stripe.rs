@@ -172,8 +172,8 @@ impl Stripe {
         Handle(self.neighbors.word_at(self.offset(position)) & self.mask)
     }
 
-    /// Gives, for a position up to the number of entries, the eight bytes that its neighbor begins, and
-    /// the mask of its bits.
+    /// A function from a position (up to the number of entries) to the eight bytes that begin with
+    /// its neighbor, and the mask of the neighbor's bits.
     #[inline(always)]
     pub fn neighbor_words<'a>(&'a self) -> impl Fn(u64) -> (&'a [u8; 8], u64) {
         let (bytes, width, mask) =

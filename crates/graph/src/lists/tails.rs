@@ -23,12 +23,13 @@ const INLINE_ENTRIES: u64 = UNIT * ((1 << INLINE_BLOCKS) - 1);
 /// A spine has a word for each further block of the longest tail.
 const SPINE_WORDS: u64 = 32;
 
-/// The first word of an entry is its stamp above its neighbor, and that of a record is the last entry's
-/// stamp above the count. A *stamp* is an epoch, counted from just before the first entry's.
+/// The position of the stamp in a word. A *stamp* is an epoch, counted from just before the first
+/// entry's. An entry's first word is its stamp above its neighbor. A record's first word is the
+/// last entry's stamp above the count.
 const STAMP_SHIFT: u32 = Handle::BITS;
 const BELOW_STAMP: u64 = (1 << STAMP_SHIFT) - 1;
 
-/// Tails can span fewer epochs than this, which is six days of the busiest catalog.
+/// The limit on the epochs that tails can span. It is six days at the highest rate of epochs.
 pub(crate) const MOST_EPOCHS: u64 = 1 << (u64::BITS - STAMP_SHIFT);
 
 /// Tails with no more entries than this have room for any epoch's, however these fall into blocks.

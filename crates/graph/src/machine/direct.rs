@@ -1,9 +1,10 @@
-//! Many small reads from disk at once, past the kernel's cache.
+//! Issues many small disk reads at once, bypassing the page cache.
 //!
-//! When rows do not fit in memory, the kernel's cache only gets in the way: it fetches and keeps 4 KiB for
-//! each row, and must evict as much. Direct reads fetch only the sectors that are needed, and hundreds
-//! are submitted with one system call. This uses Linux's older interface for that, `io_submit`, since
-//! containers usually forbid `io_uring`. Wherever it fails, the caller makes ordinary reads.
+//! When rows do not fit in memory, the page cache only gets in the way: it fetches and keeps 4 KiB
+//! for each row, and must evict as much. Direct reads fetch only the sectors that are needed, and
+//! hundreds are submitted with one system call. This uses Linux's older interface for that,
+//! `io_submit`, since containers usually forbid `io_uring`. Wherever it fails, the caller makes
+//! ordinary reads.
 
 use std::cell::Cell;
 use std::fs::File;
@@ -75,7 +76,7 @@ struct Queue {
 }
 
 thread_local! {
-    /// It is here only while it has no read under way.
+    /// The thread's queue. It is taken out while reads are in flight.
     static QUEUE: Cell<Option<Queue>> = const { Cell::new(None) };
 }
 

@@ -1,8 +1,8 @@
-//! What the processor and the kernel can do for us, behind safe functions.
+//! Safe wrappers for prefetching, huge pages and direct I/O.
 //!
 //! A read is a few hundred thousand cache misses, so it is quick only if many are in flight at once
-//! (prefetching), and few of them also miss the TLB (huge pages).
-//! The crate's `unsafe` is here, but for two calls in `rows::lease`.
+//! (prefetching), and few of them also miss the TLB (huge pages). All of the crate's `unsafe` is
+//! here, except two calls in `rows::lease`.
 #![allow(unsafe_code)]
 
 #[cfg(target_os = "linux")]

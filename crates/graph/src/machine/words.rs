@@ -77,7 +77,7 @@ impl Words {
         let (size, _) = Self::place(index);
         let bytes = (1_usize << size).checked_mul(8);
         let memory = bytes.and_then(|bytes| MmapMut::map_anon(bytes).ok()).expect("out of memory");
-        // Only advice: small pages are slower, and as right.
+        // This is only advice. If it fails, small pages still work but are slower.
         #[cfg(target_os = "linux")]
         let _ = memory.advise(memmap2::Advice::HugePage);
         let memory = MmapRaw::from(memory);

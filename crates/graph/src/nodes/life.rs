@@ -6,10 +6,12 @@ use super::timeline::Timeline;
 use crate::retention::Retention;
 use crate::{Epoch, Handle, NodeId, Schema, Time};
 
-/// One node, from its creation until it is dropped. An id that is created anew has another life.
+/// The lifetime of one node, from its creation until it is dropped. An id that is created again has
+/// another life.
 ///
-/// A write to a node is accepted only while the node exists. So if `active` has moved on since some epoch,
-/// the node existed then, and the newest value of `active` answers for every earlier epoch too.
+/// A write to a node is accepted only while the node exists. So if `active` has advanced since some
+/// epoch, the node existed at that epoch, and the newest value of `active` is valid for every
+/// earlier epoch too.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Life {

@@ -29,7 +29,7 @@ use self::timeline::{Moment, Timeline};
 use crate::disk::log::Record;
 use crate::{Epoch, Handle, Owners, PartitionId, Schema, Time};
 
-/// How many handles ahead of the one in hand the tables are asked for.
+/// How many handles ahead the tables are prefetched.
 const AHEAD: usize = 16;
 
 /// The nodes as of one epoch. A copy is cheap, and shares the tables, which may hold later epochs too.
@@ -51,7 +51,7 @@ pub(crate) struct Nodes {
     scanned: Arc<Mutex<(Epoch, Arc<[Handle]>)>>,
 }
 
-/// What says which nodes exist at one epoch.
+/// The values that determine which nodes exist at one epoch.
 #[derive(Clone, Copy)]
 pub(crate) struct When {
     pub epoch: Epoch,

@@ -77,7 +77,7 @@ pub(super) struct SlotTable {
 }
 
 impl SlotTable {
-    /// An empty table with room for half as many nodes again as `nodes`, at least.
+    /// An empty table with room for at least 1.5 times `nodes`.
     pub fn for_nodes(nodes: u32) -> Self {
         let size = (3 * u64::from(nodes)).next_power_of_two().max(16);
         Self { words: Arc::default(), size, used: 0 }

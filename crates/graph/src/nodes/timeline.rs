@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::retention::Retention;
 use crate::{Epoch, Time};
 
-/// What held from one epoch until the next moment's.
+/// The clock and the number of nodes from one epoch until the epoch of the next `Moment`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Moment {
     pub epoch: Epoch,
@@ -21,7 +21,7 @@ pub(crate) struct Moment {
 pub(crate) struct Timeline(Vector<Moment>);
 
 impl Timeline {
-    /// `None` unless there are some moments, and nothing in them ever goes back.
+    /// Returns `None` if `moments` is empty or any of its values ever decreases.
     pub fn new(moments: Vec<Moment>) -> Option<Self> {
         let follows =
             |a: &Moment, b: &Moment| a.epoch < b.epoch && a.clock <= b.clock && a.nodes <= b.nodes;

@@ -14,7 +14,7 @@ use crate::rows::NewRow;
 use crate::state::State;
 use crate::{Epoch, Handle, Part, Repeats, Schema, StoreError, Time};
 
-/// How many writings of rows are remembered for [`View::changed_since`](crate::View::changed_since).
+/// How many row updates are remembered for [`View::changed_since`](crate::View::changed_since).
 const RECENT_ROWS: usize = 1 << 18;
 
 impl Replica {

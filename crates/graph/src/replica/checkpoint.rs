@@ -1,8 +1,9 @@
-//! Making applied epochs durable, at a cost that follows what they changed.
+//! Makes applied epochs durable, at a cost proportional to what they changed.
 //!
-//! A checkpoint adds one file to the log and one of row versions. If nothing changed, it only replaces
-//! the manifest. So that frequent checkpoints do not pile up files, a new file takes in the small ones
-//! just before it. A checkpoint also records which epochs have expired, after which they may be forgotten.
+//! A checkpoint adds one file to the log and one of row versions. If nothing changed, it only
+//! replaces the manifest. So that frequent checkpoints do not pile up files, a new file absorbs the
+//! small ones just before it. A checkpoint also records which epochs have expired, after which they
+//! may be forgotten.
 
 use std::sync::Arc;
 

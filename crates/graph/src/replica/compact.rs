@@ -29,11 +29,13 @@ pub(super) struct Saver {
 /// What compaction has replaced and others may still be using.
 #[derive(Default)]
 pub(super) struct Leftovers {
-    /// Held here so that no reader is the last to let go of it, and has to unmap it.
+    /// Replaced memory is held here, so that a reader never pays for unmapping it by dropping the
+    /// last reference.
     memory: Vec<Arc<dyn Send + Sync>>,
-    /// The files of those that a `Checkpoint` holds must stay.
+    /// Replaced manifests. While a `Checkpoint` holds one, its files must stay.
     manifests: Vec<Weak<Manifest>>,
-    /// What states may be read at, oldest first. A node stays while any that is in use can see it.
+    /// The readable epochs of earlier states, oldest first. A node is kept while any state in use
+    /// can see it.
     pub readable: Vec<Weak<Readable>>,
 }
 

@@ -68,7 +68,8 @@ impl Loader<'_> {
         Ok(appender)
     }
 
-    /// Hands over each record after an epoch, in order, until one is refused as making no sense.
+    /// Passes each record after an epoch to `each` in order, and stops if one is rejected as
+    /// invalid.
     fn replay(&self, after: Epoch, mut each: impl FnMut(&Record) -> bool) -> Result<(), Damage> {
         let (Manifest { schema, lists, epoch, .. }, mut last) = (self.manifest, Epoch::IMPORT);
         self.log.iter().filter(|file| file.epoch > after).try_for_each(|file| {

@@ -143,7 +143,8 @@ impl Replica {
         let (stripes, expired) = self.write_stripes(run.clone(), &readable, work, &mut files)?;
         let new_layouts = Vec::from_iter(stripes.iter().map(|stripe| stripe.layout.clone()));
         let appender = Appender::new(&self.schema, stripes, end);
-        // Or the applier would clear a huge page for nearly every entry of its next epochs.
+        // Reserve the memory now, or the applier would clear a huge page for nearly every entry of
+        // its next epochs.
         appender.lists.stripes.iter().for_each(|live| live.tails.reserve(live.stripe.layout.nodes));
 
         let names = |live: &LiveStripe| Stripe::KINDS.map(|kind| live.stripe.layout.files.of(kind));

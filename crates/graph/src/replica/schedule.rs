@@ -1,11 +1,13 @@
-//! Which step of compaction is due.
+//! Decides which step of compaction is due.
 //!
-//! The stripes and the nodes take turns, and the turns are spread evenly over what is written. One round
-//! of turns lasts while a fourteenth of a large partition is written. So about fifteen entries are rewritten
-//! for each that is new, the tails hold a twenty-eighth of the entries, and opening replays no more than that.
-//! A small partition has longer rounds in proportion, because its tails cost little.
+//! The stripes and the table of nodes are rewritten in turn, and the turns are spread evenly over
+//! the writes. One round of turns lasts while a large partition grows by a fourteenth. So about
+//! fifteen entries are rewritten for each new one, the tails hold a twenty-eighth of the entries on
+//! average, and opening a replica replays no more than one round. A small partition has relatively
+//! longer rounds, because its tails cost little.
 //!
-//! A stripe also gets a turn when it holds much that has left the window, or that only a lost pin needed.
+//! A stripe also gets a turn when much of it has left the window, or was needed only by a pin that
+//! has been removed.
 
 use std::ops::Range;
 
@@ -16,9 +18,10 @@ use crate::retention::Retention;
 use crate::state::State;
 use crate::{Epoch, Time};
 
-/// A round lasts while one part in this many of a large partition is written...
+/// A round lasts while a large partition grows by one part in this many.
 const LARGE_SHARE: u64 = 14;
-/// ...or of a small one, which is one whose tails would then be no more than this on disk.
+/// The same share for a small partition, and the most bytes of tails on disk for which a partition
+/// counts as small.
 const SMALL_SHARE: u64 = 4;
 const SMALL_TAIL_BYTES: u64 = 64 << 20;
 
@@ -28,9 +31,10 @@ const LEAST_ROUND: u64 = 1 << 19;
 /// With this many rounds of steps overdue, no more is applied until one has been taken.
 const MOST_ROUNDS: u64 = 3;
 
-/// Entries that have left the window are removed at the latest when they are this part of it older...
+/// Expired entries are removed at the latest when they have been out of the window for its length
+/// divided by this.
 const BUSY_SLACK: i64 = 3;
-/// ...or this part, if the clock has stood still for the whole retention time.
+/// The same, if the clock has not moved for the whole retention time.
 const QUIET_SLACK: i64 = 8;
 
 #[derive(Clone, Debug)]
@@ -46,7 +50,7 @@ pub(super) struct Schedule<'a> {
     wanted: &'a Retention,
 }
 
-/// A stripe or the nodes, as one of those who take turns.
+/// One participant in a round of compaction: a stripe, or the table of nodes.
 #[derive(Clone, Copy)]
 struct Turn {
     /// Which stripe, or none for the nodes.
@@ -96,7 +100,8 @@ impl<'a> Schedule<'a> {
         let (oldest, round) = (self.oldest(), self.round());
         let since_last = self.turns().map(|turn| self.since(turn.progress)).min()?;
         let share = oldest.size as f64 / self.turns().map(|turn| turn.size).sum::<u64>() as f64;
-        // The oldest waits for its share of a round after the last step, and for no more than a round.
+        // The oldest participant is due when its share of a round has been written since the last
+        // step, and after one whole round at the latest.
         let is_due = since_last as f64 >= (round as f64 * share).max(LEAST_ROUND as f64)
             || self.since(oldest.progress) >= round;
         is_due.then(|| self.step(oldest.stripe))

@@ -27,9 +27,9 @@ const PRUNING_SHARE: u64 = 8;
 const STEP_BYTES: u64 = 256 << 20;
 /// A rewrite is not worth its fsyncs for less space than this.
 const LEAST_GAIN_BYTES: u64 = 4 << 20;
-/// Files of about the same size are joined this many at a time...
+/// Files of about the same size are joined this many at a time.
 const JOINED_FILES: usize = 4;
-/// ...when they are smaller than this, or else when there are more than `MANY_FILES`.
+/// Files are joined if they are smaller than this, or if there are more than `MANY_FILES`.
 const SMALL_FILE_BYTES: u64 = 4 << 20;
 const MANY_FILES: usize = 64;
 

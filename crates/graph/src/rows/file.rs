@@ -30,7 +30,7 @@ const MAX_BLOCK_CELLS: usize = 4096;
 pub(super) struct Cell<'a> {
     pub id: NodeId,
     pub row: &'a [u8],
-    /// A hash of the other two, from which the checksums on disk and in memory are both made.
+    /// A hash of the id and the row, from which the checksums on disk and in memory are both made.
     pub digest: u64,
 }
 
@@ -227,9 +227,10 @@ impl RowFile {
     }
 }
 
-/// Reads cells into their buffers, without checking them. All are requested before the first is waited for.
+/// Reads cells into their buffers, without checking them. All are requested before the first is
+/// waited for.
 ///
-/// With `is_direct` it passes the kernel's cache by, where it can.
+/// With `is_direct` it bypasses the page cache where it can.
 pub(super) fn read_cells(
     mut cells: Vec<(&RowFile, Location, &mut [u8])>,
     is_direct: bool,

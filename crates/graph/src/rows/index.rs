@@ -74,7 +74,8 @@ impl Heap {
 pub(super) struct History<'a> {
     index: &'a Index,
     slot: u32,
-    /// It was read before `array`. So if there is no array, this is the imported row's.
+    /// The node's head, which was read before `array`. So if there is no array, it describes the
+    /// imported row.
     head: u64,
     array: Array,
 }

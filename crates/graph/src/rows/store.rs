@@ -77,7 +77,7 @@ pub(super) struct ColdBlock {
     pub is_for_old_versions: bool,
 }
 
-/// What only those who change the store need. Its lock is also the right to change the index.
+/// The state that only writers of the store need. Holding its lock also allows changing the index.
 pub(super) struct Ledger {
     pub nodes: u32,
     /// How many versions there are in all.

@@ -96,7 +96,7 @@ impl View {
                         picks.extend(list, positions.iter().map(|position| range.start + position));
                     }
                 } else {
-                    // Drawing as many as there are takes them all, in order.
+                    // Sampling as many entries as the range has takes them all, in order.
                     let among = if last { count as u64 } else { degree };
                     draw::fill(seed, slots.id(slot), among, &mut drawn[..count]);
                     picks.add(list, range.end - among, &drawn[..count]);

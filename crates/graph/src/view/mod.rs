@@ -1,10 +1,12 @@
-//! Reading a partition at one epoch.
+//! Reads a partition at one epoch.
 //!
-//! A read names thousands of nodes at random, and each costs a chain of two or three cache misses. So
-//! while a kernel works on one node it prefetches for those some way ahead, a link of the chain at each
-//! distance. Prefetches go out a few dozen at a time: one that misses the TLB holds the processor up, so
-//! several should miss together, but those of a long burst are dropped for want of room. Kernels take no
-//! lock, and keep their scratch space from call to call. Handles come from the network, so each is checked.
+//! A read names thousands of nodes at random, and each costs a chain of two or three dependent
+//! cache misses. So while a loop works on one node, it prefetches each link of the chain for nodes
+//! further ahead. Prefetches are issued a few dozen at a time: a TLB miss stalls the processor, so
+//! several should miss together, but a longer burst overflows its queue and is dropped.
+//!
+//! Reads take no lock, and keep their scratch space from call to call. Handles come from the
+//! network, so each is checked.
 
 mod lists;
 mod picks;
@@ -23,7 +25,7 @@ use crate::{Epoch, Handle, NodeId, ReadError, Time};
 /// How many nodes are prefetched for together.
 const GROUP: usize = 8;
 
-/// How many nodes lie between two links of a chain.
+/// The distance, in nodes, between the prefetches for two links of a chain.
 const AHEAD: usize = 2 * GROUP;
 
 /// A thread keeps room for this many slots between calls.

@@ -121,10 +121,11 @@ impl View {
         self.rows(nodes).append(nodes.len(), out)
     }
 
-    /// Every writing of a row after `since` and up to this epoch, oldest first: the node, and when.
+    /// Appends every row update after `since` and up to this epoch, oldest first, as a node and an
+    /// epoch.
     ///
-    /// False, with nothing appended, if they are more than `limit` or no longer known. A replica knows
-    /// the last quarter of a million since it was opened.
+    /// Returns false and appends nothing if there are more than `limit`, or if they are no longer
+    /// known. A replica knows the last quarter of a million since it was opened.
     pub fn changed_since(
         &self,
         since: Epoch,

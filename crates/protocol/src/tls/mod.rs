@@ -224,8 +224,8 @@ impl<S: Read + Write> Read for TlsStream<S> {
 }
 
 impl<S: Read + Write> Write for TlsStream<S> {
-    /// Takes nothing until the server has proved who it is. What the socket has no room for is kept
-    /// for the next write or flush.
+    /// Accepts no bytes until the handshake has authenticated the server. Bytes that the socket has
+    /// no room for are kept for the next write or flush.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.finish_handshake()?;
         self.flush()?;

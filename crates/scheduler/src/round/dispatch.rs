@@ -145,8 +145,8 @@ impl Round {
         if candidates.iter().any(|it| !it.opinion.avoided) {
             candidates.retain(|it| !it.opinion.avoided);
         }
-        // A server that is never asked is never found to be on this host. So while little is at stake,
-        // it gets the benefit of the doubt against one that is known to be.
+        // A server is found to be on this host only by asking it. So in a small round, a server of
+        // unknown location is treated like one that is known to be local.
         if self.explores && candidates.iter().any(|it| it.opinion.location == Location::Local) {
             for it in candidates.iter_mut().filter(|it| it.opinion.location == Location::Unknown) {
                 it.opinion.location = Location::Local;

@@ -96,7 +96,7 @@ pub enum Goal {
     Answers,
     /// A majority of every partition that the read has touched.
     Majority(Witnesses),
-    /// The word of one replica of any partition.
+    /// An answer from any one replica of any partition.
     AnyReplica,
 }
 
@@ -246,7 +246,7 @@ impl Round {
         })
     }
 
-    /// Advances the idle clock, after the driver has had nothing to do for so long.
+    /// Advances the idle clock by the time for which the driver has had nothing to do.
     pub fn waited(&mut self, idle: Duration) {
         self.terms.waited += idle;
     }
@@ -280,7 +280,8 @@ impl Round {
         }
     }
 
-    /// The list is made afresh before it is left empty, so the last word is on the current map.
+    /// Updates the list of unconfirmed partitions. It is rebuilt before being left empty, so that
+    /// the final check uses the current map.
     fn update_unconfirmed(&mut self, map: &ClusterMap) {
         let mut unconfirmed = std::mem::take(&mut self.unconfirmed);
         let is_short = |partition: &PartitionId| self.witnesses_missing(*partition, map) > 0;

@@ -14,13 +14,14 @@ use shoal_types::PartitionId;
 use super::{Cause, Context, Goal, Round, Stop};
 use crate::call::{Ask, Call};
 
-/// A round that a replica has held up this long by being behind settles for that replica's epoch.
+/// If a replica that is behind holds a round up for this long, the round settles for that replica's
+/// epoch.
 const SETTLE_AFTER: Duration = Duration::from_millis(600);
 /// An answer this long says something about its server's speed.
 const LARGE_ANSWER_BYTES: usize = 256 << 10;
 
 impl Round {
-    /// The call has shown a sign of life, with so many bytes of its answer.
+    /// Records that the call is alive, and has delivered `bytes` more of its answer.
     pub fn heard(&mut self, server: ServerId, bytes: usize) {
         let at = self.position(server);
         self.calls[at].heard(bytes, self.terms.waited);
@@ -94,7 +95,8 @@ impl Round {
                     cx.health.strike(server, cx.now);
                 }
                 self.set_back(partition, server, Cause::Refused(why), cx.now);
-                // One such server may only have a reused address, but a majority settles it.
+                // One such server may only have a reused address, but if a majority says so it is
+                // true.
                 let replicas = cx.map.replicas(partition);
                 let foreign = replicas.iter().filter(|&&replica| {
                     let setback = self.setbacks.get(&(partition, replica));

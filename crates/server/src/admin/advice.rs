@@ -10,7 +10,7 @@ use shoal_protocol::status::{
 
 use super::survey::Survey;
 
-/// A server that will be full sooner than this is named.
+/// The status warns about a server that will be full within this many days.
 const WARNING_DAYS: f64 = 14.0;
 
 pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use crate::catalog::wire::Request;
 use crate::server::Server;
 
-/// How long a change of names waits for a server to hear of it.
+/// How long a drop or swap waits for each server to learn of it.
 const HEARING: Duration = Duration::from_secs(1);
 
 impl Server {

@@ -1,7 +1,8 @@
 //! What an operator asks: how the cluster is doing, and to add, drain, replace or remove a server.
 //!
-//! A status is put together by the server that is asked, from its mirror and from a [`Report`] by
-//! every server that answers. It needs no catalog, since that is when it is most wanted.
+//! The server that is asked builds the status from its mirror and from a [`Report`] by every server
+//! that answers. This works without a catalog majority, since an outage is when a status is needed
+//! most.
 
 mod advice;
 mod graphs;
@@ -123,7 +124,7 @@ impl Server {
         standing: Standing,
         deadline: Instant,
     ) -> Result<ServerId, Error> {
-        // A removed server stops, and must not take a vote with it.
+        // A removed server stops, so it must have left the catalog's Raft group first.
         let state = self.proposer.newest_state(deadline).await?;
         let seated =
             |address| self.mirror.seats().borrow().members.iter().any(|member| member == address);

@@ -18,9 +18,9 @@ const SETTLE: Duration = Duration::from_millis(200);
 pub(crate) struct Report {
     /// Whether the catalog has given it an incarnation.
     pub started: bool,
-    /// Why its member takes no part, if it should and does not.
+    /// If this server should be taking part in the catalog and is not, the reason.
     pub waiting: Option<String>,
-    /// From the leader: each seat's address, and whether it votes and keeps up.
+    /// Only from the leader: each member's address, and whether it votes and keeps up.
     pub seats: Option<Vec<(String, bool)>>,
     pub replicas: Vec<ReplicaReport>,
     pub memory_limit_bytes: u64,
@@ -44,7 +44,8 @@ pub(crate) struct ReplicaReport {
     pub copied: Option<f64>,
     pub nodes: u64,
     pub entries: u64,
-    /// Summed over all partitions, twice the graph's edges.
+    /// The endpoints of edges that it holds. The sum over all partitions is twice the graph's
+    /// edges.
     pub edge_ends: u64,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
@@ -94,7 +95,8 @@ impl Server {
         }
     }
 
-    /// Why it is too early to count on this server, and so to restart the next one.
+    /// Why this server is not ready yet, if it is not. A rolling restart waits for this to be
+    /// `None`.
     pub(crate) fn unreadiness(&self) -> Option<String> {
         let (state, report) = (self.mirror.state(), self.report());
         if let Some(trouble) = &report.vitals.disk_trouble {

@@ -1,4 +1,4 @@
-//! Asking every server how it is, and making one status of the answers.
+//! Asks every server for a report, and combines the answers into one status.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,7 +31,7 @@ pub(crate) struct Survey {
     lag: Option<Duration>,
     /// The roster, or the founding list if this server has never heard the catalog.
     servers: BTreeMap<ServerId, String>,
-    /// The seats as the mirror knows them, in case no leader answers.
+    /// The catalog's members according to the mirror, in case no leader answers.
     members: Vec<String>,
     leader: Option<String>,
     /// Each server's report, with the replicas of this graph alone.
@@ -233,7 +233,8 @@ impl Survey {
         self.counts(&partitions).filter(|_| partitions.iter().all(has_reached))
     }
 
-    /// The nodes and edges as replicas count them, which unlike the catalog know of repeats.
+    /// The nodes and edges as replicas count them. Unlike the catalog, they know which edges were
+    /// merged as repeats.
     fn counts(&self, partitions: &[PartitionStatus]) -> Option<(u64, u64)> {
         let (mut nodes, mut edge_ends) = (0, 0);
         for partition in partitions {

@@ -15,17 +15,20 @@ use super::wire::{self, Led, Undecided};
 
 /// The least time from one entry to the next: 40 epochs a second at most.
 const SPACING: Duration = Duration::from_millis(25);
-/// The same while writers wait for one acknowledgement before they send their next write.
+/// The least time between entries while writers are waiting for an acknowledgement before they send
+/// more.
 const URGENT_SPACING: Duration = Duration::from_millis(8);
 /// Each command delays the next entry by this much. That holds all writers together to 40,000 writes
 /// a second, which bounds the table of keys. They wait in one queue, so none can shut out the others.
 const SPACING_PER_COMMAND: Duration = Duration::from_micros(25);
-/// The commits of one round at a gateway arrive within about this, and should make one epoch.
+/// How long to wait for more commands. The commits of one round at a gateway arrive within about
+/// this time, and should share an epoch.
 const STRAGGLERS: Duration = Duration::from_millis(1);
 /// The most time from one entry to the next.
 const TICK: Duration = Duration::from_millis(500);
 const MAX_WAITING: usize = 8_192;
-/// An entry takes commands until it is this long, and no command is longer. Twice this fits the log.
+/// An entry takes commands until it has this many bytes, and no single command is larger. So an
+/// entry is at most twice this, which fits in the log.
 const FULL_BYTES: usize = MAX_COMMAND_BYTES / 4;
 
 struct Waiting {

@@ -1,9 +1,9 @@
-//! Keeping the mirror fed.
+//! Keeps the mirror up to date.
 //!
-//! A mirror takes a stream from one member, for as long as messages come on time and that member has
-//! lately heard from a majority. Otherwise it asks the others, a moment apart, and stays with whichever
-//! answers first. So a paused member delays its mirrors by a tenth of a second or two, and no timeout
-//! has to tell a slow member from a dead one.
+//! A mirror streams updates from one member, for as long as they come on time and that member has
+//! lately heard from a majority. Otherwise it asks the other members, a moment apart, and stays
+//! with whichever answers first. So a paused member delays its mirrors by a tenth of a second or
+//! two, and no timeout has to tell a slow member from a dead one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,12 +19,13 @@ use super::wire::Feed;
 use super::{Mirror, Peers};
 
 const LATE: Duration = BEAT.saturating_mul(2);
-/// How long the late members still have once all have been asked. Then all are asked afresh.
+/// How long to wait after every member has been asked, before asking them all again.
 const GRACE: Duration = Duration::from_secs(1);
-/// A member whose last confirmation is older may be cut off from the others.
+/// A member whose last confirmation by a majority is older than this may be cut off from the
+/// others.
 const STALE: Duration = Duration::from_millis(500);
 const PAUSE_PER_SERVER: Duration = Duration::from_millis(2);
-/// How many servers without a seat are asked where the seats are, once no member has answered.
+/// If no known member answers, up to this many other servers are asked who the members are.
 const MAX_BYSTANDERS: usize = 2;
 
 /// What feeds a mirror.
@@ -45,7 +46,7 @@ struct Source {
     rest: BoxStream<'static, Feed>,
 }
 
-/// The member that fed the mirror last, and whether it did well.
+/// The member that last fed the mirror, and whether its stream stayed healthy.
 type Last = Option<(String, bool)>;
 
 impl Feeder {
@@ -74,15 +75,15 @@ impl Feeder {
         }
     }
 
-    /// The wait between attempts while no member is fresh. It grows with the cluster, so that the members
-    /// are not kept from holding their election by all the mirrors together.
+    /// The wait between attempts while no member is up to date. It grows with the cluster, so that
+    /// the mirrors' retries do not keep the members from holding an election.
     fn retry_pause(&self) -> Duration {
         let known = self.mirror.map().servers.len();
         let servers = if known > 0 { known } else { self.contacts.len() };
         (PAUSE_PER_SERVER * servers as u32).mul_f64(rand::random_range(0.5..1.5))
     }
 
-    /// Takes in a stream, and says whether it was good to its end.
+    /// Applies a stream's updates, and returns whether the stream stayed healthy to its end.
     async fn drink(&self, source: Source, state: &mut States) -> bool {
         let Source { sent, first: mut feed, mut rest, .. } = source;
         loop {
@@ -106,8 +107,8 @@ impl Feeder {
         }
     }
 
-    /// Whom to ask, in order: this server's own member, the last if it did well, and the leader, which
-    /// has work enough, only after the other members.
+    /// The members to ask, in order: this server's own, then the last one used if it was healthy,
+    /// then the others. The leader comes last, since it is the busiest.
     fn candidates(&self, last: Last) -> Vec<String> {
         let seats = self.mirror.seats().borrow().clone();
         let mut members = seats.members;
@@ -129,8 +130,8 @@ impl Feeder {
         members
     }
 
-    /// The first stream that brings an update, or proof that the catalog has lost part of `state`,
-    /// which has been as it is since `changed`.
+    /// Returns the first stream that brings an update, or proof that the catalog has lost part of
+    /// `state`. `changed` is when `state` last changed.
     async fn connect(
         &self,
         candidates: Vec<String>,

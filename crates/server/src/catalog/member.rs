@@ -21,9 +21,10 @@ use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
 const ROUND: Duration = Duration::from_millis(100);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
-/// A mirror is sent a message this often even if there is no news.
+/// A mirror is sent a message this often even if nothing has changed.
 pub(super) const BEAT: Duration = Duration::from_millis(100);
-/// This bounds what piles up for a paused mirror, and how far its clock drifts from this one.
+/// The longest that a stream lasts. This bounds what queues up for a paused mirror, and how far its
+/// clock drifts from this one.
 const STREAM_LIFE: Duration = Duration::from_secs(5);
 
 /// Cheap to clone.
@@ -103,7 +104,8 @@ impl Member {
         self.round.borrow().clone().map(|round| Confirmed::new(round, arrived))
     }
 
-    /// What a mirror lacks, and goes on to lack. None if this server takes no part in the group.
+    /// The stream of updates for a mirror at `cursor`. It is `None` if this server is not a member
+    /// of the group.
     pub fn feed(&self, cursor: Cursors) -> Option<impl Stream<Item = Feed> + use<>> {
         let (member, arrived) = (self.clone(), Instant::now());
         let messages = futures::stream::unfold(Some(cursor), move |cursor| {

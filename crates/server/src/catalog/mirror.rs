@@ -1,9 +1,10 @@
 //! This server's copy of the catalog, and how fresh it is known to be.
 //!
-//! The server's own mirror is that of the root catalog, and leads to one for each graph.
+//! The server's own mirror copies the root catalog, and holds a further mirror for each graph.
 //!
-//! A mirror only moves forward, and shows only whole states. It may be out of date by any amount:
-//! what is decided from it must be safe with an old state, or be checked again by the catalog.
+//! A mirror only moves forward, and shows only complete states. It may be out of date by any
+//! amount, so a decision made from it must be safe with an old state, or be checked again by the
+//! catalog.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use tokio::sync::watch;
 
 use super::wire::{Newest, Seats};
 
-/// Enough for a quarter of an hour under load.
+/// The most confirmations that are kept, which is a quarter of an hour's under load.
 const MAX_CONFIRMATIONS: usize = 10_000;
 
 /// Cheap to clone, and usable from any thread.
@@ -31,7 +32,8 @@ struct Shared {
     seats: watch::Sender<Seats>,
     /// Empty, unless this mirrors the root catalog.
     graphs: RwLock<BTreeMap<GraphId, Mirror>>,
-    /// At each instant or later, that epoch was the newest. Both rise.
+    /// Pairs of an epoch and an instant, both ascending. The epoch was still the newest at that
+    /// instant or later.
     confirmations: RwLock<VecDeque<(Epoch, Instant)>>,
 }
 
@@ -46,7 +48,7 @@ impl Mirror {
         Self(Arc::new(Shared { state, map, seats, graphs, confirmations }))
     }
 
-    /// The mirror of a graph's catalog. It stands still once the graph has been dropped.
+    /// The mirror of a graph's catalog. It stops changing once the graph has been dropped.
     pub fn graph(&self, id: GraphId) -> Option<Self> {
         self.0.graphs.read().get(&id).cloned()
     }
@@ -89,7 +91,7 @@ impl Mirror {
         self.0.map.read().clone()
     }
 
-    /// No write acknowledged before this instant is missing from `epoch`.
+    /// An instant such that `epoch` includes every write acknowledged before it.
     pub fn confirmed(&self, epoch: Epoch) -> Option<Instant> {
         let confirmations = self.0.confirmations.read();
         let newer = confirmations.partition_point(|&(confirmed, _)| confirmed <= epoch);
@@ -101,7 +103,8 @@ impl Mirror {
         self.0.seats.subscribe()
     }
 
-    /// Shows the graphs first, so that whoever waits for a revision of the root finds them at it too.
+    /// Publishes new states. The graphs go first, so that whoever waits for a revision of the root
+    /// finds them at that revision too.
     pub(super) fn show(&self, states: &States) {
         let mut graphs = self.0.graphs.write();
         graphs.retain(|id, _| states.graphs.contains_key(id));
@@ -134,7 +137,8 @@ impl Mirror {
             Some((last, at)) if *last == epoch => *at = asked.max(*at),
             Some((last, _)) if *last > epoch => {}
             last => {
-                // What an older epoch is known to hold, this one holds too.
+                // This epoch includes all that older ones do, so its instant is never earlier than
+                // theirs.
                 let asked = last.map_or(asked, |(_, at)| asked.max(*at));
                 confirmations.push_back((epoch, asked));
             }
@@ -144,8 +148,9 @@ impl Mirror {
         }
     }
 
-    /// Takes the later account of the seats, or any from a member that is `fresh`: a candidate may
-    /// have died before anyone but this mirror heard of its term.
+    /// Updates the list of members, if `seats` has a later term or comes from a `fresh` member. The
+    /// second case is needed because a candidate may have died before anyone but this mirror heard
+    /// of its term.
     pub(super) fn hear_of(&self, mut seats: Seats, fresh: bool) {
         self.0.seats.send_if_modified(|known| {
             if seats.term == known.term {

@@ -1,11 +1,13 @@
-//! The catalog, as a server takes part in it.
+//! A server's part in the catalog.
 //!
-//! Every server runs a [`Member`], though it idles on all but the five that have a seat. The leader's
-//! gathers commands into entries (`committer`), and watches over the other servers (`steward`).
+//! Every server runs a [`Member`], but it is idle except on the five servers that are in the Raft
+//! group. The leader gathers commands into entries (`committer`), and monitors the other servers
+//! (`steward`).
 //!
-//! The rest of a server never touches its member. It reads the catalog through its [`Mirror`], which
-//! any member feeds, and changes it through its [`Proposer`], which finds the leader. So a server
-//! works the same with a seat or without, and goes on working when its own member cannot.
+//! The rest of a server never touches its member. It reads the catalog through its [`Mirror`],
+//! which any member feeds, and changes it through its [`Proposer`], which finds the leader. So a
+//! server works the same whether or not it is in the group, and goes on working when its own member
+//! cannot.
 
 mod committer;
 mod feed;

@@ -1,4 +1,4 @@
-//! Calls to other servers' ends of the catalog, each signed with this cluster's identity.
+//! Calls to other servers about the catalog. Each carries this cluster's identity.
 
 use std::collections::HashMap;
 use std::error::Error;
@@ -59,7 +59,7 @@ impl Peers {
         Self { dialer, name, version_in_use, charter, successor, channels }
     }
 
-    /// The same peers, over connections of their own.
+    /// A copy that uses separate connections to the same peers.
     pub fn apart(&self) -> Self {
         Self { channels: Arc::default(), ..self.clone() }
     }
@@ -159,7 +159,8 @@ impl Peers {
         }
     }
 
-    /// The body, unless its sender shares no version with this server, or from another cluster and not a `greeting`.
+    /// Opens an envelope. It fails if the sender shares no format version with this server, or is
+    /// from another cluster and the message is not a `greeting`.
     pub fn unseal(&self, envelope: Envelope, greeting: bool) -> Result<Bytes, Status> {
         let Envelope { oldest_version, newest_version, cluster, body, name } = envelope;
         let [oldest, newest] =

@@ -18,8 +18,8 @@ use super::{Member, Mirror, Peers};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_millis(300);
-/// Without word from a majority for this long, a command is held back. Its caller then learns that
-/// nothing was written, which is more use than a doubt.
+/// If no majority has been heard from for this long, a command is not sent at all. Its caller then
+/// learns that nothing was written, which is more useful than an unknown outcome.
 const LEADERLESS: Duration = Duration::from_secs(3);
 
 /// Cheap to clone.
@@ -50,7 +50,7 @@ pub enum ProposeError {
     InDoubt(String),
 }
 
-/// For a command that is no write, which a user can simply repeat.
+/// The error for a command other than a write, which a user can simply repeat.
 impl From<ProposeError> for Error {
     fn from(error: ProposeError) -> Self {
         match error {
@@ -91,7 +91,8 @@ impl Proposer {
     pub async fn order(&self, order: Order, deadline: Instant) -> Result<Outcome, ProposeError> {
         let mut doubt = false;
         match self.ask_leader::<Verdict>(&Request::Propose(order), deadline, &mut doubt).await {
-            // The only refusals of a commit that an earlier copy, still on its way, might escape.
+            // An earlier copy of the commit, still on its way, might not get this refusal, so the
+            // outcome is in doubt.
             Ok(Err(refusal @ Refusal::Bookmark(_))) if doubt => {
                 Err(ProposeError::InDoubt(refusal.to_string()))
             }
@@ -128,8 +129,8 @@ impl Proposer {
         Ok(newest)
     }
 
-    /// Asks until a leader answers, or gives the last reason why none did. Sets `doubt` if a request
-    /// may have been taken up although it was not answered.
+    /// Asks until a leader answers, or returns the last reason why none did. Sets `doubt` if an
+    /// unanswered request may have taken effect.
     async fn ask_leader<T: DeserializeOwned>(
         &self,
         request: &Request,
@@ -162,7 +163,7 @@ impl Proposer {
             } else {
                 pause = RETRY_AFTER;
             }
-            // Every server may be asking, so they slow down. News of another leader ends the wait.
+            // Back off, since every server may be asking. Learning of a new leader ends the wait.
             let news = seats.wait_for(|seats| seats.leader != known);
             timeout_at(deadline.min(Instant::now() + pause), news).await.ok();
         }

@@ -1,8 +1,9 @@
-//! What the leader does unasked: founding the cluster, noticing silent servers, and moving replicas
-//! and seats.
+//! The leader's background work: founding the cluster, noticing silent servers, moving replicas and
+//! changing the catalog's members.
 //!
-//! Silence is written into the catalog, so a server's time runs on under the next leader. All that a
-//! steward decides is a suggestion which the catalog checks, so a deposed one does no harm.
+//! The catalog records when each server fell silent, so the wait before replacing it carries on
+//! under the next leader. The catalog checks every command that a steward proposes, so the steward
+//! of a deposed leader does no harm.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -125,7 +126,8 @@ impl Steward {
         join_all(proposals).await;
     }
 
-    /// Takes one step towards the seats that there should be, and says whether there was one to take.
+    /// Makes one change towards the membership that the catalog should have, and returns whether
+    /// one was needed.
     async fn move_seat(&self, layout: &Layout) -> Result<bool, Error> {
         let (group, seats) = (self.member.group(), self.member.group().status().seats);
         let ids = seats

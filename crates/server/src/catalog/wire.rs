@@ -14,7 +14,7 @@ use crate::folder::Charter;
 /// No request or answer is longer.
 pub(crate) const MAX_BYTES: usize = 32 << 20;
 
-/// The rates of two machines' clocks differ by less than one part in so many.
+/// The rates of two machines' clocks are assumed to differ by less than one part in this many.
 const DRIFT_ONE_IN: u32 = 1_000;
 
 #[derive(Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub(crate) struct Greeting {
 /// The members, by address, as someone last knew them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seats {
-    /// Of two accounts, the one with the higher term is the later.
+    /// The Raft term. Of two lists of members, the one with the higher term is newer.
     pub term: u64,
     pub leader: Option<String>,
     pub members: Vec<String>,
@@ -65,7 +65,8 @@ pub(crate) struct Feed {
     pub confirmed: Option<Confirmed>,
 }
 
-/// A confirmation, passed on between machines whose clocks have nothing in common but their rate.
+/// A majority's confirmation of the newest epoch, in a form that can be passed between machines. It
+/// uses only durations, since their clocks agree on nothing but their rate.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Confirmed {
     pub newest: Newest,
@@ -76,7 +77,8 @@ pub(crate) struct Confirmed {
 }
 
 impl Confirmed {
-    /// An answer, made now, to a request that `arrived`, about a question that was `asked`.
+    /// Makes the answer to a request that came at `arrived`, from a confirmation that was requested
+    /// at `asked`.
     pub fn new((newest, asked): (Newest, Instant), arrived: Instant) -> Self {
         let now = Instant::now();
         Self { newest, age: now - asked, held: now - arrived }

@@ -10,7 +10,7 @@ use shoal_catalog::{Layout, State};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 
-/// One more gateway is used for each so many writes a second.
+/// One more gateway is used for every this many writes a second.
 const WRITES_A_GATEWAY: f64 = 3000.0;
 /// The rate of writes is taken over this many epochs, and over no less than this time.
 const RATE_EPOCHS: u64 = 32;
@@ -24,7 +24,7 @@ pub(crate) fn advise(state: &State, leader: ServerId, random: u32) -> ServerId {
 
 fn gateways(layout: &Layout, leader: ServerId, writes_a_second: f64) -> Vec<ServerId> {
     let count = 1 + (writes_a_second / WRITES_A_GATEWAY) as usize;
-    // The last servers come first, since the first ones have seats in the catalog.
+    // Prefer the last servers, since the first ones are the catalog's members.
     let others = layout.servers.iter().rev();
     let others = others.filter(|&(&id, server)| id != leader && server.is_available());
     [leader].into_iter().chain(others.map(|(&id, _)| id)).take(count).collect()

@@ -1,8 +1,8 @@
-//! Asking the directory where a write's nodes live.
+//! Asks the directory where a write's nodes live.
 //!
-//! Any one replica of a shard can answer, so the shards are covered with few servers: two in
-//! five of them. If some stay silent for twice the usual wait, their shards are asked
-//! of other replicas too, and those servers are passed over for a while.
+//! Any one replica of a shard can answer, so about two in five servers are enough to cover all
+//! shards. If some stay silent for twice the usual latency, their shards are also asked of other
+//! replicas, and those servers are avoided for a while.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -23,11 +23,12 @@ use super::rounds::{Rounds, Traffic};
 use crate::replicas::Replicas;
 use crate::replicas::messages::{Locate, Located};
 
-/// A hedge is sent after so many times the usual wait, within these bounds.
+/// A hedge is sent after this many times the usual latency, within these bounds.
 const HEDGE_FACTOR: u32 = 2;
 const MIN_HEDGE: Duration = Duration::from_millis(15);
 const MAX_HEDGE: Duration = Duration::from_millis(500);
-/// And later by this much for each id, so that a very large write is not looked up three times over.
+/// The hedge is delayed by this much for each id, so that a very large write is not looked up three
+/// times.
 const ID_TIME: Duration = Duration::from_nanos(250);
 /// How long a server that failed or was hedged past is asked only if no other can be.
 const SHUNNED: Duration = Duration::from_secs(1);
@@ -35,7 +36,7 @@ const SHUNNED: Duration = Duration::from_secs(1);
 /// An id's handle and a time at which its node was active, or else an epoch that does not hold the id.
 pub(super) type Answer = Result<(Handle, Time), Epoch>;
 
-/// A gateway's way to the directory, and what it has learnt about who answers.
+/// A gateway's client of the directory, which remembers which servers have been answering.
 pub(super) struct Directory {
     replicas: Arc<Replicas>,
     rounds: Arc<Rounds<Locate>>,

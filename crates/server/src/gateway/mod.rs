@@ -1,17 +1,19 @@
-//! The gateway: any server takes a write, and sees it through to its acknowledgement.
+//! The gateway: any server takes a write, and carries it through to its acknowledgement.
 //!
-//! 1. [`request`] checks it.
-//! 2. [`resolve`] asks the directory where its nodes live, [`placing`] chooses partitions for those that
-//!    it creates, and [`split`] makes a part for each partition.
-//! 3. [`store`] sends the parts out, until a majority of each partition's replicas has synced them.
-//! 4. The catalog commits it, which is the only point of decision. If a replica has restarted or moved
-//!    since it gave its receipt, the catalog refuses, and the parts are stored again under a new name.
-//!    If another write has created one of its nodes meanwhile, it begins again at step 2.
+//! First [`request`] validates the write. Then [`resolve`] asks the directory where its nodes live,
+//! [`placing`] chooses partitions for those that it creates, and [`split`] makes a part for each
+//! partition. [`store`] sends the parts out, until a majority of each partition's replicas has
+//! synced them.
 //!
-//! Writes that are under way together make the calls of steps 2 and 3 in [`rounds`], and [`choice`]
-//! tells writers at which servers to meet.
+//! Last, the catalog commits the write. That is the only step that decides anything. If a replica
+//! has restarted or moved since it gave its receipt, the catalog refuses, and the parts are stored
+//! again under a new name. If another write has created one of its nodes meanwhile, the gateway
+//! starts again from the look-up.
 //!
-//! A gateway keeps only hints, so losing one loses nothing. It is honest about failure: `Unavailable`
+//! Concurrent writes share their look-ups and stores in [`rounds`], and [`choice`] tells writers
+//! which gateways to use.
+//!
+//! A gateway keeps only hints, so losing one loses no data. Its errors are exact: `Unavailable`
 //! means that no commit of this call can ever be accepted, and `WriteInDoubt` that one was sent and
 //! not answered. The write's key makes sending it again safe.
 
@@ -55,9 +57,11 @@ const SMALLEST_BYTES: usize = 64 << 10;
 const BUSY_BYTES: usize = IN_FLIGHT_BYTES / 2;
 /// How long a write may wait for room.
 const ADMISSION: Duration = Duration::from_millis(250);
-/// Work on a larger write would hold up the other tasks of its thread.
+/// Writes up to this size are processed on the async thread. A larger one would hold up its other
+/// tasks.
 const INLINE_BYTES: usize = 256 << 10;
-/// Well within the catalog's fence, and no caller keeps its room for longer.
+/// The longest deadline that a write may have. It is well within the time that the catalog allows
+/// for a commit.
 const MAX_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(10);
 
@@ -195,7 +199,8 @@ impl Gateway {
         schema.copied().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
     }
 
-    /// What became of an earlier write with this key, which counts for more than this one's faults.
+    /// Looks up the outcome of an earlier write with this key. If there was one, its outcome is
+    /// returned in place of this write's error.
     async fn recall(&self, name: request::Name, deadline: Instant) -> Result<Option<Ack>, Error> {
         let recall = Command::Recall { key: name.key_digest(), contents: name.contents };
         match self.ports().catalog.propose(recall, deadline).await? {

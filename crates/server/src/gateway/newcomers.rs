@@ -1,15 +1,17 @@
-//! The nodes that this gateway's last writes created.
+//! Remembers the nodes that this gateway's latest writes created.
 //!
-//! A writer that creates a node often names it again in its very next write, before any replica of the
-//! directory has applied the first. Finding it would then take a word with the catalog and a second
-//! look-up. But the gateway that saw it committed can work out its handle from the log of epochs.
+//! A writer that creates a node often names it again in its very next write, before any replica of
+//! the directory has applied the first. Finding it would then take a call to the catalog and a
+//! second look-up. But the gateway that saw it committed can work out its handle from the log of
+//! epochs.
 
 use std::collections::HashMap;
 
 use shoal_catalog::{Ack, State, WriteId};
 use shoal_types::{Handle, NodeId, Time};
 
-/// Half a minute of the reference load, where replicas may be two seconds behind.
+/// The number of nodes in one generation of the table. It is half a minute of the reference load,
+/// in which replicas may be two seconds behind.
 const GENERATION: usize = 1 << 15;
 
 #[derive(Clone, Copy)]

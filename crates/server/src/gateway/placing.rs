@@ -12,9 +12,10 @@ use shoal_types::{NodeId, PartitionId, Schema};
 use super::request::Write;
 use super::resolve::Resolved;
 
-/// A partition is full when it has one part in this many more nodes than the mean...
+/// A partition is full when it has more nodes than the mean by one part in this many, plus
+/// [`SLACK_NODES`].
 const SLACK_SHARE: u64 = 5;
-/// ...and this many besides, so that a small graph is not spread evenly by force.
+/// The extra nodes that any partition may have, so that a small graph is not forced to be even.
 const SLACK_NODES: u64 = 64;
 
 /// How many nodes each partition has, as this gateway last heard or has made it since.
@@ -27,7 +28,7 @@ impl Sizes {
         self.0[partition.index()] = Some(nodes);
     }
 
-    /// A copy for so many partitions, in which those that have not been heard from are of average size.
+    /// A copy of the sizes for `partitions` partitions, with unknown ones set to the average.
     pub fn estimate(&self, partitions: u32) -> Vec<u64> {
         let heard = self.0.iter().flatten();
         let mean = heard.clone().sum::<u64>() / heard.count().max(1) as u64;
@@ -86,7 +87,7 @@ pub(super) fn place(
     chosen.into_iter().flatten().collect()
 }
 
-/// The partition with the most votes. Of several, the one that got the first.
+/// The partition with the most votes. A tie goes to the one that was voted for first.
 fn commonest(votes: impl Iterator<Item = PartitionId>) -> Option<PartitionId> {
     let mut votes: Vec<(PartitionId, usize)> = votes.zip(0..).collect();
     votes.sort_unstable();

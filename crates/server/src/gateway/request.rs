@@ -1,4 +1,4 @@
-//! What a write must be like, before anybody else is troubled with it.
+//! Validates a write before any other server is asked about it.
 
 use std::ops::Range;
 
@@ -25,7 +25,8 @@ pub(crate) struct Write {
     pub times: Times,
     /// Whether an end of an edge that does not exist is created, with a row of zeros.
     pub creates_missing: bool,
-    /// Empty, or for each row, a node beside which its own is to live if it is new.
+    /// The writer's placement hints: for each row, a node whose partition a new node should share.
+    /// It may be empty.
     pub near: Vec<NodeId>,
     /// Whether only the nodes that it creates get their rows.
     pub keeps_rows: bool,

@@ -19,7 +19,8 @@ const HINT_SHARE: u32 = 4;
 pub(super) struct Resolved {
     /// For each of the write's ids, its handle, unless the write creates it.
     pub found: Vec<Option<Handle>>,
-    /// Those that have a row in the write, in that order, and then those that get zeros, ascending.
+    /// The nodes that the write creates: first those that it gives a row, in its order, and then
+    /// those that get zeros, ascending.
     pub created: Vec<NodeId>,
     /// How many of those get zeros.
     pub zero_rows: usize,
@@ -27,7 +28,8 @@ pub(super) struct Resolved {
     pub looked: Epoch,
     /// Every node that was found has had a row or an edge at this time or later.
     pub active_since: Time,
-    /// For the first of `created`, or for none, the partition that the writer's hint leads to.
+    /// The partition that the writer's hint names, for each of the first nodes in `created`. It may
+    /// be empty.
     pub hints: Vec<Option<PartitionId>>,
 }
 
@@ -103,7 +105,7 @@ impl Gateway {
 
     /// The error for ids that the newest epoch does not hold.
     async fn unknown(&self, schema: &Schema, mut ids: Vec<NodeId>, deadline: Instant) -> Error {
-        // Not even this is said on the word of a partition that has no majority.
+        // Even this error is given only if the partitions that were asked have a majority.
         let asked = Split::touching(ids.iter().map(|&id| schema.shard_of(id)));
         let state = self.ports().state();
         let name = self.name(&state);

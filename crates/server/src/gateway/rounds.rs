@@ -1,12 +1,14 @@
-//! Letting writes share their calls.
+//! Batches the calls of concurrent writes.
 //!
-//! A write asks a little of nearly every server, and each call costs both ends the same whatever it
-//! holds: packets, wake-ups, and for a store a sync. So while a gateway has several writes, their
-//! questions wait for the next *round*, in which each server gets them all as one. Only the calls are
-//! shared. Every write has its own deadline, retries and fate, and one that is alone never waits.
+//! A write asks a little of nearly every server, and each call has a fixed cost at both ends:
+//! packets, wake-ups, and for a store an fsync. So while a gateway has several writes, their
+//! questions wait for the next *round*, in which each server gets them all in one call. Only the
+//! calls are shared. Every write has its own deadline, retries and outcome, and a write that is
+//! alone never waits.
 //!
-//! Rounds are far apart while writes arrive at their own pace, since waiting then costs no throughput.
-//! They follow closely while some writer says that it is waiting to send its next write.
+//! Rounds are far apart while writes arrive at their own pace, since waiting then costs no
+//! throughput. They are close together while some writer says that it is waiting to send its next
+//! write.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,14 +35,15 @@ const URGENT: Gap =
     (Duration::from_millis(2), Duration::from_micros(100), Duration::from_millis(30));
 /// Rounds stay close together for this long after an urgent write has arrived.
 const URGENCY: Duration = Duration::from_millis(200);
-/// Writes that one answer woke are ready for their next step within about this of each other.
+/// Writes that were woken by the same answer are ready for their next step within about this time
+/// of each other.
 const STRAGGLERS: Duration = Duration::from_millis(1);
-/// A larger question would gain nothing by waiting.
+/// Only questions up to this size wait for a round. A larger one would gain nothing.
 const SMALL_BYTES: usize = 64 << 10;
 /// No further question joins a call of this size.
 const FULL_BYTES: usize = 4 << 20;
 
-/// A question of which several can be asked as one.
+/// A question that can be merged with others of its kind into one call.
 pub(super) trait Shared: Question + Send + Sized + 'static {
     /// How many of this kind of round may leave in one gap.
     const ROUNDS_A_GAP: u32;
@@ -71,7 +74,7 @@ impl Shared for Locate {
 }
 
 impl Shared for Store {
-    // Stores come in the rhythm of look-ups, and must be able to catch up with it after a slow one.
+    // Stores may run twice as often as look-ups, so that they can catch up after a slow one.
     const ROUNDS_A_GAP: u32 = 2;
 
     fn bytes(&self) -> usize {
@@ -138,7 +141,7 @@ pub(super) struct Rounds<Q: Shared> {
 }
 
 struct Round<Q: Shared> {
-    /// When it leaves or, while it is empty, the earliest that it may.
+    /// When the round is sent or, while it is empty, the earliest that it may be.
     departure: Instant,
     questions: BTreeMap<(GraphId, ServerId), Queue<Q>>,
 }

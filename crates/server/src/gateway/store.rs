@@ -1,9 +1,9 @@
-//! Making a write's parts durable: one call to each server, and no waiting for the slowest.
+//! Makes a write's parts durable, with one call to each server and without waiting for the slowest.
 //!
-//! A partition is ready when a majority of its replicas has synced its part, and a majority is keeping
-//! up with the log. The second condition is the push-back on writers, and it holds also for partitions
-//! that the write touches without changing. A server is called again only while a partition that is
-//! not ready needs it.
+//! A partition is ready when a majority of its replicas has synced its part, and a majority is
+//! keeping up with the log. The second condition is the backpressure on writers. It also applies to
+//! partitions that the write touches without changing. A server is called again only while a
+//! partition that is not ready needs it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +22,8 @@ use super::split::Split;
 use crate::replicas::PartName;
 use crate::replicas::messages::{Store, Stored};
 
-/// How long the calls that were not waited for may go on. A replica fetches what it then lacks.
+/// How long calls may continue after a majority has answered. A replica that still lacks a part
+/// fetches it later.
 const LINGER: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const MAX_RETRY: Duration = Duration::from_millis(320);

@@ -1,4 +1,5 @@
-//! A write's times and edge data: that they fit the graph, and which time a row gets if it has none.
+//! Checks that a write's times and edge data fit the graph, and gives a time to rows that have
+//! none.
 
 use std::collections::HashMap;
 
@@ -21,7 +22,8 @@ pub(crate) struct Times {
 }
 
 impl Times {
-    /// Takes the columns out of a request, unless they are not just those that the graph has.
+    /// Takes the columns out of a request. It fails unless they are exactly those that the graph
+    /// has.
     pub fn take(request: &mut WriteRequest, schema: &Schema) -> Result<Self, Error> {
         let (edges, rows, is_timed) =
             (request.src.len(), request.ids.len(), schema.timed.is_some());
@@ -60,9 +62,10 @@ impl Times {
         Ok(Self { edges, rows: row_times, rows_are_given, first_row_after_edge: None })
     }
 
-    /// Sees to it that no edge is earlier than the first row of a node that the write creates. A time that
-    /// the writer chose is left for the catalog to judge by the clock. Any other is moved back to the node's
-    /// first edge. `ids` holds the edges' `src`, then their `dst`, then the ids of the rows.
+    /// Makes sure that no edge is earlier than the first row of a node that the write creates. If
+    /// the writer chose the row's time, the catalog checks it against the clock. Otherwise the row
+    /// is moved back to the node's first edge. `ids` holds the edges' `src`, then their `dst`, then
+    /// the ids of the rows.
     pub(super) fn set_created(&mut self, ids: &[NodeId], created: &[NodeId]) {
         // An earlier attempt may have taken other nodes to be new.
         self.first_row_after_edge = None;

@@ -1,9 +1,9 @@
-//! A server's keys: how it proves itself, and whom it lets in.
+//! A server's keys, with which it proves its identity and authorizes callers.
 //!
 //! They are a folder, the same on every server, which [`make`] writes. It holds the certificate and
-//! its key, the authority by which other servers are known, this server's own token, and the list of
-//! tokens that are accepted. That list has only their hashes, so a server's disk gives away no
-//! client's token, and looking one up takes no time that depends on how much of it is right.
+//! its key, the CA certificate, this server's own token, and the list of accepted tokens. That list
+//! has only their hashes. So a server's disk reveals no client's token, and the time of a look-up
+//! does not reveal how much of a guess was right.
 
 mod make;
 
@@ -47,7 +47,7 @@ struct Loaded {
 pub(crate) enum Shown<'a> {
     /// It came over the network without TLS, so whatever it sent is not a secret.
     InTheClear,
-    /// This as its token, which is empty if it gave none.
+    /// The caller's token, which is empty if it gave none.
     Token(&'a [u8]),
 }
 

@@ -10,7 +10,7 @@ use prometheus_client::registry::Registry;
 use shoal_protocol::Error;
 use shoal_protocol::reads::Refusal;
 
-/// A process is one server, and nothing that it does depends on these, so they are global.
+/// The metrics are global, since a process is one server and none of its behavior depends on them.
 pub(crate) static METERS: LazyLock<Meters> = LazyLock::new(Meters::new);
 
 /// Counters told apart by one label.
@@ -31,7 +31,7 @@ impl Meters {
     fn new() -> Self {
         // From a quarter of a millisecond to eight seconds.
         let seconds = || Histogram::new(exponential_buckets(0.00025, 2.0, 16));
-        // A series that first appears with its first event hides that event from `increase`.
+        // Create every series at zero, or Prometheus's `increase` would miss its first event.
         let labelled = |label, values: &[&'static str]| {
             let family = Labelled::default();
             values.iter().for_each(|&value| drop(family.get_or_create(&[(label, value)])));

@@ -14,7 +14,7 @@ use shoal_types::{Epoch, GraphId, PartitionId};
 pub enum At {
     /// This one.
     Exactly(Epoch),
-    /// The newest here, once it is no older than this one.
+    /// The newest epoch that the replica has, once that is at least this one.
     AtLeast(Epoch),
 }
 

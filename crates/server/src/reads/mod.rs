@@ -1,11 +1,13 @@
-//! Answering the calls that make batches.
+//! Answers the calls that make batches.
 //!
-//! Each connection is a task on a small [`pool`] of threads, which are nicer than those that handle
-//! writes and heartbeats. The task reads a request, waits for its [`admission`], and then draws or
-//! gathers one [`chunk`] after another, sending each while its bytes are still in the core's cache. It
-//! gives up its thread whenever it would have to wait, so a slow or paused client holds none.
+//! Each connection is a task on a small [`pool`] of threads, which have a lower priority than those
+//! that handle writes and heartbeats. The task reads a request and waits for [`admission`]. It then
+//! samples or gathers one [`chunk`] after another, and sends each while its bytes are still in the
+//! CPU cache. It gives up its thread whenever it would have to wait, so a slow or paused client
+//! holds none.
 //!
-//! Reads change nothing and take no part in replication. All that they know comes through [`Holdings`].
+//! Reads change nothing and take no part in replication. They reach the rest of the server only
+//! through [`Holdings`].
 
 mod admission;
 mod call;

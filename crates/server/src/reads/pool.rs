@@ -28,7 +28,8 @@ use crate::priority;
 
 /// The pool starts with this many threads. While all are busy it adds up to one more for each core.
 const FIRST_THREADS: usize = 2;
-/// A bulk task lets others pass that became ready up to this much later, so it is never starved.
+/// A bulk task yields to other tasks that became ready up to this much later. The bound keeps it
+/// from starving.
 const BULK_DELAY: Duration = Duration::from_millis(20);
 /// The most events that a busy thread collects between two tasks.
 const EVENTS: usize = 64;
@@ -134,7 +135,7 @@ impl Pool {
         rustix::io::write(&self.wake_up, &1u64.to_ne_bytes()).ok();
     }
 
-    /// A thread inherits its niceness, and makes itself so much nicer still.
+    /// Starts a thread, whose nice value is its parent's plus `nicer`.
     fn add_thread(self: &Arc<Self>, nicer: i32) -> io::Result<()> {
         let pool = self.clone();
         let work = move || {

@@ -23,7 +23,7 @@ pub struct Shared {
     pub calls: Gauge,
     pub door: Option<Door>,
     pub destinations: Destinations,
-    /// The last to be used comes last, since it is likeliest to be in a cache.
+    /// The most recently used buffers come last, since they are the likeliest to be in a CPU cache.
     pub idle_buffers: Mutex<Vec<Buffers>>,
 }
 

@@ -20,11 +20,12 @@ use super::pool::Watch;
 /// Enough to take a small request in one system call. Larger reads go past this buffer.
 const BUFFER_BYTES: usize = 1024;
 
-/// Left to itself TCP puts megabytes in flight for each reader. When the link is full they all wait in
-/// its queue, and writes and heartbeats wait behind them. So the calls under way share a send buffer of
-/// this size, which Linux doubles. That fills a link within a data center.
+/// The total send buffer that the calls in flight share, which Linux doubles. It is enough to fill
+/// a link within a data center. Without a limit, TCP puts megabytes in flight for each reader, and
+/// on a full link writes and heartbeats queue behind them.
 const SHARED_SEND_BYTES: usize = 2 << 20;
-/// The least that a call gets holds a chunk of rows. The most is all that one call can use.
+/// The bounds on one call's send buffer: from one chunk of rows, up to the most that a call can
+/// use.
 const SEND_BYTES: RangeInclusive<usize> = 32 << 10..=256 << 10;
 
 pub struct Stream {

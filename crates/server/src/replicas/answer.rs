@@ -23,8 +23,8 @@ use super::parts::PartName;
 use super::slot::Slot;
 use super::staging::PIECE_BYTES;
 
-/// A replica that has left an epoch unapplied for longer no longer counts towards a write's majority.
-/// That is how slow appliers push back on writers.
+/// A replica that has left an epoch unapplied for longer than this no longer counts towards a
+/// write's majority. This is how slow replicas apply backpressure to writers.
 const MAX_BACKLOG: Duration = Duration::from_secs(2);
 /// Looking up more ids than this would hold up the other tasks of the thread. For fewer, waking another
 /// thread costs more than the look-up.

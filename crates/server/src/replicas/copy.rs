@@ -1,8 +1,9 @@
-//! Filling a slot: from this server's disk if that will do, or else with a peer's checkpoint.
+//! Gets a replica for a partition: from this server's disk if that is usable, or else by copying a
+//! peer's checkpoint.
 //!
-//! An empty disk, an old one, a damaged file, a log that has moved on and a new placement all end
-//! here, and are all treated alike. Whatever is copied is checked against its manifest, so it does not
-//! matter which peer sent it, or whether that peer is itself behind.
+//! An empty disk, an old one, a damaged file, a truncated log and a new placement are all handled
+//! here, in the same way. Whatever is copied is checked against its manifest, so it does not matter
+//! which peer sent it, or whether that peer is itself behind.
 
 use std::cmp::Reverse;
 use std::path::PathBuf;
@@ -30,7 +31,8 @@ use super::transfer::{Source, Transfer};
 const LEND_TIMEOUT: Duration = Duration::from_secs(3);
 const LEND_GRACE: Duration = Duration::from_millis(200);
 const RETRY: Duration = Duration::from_millis(250);
-/// With no peer to copy from, this server's own files are checked again after so many attempts.
+/// If there is no peer to copy from, this server's own files are checked again after this many
+/// attempts.
 const ATTEMPTS_PER_RECHECK: u32 = 40;
 
 /// Keeps a slot filled with a replica that follows the log, for as long as it is polled.
@@ -158,7 +160,7 @@ impl Copier<'_> {
         let (mut offers, mut deadline) = (Vec::new(), Instant::now() + LEND_TIMEOUT);
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
             offers.extend(answer.filter(|(_, manifest)| {
-                // Only up to the newest epoch here is the peer known to have the same history.
+                // The peer's history is known to match only up to this server's newest epoch.
                 (at_least..=state.newest()).contains(&manifest.epoch)
                     && state.log.covers(partition, manifest.epoch)
             }));

@@ -1,9 +1,9 @@
-//! Keeping one replica at the newest epoch.
+//! Keeps one replica at the newest epoch.
 //!
-//! A follower applies the parts that the log of epochs names, in order, and never skips one. A part
-//! that is not in this server's store it fetches from a peer, and stores, so that there are three
-//! copies again. If nobody has it, the follower waits for as long as that takes: being late is allowed,
-//! being wrong is not. Each partition has its own follower, so one that waits delays no other.
+//! A follower applies the parts that the log of epochs names, in order, and never skips one. It
+//! fetches and stores any part that this server lacks, so that there are three copies again. If no
+//! peer has the part, the follower waits for as long as that takes, since a late replica is safe
+//! and a wrong one is not. Each partition has its own follower, so one that waits delays no other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,7 +25,8 @@ use super::space::Pressure;
 
 /// No further epoch joins a step of this many parts.
 const STEP_PARTS: usize = 1024;
-/// A commit needs two stores, so the third is often just behind it.
+/// How long to wait for a missing part before fetching it. A commit needs two replicas, so the
+/// third's part is often about to arrive.
 const THIRD_STORE: Duration = Duration::from_millis(25);
 /// How long one peer may be silent before the next is asked too.
 const FETCH_HEDGE: Duration = Duration::from_millis(100);
@@ -45,7 +46,7 @@ pub(super) struct Follower<'a> {
     overdraft: u64,
     /// The peer that last had what was missing.
     helper: Option<ServerId>,
-    /// Whether the slot's note may be about something that the next epoch applied puts right.
+    /// Whether the slot reports a problem that applying the next epoch would clear.
     was_stuck: bool,
 }
 
@@ -62,7 +63,8 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Follows until only a copy can help, and returns the epoch which that copy must reach.
+    /// Follows the log until the replica can only be repaired by a copy, and returns the epoch that
+    /// the copy must reach.
     pub async fn run(mut self) -> Epoch {
         let mut retained = None;
         loop {
@@ -71,8 +73,8 @@ impl<'a> Follower<'a> {
             if !state.log.covers(self.slot.partition, applied) {
                 return applied.next();
             }
-            // The horizon and the pins must come from one state: a pin on its way is then still
-            // above the horizon.
+            // Take the horizon and the pins from one state. An epoch that is about to be pinned is
+            // then still above the horizon.
             let retention = Some((state.horizon, state.layout.version));
             if retained != retention {
                 retained = retention;

@@ -41,7 +41,8 @@ impl Holdings for Held {
         let slot = self.replicas.slot(partition).ok_or(Refusal::NotServing)?;
         let replica = slot.serving_at(wanted, until.into()).await.ok_or(Refusal::NotServing)?;
         match at {
-            // A replica may still have an expired epoch, but whether it does must not show.
+            // Refuse an expired epoch even if the replica still has it, so that all replicas answer
+            // alike.
             At::Exactly(epoch) if self.mirror.state().is_expired(epoch) => Err(Refusal::Expired),
             At::Exactly(epoch) => replica.view(epoch).map_err(|error| match error {
                 ViewError::NotYet => Refusal::Behind,

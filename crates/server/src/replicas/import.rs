@@ -25,7 +25,7 @@ use super::folder::Home;
 use super::messages::{Survey, Upload};
 use super::staging::{PIECE_BYTES, Staging};
 
-/// How long this server may take to hear of an import that another has begun.
+/// How long to wait to learn of an import that was begun through another server.
 pub(crate) const HEARING: Duration = Duration::from_secs(3);
 /// How long a survey waits for a silent server.
 const SURVEY: Duration = Duration::from_secs(3);

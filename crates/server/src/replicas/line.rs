@@ -1,9 +1,9 @@
-//! Questions between servers, many at a time on one long gRPC stream.
+//! Multiplexes questions between two servers on one long gRPC stream, called a *line*.
 //!
-//! A write asks something of nearly every server. As calls of their own, the questions would cost
-//! more in headers, tasks and packets than in bytes. On a *line* each is one message with a number,
-//! and answers come back in any order. When a line breaks, its questions fail and the next opens another.
-//! A line that is not in use is hung up, because an open stream has its connection pinged.
+//! A write asks something of nearly every server. As separate calls, the questions would cost more
+//! in headers, tasks and packets than in bytes. On a line each is one numbered message, and answers
+//! come back in any order. When a line breaks, its questions fail and the next question opens
+//! another. An idle line is closed, because an open stream causes keep-alive pings.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -26,12 +26,14 @@ use super::messages::Addressed;
 use super::{Lane, Peers, Replicas};
 use crate::catalog::Mirror;
 
-/// Beyond this, callers wait to send. So little is kept for a paused server once they give up.
+/// The most unsent questions. Further callers wait, so little memory is held for a paused server
+/// once they give up.
 const MAX_UNSENT: usize = 16;
 /// Beyond this, a server reads no further question from a line.
 const MAX_UNANSWERED: usize = 2048;
 
-/// Shorter than a connection stays silent before it is pinged.
+/// An idle line is closed after this long, which is less than the interval between keep-alive
+/// pings.
 const IDLE: Duration = Duration::from_millis(800);
 
 type Answer = Result<Bytes, String>;
@@ -70,8 +72,8 @@ impl Calls {
         self.last_number
     }
 
-    /// Ends the line if it is not in use. One whose last question is unanswered may have been cut, and
-    /// stays open for the pings to find out.
+    /// Closes the line if it is idle. A line whose last question is unanswered may be broken, and
+    /// stays open so that the pings can find out.
     fn hang_up(&mut self) -> bool {
         let is_idle = self.waiting.is_empty() && self.last_answered == self.last_number;
         self.ended = is_idle.then_some(Ending::HungUp);
@@ -174,7 +176,7 @@ impl Line {
                 let _ = caller.send(failure.map_or(Ok(body), Err));
             }
         }
-        // Both ends finish the stream, since a server takes many resets for an attack.
+        // End the stream cleanly from both sides, since a server treats many resets as an attack.
         drop(open);
         while answers.message().await?.is_some() {}
         Ok(())

@@ -44,7 +44,8 @@ impl CatalogLink for Catalog {
     }
 }
 
-/// Short jobs run on tokio's blocking pool. A paced one has a thread that a stop does not wait for.
+/// Runs short jobs on tokio's blocking pool. A rate-limited job gets its own thread, which a
+/// shutdown does not wait for.
 pub struct Threads;
 
 #[async_trait]
@@ -106,7 +107,7 @@ async fn spawn_upkeep(work: impl FnOnce() + Send + 'static) {
 
 struct Pace {
     bytes_per_s: Option<u64>,
-    /// When the bytes so far will have been paid for.
+    /// The time at which the bytes so far are within the rate limit.
     due: std::time::Instant,
 }
 

@@ -18,7 +18,8 @@ use tokio::time::{Instant, sleep};
 use super::Replicas;
 
 const TICK: Duration = Duration::from_millis(500);
-/// Few reads are of an epoch that was replaced longer ago, unless it is pinned.
+/// How long a replaced epoch's rows stay in memory. Few reads are of an older epoch, unless it is
+/// pinned.
 const IN_USE: Duration = Duration::from_secs(2);
 /// Opening a replica and loading its rows may take this long. Then it answers reads while it loads the rest.
 pub(super) const WARM_UP: Duration = Duration::from_secs(11);
@@ -41,7 +42,7 @@ pub(crate) fn memory_limit_bytes() -> u64 {
     memory.total_bytes - reserve_bytes(memory)
 }
 
-/// Divides `budget` in proportion to what each replica wants, and what is over equally.
+/// Divides `budget` in proportion to what each replica wants, and any surplus equally.
 fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
     let total: u64 = wanted.iter().sum();
     let share = |&own: &u64| match budget.checked_sub(total) {

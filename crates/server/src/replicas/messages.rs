@@ -50,7 +50,8 @@ questions! {
     Survey on Repairs gives Surveyed;
 }
 
-/// Where do these ids live? A shard that the server cannot speak for is answered with `None`.
+/// Asks for the handles of these ids. A shard that the server does not serve is answered with
+/// `None`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Locate {
     pub shards: Vec<(PartitionId, Vec<NodeId>)>,
@@ -68,7 +69,8 @@ pub(crate) struct Located {
     pub nodes: u64,
 }
 
-/// Sync these parts, which may be none, and say which replicas are keeping up.
+/// Asks a server to sync these parts, which may be none, and to say which of its replicas are
+/// keeping up.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Store {
     pub parts: Vec<(PartName, SealedPart)>,
@@ -82,7 +84,7 @@ pub(crate) struct Stored {
     pub keeping_up: Vec<PartitionId>,
 }
 
-/// Send those of these parts that you have, in order, until the answer is large.
+/// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Fetch {
     pub partition: PartitionId,
@@ -92,17 +94,17 @@ pub(crate) struct Fetch {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Fetched {
     pub parts: Vec<(WriteId, SealedPart)>,
-    /// What a copy would bring, in case the parts are gone.
+    /// The epoch of the server's checkpoint, which can be copied if the parts are gone.
     pub checkpoint: Option<Epoch>,
 }
 
-/// Send the manifest of your checkpoint, and keep its files for a while.
+/// Asks for the manifest of a replica's checkpoint. The server keeps its files for a while.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Lend {
     pub partition: PartitionId,
 }
 
-/// Send the next piece of a checkpoint's file.
+/// Asks for the next piece of a checkpoint's file.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadFile {
     pub partition: PartitionId,
@@ -110,7 +112,7 @@ pub(crate) struct ReadFile {
     pub offset: u64,
 }
 
-/// Which partitions of the import have you installed?
+/// Asks which partitions of the import the server has installed.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Survey;
 

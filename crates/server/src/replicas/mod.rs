@@ -1,14 +1,16 @@
-//! This server's replicas: each is the import, plus the parts that the log of epochs names, in order.
+//! This server's replicas. Each is the import, plus the parts that the log of epochs names, in
+//! order.
 //!
-//! Partitions have no leader, and replicas never ask each other what is true, only for bytes. Gateways
-//! hand parts to the [`parts`] store, where they lie unseen. For each partition that the catalog places
-//! here there is a [`slot`] and one task, which opens or [`copy`]s a replica and has it [`follow`] the
-//! log. A restart, an old disk, an empty disk and damage are therefore one case, being behind, and a
-//! replica answers nothing until it holds the epoch that was newest when it was opened.
+//! Partitions have no leader. Replicas ask each other only for bytes, and the catalog alone says
+//! which writes count. Gateways put parts in the [`parts`] store, where readers cannot see them.
+//! For each partition that the catalog places here there is a [`slot`] and one task, which opens or
+//! [`copy`]s a replica and has it [`follow`] the log. A restart, an old disk, an empty disk and
+//! damage are therefore all handled as being behind. A replica answers nothing until it holds the
+//! epoch that was newest when it was opened.
 //!
-//! [`upkeep`] compacts and scrubs, [`space`] keeps the disk from filling, and [`memory`] decides how
-//! many rows are in memory. [`answer`] serves other servers' [`messages`], [`holdings`]
-//! serves reads, and [`import`] takes uploads. Only [`line`](mod@line) and [`live`] know of sockets and
+//! [`upkeep`] compacts and scrubs, [`space`] keeps the disk from filling, and [`memory`] decides
+//! how many rows are in memory. [`answer`] serves other servers' [`messages`], [`holdings`] serves
+//! reads, and [`import`] takes uploads. Only [`line`](mod@line) and [`live`] know of sockets and
 //! threads: the rest goes through [`ports`].
 
 mod answer;
@@ -138,7 +140,7 @@ impl Replicas {
         Home::new(&self.root, graph, partition)
     }
 
-    /// The partition's other holders, those that are known to be silent last.
+    /// The partition's other holders, with those that are known to be silent at the end.
     fn peers_of(&self, state: &State, partition: PartitionId) -> Vec<ServerId> {
         let holders = state.placement(partition).into_iter().flat_map(|placed| placed.holders());
         let mut peers: Vec<_> = holders.filter(|&peer| peer != self.ports.me.server).collect();

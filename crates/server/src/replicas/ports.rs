@@ -1,7 +1,7 @@
-//! All that the write path asks of the world: the catalog, other servers, and a disk.
+//! The interfaces through which the write path reaches the catalog, other servers and the disk.
 //!
-//! The gateway and the replicas reach nothing except through these, and tell time only by tokio's
-//! clock. So the simulation in `tests/simulation` runs the very same code on one thread, from a seed.
+//! The gateway and the replicas use nothing else, and tell time only by tokio's clock. So the
+//! simulation in `tests/simulation` runs the same code on one thread, from a seed.
 
 use std::fs::File;
 use std::io;
@@ -20,7 +20,7 @@ use tonic::async_trait;
 use super::Space;
 use crate::catalog::ProposeError;
 
-/// One run of one server, and its ways out.
+/// One run of one server, with its interfaces to the catalog, its peers and its disk.
 #[derive(Clone)]
 pub struct Ports {
     /// The server, and the incarnation that the catalog gave to this run.

@@ -1,4 +1,5 @@
-//! One partition's place on this server: the replica that fills it for now, and whether it may answer.
+//! One partition's slot on this server, which holds the current replica and knows whether it may
+//! answer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -78,7 +79,7 @@ impl Slot {
         }
     }
 
-    /// Says what keeps the replica from working, or that nothing does any more.
+    /// Records what keeps the replica from working, or clears that with `None`.
     pub fn note(&self, trouble: Option<String>) {
         let mut noted = self.trouble.lock();
         if let Some(trouble) = trouble.as_ref().filter(|_| *noted != trouble) {

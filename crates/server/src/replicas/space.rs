@@ -119,8 +119,8 @@ impl Headroom {
         fits.map(drop).inspect_err(|_| estimate.misfit = Some(Instant::now()))
     }
 
-    /// Checks that a replica which belongs here can be filled. That may use half of the reserve, since
-    /// it usually replaces an old copy.
+    /// Checks that there is room to copy a replica that is already placed here. That may use half
+    /// of the reserve, since it usually replaces an old copy.
     pub(super) fn admit_refill(&self, bytes: u64) -> Result<(), String> {
         let estimate = self.0.lock();
         estimate.left_after(bytes, estimate.reserve / 2).map(drop)
@@ -193,8 +193,8 @@ impl Replicas {
     }
 }
 
-/// The epochs since the catalog's fence. Once the log has cut them, only this tells their parts from
-/// those of writes that may yet commit.
+/// The epochs since the catalog's fence. After the log has dropped them, they are still needed to
+/// tell their parts from those of writes that may yet commit.
 #[derive(Default)]
 struct Commits(VecDeque<Arc<EpochRecord>>);
 

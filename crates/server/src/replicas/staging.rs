@@ -1,7 +1,7 @@
-//! A replica on its way in, from an importer or from a peer.
+//! A folder into which a replica is being received, from an importer or from a peer.
 //!
-//! The folder remembers which manifest it is being filled for, and a file's length says where to go
-//! on. Nothing in it is trusted until [`Staging::install`] has checked every byte.
+//! The folder remembers which manifest it is being filled for, and each file's length says where to
+//! resume. Nothing in it is trusted until [`Staging::install`] has checked every byte.
 
 use std::fs::{self, File};
 use std::io;
@@ -12,7 +12,7 @@ use shoal_graph::{FileEntry, Manifest, StoreError};
 
 use super::folder;
 
-/// Files are written in aligned pieces of this size, which Linux can later map as huge pages.
+/// Files are written in aligned pieces of this size.
 pub(super) const PIECE_BYTES: u64 = 2 << 20;
 
 /// Holds the manifest until the files match it.

@@ -1,7 +1,8 @@
-//! The chores that keep memory, disks and the log of epochs bounded.
+//! Background tasks that keep memory, disks and the log of epochs bounded.
 //!
-//! Each is a loop of its own, which takes the replicas one at a time and at a limited rate, so that
-//! reads keep most of the machine. None of them decides by this server's clock what may be forgotten.
+//! Each is a separate loop, which takes the replicas one at a time and at a limited rate, so that
+//! reads keep most of the machine. What may be deleted is decided by the catalog, never by this
+//! server's clock.
 
 use std::collections::HashMap;
 use std::sync::Arc;

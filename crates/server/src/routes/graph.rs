@@ -186,7 +186,7 @@ impl Server {
             };
             mark.is_none_or(agrees).then_some(id)
         };
-        // The mirror is often a moment behind the client, so only the catalog can say no.
+        // The mirror is often a moment behind the client, so ask the catalog before refusing.
         let root =
             match timeout(MIRROR_DELAY, self.mirror.wait_for(|root| find(root).is_some())).await {
                 Ok(root) => root,

@@ -34,7 +34,7 @@ use crate::keys::Keys;
 use crate::server::Server;
 use crate::serving::Serving;
 
-/// For a caller that names no deadline, and the longest for one that does.
+/// The timeout for a caller that gives no deadline, and the longest for one that does.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_PATIENCE: Duration = Duration::from_secs(600);
 

@@ -13,7 +13,8 @@ pub(super) async fn health() -> &'static str {
     "alive\n"
 }
 
-/// The server has started, its replicas and its seat serve, and its disk takes writes.
+/// Succeeds if the server has started, its replicas and catalog member are serving, and its disk
+/// takes writes.
 pub(super) async fn ready(State(server): State<Arc<Server>>) -> (StatusCode, String) {
     match server.unreadiness() {
         None => (StatusCode::OK, "ready\n".into()),

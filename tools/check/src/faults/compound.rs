@@ -1,7 +1,8 @@
 //! Faults of several servers, in which some service may stop but no answer may be wrong.
 //!
-//! A phase that owes less than the one before is announced before the harm is done, and one that
-//! demands failures only after it, so that no call is judged by what was not yet, or no longer, so.
+//! A phase that expects less service than the one before is recorded before its fault begins. A
+//! phase that requires calls to fail is recorded only after its fault has begun. So no call is
+//! judged by a condition that did not hold while it ran.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -20,9 +21,9 @@ use crate::record::Service;
 const OUTAGE: Duration = WRITE_TIMEOUT.saturating_add(Duration::from_secs(3));
 /// Long enough for an election, and for some writes after it.
 const SPELL: Duration = Duration::from_secs(4);
-/// From so many servers on, the catalog outlives two of them and lets one of the two back in.
+/// With at least this many servers, the catalog survives losing two and can let one of them rejoin.
 const SERVERS_TO_SPARE_TWO: usize = 5;
-/// A trap is baited with at least so many writes.
+/// The least number of writes that a trap tempts the cluster to forget.
 const BAIT: usize = 40;
 const STORM_BLOWS: usize = 12;
 
@@ -84,7 +85,8 @@ impl Rig<'_> {
     pub(super) fn disk_limit(&mut self, restarted: usize) -> anyhow::Result<()> {
         self.recorder.phase("the disks are nearly full", Service::Readable);
         for machine in &self.machines {
-            // A server keeps a quarter of so small a disk free, so this is on either side of that.
+            // A server keeps a quarter of such a small disk free, so these sizes fall on both sides
+            // of that limit.
             let percent = *[100, 110, 125, 140].choose(&mut self.random).unwrap_or(&100);
             let disk_bytes = (machine.used_bytes() * percent / 100) as i64;
             machine.set(Switches { disk_bytes, ..Switches::default() })?;
@@ -160,7 +162,8 @@ impl Rig<'_> {
         } else {
             machine.roll_back()?
         };
-        // What the dead had sent into the cut must not arrive late and spoil the trap.
+        // Drop what the dead servers had sent during the cut, or it would arrive late and reveal
+        // the writes.
         self.network.reset_connections();
         sleep(IN_FLIGHT);
         let disk = if wiped { "an empty" } else { "an old" };
@@ -170,7 +173,8 @@ impl Rig<'_> {
         self.cluster.restart(forgetful)?;
         self.network.heal();
         sleep(OUTAGE);
-        // The same is owed while the dead return: calls that waited must not settle for less.
+        // The phase continues while the dead servers return, so calls that waited must still not
+        // get old data.
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use super::platter::{self, Platter};
 
 const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 
-/// A flipped bit is known again by this many bytes, from its own on.
+/// The number of bytes, starting at a flipped bit, by which that place is recognized later.
 const SCAR_BYTES: usize = 32;
 
 /// How a running server's machine misbehaves. Mirrors `switches` in `shim.c`.
@@ -159,8 +159,8 @@ impl Machine {
         places.into_iter().filter_map(flip).collect()
     }
 
-    /// Undoes a flip that the paused server has not come across, which would otherwise lie in wait
-    /// and turn the next single fault into a double one.
+    /// Undoes a flip that the paused server has not noticed. Otherwise it would turn the next
+    /// single fault into a double one.
     pub fn mend(&self, flip: &Flip) {
         for path in [self.platter.copy_of(&flip.path), Ok(flip.path.clone())].iter().flatten() {
             if read_scar(path, flip.offset).is_ok_and(|bytes| bytes.starts_with(&flip.scar)) {

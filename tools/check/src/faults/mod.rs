@@ -1,8 +1,8 @@
-//! What is done to the servers.
+//! The faults that are injected into the servers.
 //!
-//! Each fault begins on a healthy cluster, lasts some seconds, and is undone; then the cluster must
-//! become healthy again by itself. Nothing here needs root: signals kill and pause, proxies stand in
-//! for the network, and a preloaded library for the disk and the clock.
+//! Each fault begins on a healthy cluster, lasts some seconds, and is undone. Then the cluster must
+//! become healthy again by itself. Nothing here needs root: signals kill and pause, proxies stand
+//! in for the network, and a preloaded library for the disk and the clock.
 
 mod compound;
 mod limits;
@@ -135,7 +135,8 @@ impl Fault {
     }
 }
 
-/// Deals `count` blows of these kinds, none twice before all have come once. Half fall on the leader.
+/// Chooses `count` faults of these kinds, without repeating a kind before all have been used. Half
+/// of them hit the leader.
 pub fn deal(kinds: &[Fault], count: usize, random: &mut impl Rng) -> Vec<Blow> {
     let mut deck = kinds.to_vec();
     deck.shuffle(random);

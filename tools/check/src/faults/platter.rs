@@ -1,4 +1,5 @@
-//! What a server's disk would hold if the power went now. `shim.c` writes it, and explains it.
+//! What a server's disk would hold if the power failed now. `shim.c` maintains this copy, and
+//! explains how.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -9,7 +10,7 @@ use std::time::UNIX_EPOCH;
 
 const BLOCK_BYTES: usize = 64 << 10;
 
-/// The durable half of one data folder. Use it only while the server is stopped.
+/// The synced contents of one data folder. Use it only while the server is stopped.
 #[derive(Debug)]
 pub struct Platter {
     /// Where the copies are.

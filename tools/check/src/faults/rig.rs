@@ -17,7 +17,7 @@ use super::{Machine, Switches};
 use crate::load::Recorder;
 use crate::record::Service;
 
-/// A cluster that has not healed this long after a fault was undone is taken never to.
+/// A cluster that has not healed this long after a fault was undone counts as stuck.
 const PATIENCE: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(200);
 
@@ -152,7 +152,8 @@ impl<'a> Rig<'a> {
         matches!(shoal_local::http_get(&self.cluster.servers()[id].address, "/ready"), Ok((200, _)))
     }
 
-    /// Health has to be seen twice running, in case the first report is from before the fault.
+    /// Waits until the cluster reports health twice in a row, since the first report may be from
+    /// before the fault.
     fn wait_until_healthy(&mut self) -> anyhow::Result<()> {
         let mut running = 0;
         self.wait_until("the cluster to be healthy", |rig| {

@@ -1,4 +1,4 @@
-//! Faults of one server, through all of which full service is owed.
+//! Faults of one server. Full service is expected throughout each of them.
 
 use std::io;
 use std::ops::Range;
@@ -11,9 +11,10 @@ use super::network::{Host, Link};
 use super::{Fault, Rig, Switches};
 use crate::record::Service;
 
-/// Most faults outlast the time that writes may stall, so that only working around them will do.
+/// The length of most faults. It is longer than writes may stall, so the cluster must work around
+/// the fault.
 const LONG_MS: Range<u64> = 3500..5000;
-/// The others end before anyone has given up on the server.
+/// The length of the other faults, which end before anyone has given up on the server.
 const BRIEF_MS: Range<u64> = 0..1200;
 const BRIEF_SHARE: f64 = 0.25;
 

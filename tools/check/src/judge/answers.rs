@@ -1,4 +1,4 @@
-//! Every answer against the oracle, and every error against what would justify it.
+//! Checks every answer against the oracle, and checks that every error was justified.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -86,8 +86,8 @@ fn compare(case: &mut Case, model: &Model, read: &Read, answer: &Answer) {
     case.report(promise, read.call.ended, format!("{} at epoch {epoch} {what}", name(read)));
 }
 
-/// The promise that an error breaks, if it says something untrue. `Unavailable` says nothing of the
-/// graph: whether it was allowed is for `service`.
+/// The promise that an error breaks, if the error is untrue. `Unavailable` says nothing about the
+/// graph, so `service` judges whether it was allowed.
 fn unjustified(case: &Case, model: &Model, read: &Read, failure: &Failure) -> Option<Promise> {
     match (&failure.kind, read.at) {
         (_, At::End) => Some(Promise::Durable),

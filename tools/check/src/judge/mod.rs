@@ -1,9 +1,9 @@
-//! Holds a record against each promise.
+//! Checks a record against each promise.
 //!
-//! The acknowledged writes, in the order of their positions, say what every epoch must hold; the
-//! oracle, which shares no code with the service, says from that what every batch must be. A write
-//! that was refused is left out, so it is caught if it ever shows. Everything else is about time:
-//! which call had ended before which began, and what was broken meanwhile.
+//! The acknowledged writes, in the order of their positions, determine what every epoch must hold.
+//! From that the oracle, which shares no code with the service, computes what every batch must be.
+//! A write that was refused is left out, so it is caught if it ever appears. The other checks are
+//! about time: which call had ended before which began, and which faults were active meanwhile.
 
 mod answers;
 mod history;

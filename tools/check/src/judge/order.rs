@@ -12,7 +12,7 @@ pub fn check(case: &mut Case) {
     forward_and_fresh(case);
 }
 
-/// However often a write is sent, it is told the same.
+/// Checks that every attempt of a write got the same outcome.
 fn one_outcome(case: &mut Case, write: &Write) {
     let (key, first) = (&write.key, write.ack().map(|(_, ack)| ack));
     // A write that a restore kept was counted in the record before.

@@ -31,7 +31,8 @@ pub fn check(case: &mut Case, oracle: &Model) {
     }
     for write in &case.record.writes {
         write.attempts.iter().for_each(|attempt| on_time(case, attempt.call));
-        // A later attempt may be told of what an earlier one did, in better times.
+        // Judge only the first attempt, since a later one may report what an earlier one did before
+        // the fault.
         if let Some(first) = write.attempts.first().filter(|_| !write.dangling) {
             written(case, write, first);
         }

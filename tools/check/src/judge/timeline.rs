@@ -1,4 +1,4 @@
-//! What was known, and what was owed, at any moment of a record.
+//! What clients had seen, and what service was expected, at any moment of a record.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -67,7 +67,7 @@ impl<'a> Timeline<'a> {
         self.spanning(moment, moment).first().map_or("no fault", |phase| &phase.name)
     }
 
-    /// The phase in which a call began, if the same was owed until it ended.
+    /// The phase in which a call began, if the same service was expected until it ended.
     pub fn throughout(&self, call: Call) -> Option<&'a Phase> {
         let (first, later) = self.spanning(call.began, call.ended).split_first()?;
         later.iter().all(|phase| phase.service == first.service).then_some(first)

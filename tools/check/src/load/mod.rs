@@ -1,8 +1,9 @@
 //! Readers and writers on real clients, each call of which is recorded.
 //!
-//! The load is small and awkward rather than heavy. Clients differ in their caches; most are shared
-//! by readers and a writer, as promise 3 allows; some are new every few calls, and so have no floor to
-//! protect them from a replica that has forgotten. A few hot rows are read and rewritten all the time.
+//! The load is designed to find bugs rather than to be heavy. Clients differ in their caches. Most
+//! are shared by readers and a writer, as promise 3 allows. Some are replaced every few calls, and
+//! so have seen no epoch that would protect them from a replica that has lost writes. A few hot
+//! rows are read and rewritten all the time.
 
 mod nodes;
 mod old_clients;

@@ -7,7 +7,8 @@ use shoal_types::PartitionId;
 
 use crate::record::Import;
 
-/// So many nodes get half of all attention, so that caches hold them while they are rewritten.
+/// This many nodes get half of all reads and writes, so that caches hold them while they are
+/// rewritten.
 const HOT: usize = 64;
 /// So many of the nodes that writes made are new enough for some replica not to know them yet.
 const RECENT: usize = 16;

@@ -1,9 +1,8 @@
-//! The thread that springs traps.
+//! The thread that looks for answers from replicas that have lost writes.
 //!
-//! A replica that answers from a forgetful disk can fool only a client that has seen nothing newer, and
-//! only until the epoch that it remembers has expired. Ordinary readers spend that time waiting out
-//! their deadlines. This one is a new client for each call, asks only the partitions at risk, and
-//! gives up at once.
+//! Such a replica can mislead only a client that has seen nothing newer, and only until its own
+//! epoch has expired. Ordinary readers spend that time waiting for their deadlines. This thread
+//! uses a new client for each call, asks only the partitions at risk, and gives up at once.
 
 use std::time::Duration;
 

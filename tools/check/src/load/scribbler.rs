@@ -1,8 +1,9 @@
-//! The thread whose rows are written in place, by servers on its own host.
+//! The thread that checks for late writes into a batch's array by servers on the same host.
 //!
-//! Only large answers travel that way, so it asks for a few rows many times over. A server that was
-//! frozen halfway, and given up on, could wake and go on writing into an array that now belongs to the
-//! user. So this one scribbles over what it gets, keeps it for a while, and looks again.
+//! Only large answers are written in place, so it asks for a few rows many times over. A server
+//! that was frozen halfway could wake and go on writing into an array that now belongs to the user.
+//! So this thread overwrites what it gets, keeps it for a while, and checks that it has not
+//! changed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,9 +18,9 @@ use crate::record::{At, Question, Read};
 const ANSWER_BYTES: usize = 512 << 10;
 const PAUSE: Duration = Duration::from_millis(20);
 const SCRIBBLE: u8 = 0xa5;
-/// So many answers are kept, which is for longer than any server is frozen.
+/// The number of answers that are kept, which covers more time than any server is frozen for.
 const KEPT: usize = 64;
-/// One in so many is kept, besides all for which a server was given up on.
+/// One answer in this many is kept, besides every answer for which a call was abandoned.
 const KEEP_ONE_IN: u32 = 10;
 
 pub fn run(load: &Load, thread: usize, Numbered { number, client }: &Numbered) {

@@ -120,7 +120,8 @@ impl PartFile {
                     this.path.display()
                 )));
             }
-            // Records vouch for themselves, so a damaged header need not cost them.
+            // Each record has its own checksum, so the records can be used even if the header is
+            // damaged.
             _ => {}
         }
         while let Some(record) = Checked::<Record>::read(&this.file, this.bytes) {

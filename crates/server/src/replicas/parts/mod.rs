@@ -1,13 +1,13 @@
-//! The part store: what this server has been given to keep, committed or not.
+//! The part store, which holds the parts that gateways have sent to this server, committed or not.
 //!
-//! Parts are appended to one file, and all that arrived during one sync share the next. The store
-//! trusts no file after a failure or a restart, and starts another: a failed sync may have lost
-//! pages that a second sync would report as safe. Nothing is rewritten. A file is deleted whole, once
-//! none of its parts is needed, and those that are needed longest are needed for minutes.
+//! Parts are appended to one file, and all that arrive during one fsync share the next. After a
+//! failure or a restart the store starts a new file, because a failed fsync may have lost pages
+//! that a second one would report as safe. Nothing is rewritten. A file is deleted whole once none
+//! of its parts is needed, which takes minutes at most.
 //!
-//! A part can be read from the moment that it is queued, since a replica applies it only once it is
-//! committed, and so durable elsewhere. A slow disk thus delays receipts, but not epochs.
-//! A part that is torn or damaged is simply absent, and whoever wants it asks a peer.
+//! A part can be read as soon as it is queued, since a replica applies it only once it is
+//! committed, and so durable elsewhere. A slow disk therefore delays receipts, but not epochs. A
+//! part that is torn or damaged counts as absent, and is fetched from a peer.
 
 mod file;
 
@@ -83,7 +83,7 @@ pub struct PartStore {
     dir: PathBuf,
     /// The parts that are synced.
     index: Mutex<HashMap<PartName, Place>>,
-    /// Those on their way there. A part enters `index` before it leaves this.
+    /// The parts that are waiting to be written. A part enters `index` before it leaves this map.
     queued: Mutex<HashMap<PartName, SealedPart>>,
     closed: Mutex<Vec<PartFile>>,
     room: Arc<Semaphore>,
@@ -267,7 +267,8 @@ impl Appender {
                 Ok(())
             }
             Err(error) => {
-                // Or a full disk would gather a file for each write that it refuses.
+                // Delete an empty file, or a full disk would collect one for each write that it
+                // refuses.
                 if file.names.is_empty() {
                     disk.run(|| file.delete()).await;
                 } else {
