@@ -1,7 +1,7 @@
 # The journal
 
-One entry for each decision: the problem, the options with their numbers, the choice, and what failed. An entry tells how things
-stood when it was written. [docs/](../docs) says how they are now, and [benchmarks/](../benchmarks) has the figures to quote.
+The journal has one entry for each design decision. An entry opens with the problem, the decision and the result. It then gives the options with their
+numbers, and what failed. It tells how things stood when it was written. [docs/](../docs) says how they are now, and [benchmarks/](../benchmarks) has the figures to quote.
 
 Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, and keep [the glossary](../docs/glossary.md) at hand. *M* and *L* are the benchmark's
 graphs, of 100 million and a billion edges. *Reasoned about* marks an option that was never built. An option that was built and lost is
@@ -15,6 +15,9 @@ in the history, at the commit that its entry names.
 | [draw](draw.md) | Neighbors are drawn by Floyd's algorithm, from the seed and the node's id. |
 | [lag](lag.md) | Staleness and expiry are measured without synchronized clocks. |
 | [placement](placement.md) | Replicas go in random copysets across zones, and move while writes go on. |
+| [history](history.md) | A restore begins a new history, so that an epoch number never stands for two contents. |
+| [named-graphs](named-graphs.md) | A cluster holds several graphs, each with its own catalog state and replicas. |
+| [upgrades](upgrades.md) | One version covers all formats, so that servers can be upgraded one at a time. |
 
 | writes and storage | decided |
 | --- | --- |
@@ -28,7 +31,7 @@ in the history, at the commit that its entry names.
 | [storage-layout](storage-layout.md), [compaction](compaction.md) | The first design: one base and one delta, read without locks and folded whole. |
 | [row-store](row-store.md) | Rows lie in memory that the server manages, and are checked once. |
 | [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |
-| [catch-up](catch-up.md) | A restart, an old disk, an empty disk and damage are mended in one way. |
+| [catch-up](catch-up.md) | A restart, an old disk, an empty disk and damage are all repaired in the same way. |
 
 | reads | decided |
 | --- | --- |

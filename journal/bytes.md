@@ -1,6 +1,14 @@
 # The bytes of a batch
 
-**The problem.** Between small machines a core moves 250 MB a second, and a small call costs it 200 µs. The
+**The problem.** Between separate machines, speed is set by the bytes that a batch sends over the network. We aimed for 95 MB with shuffled seeds and 60 MB with home seeds.
+
+**The decision.** Pack handles into fewer bits, send cache invalidations with the last hop, and offer 16-bit features.
+
+**The result.** We missed both aims, with 100.1 and 63.7 MB. Even an ideal cache of the same size would save only 2 to 3 MB more.
+
+## Background
+
+Between small machines a core moves 250 MB a second, and a small call costs it 200 µs. The
 aim on L, with a cache of 2%, was 95 MB a batch for shuffled seeds, 60 MB for home seeds, and 300 calls.
 **We miss the first two,** with 100.1 and 63.7 MB, counting both directions.
 

@@ -1,6 +1,14 @@
 # Catching up: one path for a restart, an old disk, no disk and damage
 
-**The problem.** A server can come back with anything on its disk, and an old disk looks exactly like a
+**The problem.** A server can come back with its own disk, an old one, an empty one or a damaged one, and must never answer from stale data.
+
+**The decision.** Treat all four as being behind. A replica follows the catalog's log, fetches what it lacks, and copies a peer's files if that is not enough.
+
+**The result.** There is one recovery path, which every restart exercises. An idle cluster refills 1,164 MiB in about 1.2 s.
+
+## Background
+
+A server can come back with anything on its disk, and an old disk looks exactly like a
 restart. Each kind of recovery that has its own code is a kind that is rarely run.
 
 **The choice.** A replica is a function of the import, the log of epochs and the parts, so it never

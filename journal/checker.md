@@ -1,6 +1,14 @@
 # The checker
 
-**The problem.** Eight promises are to hold under load while machines fail. A test for each, written by
+**The problem.** Tests that the authors write find only the faults that the authors thought of.
+
+**The decision.** `shoal check` injects random faults into real servers, records what clients saw, and recomputes every answer from the acknowledged writes.
+
+**The result.** It runs without root, as part of the tests. This entry lists the real bugs that it found, and the bugs that we planted to test it.
+
+## Background
+
+Eight promises are to hold under load while machines fail. A test for each, written by
 someone who knows the design, finds what that person thought of. We wanted a second kind of evidence: real
 processes, harmed at random, judged only by what their clients saw. It had to run in `make test`, so without root,
 and it had to be able to fail. [docs/checking.md](../docs/checking.md) says what it does; this says why.

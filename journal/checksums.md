@@ -2,7 +2,15 @@
 
 **This design has been replaced** by [the row store](row-store.md), which maps no file. It was last in commit `aad1a64`.
 
-**The problem.** Damage must never be served, and a file can rot, be overwritten or be cut short while it is
+**The problem.** A memory-mapped file can be damaged at any moment, and damage must never be served.
+
+**The decision.** Put a checksum in every 64-byte line and every row, and check it on every read.
+
+**The result.** That took 18% of the time of sampling and gathering, and 7% of the size of the neighbor lists.
+
+## Background
+
+Damage must never be served, and a file can rot, be overwritten or be cut short while it is
 mapped. A check at open proves nothing about a page that is evicted and read again, and would make opening
 48 GB take minutes.
 

@@ -2,7 +2,15 @@
 
 *Checkpoints still work this way. [stripes.md](stripes.md) replaced folds.*
 
-**The problem.** Two things want it, at very different rates. The log of epochs can be cut only below a durable
+**The problem.** Writes must become durable every minute, but rewriting the neighbor lists that often would cost gigabytes each time.
+
+**The decision.** Use two operations. A checkpoint appends what has changed, and a much rarer *fold* rewrites the lists.
+
+**The result.** Neither paused reads. Under the write load, memory still rose to 1.35 times our goal between folds.
+
+## Background
+
+Two things want it, at very different rates. The log of epochs can be cut only below a durable
 state, about every minute. Memory wants the delta merged away, which in production means rewriting 7 GB of lists.
 One operation for both would rewrite gigabytes a minute for a few megabytes written.
 

@@ -1,6 +1,14 @@
 # The draw
 
-**The problem.** Which entries a sample takes must be a pure function of the seed, the node's id, the
+**The problem.** Neighbor sampling must give the same result on every replica, for ever, and cost the same at any degree.
+
+**The decision.** Use Floyd's algorithm, with random numbers derived from the batch's seed and the node's id.
+
+**The result.** A sample takes exactly `fanout` random numbers, can be written in ten lines, and passes tests of uniformity.
+
+## Background
+
+Which entries a sample takes must be a pure function of the seed, the node's id, the
 degree and the fanout, for ever: replay, hedging and the oracle all rest on it. It must be uniform without
 replacement, and cost the same for a list of 5 million entries as for one of 50.
 

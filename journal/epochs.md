@@ -1,6 +1,14 @@
 # Epochs: one catalog entry, one epoch
 
-**The problem.** A write touches up to 64 partitions and must appear on all of them at once. A batch reads all 64
+**The problem.** A write must appear on all its partitions at once, and a batch must see all partitions at one moment.
+
+**The decision.** An epoch is the set of writes that one entry of the catalog's Raft log accepts. Entries are spaced out, and are streamed to every server.
+
+**The result.** A commit takes 180 bytes of the log. Spacing entries 25 ms apart halved the catalog's CPU time.
+
+## Background
+
+A write touches up to 64 partitions and must appear on all of them at once. A batch reads all 64
 and must see one moment. At 100 writes a second, something has to put the writes in one order, and every server has
 to learn that order quickly and cheaply.
 

@@ -1,5 +1,13 @@
 # Export through the read path, and ingest by a bookmark in the catalog
 
+**The problem.** Users need a consistent backup of a live graph, and a way to stream files into it that survives being killed.
+
+**The decision.** An export reads one pinned epoch as a trainer would. An ingest keeps its position in the catalog, which moves it atomically with each write.
+
+**The result.** An export survives a server's failure, and an ingest that is killed and run again writes each record exactly once.
+
+## Background
+
 These choices were reasoned about. Only the winners were built.
 
 ## Where an ingest keeps its place

@@ -1,6 +1,14 @@
 # Halos
 
-**The problem.** A batch leaves 60 to 100 MB to fetch, in five rounds. The usual answer is a *halo*: a server
+**The problem.** Other systems save traffic by copying the nodes just across each partition's boundary, which is called a halo. Would that help Shoal?
+
+**The decision.** We built halos of rows and of neighbor lists, measured them, and removed them.
+
+**The result.** They saved at most 8% of the bytes, which the same memory also saves as cache, and they doubled the servers' CPU time.
+
+## Background
+
+A batch leaves 60 to 100 MB to fetch, in five rounds. The usual answer is a *halo*: a server
 copies what lies just across its partition's boundary. We allow it a quarter as much as its own data. Does
 that pay, when a server has three partitions already and a trainer's cache fills with what it reads?
 

@@ -2,7 +2,15 @@
 
 *This still holds for imported nodes. Written nodes now get ordinary handles too: see [births.md](births.md).*
 
-**The problem.** Users name nodes by any non-negative int64, and must never see other numbers. A batch
+**The problem.** Following an edge must not need a look-up of where its neighbor lives, and no process can hold a table of 3 billion nodes.
+
+**The decision.** Neighbor lists hold four-byte handles that encode a partition and a row number. Users see only their own ids.
+
+**The result.** Only a batch's seeds are looked up. Every later hop finds its nodes by arithmetic.
+
+## Background
+
+Users name nodes by any non-negative int64, and must never see other numbers. A batch
 follows about 600,000 entries, and for each must know which partition to ask and where the node lies
 there. There are 3 billion nodes, so no process can hold a table of them all.
 

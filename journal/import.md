@@ -1,6 +1,14 @@
 # The import pipeline
 
-**The problem.** DistDGL took 136 s and 39 GB to prepare M, with the assignment given. We wanted L, ten times that, on
+**The problem.** A billion edges must be imported on a small machine, and an import that takes hours must survive being killed.
+
+**The decision.** Sort on disk, and make every step depend only on the graph, so that a second run or another machine builds the same files.
+
+**The result.** A billion edges take 202 s and 2.1 GiB on 8 cores. An import can be resumed, or split over machines, with no shared state.
+
+## Background
+
+DistDGL took 136 s and 39 GB to prepare M, with the assignment given. We wanted L, ten times that, on
 a machine of 8 cores, 16 GiB and about 25 GB of disk, when L's segments alone are 24 GB; and an import of hours
 must survive a kill.
 

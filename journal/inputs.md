@@ -1,7 +1,11 @@
 # Input as people have it
 
-The importer took one layout of Parquet, and almost no real table had it. It now reads CSV too, takes columns by name, and casts with Arrow. No value
-changes unless the user asks. Python's `import_graph` writes its frames to temporary Parquet and runs the same command, so there is one set of rules.
+**The problem.** The importer took one layout of Parquet, and almost no real table had it.
+
+**The decision.** It now reads CSV too, takes columns by name, and casts with Arrow. No value
+changes unless the user asks.
+
+**The result.** Tables can be imported as they are. Python's `import_graph` writes its frames to temporary Parquet and runs the same command, so there is one set of rules.
 
 ## Choices
 

@@ -1,6 +1,14 @@
 # Lag and time without clocks
 
-**The problem.** A batch's `lag` promises that no write acknowledged longer ago is missing. It matters most when things
+**The problem.** A batch must say truthfully how stale it is, even when the network is cut and clocks jump.
+
+**The decision.** Use only durations. Lag is the time since a question was sent whose answer a majority of the catalog confirmed.
+
+**The result.** The median lag was about 0.1 s. Through 40 faults, no batch understated its lag.
+
+## Background
+
+A batch's `lag` promises that no write acknowledged longer ago is missing. It matters most when things
 are broken: the leader is deposed and does not know, or a message has waited out a pause. And the catalog must keep epochs
 for ten minutes and keys for an hour, on machines whose clocks may jump by years.
 

@@ -1,6 +1,14 @@
 # What is worth waking someone for
 
-**The problem.** Shoal hides one fault from its clients, so the first fault shows only if we go and look. The second stops
+**The problem.** Clients do not notice one failed server, so an operator must be told before a second one fails.
+
+**The decision.** Any server builds a status from reports by all the others. One failure is a warning, and only what clients notice is critical.
+
+**The result.** The status works without a catalog majority, and takes 80 ms for 64 servers on one machine.
+
+## Background
+
+Shoal hides one fault from its clients, so the first fault shows only if we go and look. The second stops
 a partition.
 
 | question | chosen | set aside (reasoned about) |

@@ -1,6 +1,14 @@
 # The oracle and the digest
 
-**The problem.** A speed counts only if every batch behind it was right. A batch of M is 90 MB and a run
+**The problem.** A benchmark counts only if every batch was right, but thousands of 90 MB batches cannot be kept.
+
+**The decision.** Trainers log a digest of each batch. Afterwards an oracle, which shares no storage or sampling code with the service, recomputes every digest.
+
+**The result.** A log takes about 50 bytes a batch. The digest costs a trainer about 6 ms, and the check about 150 ms of one core.
+
+## Background
+
+A speed counts only if every batch behind it was right. A batch of M is 90 MB and a run
 has thousands, so they cannot be kept; whatever stands for one is computed by the trainers, inside the
 timed cores; and the check must not trust any code that it checks.
 

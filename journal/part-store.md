@@ -1,6 +1,14 @@
 # The part store: an append-only file of our own, and not fjall
 
-**The problem.** A server must sync every part that it is sent before it gives a receipt, read each
+**The problem.** A server must fsync each part of a write, keep it for a minute or two, and then delete it.
+
+**The decision.** Append parts to files of our own, rather than use the key-value store fjall.
+
+**The result.** Our files write 1.0 bytes for each byte stored, against 1.6 to 3.1. A flipped bit in a part costs that part, where fjall lost hundreds or did not open.
+
+## Background
+
+A server must sync every part that it is sent before it gives a receipt, read each
 once a few milliseconds later, keep it for a minute or two in case a peer lacks it or the server
 restarts, and then drop it. At the reference load that is 100 calls a second of three parts: 1.8 KB each
 on 64 servers, 15 KB on 8. We had planned to use fjall, a key-value store, and we prefer a library to our own code.

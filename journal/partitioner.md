@@ -1,6 +1,14 @@
 # The partitioner
 
-**The problem.** An in-memory partitioner needs the graph in memory, tens of bytes an edge, and we have 40 billion
+**The problem.** A graph of 40 billion edges does not fit in a partitioner's memory, and its partitions must be balanced in nodes, edges and reads at once.
+
+**The decision.** Stream the edges from disk: cluster the nodes, partition the graph of clusters with METIS, and then move single nodes.
+
+**The result.** It needs 8 bytes a node. On graph M it cuts 30.7% of the edges, where the in-memory KaMinPar cuts 30.3%. On graphs with a dense core, our stricter balance costs up to half as many cut edges again.
+
+## Background
+
+An in-memory partitioner needs the graph in memory, tens of bytes an edge, and we have 40 billion
 edges. The goal was a cut within 5% of KaMinPar's from a few bytes a *node*, with three loads even at once: nodes,
 list entries and expected reads. KaMinPar balances one. On M it leaves entries 13 to 26% over the mean, and on
 tolokers up to 6.7 times the mean.

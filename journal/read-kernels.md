@@ -1,6 +1,14 @@
 # The read kernels
 
-**The problem.** Drawing and reading rows are the inner loop of the main job: in a profile of M they were 14% and
+**The problem.** Sampling neighbors and gathering rows took 44% of all CPU time, nearly all of it waiting for memory.
+
+**The decision.** Prefetch in small groups, which lets cache misses overlap without overflowing the processor's queue.
+
+**The result.** Sampling a node fell from 334 ns to 202, and reading a row from 130 ns to 84. That was still 1.6 and 2.5 times the time on plain arrays.
+
+## Background
+
+Drawing and reading rows are the inner loop of the main job: in a profile of M they were 14% and
 30% of all CPU. The floor is the same graph in plain arrays on huge pages, with the same draw and no epochs,
 checksums or checks. `cargo bench -p shoal-graph --bench kernels` runs the two in turn.
 

@@ -1,6 +1,14 @@
 # Where a batch's CPU goes
 
-**The problem.** With same-host reads M made about 100 batches/s on 16 cores, and one batch alone took 41 ms. The
+**The problem.** The inner loops had been tuned one by one, but nobody had profiled a whole batch.
+
+**The decision.** Gather rows in two short passes, number nodes with a hash table that does not branch, and send chunks that stay in the CPU cache.
+
+**The result.** One batch alone fell from about 42 ms to 31 ms. A second round of tuning gained about a tenth over sockets, and nothing measurable on the same host.
+
+## Background
+
+With same-host reads M made about 100 batches/s on 16 cores, and one batch alone took 41 ms. The
 kernels had been timed one by one, but nobody had profiled the whole path.
 
 ## The profile

@@ -1,6 +1,14 @@
 # Replication: one Raft group, and partitions without leaders
 
-**The problem.** A write touches up to 64 partitions of three replicas each. It must be on two disks of each, appear on all at once, and
+**The problem.** A write spans many partitions and must appear on all at once, while reads should use every replica and never wait for an election.
+
+**The decision.** Store a write's data on a majority of each partition's replicas, and then commit only its name in one Raft group.
+
+**The result.** The group carries 180 bytes a write, and partitions need no leader. The price is that a restarted member must hear from more than a majority.
+
+## Background
+
+A write touches up to 64 partitions of three replicas each. It must be on two disks of each, appear on all at once, and
 survive a server that returns with an old disk. Reads should use all three replicas, and never wait for an election.
 
 This was decided before any code, and written down afterwards. Only the last option was built.

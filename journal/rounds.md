@@ -1,6 +1,12 @@
 # How a client drives a batch
 
-## The problem
+**The problem.** A batch takes five or six rounds of calls to up to 64 servers, from a Python process that may have one core and may fork.
+
+**The decision.** The calling thread polls its own sockets, with no async runtime.
+
+**The result.** Rows are copied into place while they are still in the CPU cache. The servers first had a thread for each connection, which [a pool](read-pool.md) has since replaced.
+
+## Background
 
 A batch is five or six rounds of calls to up to 64 servers, and the last round is a hundred megabytes. The
 trainer may have one core, is usually Python, and may fork. Any server may be paused, and promise 5 wants

@@ -1,6 +1,12 @@
 # Reading a server on the same host
 
-## The problem
+**The problem.** When a trainer and a server shared a machine, every row was still copied four times through a socket.
+
+**The decision.** The trainer shares its batch's matrix with the server, which writes the rows straight into it.
+
+**The result.** A row is copied once. In one run on 8 cores that gave 92 batches a second, against 76 over sockets.
+
+## Background
 
 The baseline moved every row through a loopback socket even when trainer and server shared a machine:
 gather into a buffer, copy into the kernel, copy out, scatter into the matrix. That is four copies of

@@ -1,6 +1,14 @@
 # TLS, tokens and hostile input
 
-**The problem.** The graph is a firm's transaction history, and a server has one port for readers, writers, operators and other
+**The problem.** Readers, writers and operators share one port, and each must be allowed to do only its own job.
+
+**The decision.** Use TLS with one certificate for all servers, and random tokens that each give one right.
+
+**The result.** One check guards every call. Eight fuzzers ran for at least ten minutes each, and none found a crash.
+
+## Background
+
+The graph is a firm's transaction history, and a server has one port for readers, writers, operators and other
 servers. Each must be let do only its part, and every byte of every batch goes through whatever we choose.
 [docs/security.md](../docs/security.md) says what there is; this says why. It was written afterwards, from the code.
 **Only the choices in bold were built. The others were reasoned about.**

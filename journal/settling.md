@@ -2,7 +2,15 @@
 
 **This design has been replaced** by [the row store](row-store.md), which maps no file. It was last in commit `aad1a64`.
 
-**The problem.** Under M's write load a server took up to 1.43 times its goal of memory, and for twenty minutes its memory
+**The problem.** Rewritten rows left dead ones behind in mapped files, so a server's memory grew to 1.43 times our goal.
+
+**The decision.** Keep a copy of the rows in memory, and overwrite dead rows there once no reader needs them. We called that *settling*.
+
+**The result.** After thirty minutes of writes the servers used 23.9 GB in place of 37.2. Speed did not change.
+
+## Background
+
+Under M's write load a server took up to 1.43 times its goal of memory, and for twenty minutes its memory
 grew with rewritten rows. [compaction.md](compaction.md) has the cause. A rewritten row leaves a dead one among the imported
 rows, and its successor lies in one of many files. Nearly every page of all of them holds something current, so all stay in memory.
 

@@ -1,6 +1,14 @@
 # Draws that share their random numbers
 
-**The problem.** Independent draws scatter over the graph. If each node takes the neighbors with the lowest
+**The problem.** If nodes shared their random numbers, they would sample the same neighbors more often, and a batch would need fewer rows.
+
+**The decision.** We built that, measured it, and removed it.
+
+**The result.** It saved a tenth to a fifth of the bytes. But sampling was slower, one model was worse, and batches came to depend on the partitioning.
+
+## Background
+
+Independent draws scatter over the graph. If each node takes the neighbors with the lowest
 hash, nodes agree on whom to take; and if the seed is kept for 64 batches, they go on agreeing, and a cache can
 hold them. That is LABOR with dependent batches. A simulation had it cut L's 88 MB of rows to 33.
 

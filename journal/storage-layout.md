@@ -2,7 +2,15 @@
 
 *The tails and the reasons for them still hold. [stripes.md](stripes.md) replaced the single base, its ticks and its mapped files.*
 
-**The problem.** Nearly every hot node has written entries and a rewritten row. Reads come from many threads
+**The problem.** Many threads must read any recent epoch of a partition while it is being written.
+
+**The decision.** Keep each neighbor list in two pieces: an immutable *base*, and an append-only *tail* in memory. The tails together are the *delta*.
+
+**The result.** Reads take no lock, and find any neighbor by arithmetic.
+
+## Background
+
+Nearly every hot node has written entries and a rewritten row. Reads come from many threads
 on oversubscribed cores, a few epochs behind the applier, and any of some 20,000 epochs must be exact. A
 production partition has 48 GB of rows.
 

@@ -1,6 +1,12 @@
 # Choosing a replica, and when to ask another
 
-## The problem
+**The problem.** A batch makes about 200 calls and waits for the slowest, so one slow server slows every trainer.
+
+**The decision.** Prefer the replicas that have been fast, ask a second replica when a call falls silent, and refuse batches that would be late anyway.
+
+**The result.** With one server at a tenth of its speed, the p99 was 440 to 520 ms, against 830 to 1,480 ms when the choice ignored speed.
+
+## Background
 
 A batch makes about 200 calls and waits for the slowest, and a training step waits for the slowest of 200 batches. Every
 replica gives the same bytes, so any call can go to any of three. But a trainer on one core gets about one batch a second,

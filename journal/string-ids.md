@@ -1,7 +1,11 @@
 # String ids
 
-Accounts are named by strings, and Shoal's nodes by integers. Among 3 billion strings, two share a 63-bit hash with a chance of about 39%, which would silently join two
-accounts. So a string gets the first of a sequence of hashes that no other string has, and a hidden second graph records who got which. Batches, storage and the read
+**The problem.** Accounts are named by strings, and Shoal's nodes by integers. Among 3 billion strings, two share a 63-bit hash with a chance of about 39%, which would silently join two
+accounts.
+
+**The decision.** A string gets the first of a sequence of hashes that no other string has, and a hidden second graph records which string got which id.
+
+**The result.** Batches, storage and the read
 path did not change. The tests use two strings that really collide, in an import, in one write, and from racing writers.
 
 ## Options

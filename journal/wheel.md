@@ -1,5 +1,13 @@
 # One wheel, with a real binary in it
 
+**The problem.** `pip install` must give both the Python package and the `shoal` command, but Maturin packs only one of the two.
+
+**The decision.** Build the binary first, and have Maturin pack it as a script.
+
+**The result.** There is one wheel, which depends on the ABI of neither NumPy nor PyTorch.
+
+## Background
+
 `pip install` must give both the package and the `shoal` command, and `shoal up` must start servers whose
 pids are the servers themselves. Maturin packs a library or a program, not both.
 

@@ -1,6 +1,14 @@
 # What a write costs: rounds, and one gateway
 
-**The problem.** A write of 2,000 edges touches every partition. At 100 writes a second, every server had 100 stores,
+**The problem.** Every write calls nearly every server, so 100 writes a second took a fifth of the batches.
+
+**The decision.** Send small writes through one gateway, which combines their calls to each server.
+
+**The result.** With 64 servers, each gets 28 calls a second in place of 140. Writes still cost 10 to 12% of the batches, against an aim of 10%.
+
+## Background
+
+A write of 2,000 edges touches every partition. At 100 writes a second, every server had 100 stores,
 100 syncs and 40 look-ups a second, however many servers there were, each for a few kilobytes. On M the writes took a
 fifth of the batches. With 64 servers on one busy machine they fell seconds behind: that is 6,400 syncs a second on one
 disk, and 9.4 cores. The profile had no peak. It was wake-ups, system calls and cold caches, so the count had to fall.

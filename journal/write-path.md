@@ -1,5 +1,13 @@
 # The write path: what it waits for, and how we know that it is right
 
+**The problem.** A write must be durable and atomic whatever fails, and its writer must be told truthfully whether it happened.
+
+**The decision.** Wait for a majority of every partition that the write touches, and treat only the catalog's answer as final. Test this by deterministic simulation.
+
+**The result.** 13,000 simulated runs found no violation. The tests caught 13 of 15 planted bugs at first, and now catch all of them.
+
+## Background
+
 A gateway looks up a write's nodes, stores a part at each partition's replicas, and has the catalog
 commit. This entry is about the choices inside that frame. What it costs is in
 [write-cost.md](write-cost.md). Alternatives were reasoned about unless they have figures.
