@@ -34,7 +34,7 @@ class Unavailable(Error):
 class WriteInDoubt(Error):
     """The write may or may not be committed. Send it again with `key` until it is acknowledged.
 
-    An `Unavailable` on the way settles nothing. `pin` and `unpin` raise it too, with the pin's
+    A later `Unavailable` does not mean it failed. `pin` and `unpin` raise it too, with the pin's
     name as `key`: make the same call again.
     """
 

@@ -57,7 +57,7 @@ def import_graph(
         round: Allows values to be rounded to the graph's type, as most float64 values must be.
         fill_nulls: Takes the place of a null feature. By default nulls are refused. A NaN in a
             pandas frame is a null.
-        directed: Lists each edge at `dst` alone, rather than at both ends.
+        directed: Makes each node sample only the nodes that point to it.
         token, tls_ca: As for `connect`.
         **options: Any other option of `shoal import`, such as `dtype="bfloat16"`,
             `repeats="merge"` or `partitions=8`.

@@ -149,7 +149,7 @@ class Loader:
         self._resumed_hosts: dict[int, list[list[int]] | None] = {}
 
         self._shares_seeds = True  # False if the other ranks have seeds of their own.
-        self._floor = 0  # The newest epoch handed over.
+        self._min_epoch = 0  # The newest epoch handed over.
         self._next = (0, 0)  # The pass, and the batch in it, at which the next loop starts.
         self._place = self._next  # The first batch that the latest loop has not handed over.
 
@@ -171,9 +171,10 @@ class Loader:
         return self._assemble(*self._take(fetcher, request), padding=0)
 
     def set_epoch(self, number: int) -> None:
-        """Makes the next loop pass `number`, counted from 0, as `DistributedSampler`'s does.
+        """Sets the number of the next pass, from 0, as `DistributedSampler.set_epoch` does.
 
-        Optional, since passes count themselves. It has nothing to do with the graph's epochs.
+        This is optional, since each loop begins the next pass. It has nothing to do with the
+        graph's epochs.
         """
         if _checks.integer("the number of a pass", number) != self._next[0]:
             self._next = self._place = (number, 0)
@@ -186,7 +187,7 @@ class Loader:
             "batch": self._place[1],
             "seed": self.seed,
             "graph": self._live.history,
-            "epoch": self._floor,
+            "epoch": self._min_epoch,
             "deal": self._describe_deal(),
             "hosts": self._hosts_in(self._place[0]),
         }
@@ -205,7 +206,7 @@ class Loader:
         self._resumed_hosts = {state["pass"]: state["hosts"]} if state["batch"] else {}
         self._next = self._place = (state["pass"], state["batch"])
         if state["graph"] == self._live.history:
-            self._floor = max(self._floor, state["epoch"])
+            self._min_epoch = max(self._min_epoch, state["epoch"])
 
     def _order(self, number: int) -> Ids:
         """The positions of the inputs of all ranks in one pass."""
@@ -252,7 +253,7 @@ class Loader:
 
     def _new_fetcher(self) -> _native.Loader:
         fetcher = _native.Loader(self.graph._source.with_dtype(self._dtype), self._sampling)
-        fetcher.advance_to(self._floor)
+        fetcher.advance_to(self._min_epoch)
         return fetcher
 
     def _ask(self, fetcher: _native.Loader, request: Request) -> None:
@@ -260,10 +261,9 @@ class Loader:
         fetcher.ask(request.seeds.tobytes(), times, request.seed)
 
     def _take(self, fetcher: _native.Loader, request: Request) -> tuple[dict[str, Any], Request]:
-        """The next batch of `fetcher`, and its request without any inputs that had to be skipped.
-        """
+        """The next batch of `fetcher`, and its request without the inputs that were skipped."""
         while True:
-            fetcher.advance_to(self._floor)  # Another loop over this loader may have raised it.
+            fetcher.advance_to(self._min_epoch)  # Another loop over this loader may have raised it.
             try:
                 fields = self.graph._hand_over(fetcher.take(), self._dtype)
                 break
@@ -276,7 +276,7 @@ class Loader:
             fetcher = self._new_fetcher()
             fetcher.advance_to(self._live._client.seen())
             self._ask(fetcher, request)
-        self._floor = max(self._floor, fields["epoch"])
+        self._min_epoch = max(self._min_epoch, fields["epoch"])
         self.skipped += request.skipped
         return fields, request
 
@@ -322,8 +322,7 @@ class Loader:
         return communities
 
     def _describe_deal(self) -> dict[str, Any]:
-        """Describes every setting that decides which seeds a batch holds, except the random seed.
-        """
+        """The settings that decide which seeds a batch holds, except the random seed."""
         communities = self._communities if self._shares_seeds else None
         return {
             "input_nodes": digest(self._seeds) if self._shares_seeds else "each rank's own",

@@ -132,8 +132,7 @@ class Reader:
 
     @property
     def horizon(self) -> int | None:
-        """The clock minus the window. No edge is older than this. None in a graph without a window.
-        """
+        """The clock minus the window, which no edge is older than. None without a window."""
         return None if self.window is None else max(self._source.clock() - self.window, -(2**63))
 
     def _ids(self, name: str, value: Any, timeout: float | None) -> NDArray[np.int64]:

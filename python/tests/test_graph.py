@@ -133,7 +133,7 @@ def test_unknown_nodes_are_named_and_refuse_the_whole_write(graph, new_ids):
         assert caught.value.ids == [new]
 
 
-def test_min_epoch_is_a_floor(cluster, graph, new_ids):
+def test_no_read_is_older_than_min_epoch(cluster, graph, new_ids):
     ack = graph.write(ids=new_ids(1), x=rows_of(1, 1, graph))
     assert cluster.connect(min_epoch=ack.epoch).features([0]).epoch >= ack.epoch
     with pytest.raises(shoal.Unavailable):

@@ -1,4 +1,4 @@
-//! Whatever the cache serves is what the epoch held, however news and rows interleave.
+//! Whatever the cache serves is what the epoch held, however invalidations and rows interleave.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -91,9 +91,9 @@ fn news_not_heard_is_a_miss() {
     let cache = open(3, 1 << 20, false);
     catch_up(&cache, 10, 15);
     read(&cache, &[9], 15, || ());
-    assert_eq!(read(&cache, &[9], 25, || ()), 0, "no news yet");
+    assert_eq!(read(&cache, &[9], 25, || ()), 0, "no invalidations yet");
     cache.start_afresh(ONLY, Epoch(35));
-    assert_eq!(read(&cache, &[9], 35, || ()), 0, "a gap in the news");
+    assert_eq!(read(&cache, &[9], 35, || ()), 0, "a gap in the invalidations");
 }
 
 #[test]

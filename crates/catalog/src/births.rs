@@ -82,7 +82,9 @@ impl Register {
             || !births.counts.is_sorted_by(|a, b| a.0 < b.0)
             || !births.ids.is_sorted_by(|a, b| a < b)
         {
-            return Err(Refusal::Invalid("the write's new nodes do not add up".into()));
+            return Err(Refusal::Invalid(
+                "the counts of the write's new nodes do not match their ids".into(),
+            ));
         }
         for &(partition, count) in &births.counts {
             let rows =

@@ -63,7 +63,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Action::Replace { server } => {
             let id = replace(&admin, &server)?;
-            println!("server {id} is given up; `shoal status` shows its replicas being rebuilt");
+            println!(
+                "server {id} is declared lost; `shoal status` shows its replicas being rebuilt"
+            );
         }
         Action::Remove { server } => {
             let id = drain(&admin, &server)?;

@@ -238,7 +238,11 @@ fn an_ingest_refuses_what_would_lose_or_repeat_records() {
     assert_eq!(count(address), 3);
 
     for (more, input, reason) in [
-        (&[][..], [row(1), row(3), edge(5), edge(5)].concat(), "were others than these"),
+        (
+            &[][..],
+            [row(1), row(3), edge(5), edge(5)].concat(),
+            "differ from those already ingested",
+        ),
         (&[], row(1), "the input ends before"),
         (&["--after", "4"], edge(5), "goes on from 4"),
         (&[], format!("{good}{}", edge(6)), "has no node 6"),

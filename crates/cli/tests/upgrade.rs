@@ -1,6 +1,6 @@
 //! An upgrade one server at a time, with two releases running together under reads and writes.
 //!
-//! The newer releases are this program posing as them, which only a debug build can do.
+//! This program pretends to be the newer releases, which only a debug build can do.
 
 #![cfg(debug_assertions)]
 #![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]

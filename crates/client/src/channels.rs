@@ -35,7 +35,7 @@ impl Channels {
         let cause = match started {
             Ok(Ok(runtime)) => return Ok(self.runtime.get_or_init(|| runtime)),
             Ok(Err(error)) => error.to_string(),
-            Err(_) => "no thread or file could be had".to_owned(),
+            Err(_) => "it could not start a thread or open a file".to_owned(),
         };
         Err(Error::unavailable(format!(
             "this process could not set up a connection ({cause}): check its limits on open files and \

@@ -177,7 +177,7 @@ impl Client {
                 | Error::InvalidArgument(_)
                     if in_doubt =>
                 {
-                    let cause = format!("one try is unanswered; of another, {error}");
+                    let cause = format!("one attempt got no answer, and another failed: {error}");
                     Error::WriteInDoubt { key, cause }
                 }
                 _ if error.may_lack_ids() => self.all_unknown(write, deadline).unwrap_or(error),
@@ -207,7 +207,7 @@ impl Client {
 fn made_up_key() -> Result<String, Error> {
     let mut bytes = [0; 16];
     getrandom::fill(&mut bytes).map_err(|error| {
-        Error::unavailable(format!("no key could be made up ({error}): give the write one"))
+        Error::unavailable(format!("no key could be generated ({error}): give the write one"))
     })?;
     Ok(format!("{:032x}", u128::from_le_bytes(bytes)))
 }

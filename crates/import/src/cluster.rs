@@ -96,7 +96,7 @@ impl<'a> Cluster<'a> {
         };
         let reply = self.ask_any(async |mut client| client.begin(request.clone()).await)?;
         if reply.partitions.len() != schema.partitions as usize {
-            let problem = "the cluster placed other partitions than were asked for";
+            let problem = "the cluster's placement does not match the import's partitions";
             return Err(Error::Refused(format!(
                 "{problem}: use the version of shoal that it runs"
             )));

@@ -181,7 +181,7 @@ impl FromStr for Mark {
             let (history, epoch) = (history.parse().ok()?, Epoch(epoch.parse().ok()?));
             Some(Self { history, branch: BranchId { number, nonce }, epoch })
         };
-        parse().ok_or_else(|| Error::InvalidArgument(format!("{text:?} does not mark an epoch")))
+        parse().ok_or_else(|| Error::InvalidArgument(format!("{text:?} is not a valid shoal-mark")))
     }
 }
 

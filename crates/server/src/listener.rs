@@ -96,7 +96,7 @@ async fn accept(
                 Ok(Ok(Some(caller))) => drop(http.send(Ok(caller)).await),
                 Ok(Ok(None)) => {}
                 Ok(Err(error)) => tracing::debug!(%error, "dropped a connection"),
-                Err(_) => tracing::debug!("dropped a connection that said too little"),
+                Err(_) => tracing::debug!("dropped a connection that sent no request"),
             }
         });
     }

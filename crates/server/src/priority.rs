@@ -1,7 +1,9 @@
-//! Who gets a busy server's cores: writes and heartbeats, then reads, then upkeep.
+//! The CPU priorities of a server's threads: writes and heartbeats first, then reads, then
+//! background work.
 //!
-//! Each step of five leaves a thread about a third of the share. Nothing is ever starved outright.
-//! Shares are by the thread, and there is about one read thread for each core however many trainers read.
+//! Five more steps of niceness leave a thread about a third of its share, so nothing is starved
+//! outright. The kernel shares time by thread, and there is about one read thread for each core
+//! however many trainers read.
 
 /// How much nicer than the async runtime the read threads are.
 pub(crate) const READS: i32 = 5;
@@ -15,12 +17,12 @@ pub(crate) fn lower(by: i32) {
     rustix::process::nice(by).ok();
 }
 
-/// Has the calling thread get a core sooner when it wakes, though no more often. Threads that it starts
-/// do not inherit that.
+/// Asks the kernel to run the calling thread sooner after it wakes, without giving it more CPU
+/// time. Threads that it starts do not inherit this.
 ///
-/// A write wakes some twenty threads, one after another, each for microseconds. On a full machine each
-/// would first wait for a reader's time slice to end. Since 6.12, Linux lets a thread ask for a shorter
-/// slice, with which it may cut in. Elsewhere this does nothing.
+/// A write wakes some twenty threads, one after another, each for microseconds. On a full machine
+/// each would first wait for a reader's time slice to end. Since Linux 6.12, a thread can ask for a
+/// shorter slice, which lets it preempt others. On older kernels this does nothing.
 #[allow(unsafe_code)]
 pub fn be_prompt() {
     #[cfg(target_os = "linux")]

@@ -1,4 +1,4 @@
-"""Makes one rank's error every rank's.
+"""Raises one rank's error on every rank.
 
 Ranks meet a fault at different steps: one still holds batches fetched ahead, or never touches the
 lost partition. It would go on into its next collective and wait there for a rank that has left.

@@ -17,7 +17,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::{Call, Client, Error, Options};
 use shoal_workload::Graph;
 
-use crate::link::{self, Cue, Join, News, Part, Role};
+use crate::link::{self, Instruction, Join, Part, Progress, Role};
 use crate::logs::{ConductorLog, Log};
 use crate::plan::Phase;
 use crate::time::Clock;
@@ -32,7 +32,7 @@ const GREETING: Duration = Duration::from_secs(10);
 /// How long before a phase begins it is announced.
 const NOTICE: Duration = Duration::from_millis(100);
 const POLL: Duration = Duration::from_millis(20);
-const NEWS_QUEUE: usize = 4096;
+const PROGRESS_QUEUE: usize = 4096;
 
 /// Runs `plan` with the roles that join on `listener`, and leaves the conductor's log in `logs`.
 pub fn conduct(plan: &Plan, listener: &TcpListener, logs: &Path) -> Result<()> {
@@ -51,7 +51,7 @@ pub fn conduct(plan: &Plan, listener: &TcpListener, logs: &Path) -> Result<()> {
     Log::Conductor(Box::new(log.clone())).save(plan.run, logs)?;
 
     let outcome =
-        Cast::assign(plan, log.partitions, members).and_then(|mut cast| cast.perform(&mut log));
+        Roles::assign(plan, log.partitions, members).and_then(|mut roles| roles.perform(&mut log));
     Log::Conductor(Box::new(log)).save(plan.run, logs)?;
     outcome
 }
@@ -136,26 +136,27 @@ fn greet(stream: TcpStream) -> Result<Member> {
 }
 
 /// The roles of a run under way. Dropping it hangs up, which tells them to stop.
-struct Cast<'a> {
+struct Roles<'a> {
     plan: &'a Plan,
     clock: Clock,
     /// Those that have not been lost, by their number.
-    players: BTreeMap<usize, Player>,
-    /// From whom, and what. `None` is a hanging up.
-    news: Receiver<(usize, Option<News>)>,
+    participants: BTreeMap<usize, Participant>,
+    /// Each role's messages, with the role's number. `None` means that it has hung up.
+    progress: Receiver<(usize, Option<Progress>)>,
 }
 
-struct Player {
+struct Participant {
     role: Role,
     name: String,
     stream: TcpStream,
 }
 
-impl<'a> Cast<'a> {
+impl<'a> Roles<'a> {
     fn assign(plan: &'a Plan, partitions: u32, members: Vec<Member>) -> Result<Self> {
         let trainers = members.iter().filter(|member| member.join.role == Role::Trainer);
         let home = |(rank, member): (u32, &Member)| match plan.seeds {
-            // Neighbors in rank are neighbors on a host, and are best served by the same home.
+            // Trainers with adjacent ranks are on the same host, and do best with the same home
+            // partition.
             SeedKind::Home | SeedKind::Community => {
                 Some(member.join.home.unwrap_or(rank * partitions / plan.trainers))
             }
@@ -164,42 +165,47 @@ impl<'a> Cast<'a> {
         };
         let homes: Vec<_> = (0..).zip(trainers).map(home).collect();
 
-        let (sender, news) = mpsc::sync_channel(NEWS_QUEUE);
-        let mut cast =
-            Self { plan, clock: Clock::showing(Moment(0)), players: BTreeMap::new(), news };
+        let (sender, progress) = mpsc::sync_channel(PROGRESS_QUEUE);
+        let mut roles = Self {
+            plan,
+            clock: Clock::showing(Moment(0)),
+            participants: BTreeMap::new(),
+            progress,
+        };
         for (number, Member { join, mut reader }) in members.into_iter().enumerate() {
-            let rank = cast.count(join.role);
+            let rank = roles.count(join.role);
             let part =
-                Part { plan: plan.clone(), now: cast.clock.now(), rank, homes: homes.clone() };
+                Part { plan: plan.clone(), now: roles.clock.now(), rank, homes: homes.clone() };
             link::send(reader.get_ref(), &part)?;
             let name = format!("{:?} {rank} on {}", join.role, join.machine.host);
             let stream = reader.get_ref().try_clone()?;
-            cast.players.insert(number, Player { role: join.role, name, stream });
+            roles.participants.insert(number, Participant { role: join.role, name, stream });
             let sender = sender.clone();
             thread::spawn(move || {
-                while let Ok(Some(news)) = link::receive(&mut reader) {
-                    let _ = sender.send((number, Some(news)));
+                while let Ok(Some(progress)) = link::receive(&mut reader) {
+                    let _ = sender.send((number, Some(progress)));
                 }
                 let _ = sender.send((number, None));
             });
         }
-        Ok(cast)
+        Ok(roles)
     }
 
     fn count(&self, role: Role) -> u32 {
-        self.players.values().filter(|player| player.role == role).count() as u32
+        self.participants.values().filter(|participant| participant.role == role).count() as u32
     }
 
-    /// One that cannot be told is found out by its silence.
-    fn tell(&self, cue: &Cue, whom: impl Fn(Role) -> bool) {
-        for player in self.players.values().filter(|player| whom(player.role)) {
-            let _ = link::send(&player.stream, cue);
+    /// Sends a message to some roles. A failure is ignored, since that role will be noticed as
+    /// silent.
+    fn tell(&self, instruction: &Instruction, whom: impl Fn(Role) -> bool) {
+        for participant in self.participants.values().filter(|participant| whom(participant.role)) {
+            let _ = link::send(&participant.stream, instruction);
         }
     }
 
-    /// Goes on without one, unless it is a writer or the last trainer.
+    /// Goes on without a role that was lost. It fails if that is a writer or the last trainer.
     fn lose(&mut self, number: usize) -> Result<()> {
-        let Some(Player { role, name, stream }) = self.players.remove(&number) else {
+        let Some(Participant { role, name, stream }) = self.participants.remove(&number) else {
             return Ok(());
         };
         let _ = stream.shutdown(Shutdown::Both);
@@ -212,10 +218,14 @@ impl<'a> Cast<'a> {
     }
 
     fn perform(&mut self, log: &mut ConductorLog) -> Result<()> {
-        for _ in 0..self.players.len() {
-            let (number, news) =
-                self.news.recv_timeout(PATIENCE).context("a role never got ready")?;
-            ensure!(news.is_some(), "{} stopped: see its output", self.players[&number].name);
+        for _ in 0..self.participants.len() {
+            let (number, progress) =
+                self.progress.recv_timeout(PATIENCE).context("a role never got ready")?;
+            ensure!(
+                progress.is_some(),
+                "{} stopped: see its output",
+                self.participants[&number].name
+            );
         }
         let (mut throughput, mut warm_up) = (self.plan.throughput, self.plan.warm_up);
         for &(kind, length) in &self.plan.phases {
@@ -241,24 +251,24 @@ impl<'a> Cast<'a> {
 
     /// Sees one phase through, and gives the batches and the steps done while it was measured.
     fn follow(&mut self, phase: &Phase, began_unix: Duration) -> Result<(u64, u64)> {
-        self.tell(&Cue::Begin(*phase), |_| true);
+        self.tell(&Instruction::Begin(*phase), |_| true);
         let unix = began_unix.as_secs_f64() + phase.measured_from.seconds();
         eprintln!("{}: measured for {:.0} s from Unix time {unix:.1}", phase.kind, phase.seconds());
         let style = ProgressStyle::with_template("{bar:40} {pos}/{len} s")?;
         let bar = ProgressBar::new((phase.ends - phase.begins).as_secs()).with_style(style);
 
         let mut arrivals = BTreeMap::<u64, u32>::new();
-        let mut playing: BTreeSet<usize> = self.players.keys().copied().collect();
+        let mut playing: BTreeSet<usize> = self.participants.keys().copied().collect();
         let (mut batches, mut met, mut steps) = (0, 0, 0);
         while !playing.is_empty() {
             bar.set_position((self.clock.now().min(phase.ends) - phase.begins).as_secs());
-            match self.news.recv_timeout(NOTICE) {
-                Ok((_, Some(News::Arrived(step)))) => *arrivals.entry(step).or_default() += 1,
-                Ok((number, Some(News::Finished(done)))) => {
+            match self.progress.recv_timeout(NOTICE) {
+                Ok((_, Some(Progress::Arrived(step)))) => *arrivals.entry(step).or_default() += 1,
+                Ok((number, Some(Progress::Finished(done)))) => {
                     playing.remove(&number);
                     batches += done;
                 }
-                Ok((_, Some(News::Ready))) => bail!("a role got ready twice"),
+                Ok((_, Some(Progress::Ready))) => bail!("a role got ready twice"),
                 Ok((number, None)) => {
                     playing.remove(&number);
                     self.lose(number)?;
@@ -272,7 +282,7 @@ impl<'a> Cast<'a> {
                 arrivals.remove(&met);
                 met += 1;
                 steps += u64::from(phase.covers(self.clock.now()));
-                self.tell(&Cue::Met(met), |role| role == Role::Trainer);
+                self.tell(&Instruction::Met(met), |role| role == Role::Trainer);
             }
         }
         bar.finish_and_clear();
@@ -280,10 +290,10 @@ impl<'a> Cast<'a> {
     }
 }
 
-impl Drop for Cast<'_> {
+impl Drop for Roles<'_> {
     fn drop(&mut self) {
-        for Player { stream, .. } in self.players.values() {
-            // A role that has already gone needs no telling.
+        for Participant { stream, .. } in self.participants.values() {
+            // This fails only if the role has already gone.
             let _ = stream.shutdown(Shutdown::Both);
         }
     }

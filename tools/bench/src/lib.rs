@@ -7,26 +7,26 @@
 //! recomputes every batch ([`check`]) and the logs become a [`Report`]. A run with a wrong batch, or
 //! with writes that fell behind, has no number.
 //!
-//! [`Stage`] does all that on one machine. `docs/bench.md` defines the workload and every figure.
+//! [`LocalRun`] does all that on one machine. `docs/bench.md` defines the workload and every figure.
 
 mod check;
 pub mod command;
 mod conductor;
 mod link;
+mod local_run;
 pub mod logs;
 mod plan;
 mod recompute;
 mod report;
 pub mod roles;
-mod stage;
 pub mod tcp;
 mod time;
 mod timed;
 
 pub use check::{Share, check};
 pub use conductor::conduct;
+pub use local_run::LocalRun;
 pub use plan::{PhaseKind, Plan, SeedKind, Size, Writes};
 pub use report::{Report, timeline};
-pub use stage::Stage;
 pub use time::Moment;
 pub use timed::Timed;

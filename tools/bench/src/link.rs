@@ -47,14 +47,14 @@ pub(crate) struct Part {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Cue {
+pub(crate) enum Instruction {
     Begin(Phase),
     /// Every trainer has had this many batches in the current phase.
     Met(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum News {
+pub(crate) enum Progress {
     Ready,
     /// A trainer has its batch for this step, and waits at the barrier.
     Arrived(u64),
@@ -72,5 +72,6 @@ pub(crate) fn receive<T: DeserializeOwned>(reader: &mut BufReader<TcpStream>) ->
     if reader.take(MAX_LINE_BYTES).read_line(&mut line)? == 0 {
         return Ok(None);
     }
-    serde_json::from_str(&line).context("a message made no sense: run the same `shoal` everywhere")
+    serde_json::from_str(&line)
+        .context("a message could not be decoded: run the same `shoal` everywhere")
 }

@@ -16,7 +16,7 @@ use shoal_types::PartitionId;
 use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
-use crate::faults::{self, Blow, PendingRestore, Rig};
+use crate::faults::{self, PendingRestore, PlannedFault, Rig};
 use crate::load::{self, Earlier, Recorder};
 use crate::record::{Contents, Import, Service};
 use crate::timed::{TIMELINE, TimeRules};
@@ -52,7 +52,7 @@ impl Trial<'_> {
     /// Starts a cluster, loads it, harms it, and stops it. Each restore begins another record.
     pub fn run(&self) -> anyhow::Result<Vec<Record>> {
         let mut random = StdRng::seed_from_u64(self.seed);
-        let blows = faults::deal(self.kinds, self.faults, &mut random);
+        let planned_faults = faults::deal(self.kinds, self.faults, &mut random);
         let mut plan = Plan::new(self.program, self.dir, self.servers);
         plan.settings = vec!["--retention".into(), format!("{}s", RETENTION.as_secs())];
 
@@ -61,12 +61,12 @@ impl Trial<'_> {
         let address = rig.address().to_owned();
         let import = import(&address, self.seed, self.servers, self.timed)?;
         rig.prepare()?;
-        let (mut blows, mut records, mut earlier) =
-            (blows.into_iter(), Vec::new(), Earlier::default());
+        let (mut planned_faults, mut records, mut earlier) =
+            (planned_faults.into_iter(), Vec::new(), Earlier::default());
         loop {
             let mut pending = None;
             earlier = load::run(&address, &import, &recorder, earlier, || {
-                match inflict_until_restore(&mut rig, &mut blows) {
+                match inflict_until_restore(&mut rig, &mut planned_faults) {
                     Ok(restore) => pending = restore,
                     Err(error) => give_up(&recorder, &error),
                 }
@@ -94,11 +94,11 @@ impl Trial<'_> {
 
 fn inflict_until_restore(
     rig: &mut Rig,
-    blows: &mut impl Iterator<Item = Blow>,
+    planned_faults: &mut impl Iterator<Item = PlannedFault>,
 ) -> anyhow::Result<Option<PendingRestore>> {
-    for blow in blows {
+    for planned in planned_faults {
         std::thread::sleep(CALM);
-        if let Some(restore) = rig.inflict(blow)? {
+        if let Some(restore) = rig.inflict(planned)? {
             return Ok(Some(restore));
         }
     }

@@ -36,7 +36,8 @@ type Parts = u8;
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 struct Server {
     synced: Parts,
-    /// Lost with the disk, which the server must make up for before it answers anything.
+    /// The parts that were lost with the disk. The server must recover them before it answers
+    /// anything.
     owed: Parts,
     is_down: bool,
 }

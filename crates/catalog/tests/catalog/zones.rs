@@ -1,4 +1,5 @@
-//! Replicas and seats are kept in different zones, at the import and through every later change.
+//! Replicas and the catalog's members are kept in different zones, at the import and through every
+//! later change.
 
 use std::collections::BTreeSet;
 

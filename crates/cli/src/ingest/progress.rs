@@ -103,7 +103,7 @@ impl Backlog {
         }
         ensure!(
             !self.is_checked || self.passed == written,
-            "its first {count} records were others than these, so some were changed or removed. \
+            "its first {count} records differ from those already ingested, so some were changed or removed. \
              Restore them, or give only the records that are new, under a new --name. With the \
              whole input, a new --name would write every edge a second time"
         );

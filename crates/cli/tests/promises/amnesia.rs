@@ -69,8 +69,8 @@ fn every_disk_can_be_emptied_in_turn_and_nothing_is_lost() {
     service.assert_nothing_is_lost(&service.client());
 }
 
-/// The moment at which a trap ends, made to last: a replica has caught up after forgetting, and makes
-/// a majority with one that still lacks the write. Both could answer at the epoch before it.
+/// A replica loses its disk and catches up, and then makes a majority with one that still lacks a
+/// write. Both could answer at the epoch before that write, and must not.
 #[test]
 fn a_replica_that_has_caught_up_vouches_for_nothing_older() {
     let (mut service, network) = Service::on_a_network(5);
@@ -112,8 +112,8 @@ fn a_replica_that_has_caught_up_vouches_for_nothing_older() {
     );
 }
 
-/// Reads choose their epoch and wait for a partition, one of whose servers restarts meanwhile. Its
-/// word does not count for that epoch, but the other two replicas make a majority without it.
+/// Reads choose their epoch and wait for a partition, one of whose servers restarts meanwhile. That
+/// server does not count for that epoch, but the other two replicas make a majority without it.
 #[test]
 fn a_read_does_not_begin_again_for_a_server_that_it_can_do_without() {
     const READS: usize = 12;

@@ -138,7 +138,8 @@ fn a_reader_that_was_let_in_cannot_drag_a_request_out() {
     eventually("the server hangs up", || stream.write(&[0]).is_err());
 }
 
-/// To TCP that is like a cut, after which the connection would stay silent for seconds.
+/// To TCP that looks like a network partition, after which the connection would stay silent for
+/// seconds.
 #[test]
 fn a_caller_that_was_let_in_and_takes_no_answers_is_given_up() {
     let service = Service::start(1);

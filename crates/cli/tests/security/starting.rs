@@ -35,7 +35,8 @@ fn a_server_does_not_listen_beyond_loopback_without_sound_keys() {
     assert!(complaint(&["--keys", &keys.for_servers()]).contains("chmod"));
     assert!(!data.exists());
 
-    // Told that it may, it gets as far as its data folder, and so never listens in this test.
+    // With `--insecure` it gets as far as its data folder, which is invalid, so it never listens in
+    // this test.
     fs::write(&data, "not a folder").unwrap();
     assert!(complaint(&["--insecure"]).contains("data folder"));
     assert!(!shoal(&["keys", "--out", keys.0.to_str().unwrap()]).status.success());

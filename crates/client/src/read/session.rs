@@ -265,7 +265,9 @@ impl<'a> Session<'a> {
                         self.schedule(|read, cx| read.round().refused(server, partition, why, cx))?;
                     }
                     Reply::Changes(partition) => {
-                        let news = task.news.ok_or(Malformed("news that was not asked for"))?;
+                        let news = task
+                            .news
+                            .ok_or(Malformed("cache invalidations that were not asked for"))?;
                         self.read.round().check_asked(server, partition)?;
                         news.hear(partition, self.epoch, body)?;
                     }

@@ -139,7 +139,7 @@ fn damage_on_disk_is_not_made_good_by_loading_or_rewriting() {
     }
 }
 
-/// The kernel's file of this process's memory stands in for a failing chip.
+/// Writing to `/proc/self/mem` imitates a failing memory chip.
 #[test]
 #[cfg(target_os = "linux")]
 fn damage_in_memory_is_found_by_a_scrub_and_is_never_saved() {
@@ -185,7 +185,16 @@ fn readers_see_exact_epochs_while_rows_are_written_evicted_and_compacted() {
     };
     let read = |newest: u64, random: &mut Random| {
         let epoch = Epoch(newest - random.skewed(newest.min(30) as usize) as u64);
-        replica.view(epoch).into_iter().for_each(|view| model.check(&view).unwrap());
+        match replica.view(epoch) {
+            Ok(view) => model.check(&view).unwrap(),
+            Err(error) => {
+                let may_have_expired = epoch.0 + 20 < replica.applied().0;
+                assert!(
+                    matches!(error, ViewError::Expired) && may_have_expired,
+                    "{epoch}: {error}"
+                );
+            }
+        }
     };
     let evict = |newest: u64, random: &mut Random| {
         replica.limit_row_memory(random.below(400) as u64 * 128);

@@ -130,7 +130,7 @@ impl Server {
             |address| self.mirror.seats().borrow().members.iter().any(|member| member == address);
         if standing == Standing::Removed && state.layout.address(server).is_some_and(seated) {
             return Err(Error::InvalidArgument(format!(
-                "server {server} still has a seat in the catalog; drain it first"
+                "server {server} is still a member of the catalog; drain it first"
             )));
         }
         self.proposer.propose(Command::SetStanding { server, standing }, deadline).await?;

@@ -65,7 +65,7 @@ impl Steward {
         loop {
             let (_, state) = self.lead().await;
             let moved = self.move_seat(&state.layout).await.unwrap_or_else(|error| {
-                tracing::warn!(%error, "cannot move a seat of the catalog yet");
+                tracing::warn!(%error, "cannot change the catalog's members yet");
                 false
             });
             // The group's status shows a change a moment after it is made.
@@ -150,7 +150,7 @@ impl Steward {
             (Some(old), None) => group.remove(old).await?,
             (Some(old), Some(new)) => group.replace(old, new).await?,
         }
-        tracing::info!(old, new, "moved a seat of the catalog");
+        tracing::info!(old, new, "changed the catalog's members");
         Ok(true)
     }
 }

@@ -48,7 +48,7 @@ impl Times {
             request.time.iter().chain(&request.row_time).find(|&&t| !Timed::is_valid(t))
         {
             return Err(Error::InvalidArgument(format!(
-                "{time} is not a time, but what a missing one often turns into: give a real one"
+                "{time} is not a valid time, and often stands for a missing one: give a real one"
             )));
         }
 

@@ -61,8 +61,8 @@ impl Server {
             ("silent_servers", silent as f64, "Servers that the leader does not hear"),
             ("moves", moves, "Replicas being built on another server"),
             ("disk_failing", failing.into(), "Whether the disk fails or is nearly full"),
-            ("free_bytes", report.free_bytes as f64, "Left on the data folder's disk"),
-            ("reserve_bytes", report.reserve_bytes as f64, "What must stay free for writes"),
+            ("free_bytes", report.free_bytes as f64, "Free bytes on the data disk"),
+            ("reserve_bytes", report.reserve_bytes as f64, "Free bytes needed to take writes"),
             ("disk_days_left", days_left.disk.unwrap_or(f64::INFINITY), "Until writes are refused"),
             (
                 "memory_days_left",
@@ -70,7 +70,7 @@ impl Server {
                 "Until reads slow down",
             ),
             ("resident_bytes", resident as f64, "In memory"),
-            ("private_bytes", private as f64, "In memory, apart from mapped files"),
+            ("private_bytes", private as f64, "Memory that cannot be reclaimed"),
         ]
     }
 
@@ -94,12 +94,12 @@ impl Server {
         };
         let needed = |of: &ReplicaReport| majority(placed(of).len()) as f64;
         each("serving", "Whether it answers reads", &|of| of.serving.into());
-        each("majority", "How many of its partition's must", &needed);
+        each("majority", "Replicas needed for a majority", &needed);
         each("epoch", "Its newest epoch", &|of| of.applied.0 as f64);
         each("lag_seconds", "The lag of that epoch", &|of| {
             graph(of).map_or(f64::INFINITY, |it| lag(&it.2, of.applied))
         });
-        each("memory_bytes", "What its reads need in memory", &|of| of.memory_bytes as f64);
+        each("memory_bytes", "Memory needed to serve from memory", &|of| of.memory_bytes as f64);
         each("disk_bytes", "Its files", &|of| of.disk_bytes as f64);
     }
 }

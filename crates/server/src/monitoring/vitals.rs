@@ -1,8 +1,8 @@
-//! How busy this process is, how soon it will be full, and whether its disk works.
+//! Measures how busy this process is, how soon it will be full, and whether its disk works.
 //!
-//! The disk is tried with a write of its own. A server whose disk refuses writes goes on serving reads,
-//! and its partitions go on taking writes without it, so nothing else would show that they have no
-//! copy to spare.
+//! The disk is tested with a small trial write. A server whose disk refuses writes goes on serving
+//! reads, and its partitions go on taking writes without it, so nothing else would show that they
+//! have no copy to spare.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,7 +53,7 @@ impl Server {
         loop {
             sleep(forecast::EVERY).await;
             let report = self.report();
-            // A replica that comes or goes is a step, and says nothing about growth.
+            // Start the forecast again when a replica comes or goes, since that jump is not growth.
             let now = Vec::from_iter(
                 report.replicas.iter().map(|it| (it.partition, it.copied.is_some())),
             );
@@ -73,7 +73,7 @@ impl Server {
             sleep(EVERY).await;
             let server = self.clone();
             let mut trial = spawn_blocking(move || {
-                // A file system that cannot set space aside has to do without.
+                // If the file system cannot reserve space, go on without a ballast.
                 crate::ballast::adjust(server.folder.path()).ok();
                 server.folder.try_write()
             });

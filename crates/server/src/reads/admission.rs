@@ -27,7 +27,7 @@ const DRAWN_EDGE_BYTES: usize = 2 * (size_of::<Handle>() + ENCODED_EDGE_BYTES);
 /// A chunk with more neighbors than this needs a reservation of its own.
 const SMALL_DRAW_EDGES: usize = 1 << 17;
 
-/// A server with less memory than this still gets its shares of this much, or it could answer nothing.
+/// The budgets are computed from at least this much memory, so that a tiny server can still answer.
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
 /// The share of the server's memory that calls may hold together, and the most that is of any use.
 const CALLS_SHARE: u64 = 16;
@@ -38,7 +38,8 @@ const MAX_LARGE_BYTES: u64 = 4 << 30;
 
 /// How often a transfer that is waiting for its client looks at whether it may go on waiting.
 const STALL: Duration = Duration::from_millis(500);
-/// The least bytes a second that a transfer must move while others wait for memory, and at other times.
+/// The least bytes a second that a transfer must move: first while other calls wait for memory, and
+/// second at other times.
 const MIN_RATE: (f64, f64) = (1e6, 1e4);
 
 /// A server's budgets.
@@ -165,8 +166,8 @@ pub fn chunk_edges(work: Work, nodes: usize, schema: Option<&Schema>) -> usize {
     (nodes.min(work.chunk_nodes(0)) * each as usize * weight).min(SMALL_DRAW_EDGES)
 }
 
-/// How many plain neighbors take as much memory as one entry with so many more bytes, which are held
-/// once as they are read and once more as they are sent.
+/// How many plain neighbors take as much memory as one entry that has `more_bytes` of edge data.
+/// Those bytes are held twice: once as read, and once as sent.
 pub fn weight(more_bytes: usize) -> usize {
     1 + (2 * more_bytes).div_ceil(ENCODED_EDGE_BYTES)
 }
@@ -177,7 +178,7 @@ pub struct Transfer<'a> {
     began: Instant,
     /// When [`Transfer::check`] is next due.
     pub next_check: Instant,
-    /// When it fails if no byte has moved. Each byte that does adds a little.
+    /// The transfer fails at this time. Every byte that moves extends it a little.
     until: Instant,
 }
 
@@ -202,11 +203,11 @@ impl<'a> Transfer<'a> {
     }
 }
 
-/// How many of something there are.
+/// A count of things that exist now, such as calls or connections.
 #[derive(Default)]
 pub struct Gauge(Arc<AtomicU32>);
 
-/// One of them, until it is dropped.
+/// Adds one to a [`Gauge`] until it is dropped.
 pub struct Counted {
     gauge: Arc<AtomicU32>,
     /// How many there were before this one.

@@ -284,7 +284,7 @@ impl Replicas {
 pub(crate) async fn next_chunk(
     chunks: &mut Streaming<UploadChunk>,
 ) -> Result<Option<UploadChunk>, Status> {
-    let silent = |_| Error::unavailable("the upload fell silent: offer the partition again");
+    let silent = |_| Error::unavailable("the upload timed out: offer the partition again");
     timeout(CHUNK_TIMEOUT, chunks.message()).await.map_err(silent)?
 }
 

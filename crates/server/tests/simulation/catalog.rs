@@ -1,4 +1,5 @@
-//! The real state machine, behind a consensus that is sometimes away but never wrong.
+//! The real state machine, behind a simulated consensus that is sometimes unavailable but never
+//! wrong.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! The dangers that are known, each as a script.
+//! Known race conditions, each as a script.
 //!
 //! With one partition on three servers, server 0 is called A, server 1 B and server 2 C.
 

@@ -218,7 +218,8 @@ impl Process {
         result
     }
 
-    /// Every step into the world passes here, so a frozen process waits and a dead one does nothing.
+    /// Every call that leaves the process passes here, so a frozen process waits and a dead one
+    /// does nothing.
     pub async fn awake(&self) {
         loop {
             let until = *self.frozen_until.lock();

@@ -14,10 +14,10 @@ use workload::Workload;
 
 use crate::check::{Share, check};
 use crate::conductor::conduct;
+use crate::local_run::LocalRun;
 use crate::logs::Run;
 use crate::plan::Plan;
 use crate::report::{Report, timeline};
-use crate::stage::Stage;
 use crate::{roles, tcp};
 
 /// The exit status of a program that was interrupted, by the shell's convention.
@@ -184,13 +184,13 @@ pub fn run(mut args: Args, shoal: PathBuf) -> Result<()> {
 
 fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
     let mut plan = args.workload.plan()?;
-    let stage = Arc::new(Stage::new(shoal, &args.dir)?);
-    let doomed = Arc::downgrade(&stage);
+    let local_run = Arc::new(LocalRun::new(shoal, &args.dir)?);
+    let doomed = Arc::downgrade(&local_run);
     ctrlc::set_handler(move || {
         // Hold the lock until exit, so that no thread reports the processes being stopped as a
         // fault.
         let _silence = std::io::stderr().lock();
-        doomed.upgrade().inspect(|stage| stage.clear());
+        doomed.upgrade().inspect(|local_run| local_run.clear());
         std::process::exit(INTERRUPTED);
     })?;
 
@@ -203,11 +203,11 @@ fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
     }
     plan.cluster = match &args.cluster {
         Some(cluster) => cluster.clone(),
-        None => stage.start_cluster(servers, args.zones.unwrap_or(0), &plan.spec, &import)?,
+        None => local_run.start_cluster(servers, args.zones.unwrap_or(0), &plan.spec, &import)?,
     };
-    let logs = args.logs.clone().unwrap_or_else(|| stage.dir().join("logs"));
-    stage.perform(&plan, &logs)?;
-    stage.stop_cluster();
+    let logs = args.logs.clone().unwrap_or_else(|| local_run.dir().join("logs"));
+    local_run.perform(&plan, &logs)?;
+    local_run.stop_cluster();
     if args.check_later {
         return Ok(());
     }

@@ -18,7 +18,7 @@ const LONE_PHASE: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 #[command(next_help_heading = "Workload")]
 pub struct Workload {
-    /// Sets the graph's size, and the defaults of much else.
+    /// The size of the graph, which also sets the defaults of many other options.
     #[arg(long, default_value = "S", ignore_case = true)]
     pub size: Size,
     /// payments, flat, rmat, or hub (payments with a merchant ten times as busy).
@@ -61,7 +61,7 @@ pub struct Workload {
     /// Each trainer's cache, in percent of all feature bytes.
     #[arg(long, default_value_t = 2.0)]
     cache_percent: f64,
-    /// Have each host's trainers pool their caches, and say how many a host has.
+    /// Have each host's trainers share one cache. The value is the number of trainers on a host.
     #[arg(long, value_name = "TRAINERS", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     cache_pool: u32,
     /// Use sockets even to a server on the same host.

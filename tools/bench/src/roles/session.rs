@@ -13,7 +13,7 @@ use shoal_client::{Client, Options};
 use super::usage;
 use crate::Moment;
 use crate::conductor::PATIENCE;
-use crate::link::{self, Cue, Join, News, Part, Role};
+use crate::link::{self, Instruction, Join, Part, Progress, Role};
 use crate::plan::Phase;
 use crate::time::Clock;
 
@@ -61,14 +61,14 @@ impl Session {
         let shared = Arc::clone(&heard);
         thread::spawn(move || {
             let (heard, changed) = &*shared;
-            while let Ok(Some(cue)) = link::receive(&mut reader) {
+            while let Ok(Some(instruction)) = link::receive(&mut reader) {
                 let mut heard = heard.lock();
-                match cue {
-                    Cue::Begin(phase) => {
+                match instruction {
+                    Instruction::Begin(phase) => {
                         heard.phases.push(phase);
                         heard.met = 0;
                     }
-                    Cue::Met(steps) => heard.met = steps,
+                    Instruction::Met(steps) => heard.met = steps,
                 }
                 changed.notify_all();
             }
@@ -95,9 +95,9 @@ impl Session {
 
     /// Says that this role is ready, and gives it each phase. `play` returns the batches measured.
     pub(super) fn follow(&self, mut play: impl FnMut(&Phase) -> u64) {
-        self.tell(&News::Ready);
+        self.tell(&Progress::Ready);
         for phase in (0..).map_while(|index| self.phase(index)) {
-            self.tell(&News::Finished(play(&phase)));
+            self.tell(&Progress::Finished(play(&phase)));
         }
     }
 
@@ -108,9 +108,9 @@ impl Session {
         heard.phases.get(index).copied()
     }
 
-    pub(super) fn tell(&self, news: &News) {
+    pub(super) fn tell(&self, progress: &Progress) {
         // If the conductor is gone, the thread that listens to it ends the run.
-        let _ = link::send(&self.stream.lock(), news);
+        let _ = link::send(&self.stream.lock(), progress);
     }
 
     /// Sleeps until `moment`, and says whether the run is still on.

@@ -18,7 +18,7 @@ use shoal_workload::{Graph, Seeds};
 use super::python::Python;
 use super::session::Session;
 use super::{pool, usage};
-use crate::link::{News, Role};
+use crate::link::{Progress, Role};
 use crate::logs::{Attempt, Held, Log, Outcome, TrainerLog, TrainerPhase};
 use crate::plan::{BATCH_SIZE, FANOUTS, IN_FLIGHT, Phase};
 use crate::{Moment, PhaseKind};
@@ -199,7 +199,7 @@ impl Trainer<'_> {
 
     fn arrive(&self, phase: &Phase, turn: u64) {
         if phase.kind == PhaseKind::Barrier {
-            self.session.tell(&News::Arrived(turn));
+            self.session.tell(&Progress::Arrived(turn));
         }
     }
 }

@@ -183,10 +183,10 @@ impl Rig<'_> {
         let count = self.servers().len();
         // One disk at most may forget, since two could take a write's only copies with them.
         let amnesia = self.random.random_range(0..2 * STORM_BLOWS);
-        for blow in 0..STORM_BLOWS {
+        for planned in 0..STORM_BLOWS {
             let id = self.random.random_range(0..count);
             match self.random.random_range(0..9) {
-                _ if blow == amnesia => {
+                _ if planned == amnesia => {
                     self.cluster.kill(id);
                     let machine = &self.machines[id];
                     if self.random.random() {

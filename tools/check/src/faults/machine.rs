@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use shoal_local::{Cluster, Server};
 
 use super::network;
-use super::platter::{self, Platter};
+use super::synced_copy::{self, SyncedCopy};
 
 const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 
@@ -51,7 +51,7 @@ pub struct Flip {
 pub struct Machine {
     id: usize,
     dir: PathBuf,
-    platter: Platter,
+    synced_copy: SyncedCopy,
     switches: File,
 }
 
@@ -69,9 +69,9 @@ impl Machine {
         let dir = data.with_extension("machine");
         fs::create_dir_all(&dir)?;
         fs::write(dir.join("shim.so"), SHIM)?;
-        let platter = Platter { dir: dir.join("platter"), data };
-        platter.settle()?;
-        let machine = Self { id, switches: File::create(dir.join("switches"))?, dir, platter };
+        let synced_copy = SyncedCopy { dir: dir.join("synced_copy"), data };
+        synced_copy.settle()?;
+        let machine = Self { id, switches: File::create(dir.join("switches"))?, dir, synced_copy };
         machine.set(Switches::default())?;
         Ok(machine)
     }
@@ -81,8 +81,8 @@ impl Machine {
         vec![
             ("LD_PRELOAD".into(), self.dir.join("shim.so").into()),
             ("SHOAL_SHIM_SWITCHES".into(), self.dir.join("switches").into()),
-            ("SHOAL_SHIM_DATA".into(), self.platter.data.clone().into()),
-            ("SHOAL_SHIM_PLATTER".into(), self.platter.dir.clone().into()),
+            ("SHOAL_SHIM_DATA".into(), self.synced_copy.data.clone().into()),
+            ("SHOAL_SHIM_SYNCED_COPY".into(), self.synced_copy.dir.clone().into()),
             ("SHOAL_SHIM_SOURCE".into(), network::source_of(self.id).to_string().into()),
         ]
     }
@@ -105,36 +105,36 @@ impl Machine {
     /// What the files on the disk add up to.
     pub fn used_bytes(&self) -> u64 {
         let mut files = Vec::new();
-        list_files(&self.platter.data, &mut files);
+        list_files(&self.synced_copy.data, &mut files);
         files.iter().filter_map(|path| Some(path.metadata().ok()?.len())).sum()
     }
 
     /// Drops what the stopped server had not synced.
     pub fn lose_power(&self) -> io::Result<()> {
-        self.platter.lose_power()
+        self.synced_copy.lose_power()
     }
 
     /// Empties the stopped server's disk.
     pub fn wipe(&self) -> io::Result<()> {
-        platter::remove(&self.platter.data)?;
-        self.platter.settle()
+        synced_copy::remove(&self.synced_copy.data)?;
+        self.synced_copy.settle()
     }
 
     /// Deletes the stopped server's copy of the catalog, and leaves its replicas.
     pub fn lose_catalog(&self) -> io::Result<()> {
-        platter::remove(&self.platter.data.join("catalog"))?;
-        self.platter.settle()
+        synced_copy::remove(&self.synced_copy.data.join("catalog"))?;
+        self.synced_copy.settle()
     }
 
     /// Copies the paused server's disk, for [`Self::roll_back`].
     pub fn back_up(&self) -> io::Result<()> {
-        platter::copy_folder(&self.platter.data, &self.dir.join("backup"))
+        synced_copy::copy_folder(&self.synced_copy.data, &self.dir.join("backup"))
     }
 
     /// Puts the last copy in place of the stopped server's disk, as restoring an image would.
     pub fn roll_back(&self) -> io::Result<()> {
-        platter::copy_folder(&self.dir.join("backup"), &self.platter.data)?;
-        self.platter.settle()
+        synced_copy::copy_folder(&self.dir.join("backup"), &self.synced_copy.data)?;
+        self.synced_copy.settle()
     }
 
     /// Cuts some of the stopped server's files short.
@@ -142,7 +142,7 @@ impl Machine {
         for (path, offset) in self.places(files, random) {
             File::options().write(true).open(path)?.set_len(offset)?;
         }
-        self.platter.settle()
+        self.synced_copy.settle()
     }
 
     /// Flips a bit in each of some files, whether or not the server runs.
@@ -162,7 +162,7 @@ impl Machine {
     /// Undoes a flip that the paused server has not noticed. Otherwise it would turn the next
     /// single fault into a double one.
     pub fn mend(&self, flip: &Flip) {
-        for path in [self.platter.copy_of(&flip.path), Ok(flip.path.clone())].iter().flatten() {
+        for path in [self.synced_copy.copy_of(&flip.path), Ok(flip.path.clone())].iter().flatten() {
             if read_scar(path, flip.offset).is_ok_and(|bytes| bytes.starts_with(&flip.scar)) {
                 let _ = write_byte(path, flip.offset, flip.scar[0] ^ flip.mask);
             }
@@ -172,7 +172,7 @@ impl Machine {
     /// A place in each of up to `count` files, short of the zeros that pad their ends.
     fn places(&self, count: usize, random: &mut impl Rng) -> Vec<(PathBuf, u64)> {
         let mut files = Vec::new();
-        list_files(&self.platter.data, &mut files);
+        list_files(&self.synced_copy.data, &mut files);
         files.shuffle(random);
         let place = |path: &PathBuf| {
             let last = fs::read(path).ok()?.iter().rposition(|&byte| byte != 0)?;
@@ -183,7 +183,7 @@ impl Machine {
 }
 
 fn list_files(dir: &Path, files: &mut Vec<PathBuf>) {
-    for path in platter::entries(dir).unwrap_or_default().iter().map(fs::DirEntry::path) {
+    for path in synced_copy::entries(dir).unwrap_or_default().iter().map(fs::DirEntry::path) {
         if path.is_dir() { list_files(&path, files) } else { files.push(path) }
     }
 }

@@ -11,11 +11,11 @@ mod memory;
 mod moves;
 mod names;
 mod network;
-mod platter;
 mod restores;
 mod rig;
 mod single;
 mod status;
+mod synced_copy;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -120,7 +120,7 @@ pub enum Fault {
 
 /// A fault, and for one that hits a single server, whether that is to be the catalog's leader.
 #[derive(Clone, Copy, Debug)]
-pub struct Blow {
+pub struct PlannedFault {
     fault: Fault,
     on_leader: bool,
 }
@@ -137,11 +137,11 @@ impl Fault {
 
 /// Chooses `count` faults of these kinds, without repeating a kind before all have been used. Half
 /// of them hit the leader.
-pub fn deal(kinds: &[Fault], count: usize, random: &mut impl Rng) -> Vec<Blow> {
+pub fn deal(kinds: &[Fault], count: usize, random: &mut impl Rng) -> Vec<PlannedFault> {
     let mut deck = kinds.to_vec();
     deck.shuffle(random);
-    let blow = |fault| Blow { fault, on_leader: random.random() };
-    deck.into_iter().cycle().take(count).map(blow).collect()
+    let planned = |fault| PlannedFault { fault, on_leader: random.random() };
+    deck.into_iter().cycle().take(count).map(planned).collect()
 }
 
 impl Rig<'_> {
@@ -149,7 +149,7 @@ impl Rig<'_> {
     /// caller stops the load, and then passes it to [`Rig::restore`].
     pub fn inflict(
         &mut self,
-        Blow { fault, on_leader }: Blow,
+        PlannedFault { fault, on_leader }: PlannedFault,
     ) -> anyhow::Result<Option<PendingRestore>> {
         let victim = self.victim(on_leader);
         let leads = if on_leader && fault.hits_one() { " of the leader" } else { "" };

@@ -1,13 +1,13 @@
 // Preloaded into a server under test, so that its disk, clock and links can fail without root.
 //
 // The data folder plays the page cache. What would survive a power loss is kept apart, in the
-// "platter": for each file, its contents as of its last fsync, and for each folder, its names as of
+// "synced copy": for each file, its contents as of its last fsync, and for each folder, its names as of
 // its last fsync. Both are filed under the inode's number and birth time, so renames and hard links
-// need no attention. machine.rs rebuilds the data folder from the platter.
+// need no attention. machine.rs rebuilds the data folder from the synced copy.
 //
 // A way of writing or syncing that is not seen here makes data less durable, never more: the
 // checker may then raise a false alarm, but cannot miss a loss. The real fsync is skipped, because
-// the platter stands for the disk.
+// the synced copy stands for the disk.
 
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -41,7 +41,7 @@ struct switches {
     int64_t no_threads, no_descriptors, silent_name;
 };
 
-// The platter's copy of the file `key` is current but for the bytes from `low` up to `high`. A file
+// The synced copy of the file `key` is current but for the bytes from `low` up to `high`. A file
 // that has no slot, because it was never synced or was pushed out, is copied whole.
 static struct slot {
     pthread_mutex_t lock;
@@ -56,7 +56,7 @@ struct file {
 };
 
 static const volatile struct switches *switches;
-static const char *data, *platter;
+static const char *data, *synced_copy;
 static struct sockaddr_in source = {.sin_family = AF_INET};
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
 
@@ -69,7 +69,7 @@ static void require(bool holds, const char *what) {
 __attribute__((constructor)) static void start(void) {
     real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
     data = getenv("SHOAL_SHIM_DATA");
-    platter = getenv("SHOAL_SHIM_PLATTER");
+    synced_copy = getenv("SHOAL_SHIM_SYNCED_COPY");
     inet_pton(AF_INET, getenv("SHOAL_SHIM_SOURCE"), &source.sin_addr);
     int fd = open(getenv("SHOAL_SHIM_SWITCHES"), O_RDONLY | O_CLOEXEC);
     switches = mmap(NULL, sizeof *switches, PROT_READ, MAP_SHARED, fd, 0);
@@ -82,7 +82,7 @@ static int fail(int error) {
     return -1;
 }
 
-// Mirrors `key` in platter.rs.
+// Mirrors `key` in synced_copy.rs.
 static bool identify(int dir, const char *name, struct file *file) {
     struct statx *stat = &file->stat;
     if (statx(dir, name, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW, STATX_ALL, stat) != 0) return false;
@@ -183,7 +183,7 @@ static void copy(int from, int to, off_t low, off_t high) {
     while (low < high) {
         ssize_t count = pread(from, bytes, high - low < COPY_BYTES ? high - low : COPY_BYTES, low);
         if (count <= 0) return;
-        require(real_write(to, &(struct iovec){bytes, count}, 1, low) == count, "write the platter");
+        require(real_write(to, &(struct iovec){bytes, count}, 1, low) == count, "write the synced copy");
         low += count;
     }
 }
@@ -211,8 +211,8 @@ static void save(struct file *file) {
     struct slot *slot = file->slot;
     bool folder = S_ISDIR(file->stat.stx_mode), whole = folder || strcmp(slot->key, file->key) != 0;
     char path[PATH_MAX], draft[PATH_MAX];
-    snprintf(path, sizeof path, "%s/%s", platter, file->key);
-    snprintf(draft, sizeof draft, "%s/%s.draft", platter, file->key);
+    snprintf(path, sizeof path, "%s/%s", synced_copy, file->key);
+    snprintf(draft, sizeof draft, "%s/%s.draft", synced_copy, file->key);
     int from = open(file->link, O_RDONLY | O_CLOEXEC);
     int to = whole ? open(draft, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600)
                    : open(path, O_WRONLY | O_CLOEXEC);

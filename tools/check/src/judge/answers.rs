@@ -95,7 +95,7 @@ fn unjustified(case: &Case, model: &Model, read: &Read, failure: &Failure) -> Op
         (Kind::UnknownNode(ids), at) => {
             let oldest = match at {
                 At::Epoch(epoch) | At::Pin(epoch) => epoch,
-                At::Newest | At::End => case.timeline.floor(read.call),
+                At::Newest | At::End => case.timeline.min_epoch(read.call),
             };
             let unknown = |id: &i64| model.lacks(&read.question, *id, oldest.0);
             (ids.is_empty() || !ids.iter().all(unknown)).then_some(Promise::OneEpoch)

@@ -78,9 +78,9 @@ fn forward_and_fresh(case: &mut Case) {
             }
             continue;
         }
-        let floor = case.timeline.floor(call);
-        if epoch < floor {
-            let what = format!("client {} read epoch {epoch} after {floor}", call.client);
+        let min_epoch = case.timeline.min_epoch(call);
+        if epoch < min_epoch {
+            let what = format!("client {} read epoch {epoch} after {min_epoch}", call.client);
             case.report(Promise::Forward, call.ended, what);
         }
         let owed = acknowledged.before(call.ended.saturating_sub(lag));

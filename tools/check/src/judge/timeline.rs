@@ -56,7 +56,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// The newest epoch that a call's client had seen when the call began.
-    pub fn floor(&self, call: Call) -> Epoch {
+    pub fn min_epoch(&self, call: Call) -> Epoch {
         self.seen
             .get(&call.client)
             .and_then(|seen| seen.before(call.began))

@@ -5,12 +5,12 @@
 //! so have seen no epoch that would protect them from a replica that has lost writes. A few hot
 //! rows are read and rewritten all the time.
 
+mod late_writes;
 mod nodes;
 mod old_clients;
 mod prober;
 mod reader;
 mod recorder;
-mod scribbler;
 mod writer;
 
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
@@ -135,7 +135,7 @@ pub fn run(
             threads.spawn(move || reader.run());
         }
         threads.spawn(|| prober::run(load));
-        threads.spawn(move || scribbler::run(load, last, &shared[2]));
+        threads.spawn(move || late_writes::run(load, last, &shared[2]));
         threads.spawn(|| old_clients::run(load, &earlier.clients));
         meanwhile();
         load.stopping.store(true, Ordering::Relaxed);

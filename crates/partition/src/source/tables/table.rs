@@ -133,7 +133,10 @@ impl Table {
         }
         if rows != chunk.rows {
             let TableFile { file, format } = &self.files[chunk.file];
-            return Err(format.damaged(&file.name, "it holds other rows than it was counted to"));
+            return Err(format.damaged(
+                &file.name,
+                "its number of rows differs from the number that was counted",
+            ));
         }
         Ok(())
     }

@@ -1,0 +1,130 @@
+//! What a server's disk would hold if the power failed now. `shim.c` maintains this copy, and
+//! explains how.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+const BLOCK_BYTES: usize = 64 << 10;
+
+/// The synced contents of one data folder. Use it only while the server is stopped.
+#[derive(Debug)]
+pub struct SyncedCopy {
+    /// Where the copies are.
+    pub dir: PathBuf,
+    /// The data folder.
+    pub data: PathBuf,
+}
+
+impl SyncedCopy {
+    /// Where the durable copy of a file or folder is, if it has one.
+    pub fn copy_of(&self, path: &Path) -> io::Result<PathBuf> {
+        Ok(self.dir.join(key(path)?))
+    }
+
+    /// Makes the data folder durable as it stands.
+    pub fn settle(&self) -> io::Result<()> {
+        remove(&self.dir)?;
+        fs::create_dir_all(&self.dir)?;
+        if self.data.exists() { self.save(&self.data) } else { Ok(()) }
+    }
+
+    /// Drops from the data folder every byte and every name that was not synced.
+    pub fn lose_power(&self) -> io::Result<()> {
+        if self.data.exists() {
+            let root = key(&self.data)?;
+            self.restore(&root, &self.data)?;
+        }
+        self.settle()
+    }
+
+    fn save(&self, path: &Path) -> io::Result<()> {
+        if !path.is_dir() {
+            return copy_file(path, &self.copy_of(path)?);
+        }
+        let mut names = String::new();
+        for entry in entries(path)? {
+            self.save(&entry.path())?;
+            names += &format!("{} {}\n", key(&entry.path())?, entry.file_name().display());
+        }
+        fs::write(self.copy_of(path)?, names)
+    }
+
+    /// What has a name but was never synced itself comes back empty.
+    fn restore(&self, key: &str, path: &Path) -> io::Result<()> {
+        let copy = self.dir.join(key);
+        if key.starts_with('f') {
+            return if copy.exists() { copy_file(&copy, path) } else { fs::write(path, []) };
+        }
+        let names = if copy.exists() { fs::read_to_string(copy)? } else { String::new() };
+        let mut children = names.lines().filter_map(|line| line.split_once(' '));
+        clear(path, |folder| {
+            children.clone().any(|(key, name)| key.starts_with('d') && name == folder)
+        })?;
+        children.try_for_each(|(key, name)| self.restore(key, &path.join(name)))
+    }
+}
+
+/// Names an inode. Its number alone would not do, since numbers are used again.
+fn key(path: &Path) -> io::Result<String> {
+    let inode = fs::metadata(path)?;
+    let born = inode.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let kind = if inode.is_dir() { 'd' } else { 'f' };
+    Ok(format!("{kind}{}-{}", inode.ino(), born.unwrap_or_default().as_nanos()))
+}
+
+/// A folder's files and folders, by name, so that a seed picks the same ones again.
+pub fn entries(dir: &Path) -> io::Result<Vec<fs::DirEntry>> {
+    let mut entries = fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()?;
+    entries.retain(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir() || kind.is_file()));
+    entries.sort_by_key(fs::DirEntry::file_name);
+    Ok(entries)
+}
+
+/// Deletes a folder, if it is there.
+pub fn remove(dir: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(dir) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Makes a folder that is empty but for the folders to `keep`. Those, like itself, keep their inodes,
+/// as they would on a real disk, so that a server cannot tell by them that anything has happened.
+fn clear(dir: &Path, keep: impl Fn(&OsStr) -> bool) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    entries(dir)?.iter().try_for_each(|entry| match entry.path() {
+        path if !path.is_dir() => fs::remove_file(path),
+        _ if keep(&entry.file_name()) => Ok(()),
+        path => remove(&path),
+    })
+}
+
+/// Gives the folder `to` the contents of `from`, and no others.
+pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
+    clear(to, |folder| from.join(folder).is_dir())?;
+    entries(from)?.iter().try_for_each(|entry| {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.is_dir() { copy_folder(&from, &to) } else { copy_file(&from, &to) }
+    })
+}
+
+/// Leaves holes for zeros, since logs are often made large and filled later.
+fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
+    static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
+    let (mut from, mut to) = (File::open(from)?, File::create(to)?);
+    to.set_len(from.metadata()?.len())?;
+    let mut block = vec![0; BLOCK_BYTES];
+    loop {
+        match from.read(&mut block)? {
+            0 => return Ok(()),
+            count if block[..count] == ZEROS[..count] => {
+                to.seek(SeekFrom::Current(count as i64))?;
+            }
+            count => to.write_all(&block[..count])?,
+        }
+    }
+}
