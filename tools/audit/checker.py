@@ -67,6 +67,7 @@ class Checker:
     def note(self, book, what, event, detail=""):
         hidden = ("ids", "src", "dst", "stats", "op", "timeout", "ours")
         brief = {k: v for k, v in event.items() if k not in hidden}
+        detail = str(detail)
         for fault in self.of["fault"]:
             if fault["t0"] <= event.get("t1", 0) and event["t0"] <= fault["t1"]:
                 detail += f" [{fault['name']}, load {fault['load']:.0f}]"
@@ -97,7 +98,7 @@ class Checker:
                 continue
             self.counts["writes acknowledged"] += 1
             self.counts["repeated acknowledgements"] += len(acks) - 1
-            if len({(e["epoch"], e["position"]) for e in acks}) > 1:
+            if len({(e["epoch"], e["position"], e.get("clock")) for e in acks}) > 1:
                 self.note(self.wrong, "6 a key got two answers", acks[0], str(acks[1:]))
             if self.intents[key].get("doomed"):
                 self.note(self.wrong, "6 an edge to nowhere was accepted", acks[0])
@@ -168,13 +169,16 @@ class Checker:
                     tries = [e for e in self.of["write"] if e["key"] == read["refused"]]
                     self.note(self.wrong, "6 a refused write appeared", read, str(tries))
 
-    def forward(self):
-        """Promise 3."""
+    def forward_floors(self):
         histories = defaultdict(list)
         for event in self.calls:
             if "epoch" in event:
                 histories[event["client"]].append((event["t1"], event["epoch"]))
         self.floors = {client: Highest(pairs) for client, pairs in histories.items()}
+
+    def forward(self):
+        """Promise 3."""
+        self.forward_floors()
         acked = Highest((e["t1"], e["epoch"]) for e in self.order)
         for read in self.answers + [e for e in self.of["snapshot"] if "error" not in e]:
             if "at" in read:
@@ -192,7 +196,7 @@ class Checker:
 
     def errors(self):
         """Only the documented errors, only when they are true, and within the deadline."""
-        begun = Highest((e["epoch"], e["t0"]) for e in self.order)
+        self.begun = Highest((e["epoch"], e["t0"]) for e in self.order)
         for call in self.calls:
             took, error = call["t1"] - call["t0"], call.get("error")
             if took - self.frozen(call) > call["timeout"] + GRACE:
@@ -200,25 +204,29 @@ class Checker:
             if error is None:
                 continue
             self.counts[error] += 1
-            if error == "EpochExpired" and "at" in call and not call.get("pinned"):
-                # The next epoch came after every write in it, or before it, had begun.
-                fine = call["t1"] - begun.before(call["at"] + 2) >= self.config["retention"]
-            elif error == "UnknownNode" and call["op"] == "write":
-                # Whoever created the node, a write begun after that was acknowledged must find it.
-                intent, began = self.intents[call["key"]], call["t0"]
-                ends = {*intent["src"], *intent["dst"]} - set(intent["ids"])
-                fine = all(self.known.get(node, began) >= began for node in call["unknown"])
-                fine = fine and call["unknown"] and set(call["unknown"]) <= ends
-            elif error == "UnknownNode":
-                floor = self.floors.get(call["client"], Highest([])).before(call["t0"])
-                floor = max(call.get("at", floor), 0)
-                fine = all(self.born.get(node, floor + 1) > floor for node in call["unknown"])
-                fine = fine and call["unknown"]
-            else:
-                fine = error in ("Unavailable", "WriteInDoubt")
-                fine = fine or (error == "InvalidArgument" and call.get("altered"))
-            if not fine:
+            if not self.explained(call):
                 self.note(self.wrong, f"5 a false or undocumented {error}", call)
+
+    def explained(self, call):
+        error = call["error"]
+        if error == "EpochExpired" and "at" in call and not call.get("pinned"):
+            # The next epoch came after every write in it, or before it, had self.begun.
+            fine = call["t1"] - self.begun.before(call["at"] + 2) >= self.config["retention"]
+        elif error == "UnknownNode" and call["op"] == "write":
+            # Whoever created the node, a write begun after that was acknowledged must find it.
+            intent, began = self.intents[call["key"]], call["t0"]
+            ends = {*intent["src"], *intent["dst"]} - set(intent["ids"])
+            fine = all(self.known.get(node, began) >= began for node in call["unknown"])
+            fine = fine and call["unknown"] and set(call["unknown"]) <= ends
+        elif error == "UnknownNode":
+            floor = self.floors.get(call["client"], Highest([])).before(call["t0"])
+            floor = max(call.get("at", floor), 0)
+            fine = all(self.born.get(node, floor + 1) > floor for node in call["unknown"])
+            fine = fine and call["unknown"]
+        else:
+            fine = error in ("Unavailable", "WriteInDoubt")
+            fine = fine or (error == "InvalidArgument" and call.get("altered"))
+        return fine
 
     def during(self, window, events):
         return [e for e in events if window["t0"] <= e["t0"] and e["t1"] <= window["t1"]]

@@ -5,12 +5,9 @@ import json
 import os
 import random
 import socket
-import sys
 import threading
 import time
-import warnings
 from contextlib import suppress
-from pathlib import Path
 
 from model import Spec, digest, summary
 
@@ -164,15 +161,22 @@ class Client:
         self.log(op="intent", **write)
         return write
 
-    def send(self, write, timeout=TIMEOUT, altered=False):
+    def parts(self, write, altered):
         parts = {"src": write["src"], "dst": write["dst"]} if write["src"] else {}
         if write["ids"]:
             x = self.spec.rows(write["tag"] + altered, len(write["ids"]))
             parts.update(ids=write["ids"], x=x)
+        return parts
+
+    def acked(self, ack):
+        return {"epoch": ack.epoch, "position": ack.position}
+
+    def send(self, write, timeout=TIMEOUT, altered=False):
+        parts = self.parts(write, altered)
         return self.call(
             "write",
             lambda: (self.gateways or self.graph).write(key=write["key"], timeout=timeout, **parts),
-            lambda ack: {"epoch": ack.epoch, "position": ack.position},
+            self.acked,
             key=write["key"],
             timeout=timeout,
             altered=altered,
@@ -467,9 +471,3 @@ class Client:
                 sent = {"fanouts": [10, 5], "features": True, "ahead": True}
                 left -= self.call("sample", batches.__next__, describe, **sent)[0] is not None
                 time.sleep(self.rng.choice([0.1] * 19 + [1.5]))
-
-
-if __name__ == "__main__":
-    warnings.simplefilter("ignore", shoal.LagWarning)
-    folder, name, role, settings = sys.argv[1:]
-    getattr(Client(Path(folder), name, settings), role)()

@@ -9,6 +9,8 @@ import sys
 import time
 from pathlib import Path
 
+import timed_model
+
 SHOAL = str(Path(sys.executable).parent / "shoal")
 CLIENTS = 99  # the clients' place on the network, beside the servers' ids
 
@@ -69,7 +71,10 @@ class Network:
 
 
 class Cluster:
-    def __init__(self, folder, size, routed=False, retention=20, replace_after=300, tmpfs=False):
+    def __init__(
+        self, folder, size, routed=False, retention=20, replace_after=300, tmpfs=False, zones=0
+    ):
+        self.zones = zones
         self.folder, self.ids = folder, list(range(size))
         self.network = Network(size + 1) if routed else None
         # The audit has a network namespace of its own, so every port is free.
@@ -93,6 +98,8 @@ class Cluster:
         for n in servers:
             command = [SHOAL, "serve", "--listen", self.addresses[n], "--data", self.data(n)]
             command += ["--cluster", self.address, *self.options]
+            if self.zones:
+                command += ["--zone", f"zone{n % self.zones}"]
             with (self.folder / f"server{n}.log").open("a") as log:
                 print(f"--- started at {time.monotonic():.2f}", file=log, flush=True)
                 enter = self.network.enter(n) if self.network else []
@@ -195,9 +202,18 @@ class Cluster:
             time.sleep(0.3)
         return None
 
-    def load(self, spec, partitions):
-        spec.save(self.folder)
-        options = ["--partitions", partitions, "--repeats", "merge" if spec.merge else "keep"]
+    def load(self, spec, partitions, *options):
+        if spec.step:
+            options = [*options, *timed_model.save(spec, self.folder)]
+        else:
+            spec.save(self.folder)
+        options = [
+            *options,
+            "--partitions",
+            partitions,
+            "--repeats",
+            "merge" if spec.merge else "keep",
+        ]
         options += ["--directed"] * spec.directed + ["--scratch", self.folder]
         options += ["--nodes", self.folder / "nodes.parquet"]
         result = self.command("import", *options, "--edges", self.folder / "edges.parquet")

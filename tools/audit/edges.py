@@ -408,10 +408,10 @@ class Probes:
         self.expect("the client works afterwards", len(graph.features(ids).x) == len(ids))
 
 
-def probe(folder, seed):
+def probe(folder, seed, kind=Probes, order=ORDER):
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    probes = Probes(folder, seed)
-    for name in ORDER.split():
+    probes = kind(folder, seed)
+    for name in order.split():
         try:
             getattr(probes, name)()
         except Exception as error:

@@ -39,6 +39,9 @@ class Spec:
     merge: bool = False
     nodes: int = 3000
     edges: int = 20000
+    step: int = 0  # of the rows' versions, or 0 in a graph without times
+    window: int = 0
+    idle: bool = False
 
     def ids(self):
         ids = np.random.default_rng(self.seed).integers(2**40, 2**63 - 1, self.nodes)

@@ -6,11 +6,10 @@ import threading
 import time
 from contextlib import contextmanager, suppress
 
-from clients import Client
-from single_faults import SingleFaults
+from exhaustion import Exhaustion
 
 
-class Scenario(SingleFaults):
+class Scenario(Exhaustion):
     """A scenario that can play every kind of fault."""
 
     def restart_all(self):
@@ -36,6 +35,21 @@ class Scenario(SingleFaults):
             cluster.isolate(b)
         self.write_to([partition])
         undo(b)
+
+    def zone(self, how):
+        """The leader's zone is lost, and service is owed as if one server were."""
+        cluster, leader = self.cluster, self.target("leader")
+        zone = [n for n in cluster.ids if (n - leader) % cluster.zones == 0]
+        {"cut": cluster.isolate, "pause": cluster.pause}.get(how, cluster.kill)(*zone)
+        time.sleep(8)
+        if how == "cut":
+            cluster.network.heal()
+        elif how == "pause":
+            cluster.resume(*zone)
+        else:
+            for n in zone * (how == "wipe"):
+                cluster.wipe(n)
+            cluster.start(*zone)
 
     def no_sync(self):
         """Every fsync fails at two replicas, so no write to their partition may be acknowledged."""
@@ -85,7 +99,7 @@ class Scenario(SingleFaults):
 
         def ask():
             while not over.wait(0.1):
-                client = Client(self.folder, f"crowd{next(self.serial)}")
+                client = self.client(self.folder, f"crowd{next(self.serial)}")
                 client.rows([client.rng.choice(nodes)])
                 os.close(client.file)
 

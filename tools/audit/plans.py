@@ -71,6 +71,7 @@ SCENARIOS = {
         "truncate:running truncate:stopped flip:running kill:leader",
     },
     "cuts": {
+        "corrupt": True,
         "partitions": 5,
         "spec": {"merge": True},
         "cluster": {"routed": True},
@@ -174,4 +175,71 @@ LATER = {
         "faults": "rest absent:leader pause:leader absent pause absent pause:leader rolling",
     },
 }
-SCENARIOS.update(LATER)
+TIMED = CAST[:7] + CAST[8:9]
+WANDERERS = [*CAST[:7], ("roomy0", "reader", "roomy"), ("roomy1", "reader", "roomy")]
+LAST = {
+    "time": {
+        "kind": "timed",
+        "corrupt": True,
+        "partitions": 5,
+        "spec": {"step": 1, "dim": 32},
+        "cluster": {"routed": True},
+        "cast": TIMED,
+        "faults": "kill:leader cut:servers wipe restart_all trap:image pause:leader two_gone:cut "
+        "flip:running rolling storm",
+    },
+    "window": {
+        "kind": "timed",
+        "corrupt": True,
+        "partitions": 3,
+        "spec": {"step": 10, "window": 900, "directed": True},
+        "heavy": True,
+        "cast": TIMED,
+        "faults": "pause:leader rollback:image absent restart_all wipe:leader no_descriptors "
+        "short_memory two_gone:kill truncate:stopped rolling",
+    },
+    "idle": {
+        "kind": "timed",
+        "partitions": 4,
+        "spec": {"step": 7, "window": 600, "idle": True, "dim": 16},
+        "cast": TIMED,
+        "faults": "rest kill:leader wipe restart_all pause:leader absent rollback:copy restart_all "
+        "stop:leader rest",
+    },
+    "restores": {
+        "kind": "histories",
+        "corrupt": True,
+        "partitions": 3,
+        "cast": WANDERERS,
+        "faults": "put_back:copy put_back:image declare lose_majority:wipe reimport:swap "
+        "lose_majority:copy declare:absent reimport:drop",
+    },
+    "restores-three": {
+        "kind": "histories",
+        "size": 3,
+        "partitions": 2,
+        "spec": {"directed": True},
+        "cast": WANDERERS,
+        "faults": "lose_majority:wipe reimport:drop put_back:image reimport:cluster "
+        "lose_majority:copy put_back:copy put_back:image declare",
+    },
+    "exhaustion": {
+        "partitions": 5,
+        "spec": {"nodes": 20_000, "edges": 100_000},
+        "cluster": {"tmpfs": True},
+        "heavy": True,
+        "faults": "no_descriptors:leader no_threads:leader no_memory:leader full_disk short_memory "
+        "starve_all:descriptors starve_all:threads starve_all:disk starve_all:memory restart_all",
+    },
+    "zones": {
+        "size": 6,
+        "partitions": 6,
+        "cluster": {"routed": True, "zones": 3},
+        "faults": "zone:kill zone:cut zone:pause zone:wipe zone:cut restart_all",
+    },
+}
+SCENARIOS.update(LATER | LAST)
+
+
+def shift_of(name):
+    return (name in LATER) + 2 * (name in LAST)

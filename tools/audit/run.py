@@ -19,9 +19,11 @@ import warnings
 from collections import Counter
 from pathlib import Path
 
+import histories
+import timed
 from checker import Checker, load, prove_fallible
 from multiple_faults import Scenario
-from plans import LATER, SCENARIOS
+from plans import SCENARIOS, shift_of
 
 import shoal
 from cluster import run
@@ -30,11 +32,28 @@ FAULT_SECONDS = 220  # no fault begins later than this
 LIMIT_SECONDS = 480
 
 
+class TimedScenario(Scenario):
+    client = timed.TimedClient
+
+
+# For each kind of plan: what plays it, what judges it, and what corrupts its record.
+KINDS = {
+    "plain": (Scenario, Checker, None),
+    "timed": (TimedScenario, timed.TimedChecker, timed.corruptions),
+    "histories": (histories.Histories, histories.HistoryChecker, histories.corruptions),
+}
+
+
 def judge(folder):
     config, events = load(folder)
-    checker = Checker(config, events).run()
-    if folder.name == "cuts" and not checker.wrong:
-        for what, noticed in prove_fallible(config, events).items():
+    plan = SCENARIOS[folder.name]
+    _, kind, corruptions = KINDS[plan.get("kind", "plain")]
+    checker = kind(config, events).run()
+    if plan.get("corrupt") and not checker.wrong:
+        found = {} if corruptions else prove_fallible(config, events)
+        for what, record in corruptions(config, events).items() if corruptions else ():
+            found[what] = any(name.startswith(what) for name in kind(config, record).run().wrong)
+        for what, noticed in found.items():
             checker.counts["corrupted records noticed"] += noticed
             if not noticed:
                 checker.wrong["the checker missed a corrupted record"].append(what)
@@ -46,14 +65,25 @@ def inside(folder, seed, faults):
     until = time.monotonic() + FAULT_SECONDS
     warnings.simplefilter("ignore", shoal.LagWarning)
     run("ip", "link", "set", "lo", "up", check=True)
+    os.chdir(folder)
     run("mount", "-t", "tmpfs", "shm", "/dev/shm", check=True)
+    if not folder.exists():  # it was under /dev/shm
+        folder.mkdir(parents=True)
+        run("mount", "--no-canonicalize", "--bind", ".", folder, check=True)
+    os.chdir(folder)
     if folder.name == "edges":
         from edges import probe
 
         verdict = probe(folder, seed)
+    elif folder.name == "features":
+        from edges import probe
+        from features import ORDER, Features
+
+        verdict = probe(folder, seed, Features, ORDER)
     else:
         plan = SCENARIOS[folder.name]
-        Scenario(folder, seed, {**plan, "faults": faults or plan["faults"]}).play(until)
+        scenario = KINDS[plan.get("kind", "plain")][0]
+        scenario(folder, seed, {**plan, "faults": faults or plan["faults"]}).play(until)
         verdict = judge(folder)
     (folder / "verdict.json").write_text(json.dumps(verdict))
 
@@ -78,9 +108,9 @@ def report(name, verdict):
 
 
 def verdicts(root, options):
-    """Runs the scenarios in two shifts."""
-    for later in False, True:
-        names = [name for name in options.only.split(",") if (name in LATER) == later]
+    """Runs the scenarios in shifts."""
+    for shift in range(3):
+        names = [name for name in options.only.split(",") if shift_of(name) == shift]
         began, running = time.monotonic(), {name: launch(root / name, options) for name in names}
         for name, process in running.items():
             try:
@@ -96,7 +126,9 @@ def verdicts(root, options):
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--only", default=",".join([*SCENARIOS, "edges"]), help="scenarios")
+    parser.add_argument(
+        "--only", default=",".join([*SCENARIOS, "edges", "features"]), help="scenarios"
+    )
     parser.add_argument("--faults", default="", help="in place of a scenario's own")
     parser.add_argument("--dir", type=Path, default=Path(tempfile.gettempdir()) / "audit")
     parser.add_argument("--judge", type=Path, help="judge the record in this folder again")

@@ -26,6 +26,8 @@ class UnhealthyError(Exception):
 
 
 class BaseScenario:
+    client = Client
+
     def __init__(self, folder, seed, plan):
         self.folder, self.plan, self.rng = folder, plan, random.Random(f"{seed} {folder.name}")
         self.spec = Spec(seed, **plan.get("spec", {}))
@@ -37,9 +39,10 @@ class BaseScenario:
         config.update(retention=RETENTION, heavy=plan.get("heavy", False))
         (folder / "config.json").write_text(json.dumps(config))
         self.cluster.load(self.spec, plan["partitions"])
-        self.me = Client(folder, "auditor")
+        self.me = self.client(folder, "auditor")
         self.heal()
-        self.owner = dict(zip(self.me.ids, self.me.graph.owner(self.me.ids).tolist(), strict=True))
+        ids = self.me.ids[:300] if self.spec.idle else self.me.ids
+        self.owner = dict(zip(ids, self.me.graph.owner(ids).tolist(), strict=True))
         self.me.log(op="owners", owners=self.owner)
         for _ in range(5):
             self.me.write()
@@ -55,8 +58,9 @@ class BaseScenario:
         self.rotten = self.rng.choice(self.cluster.ids)
 
     def spawn(self, name, role, settings):
-        script = Path(__file__).with_name("clients.py")
-        process = subprocess.Popen([sys.executable, script, self.folder, name, role, settings])
+        script = Path(__file__).with_name("client.py")
+        command = [sys.executable, script, self.client.__module__, self.client.__name__]
+        process = subprocess.Popen([*command, self.folder, name, role, settings])
         process.record = self.folder / f"{name}.jsonl"
         return process
 
@@ -96,8 +100,7 @@ class BaseScenario:
             time.sleep(1)
         self.finish()
 
-    def finish(self):
-        """Settles what is in doubt, sends old writes again, and reads the whole graph."""
+    def stop_clients(self):
         (self.folder / "stop").touch()
         for client in self.clients:
             try:
@@ -106,6 +109,10 @@ class BaseScenario:
             except subprocess.TimeoutExpired:
                 self.problem("a client hung", str(client.args), True)
                 client.kill()
+
+    def finish(self):
+        """Settles what is in doubt, sends old writes again, and reads the whole graph."""
+        self.stop_clients()
         events, me = load(self.folder)[1], self.me
         intents = {e["key"]: e for e in events if e["op"] == "intent" and not e.get("doomed")}
         tries = [e for e in events if e["op"] == "write" and e["key"] in intents]
@@ -127,6 +134,10 @@ class BaseScenario:
         for write in (e for e in events if "witness" in e and e["witness"] not in written):
             me.rows([write["witness"]], refused=write["key"])
         ids = sorted(written | set(me.ids))
+        pinned_ids = me.ids
+        if self.spec.idle:
+            ids = [node for some in me.graph.ids() for node in some.tolist()]
+            pinned_ids = me.ids[:300]
         batch, event = me.sample(ids, [-1], final=True)
         if batch is None:
             self.problem("1 the final graph is unreadable", event["message"], True)
@@ -136,7 +147,10 @@ class BaseScenario:
                 self.problem("status counts other nodes", f"{nodes}, not {len(ids)}")
         tags = {"at": me.pins[PIN], "pinned": True}
         if pinned := me.snapshot(PIN, **tags):
-            me.sample(me.ids, [-1], pinned, **tags)
+            me.sample(pinned_ids, [-1], pinned, **tags)
+        self.stop_servers()
+
+    def stop_servers(self):
         self.cluster.kill(*self.cluster.processes)
         for detail in self.cluster.exits:
             self.problem("a server exited", detail, True)

@@ -1,0 +1,348 @@
+"""Promise 9: a cluster is restored, rolled back or replaced while its clients keep calling.
+
+The audit numbers the histories itself, as *eras*. Each client process makes a new connection in
+every era, and goes on calling through all of its old ones.
+"""
+
+import pickle
+import re
+import threading
+import time
+from collections import Counter, defaultdict
+
+from checker import Checker, Highest, load
+from clients import YOUNG, Client
+from multiple_faults import Scenario
+
+import shoal
+from cluster import run
+
+WITNESSES = range(2**36, 2**40)
+
+
+def era_of(folder):
+    return int((folder / "era").read_text()) if (folder / "era").exists() else 0
+
+
+class EraClient(Client):
+    def __init__(self, folder, name, settings="bare", era=0):
+        self.era, self.doubt, self.relics = era, None, []
+        super().__init__(folder, f"{name}-era{era}" if era else name, settings)
+
+    def log(self, **event):
+        super().log(**{"era": self.era, **event})
+
+    def describe(self, result):
+        return {**super().describe(result), "history": result.history}
+
+    def acked(self, ack):
+        return {**super().acked(ack), "history": ack.history}
+
+    def compose(self, ids, src=(), dst=(), **more):
+        """Each write creates a node of its own, which shows whether a history has it."""
+        mark = self.rng.choice(WITNESSES)
+        return super().compose([*ids, mark], src, dst, mark=mark, **more)
+
+    def write(self):
+        """One at a time, until it is acknowledged, in this era or the next."""
+        rng, hot = self.rng, self.ids[:700]
+        ends = [rng.choices(hot, k=30) for _ in range(2)]
+        self.doubt = self.doubt or self.compose(rng.sample(hot, rng.choice([1, 30])), *ends)
+        if "error" not in self.send(self.doubt):
+            self.doubt = None
+            (self.folder / f"{self.name}.settled").touch()
+
+    def look(self):
+        rng, hot = self.rng, self.ids[:700]
+        if rng.random() < 0.1 and (snapshot := self.snapshot(None)):
+            self.relics = [*self.relics[-3:], (snapshot, pickle.dumps(snapshot))]
+        if rng.random() < 0.2 and self.relics:
+            snapshot, pickled = rng.choice(self.relics)
+            source = snapshot
+            if rng.random() < 0.3:
+                source = self.call("unpickle", lambda: pickle.loads(pickled), timeout=15)[0]
+            if source:
+                self.sample(hot, [2], source, at=snapshot.epoch)
+        elif "error" not in self.sample(*rng.choice([(hot, []), (self.pick(20), [10, 5])]))[1]:
+            (self.folder / f"{self.name}.reading").touch()
+
+    def wander(self, role):
+        first, client, ghosts = self.name, self, []
+        while self.running():
+            if (era := era_of(self.folder)) != client.era:
+                old, client = client, EraClient(self.folder, first, self.settings, era)
+                client.doubt, old.doubt = old.doubt, None
+                ghosts.append(threading.Thread(target=old.repeat, args=[old.haunt, 0.3]))
+                ghosts[-1].start()
+            getattr(client, role)()
+            time.sleep(0.04)
+        for ghost in ghosts:
+            ghost.join()
+
+    def haunt(self):
+        if self.rng.random() < 0.3:
+            self.send(self.compose(self.ids[:3], ghost=True))
+        else:
+            self.look()
+
+    def writer(self):
+        self.wander("write")
+
+    def reader(self):
+        self.wander("look")
+
+
+class Histories(Scenario):
+    client = EraClient
+
+    def settled(self):
+        """Waits until every client works in this era, and no write of the last is in doubt."""
+        deadline, era = time.monotonic() + 60, f"-era{self.me.era}" * bool(self.me.era)
+        for name, role, _ in self.plan["cast"]:
+            sign = self.folder / f"{name}{era}.{'settled' if role == 'writer' else 'reading'}"
+            while not sign.exists() and time.monotonic() < deadline:
+                time.sleep(0.1)
+        if time.monotonic() > deadline:
+            self.problem("a new client did not work for a minute", f"era {self.me.era}")
+        self.single = False
+        time.sleep(4)
+
+    def backup(self):
+        self.settled()
+        self.cluster.kill(*self.cluster.ids)
+        for n in self.cluster.ids:
+            run("cp", "-a", self.cluster.data(n), self.folder / f"image{n}", check=True)
+        taken = time.monotonic()
+        self.cluster.start(*self.cluster.ids)
+        self.heal()
+        time.sleep(3)
+        return taken
+
+    def begin(self, ended, kept, **facts):
+        """`ended` is when the old history was gone. Writes acknowledged before `kept` remain."""
+        self.heal()
+        old, me = self.me, EraClient(self.folder, "auditor", era=self.me.era + 1)
+        ids = []
+        while not ids:
+            ids = me.call(
+                "ids", lambda: [i for a in me.graph.ids() for i in a.tolist()], timeout=60
+            )[0]
+        marks = [node for node in ids if node in WITNESSES]
+        me.log(op="era", began=self.began, ended=ended, kept=kept, marks=marks, **facts)
+        if not facts.get("same_name"):
+            saved = {"history": old.graph.history}
+            for action in (
+                lambda: shoal.connect(me.address, min_epoch=1, **saved).features(me.ids[:1]),
+                lambda: me.graph.snapshot(me.graph.snapshot().epoch, **saved).features(me.ids[:1]),
+            ):
+                old.call("saved", action, timeout=15)
+        self.me = me
+        (self.folder / "next").write_text(str(me.era))
+        (self.folder / "next").rename(self.folder / "era")
+        # As docs/restoring.md says to: what was lost is applied anew, and the rest is not.
+        events = [e for e in load(self.folder)[1] if e["era"] == old.era]
+        acked = {e["key"] for e in events if e["op"] == "write" and "error" not in e}
+        again = [e for e in events if e["op"] == "intent" and e["key"] in acked]
+        again = [
+            e for e in again if e["dst"] and e["dst"][0] in self.owner and YOUNG[0] not in e["ids"]
+        ]
+        for write in self.rng.sample(again, min(len(again), 15)):
+            for _ in range(10):
+                if "error" not in me.send(write):
+                    break
+
+    def restore(self):
+        for _ in range(10):
+            if not (result := self.cluster.command("restore", "--yes", timeout=90)).returncode:
+                epoch = re.search(r"epoch (\d+)", result.stdout + result.stderr)
+                return {"said": result.stdout + result.stderr, "epoch": epoch and int(epoch[1])}
+            self.problem("shoal restore failed", result.stderr)
+            time.sleep(2)
+        return {}
+
+    def put_back(self, how):
+        """Every folder goes back to a backup: as a copy, or as an image that keeps its inodes."""
+        taken, self.began = self.backup(), time.monotonic()
+        self.cluster.kill(*self.cluster.ids)
+        ended = time.monotonic()
+        for n in self.cluster.ids:
+            self.forget(n, how)
+        self.cluster.start(*self.cluster.ids)
+        self.begin(ended, taken, lost=taken, same_name=how == "image")
+
+    def declare(self, absent=None):
+        """`shoal restore` on a cluster that is serving, perhaps with one server down."""
+        self.settled()
+        away = [self.target()] if absent else []
+        self.cluster.kill(*away)
+        self.began = time.monotonic()
+        facts = self.restore()
+        ended = time.monotonic()
+        self.cluster.start(*away)
+        self.begin(ended, self.began - 1, **facts)
+
+    def lose_majority(self, how):
+        """Most of the catalog's disks are wiped or old. Each partition keeps a replica."""
+        self.settled()
+        ids, gone = self.cluster.ids, self.cluster.ids
+        while any(set(at) <= set(gone) for at in self.replicas().values()):
+            gone = self.rng.sample(ids, len(ids) // 2 + 1)
+        if how != "wipe":
+            for n in gone:
+                self.cluster.copy(n)
+            time.sleep(3)
+        self.began = time.monotonic()
+        self.cluster.kill(*gone)
+        for n in gone:
+            self.forget(n, how)
+        self.cluster.start(*gone)
+        time.sleep(3)
+        facts = self.restore()
+        self.begin(time.monotonic(), self.began - 1, **facts)
+
+    def reimport(self, how):
+        """The very same files again: after a drop, by a swap, or into a new cluster."""
+        self.settled()
+        cluster, partitions = self.cluster, self.plan["partitions"]
+        if how == "swap":
+            cluster.load(self.spec, partitions, "--graph", "next")
+            cluster.command("swap", "default", "next", check=True)
+            time.sleep(3)  # the clients stay with their graph
+        self.began = time.monotonic()
+        if how == "cluster":
+            cluster.kill(*cluster.ids)
+            for n in cluster.ids:
+                cluster.wipe(n)
+            cluster.start(*cluster.ids)
+        else:
+            cluster.command("drop", "next" if how == "swap" else "default", check=True)
+        ended = time.monotonic()
+        if how != "swap":
+            cluster.load(self.spec, partitions)
+        self.begin(ended, 0, lost=0)
+
+    def finish(self):
+        self.settled()
+        self.stop_clients()
+        me = self.me
+        events = [e for e in load(self.folder)[1] if e["era"] == me.era]
+        intents = {e["key"]: e for e in load(self.folder)[1] if e["op"] == "intent"}
+        tries = [e for e in events if e["op"] == "write"]
+        for key in {e["key"] for e in tries} - {e["key"] for e in tries if "error" not in e}:
+            me.send(intents[key], 30)
+        me.write()
+        me.sample([i for ids in me.graph.ids() for i in ids.tolist()], [-1], final=True)
+        self.stop_servers()
+
+
+class HistoryChecker:
+    """Splits a record by era, and has the ordinary checker judge each with what it inherited."""
+
+    def __init__(self, config, events):
+        self.config, self.events = config, events
+        self.wrong, self.late, self.counts = defaultdict(list), defaultdict(list), Counter()
+        self.eras = {e["era"]: e for e in events if e["op"] == "era"}
+        self.intents = {e["key"]: e for e in events if e["op"] == "intent"}
+
+    def note(self, what, event, detail=""):
+        brief = {k: v for k, v in event.items() if k not in ("ids", "marks", "stats")}
+        self.wrong[what].append(f"{detail} {brief}")
+
+    def inherit(self, era, writes):
+        """The acknowledgements that remain: whole epochs, from the first on."""
+        marks, acks = set(era["marks"]), [e for e in writes if "error" not in e]
+        kept = [e for e in acks if self.intents[e["key"]]["mark"] in marks]
+        lost = [e for e in acks if self.intents[e["key"]]["mark"] not in marks]
+        last = max((e["epoch"] for e in kept), default=0)
+        self.counts["writes that a restore lost"] += len({e["key"] for e in lost})
+        for write in lost:
+            if write["epoch"] <= max(last, era.get("epoch") or 0) or write["t1"] < era["kept"]:
+                self.note(
+                    "9 a restore lost a write that it should have kept", write, era.get("said")
+                )
+        first = {}
+        for write in sorted(writes, key=lambda e: e["t0"]):
+            first.setdefault(self.intents[write["key"]]["mark"], write)
+        for mark in marks:
+            if mark not in first or first[mark]["t0"] > era.get("lost", era["ended"]):
+                self.note("9 a write of another history is in this one", era, mark)
+        return kept
+
+    def run(self):
+        inherited, earlier, names = [], [], {}
+        shared = [e for e in self.events if e["op"] in ("intent", "fault", "owners")]
+        for number in range(len(self.eras) + 1):
+            after, own = self.eras.get(number + 1), []
+            for event in self.events:
+                if event["era"] == number and event["op"] not in ("intent", "fault", "owners"):
+                    own += [event] * self.belongs(event, after)
+            names[number] = {e["history"] for e in own if "history" in e}
+            reused = any(names[number] & names[n] for n in range(number))
+            if len(names[number]) > 1 or (reused and not self.eras[number].get("same_name")):
+                self.note("9 histories and their names disagree", {"era": number}, names)
+            writes = [e for e in own if e["op"] == "write"]
+            acked = {e["key"] for e in inherited + writes if "error" not in e}
+            doubts = [e for e in earlier if "error" in e and e["key"] in acked]
+            # A write that was in doubt when its history ended may be in any later epoch.
+            highest = Highest((e["t1"], e["epoch"]) for e in inherited + writes if "error" not in e)
+            open_ = [e for e in writes if e["key"] not in acked and e["error"] != "Unavailable"]
+            known = min((highest.before(e["t0"]) for e in open_), default=2**63)
+            own = [e for e in own if "got" not in e or e["epoch"] <= known]
+            own = [e for e in own if e["op"] != "write" or e["key"] in acked]
+            own = [e for e in own if e.get("error") != "OtherHistory"]
+            doubts += [e for e in writes if e.get("error") == "OtherHistory" and e["key"] in acked]
+            doubts = [
+                {**e, "error": "WriteInDoubt"} if e["error"] != "Unavailable" else e for e in doubts
+            ]
+            checker = Checker(self.config, shared + inherited + doubts + own).run()
+            for mine, theirs in (self.wrong, checker.wrong), (self.late, checker.late):
+                for what, cases in theirs.items():
+                    mine[what] += [case for case in cases if case not in mine[what]]
+            checker.counts["writes acknowledged"] -= len({e["key"] for e in inherited})
+            checker.counts["faults"] *= number == 0
+            self.counts.update(checker.counts)
+            earlier += writes
+            if after:
+                inherited = self.inherit(after, inherited + writes)
+        self.counts["histories"] += len(self.eras) + 1
+        return self
+
+    def belongs(self, call, after):
+        """Whether a call was made in its history. Any other must have failed."""
+        if "timeout" not in call:
+            return True
+        if call.get("error") == "OtherHistory" and not (after and call["t1"] > after["began"]):
+            self.note("9 a false OtherHistory", call)
+        if not after or call["t0"] < after["ended"]:
+            return True
+        self.counts[f"calls from an old history: {call.get('error')}"] += 1
+        if "error" not in call and call["op"] != "unpickle":
+            self.note(
+                "9 a client of an old history was answered",
+                call,
+                f"{call['t0'] - after['ended']:.2f} s late",
+            )
+        elif "error" in call and not call["ours"]:
+            self.note("5 an undocumented error", call)
+        return False
+
+
+def corruptions(config, events):
+    """True records, each changed in one way, by the finding that each must cause."""
+    era = min((e for e in events if e["op"] == "era"), key=lambda e: e["era"])
+    read = [e for e in events if "got" in e and e["era"] == 0][-1]
+    new = next(e for e in events if "got" in e and e["era"] == 1 and "at" not in e)
+    ghost = next(e for e in events if e.get("ghost"))
+    events = [e for e in events if "got" not in e or e is new]
+
+    def change(target, **fields):
+        return [{**e, **fields} if e is target else e for e in events]
+
+    return {
+        "9 a client of an old": [*events, {**read, "t0": new["t0"], "t1": new["t1"]}],
+        "9 a false": [*events, {**read, "error": "OtherHistory", "t0": 0, "t1": 1}],
+        "9 histories and": change(new, history=read["history"] + "?"),
+        "9 a write of another": change(era, marks=[*era["marks"], ghost["mark"]]),
+        "9 a restore lost": change(era, marks=era["marks"][1:]),
+        "2 an answer": change(new, got={**new["got"], "x": read["got"]["x"]}),
+    }

@@ -1,0 +1,267 @@
+"""Promise 10: the clients of a graph with times, and the checker of their record."""
+
+from checker import Checker, Highest
+from clients import Client
+from model import digest
+from timed_model import FIELDS, NEVER, PAST, TimedModel, attributes, row_digest
+
+RARE = range(2**35, 2**35 + 600)  # written so seldom that they leave a window, and come back
+
+
+class TimedClient(Client):
+    clock = PAST  # the latest that this client has heard of
+
+    def compose(self, ids, src=(), dst=(), **more):
+        """Times out of order, many of them late, and many equal."""
+        rng = self.rng
+        times = [self.clock + rng.choice([-40, -3, 0, 1, 2, 3, 4]) for _ in src]
+        first = rng.getrandbits(60)
+        more.update(time=times, e_id=list(range(first, first + len(times))))
+        if ids and rng.random() < 0.5:  # no row may be later than the first edge of a new node
+            soonest = {}
+            for time, *ends in sorted(zip(times, src, dst, strict=True), reverse=True):
+                soonest.update(dict.fromkeys(ends, time))
+            wishes = [self.clock + rng.randrange(-5, 5) for _ in ids]
+            more["row_time"] = list(map(min, wishes, [soonest.get(node, NEVER) for node in ids]))
+        if self.spec.idle and not more.get("doomed"):
+            more["create_missing"] = rng.random() < 0.9 or self.name == "auditor"
+        return super().compose(ids, src, dst, **more)
+
+    def parts(self, write, altered):
+        parts = super().parts(write, altered)
+        if write["src"]:
+            parts.update(time=write["time"], e_id=write["e_id"])
+            parts.update(edge_attr=attributes(write["e_id"]))
+        return parts | {
+            name: write[name] for name in ("row_time", "create_missing") if name in write
+        }
+
+    def acked(self, ack):
+        self.clock = max(self.clock, ack.clock)
+        return {**super().acked(ack), "clock": ack.clock}
+
+    def describe(self, result, options=None):
+        options = options or {}
+        self.epochs.append(result.epoch)
+        self.hold(result.x)
+        found = {"epoch": result.epoch, "lag": result.lag, "bytes": result.x.nbytes}
+        got = row_digest(result.x, options.get("dtype"))
+        if not hasattr(result, "n_id"):
+            return {**found, "got": got}
+        arrays = {name: getattr(result, name) for name in FIELDS}
+        got = {"x": got} | {name: None if a is None else digest(a) for name, a in arrays.items()}
+        got["nodes"] = [int(n) for n in result.num_sampled_nodes]
+        got["edges"] = [int(n) for n in result.num_sampled_edges]
+        if times := options.get("input_time"):  # this needs no model
+            roots = result.batch[result.edge_index[1]]
+            found["future"] = sum(
+                times[r] < t for r, t in zip(roots, result.time.tolist(), strict=True)
+            )
+        return {**found, "got": got, "stats": dict(result.stats)}
+
+    def rows(self, ids, source=None, options=None, **tags):
+        def action():
+            return (source or self.graph).features(ids, **options or {})
+
+        sent = {"ids": ids, "options": options or {}, **tags}
+        return self.call("rows", action, lambda rows: self.describe(rows, options), **sent)
+
+    def sample(self, ids, fanouts, source=None, options=None, **tags):
+        source, seed = source or self.graph, self.rng.getrandbits(64)
+        sent = {"ids": ids, "fanouts": fanouts, "seed": seed, "options": options or {}, **tags}
+
+        def action():
+            return source.sample(ids, fanouts, seed=seed, **options or {})
+
+        return self.call("sample", action, lambda batch: self.describe(batch, options), **sent)
+
+    def pick(self, count):
+        if not self.spec.idle:
+            return super().pick(count)
+        pools = [self.ids[:300]] * 30 + [self.created[-50:] or self.ids[:300]]
+        return list(dict.fromkeys(self.rng.choice(self.rng.choice(pools)) for _ in range(count)))
+
+    def facts(self, snapshot, ids, **tags):
+        def action():
+            return [snapshot.clock, snapshot.horizon, snapshot.degree(ids).tolist()]
+
+        facts, _ = self.call("facts", action, lambda got: {"got": got}, ids=ids, timeout=15, **tags)
+        return facts and facts[0]
+
+    def read(self, source=None, **tags):
+        rng, kind, window = self.rng, self.rng.random(), self.spec.window
+        if source is None and rng.random() < 0.3 and (source := self.snapshot(None)):
+            tags["at"] = source.epoch
+        clock = source and self.facts(source, self.pick(5), **tags)
+        self.clock = max(self.clock, clock or 0)
+        clock = clock or self.clock
+        options = {"dtype": rng.choice(["float16", "bfloat16"])} if rng.random() < 0.25 else {}
+        ids = self.pick(rng.choice([1, 16]))
+        if self.spec.idle and rng.random() < 0.25:
+            ids = [rng.choice(rng.choice([RARE, self.ids, self.created or RARE]))]
+        if kind < 0.2:
+            return self.sample(ids, [10, 5], source, options | {"disjoint": kind < 0.05}, **tags)
+        if kind < 0.25:
+            return self.rows(self.ids[:300] * 2, source, options, **tags)
+        if kind < 0.35:  # enough for the caches
+            ids = self.ids[:100] * 6
+        elif rng.random() < 0.5:
+            ids = [node for node in ids if node in self.ids[:100]] * 3 or ids
+        # Times about the clock, well inside the window, and right at the horizon.
+        width = rng.choice([0, 5, 100, 300] + [None] * 3 * (not window))
+        oldest = clock - window + width if window else 0
+        low, high = rng.choice([(clock - 20, clock + 10), (oldest + 100, clock), (oldest, clock)])
+        times = [rng.randint(low, high) for _ in ids]
+        if window and rng.random() < 0.15:
+            times[0] = oldest + rng.randrange(-2, 3)
+        options["input_time"] = times
+        if kind < 0.45:
+            return self.rows(ids, source, options, **tags)
+        options.update(time_window=width, temporal_strategy=rng.choice(["uniform"] * 2 + ["last"]))
+        return self.sample(ids, rng.choice([[6, 4], [3, 2, 2], [-1]]), source, options, **tags)
+
+    def writer(self):
+        if self.spec.idle:
+            write = self.write
+
+            def both():
+                rare, hot = self.rng.sample(RARE, 2), self.pick(1)
+                self.send(
+                    self.compose(
+                        rare[: self.rng.randrange(2)], *self.rng.sample([rare[1:], hot], 2)
+                    )
+                )
+                write()
+
+            self.write = both
+        super().writer()
+
+
+class TimedChecker(Checker):
+    def question(self, model, read):
+        """Whether it reaches below the horizon, and the nodes that do not exist."""
+        options = read.get("options", {})
+        times = options.get("input_time") or [NEVER] * len(read["ids"])
+        expired = min(times) - (options.get("time_window") or 0) < model.horizon
+        return expired, {
+            n for n, t in zip(read["ids"], times, strict=True) if not model.exists(n, t)
+        }
+
+    def answer(self, model, read):
+        options = read["options"]
+        times = options.get("input_time")
+        if read["op"] == "rows":
+            want, nodes = model.x(read["ids"], times, options.get("dtype")), read["ids"]
+        else:
+            want, nodes = model.sample(read["ids"], read["fanouts"], read["seed"], options)
+        self.touched[id(read)] = {self.owner.get(node) for node in nodes}
+        expired, unknown = self.question(model, read)
+        if read.get("future"):
+            self.note(self.wrong, "10 an edge is later than its seed", read)
+        if expired:
+            self.note(self.wrong, "10 an answer reaches below the horizon", read, model.horizon)
+        elif unknown:
+            self.note(self.wrong, "10 a node answered before or after its life", read, unknown)
+        elif want != read["got"]:
+            what = "10 an answer as of a time" if times else "2 an answer"
+            self.note(self.wrong, f"{what} is not what its epoch held", read, f"want {want}")
+        if read.get("final") and read["epoch"] < self.order[-1]["epoch"]:
+            self.note(self.wrong, "1 the final graph lacks acknowledged writes", read)
+        self.counts["answers"] += 1
+        self.counts["answers as of a time"] += bool(times)
+        self.counts["answers in 16 bits"] += "dtype" in options
+        self.counts["answers at old epochs"] += "at" in read
+        self.counts["answers at pins"] += "pinned" in read
+        self.counts["rows_from_cache"] += read.get("stats", {}).get("rows_from_cache", 0)
+
+    def true(self, model, call):
+        """Whether a refusal is true of the graph as the model now has it."""
+        if call["op"] == "write":
+            return not any(map(model.exists, call["unknown"]))
+        expired, unknown = self.question(model, call)
+        if call["error"] == "TimeExpired":
+            return expired
+        return call["unknown"] and set(call["unknown"]) <= unknown
+
+    def refusals(self):
+        """Each with the first and the last epoch that it can have been made at."""
+        begun = Highest((e["t0"], e["epoch"]) for e in self.order)
+        acked = Highest((e["t1"], e["epoch"]) for e in self.order)
+        for call in self.calls:
+            if call.get("error") in ("UnknownNode", "TimeExpired"):
+                floor = acked if call["op"] == "write" else self.floors.get(call["client"])
+                first = call.get("at", floor.before(call["t0"]) if floor else 0)
+                yield first, call.get("at", max(first, begun.before(call["t1"]))), call
+
+    def contents(self):
+        self.forward_floors()
+        model, self.justified = TimedModel(self.spec), set()
+        facts = [{**e, "epoch": e["at"]} for e in self.of["facts"] if "error" not in e]
+        reads = sorted(self.answers + facts, key=lambda e: -e["epoch"])
+        waiting, pending = sorted(self.refusals(), key=lambda r: -r[0]), []
+        for write in [*self.order, {"epoch": NEVER}]:
+            while reads and reads[-1]["epoch"] < write["epoch"]:
+                (self.fact if reads[-1]["op"] == "facts" else self.answer)(model, reads.pop())
+            while waiting and waiting[-1][0] < write["epoch"]:
+                pending.append(waiting.pop())
+            self.justified |= {id(call) for *_, call in pending if self.true(model, call)}
+            pending = [
+                r for r in pending if r[1] >= write["epoch"] and id(r[2]) not in self.justified
+            ]
+            if "key" in write:
+                if write["clock"] != model.clock:
+                    self.note(self.wrong, "10 an ack has the wrong clock", write, model.clock)
+                intent = self.intents[write["key"]]
+                self.counts["late edges"] += sum(time < model.clock for time in intent["time"])
+                back = [n for n in {*intent["src"], *intent["dst"]} if n in model.rows]
+                self.counts["idle nodes created anew"] += sum(not model.exists(n) for n in back)
+                if missing := model.apply(intent):
+                    self.note(self.wrong, "6 an edge was committed without its end", write, missing)
+        self.counts["windows turned over"] += (
+            self.spec.window and model.clock // self.spec.window - 1
+        )
+
+    def fact(self, model, read):
+        horizon = model.horizon if self.spec.window else None
+        want = [model.clock, horizon, [len(model.between(node)) for node in read["ids"]]]
+        if want != read["got"]:
+            self.note(self.wrong, "2 a clock, horizon or degree is wrong", read, f"want {want}")
+
+    def ends(self):
+        self.known = {}  # `contents` has judged the ends
+
+    def explained(self, call):
+        if call["error"] in ("UnknownNode", "TimeExpired"):
+            return id(call) in self.justified
+        return super().explained(call)
+
+
+def corruptions(config, events):
+    """True records, each changed in one way, by the finding that each must cause."""
+    base = TimedChecker(config, events).run()
+    timed = [e for e in base.answers if e["op"] == "sample" and e["options"].get("input_time")]
+    read = max(timed[-200:], key=lambda e: sum(e["got"]["edges"]))
+    write, options = base.order[len(base.order) // 2], read["options"]
+    events = [e for e in events if e["op"] not in ("rows", "sample", "facts") or e is read]
+
+    def change(target, **fields):
+        return [{**e, **fields} if e is target else e for e in events]
+
+    def shifted(by):  # as if the servers had answered for another time
+        times = [time + by for time in options["input_time"]]
+        return change(read, options={**options, "input_time": times})
+
+    fact = next(e for e in base.of["facts"] if "error" not in e)
+    return {
+        "10 an edge is later": change(read, future=1),
+        "10 an answer as of": shifted(1),
+        "10 an answer as of a": change(read, got={**read["got"], "x": 0}),
+        "10 an answer reaches" if base.spec.window else "10 a node": shifted(-(10**6)),
+        "10 a node answered": change(read, ids=[2**33, *read["ids"][1:]]),
+        "10 an ack": [{**e, "clock": 0} if e.get("key") == write["key"] else e for e in events],
+        "2 a clock": [*events, {**fact, "got": [fact["got"][0] + 1, *fact["got"][1:]]}],
+        "5 a false or undocumented T": change(read, error="TimeExpired", at=read["epoch"]),
+        "5 a false or undocumented U": change(
+            read, error="UnknownNode", unknown=read["ids"][:1], at=read["epoch"]
+        ),
+    }

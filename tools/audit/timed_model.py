@@ -1,0 +1,167 @@
+"""A graph with times, edge data and a window, from docs/time.md and docs/draw.md alone."""
+
+from bisect import bisect_left, bisect_right
+from operator import itemgetter
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from model import GOLDEN, MASK, digest, mix, positions
+
+PAST = 1000  # the imported times are below this
+NEVER = 2**63 - 1
+FIELDS = ("n_id", "edge_index", "batch", "time", "edge_attr", "e_id")
+TIME = itemgetter(0)
+
+
+def attributes(e_id):
+    """An edge's attributes follow from its id, so the record needs only that."""
+    e_id = np.asarray(e_id, np.int64)
+    return np.stack([e_id % 1009, e_id % 13 / 4], axis=1).astype(np.float32)
+
+
+def imported(spec):
+    """The versions of the rows as (id, time), and the edges as (src, dst, time, e_id)."""
+    rng, ids = np.random.default_rng([spec.seed, 3]), spec.ids().tolist()
+    born = {node: int(rng.integers(-50, 400)) * (at >= 100) for at, node in enumerate(ids)}
+    versions = list(born.items())
+    for node in ids[:1000]:
+        later = set(rng.integers(born[node] + 1, PAST, rng.integers(5)).tolist())
+        versions += [(node, time) for time in sorted(later)]
+    edges = []
+    for src, dst in zip(*spec.pairs().tolist(), strict=True):
+        time = max(int(rng.integers(PAST)) // 4 * 4, born[src], born[dst])
+        edges.append((src, dst, time, int(rng.integers(-(2**62), 2**62))))
+    return versions, edges
+
+
+def save(spec, folder):
+    """Writes the input, and returns the import's options."""
+    versions, edges = imported(spec)
+    ids, times = zip(*versions, strict=True)
+    x = pa.FixedSizeListArray.from_arrays(spec.rows(0, len(ids)).ravel(), spec.dim)
+    pq.write_table(pa.table({"id": ids, "t": times, "x": x}), folder / "nodes.parquet")
+    table = dict(zip(["src", "dst", "t", "e"], zip(*edges, strict=True), strict=True))
+    table["a"], table["b"] = attributes(table["e"]).T.copy()
+    pq.write_table(pa.table(table), folder / "edges.parquet")
+    options = ["--time", "t", "--edge-id", "e", "--edge-attr", "a,b", "--row-step", spec.step]
+    return options + ["--window", spec.window] * bool(spec.window) + ["--drop-idle"] * spec.idle
+
+
+def rounded(x, dtype):
+    """float32 to 16 bits, to the nearest and ties to even."""
+    if dtype == "float16":
+        with np.errstate(all="ignore"):
+            return x.astype(np.float16)
+    bits = x.view(np.uint32).astype(np.uint64)
+    return np.where(np.isnan(x), 0x7FFF, bits + 0x7FFF + (bits >> 16 & 1) >> 16).astype(np.uint16)
+
+
+def row_digest(x, dtype):
+    """The documents do not say which NaN a rounded NaN is."""
+    if dtype is None:
+        return digest(x)
+    bits, infinity = x.view(np.uint16), 0x7C00 if dtype == "float16" else 0x7F80
+    return digest(np.where(bits & 0x7FFF > infinity, np.uint16(0x7FFF), bits))
+
+
+class TimedModel:
+    """The graph at one place in the order of writes. It forgets nothing that a window drops."""
+
+    def __init__(self, spec):
+        self.spec, self.lists, self.rows, self.active = spec, {}, {}, {}
+        versions, edges = imported(spec)
+        for (node, time), row in zip(versions, spec.rows(0, len(versions)), strict=True):
+            self.version(node, time, row.tobytes())
+        for edge in edges:
+            self.edge(*edge)
+        for entries in self.lists.values():
+            entries.sort()
+        self.clock = max(self.active.values())
+
+    @property
+    def horizon(self):
+        return self.clock - self.spec.window if self.spec.window else -NEVER
+
+    def exists(self, node, time=NEVER):
+        if node not in self.rows or self.rows[node][0][0] > time:
+            return False
+        return not self.spec.idle or self.active[node] >= self.horizon
+
+    def version(self, node, time, row):
+        self.rows.setdefault(node, []).append((time, row))
+        self.lists.setdefault(node, [])
+        self.active[node] = max(self.active.get(node, time), time)
+
+    def edge(self, src, dst, time, e_id):
+        self.lists.setdefault(dst, []).append((time, src, e_id))
+        if not self.spec.directed and src != dst:
+            self.lists.setdefault(src, []).append((time, dst, e_id))
+        for node in src, dst:
+            self.active[node] = max(self.active.get(node, time), time)
+
+    def apply(self, write):
+        """Returns the ends that should have had the write refused."""
+        times = [max(time, self.clock) for time in write["time"]]
+        edges = zip(write["src"], write["dst"], times, write["e_id"], strict=True)
+        edges, first = sorted(edges, key=itemgetter(2)), {}
+        for src, dst, time, _ in reversed(edges):
+            first[src] = first[dst] = time
+        last, rows = max(times, default=self.clock), self.spec.rows(write["tag"], len(write["ids"]))
+        absent = {node for node in [*first, *write["ids"]] if not self.exists(node)}
+        for node in absent:
+            self.rows.pop(node, None)
+        given = write.get("row_time")
+        for at, node in enumerate(write["ids"]):
+            default = first.get(node, last) if node in absent else last
+            self.version(node, max(given[at], self.clock) if given else default, rows[at].tobytes())
+        missing = absent - set(write["ids"])
+        for node in missing:
+            self.version(node, first[node], bytes(self.spec.dim * 4))
+        for edge in edges:
+            self.edge(*edge)
+        self.clock = max([last, *(given or [])])
+        return set() if write.get("create_missing") else missing
+
+    def x(self, ids, times=None, dtype=None):
+        found = []
+        for at, node in enumerate(ids):
+            versions = self.rows.get(node) or [(0, bytes(self.spec.dim * 4))]
+            start = times[at] // self.spec.step * self.spec.step if times else NEVER
+            found.append(versions[max(bisect_right(versions, start, key=TIME) - 1, 0)][1])
+        x = np.frombuffer(b"".join(found), np.float32)
+        return row_digest(rounded(x, dtype) if dtype else x, dtype)
+
+    def between(self, node, low=-NEVER, high=NEVER):
+        entries, low = self.lists.get(node, []), max(low, self.horizon)
+        return entries[bisect_left(entries, low, key=TIME) : bisect_right(entries, high, key=TIME)]
+
+    def sample(self, seeds, fanouts, seed, options):
+        """The batch's summary, and its nodes."""
+        times, width = options.get("input_time"), options.get("time_window")
+        apart = bool(times or options.get("disjoint"))
+        place = {(at * apart, node): at for at, node in enumerate(seeds)}
+        columns, nodes, edges, start = [], [len(seeds)], [], 0
+        for fanout in fanouts:
+            frontier, before = list(place)[start:], len(columns)
+            for at, (root, node) in enumerate(frontier, start):
+                high, own = times[root] if times else NEVER, seed
+                entries = self.between(node, -NEVER if width is None else high - width, high)
+                if apart:
+                    own = mix(mix(seed + GOLDEN & MASK) ^ seeds[root]) + GOLDEN & MASK
+                    own = mix(own ^ high & MASK)
+                picks = positions(own, node, len(entries), fanout)
+                if options.get("temporal_strategy") == "last":
+                    picks = range(len(entries) - len(picks), len(entries))
+                for time, neighbor, e_id in map(entries.__getitem__, picks):
+                    columns.append((place.setdefault((root, neighbor), len(place)), at, time, e_id))
+            start += len(frontier)
+            nodes.append(len(place) - start)
+            edges.append(len(columns) - before)
+        roots, n_id = np.array(list(place), np.int64).T
+        columns = np.array(columns, np.int64).reshape(-1, 4).T
+        arrays = n_id, columns[:2], roots, columns[2], attributes(columns[3]), columns[3]
+        want = {name: digest(array) for name, array in zip(FIELDS, arrays, strict=True)}
+        n_id, times = n_id.tolist(), times and [times[root] for root in roots]
+        want.update(x=self.x(n_id, times, options.get("dtype")), nodes=nodes, edges=edges)
+        return {**want, "batch": want["batch"] if apart else None}, n_id
