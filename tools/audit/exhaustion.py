@@ -42,7 +42,8 @@ class Exhaustion(SingleFaults):
     @contextmanager
     def memory(self, n):
         """The kernel gives it no more. It may die of that, and is then started again."""
-        process = self.cluster.processes[n]
+        process, log = self.cluster.processes[n], self.folder / f"server{n}.log"
+        before = log.stat().st_size
         with self.limit(n, resource.RLIMIT_DATA, 4096):
             yield
         with suppress(subprocess.TimeoutExpired):
@@ -51,6 +52,8 @@ class Exhaustion(SingleFaults):
             self.me.log(op="starved", server=n, code=process.returncode)
             del self.cluster.processes[n]
             self.cluster.start(n)
+        elif b"memory allocation of" in log.read_bytes()[before:]:
+            self.problem("a server hung on a failed allocation", f"server {n}")
 
     @contextmanager
     def disk(self, n):

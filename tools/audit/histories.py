@@ -6,9 +6,12 @@ every era, and goes on calling through all of its old ones.
 
 import pickle
 import re
+import shutil
+import subprocess
 import threading
 import time
 from collections import Counter, defaultdict
+from contextlib import suppress
 
 from checker import Checker, Highest, load
 from clients import YOUNG, Client
@@ -60,7 +63,8 @@ class EraClient(Client):
             snapshot, pickled = rng.choice(self.relics)
             source = snapshot
             if rng.random() < 0.3:
-                source = self.call("unpickle", lambda: pickle.loads(pickled), timeout=15)[0]
+                sent = {"timeout": 15, "at": snapshot.epoch}
+                source = self.call("unpickle", lambda: pickle.loads(pickled), **sent)[0]
             if source:
                 self.sample(hot, [2], source, at=snapshot.epoch)
         elif "error" not in self.sample(*rng.choice([(hot, []), (self.pick(20), [10, 5])]))[1]:
@@ -118,9 +122,10 @@ class Histories(Scenario):
         time.sleep(3)
         return taken
 
-    def begin(self, ended, kept, **facts):
+    def begin(self, ended, kept, healthy=True, **facts):
         """`ended` is when the old history was gone. Writes acknowledged before `kept` remain."""
-        self.heal()
+        if healthy:
+            self.heal()
         old, me = self.me, EraClient(self.folder, "auditor", era=self.me.era + 1)
         ids = []
         while not ids:
@@ -170,12 +175,33 @@ class Histories(Scenario):
         self.cluster.start(*self.cluster.ids)
         self.begin(ended, taken, lost=taken, same_name=how == "image")
 
-    def declare(self, absent=None):
-        """`shoal restore` on a cluster that is serving, perhaps with one server down."""
+    def straggler(self, how):
+        """All but one go back to a backup. That one returns later, with the lost epochs."""
+        taken, self.began = self.backup(), time.monotonic()
+        cluster, late = self.cluster, self.target("leader")
+        others = [n for n in cluster.ids if n != late]
+        cluster.kill(*cluster.ids)
+        ended = time.monotonic()
+        shutil.rmtree(self.folder / f"image{late}")
+        for n in others:
+            self.forget(n, how)
+        cluster.start(*others)
+        time.sleep(3)
+        facts = self.restore()
+        threading.Timer(self.rng.choice([0, 5]), cluster.start, [late]).start()
+        self.begin(ended, taken, healthy=False, lost=taken, **facts)
+
+    def declare(self, trouble=None):
+        """`shoal restore` on a cluster that is serving: with a server down, or after a crash."""
         self.settled()
-        away = [self.target()] if absent else []
+        away = [self.target()] if trouble == "absent" else []
         self.cluster.kill(*away)
         self.began = time.monotonic()
+        if trouble == "crash":
+            with suppress(subprocess.TimeoutExpired):
+                self.cluster.command("restore", "--yes", timeout=self.rng.uniform(0.05, 0.6))
+            self.restart_all()
+            time.sleep(2)
         facts = self.restore()
         ended = time.monotonic()
         self.cluster.start(*away)

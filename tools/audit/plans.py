@@ -190,7 +190,6 @@ LAST = {
     },
     "window": {
         "kind": "timed",
-        "corrupt": True,
         "partitions": 3,
         "spec": {"step": 10, "window": 900, "directed": True},
         "heavy": True,
@@ -198,7 +197,16 @@ LAST = {
         "faults": "pause:leader rollback:image absent restart_all wipe:leader no_descriptors "
         "short_memory two_gone:kill truncate:stopped rolling",
     },
+    "idle-directed": {
+        "kind": "timed",
+        "partitions": 2,
+        "spec": {"step": 1, "window": 600, "idle": True, "directed": True, "dim": 64},
+        "cluster": {"routed": True},
+        "cast": [*TIMED, ("writer3", "writer", "roomy"), ("writer4", "writer", "tiny")],
+        "faults": "rest cut:servers absent trap:image restart_all flip:running wipe:leader storm",
+    },
     "idle": {
+        "corrupt": True,
         "kind": "timed",
         "partitions": 4,
         "spec": {"step": 7, "window": 600, "idle": True, "dim": 16},
@@ -222,6 +230,13 @@ LAST = {
         "cast": WANDERERS,
         "faults": "lose_majority:wipe reimport:drop put_back:image reimport:cluster "
         "lose_majority:copy put_back:copy put_back:image declare",
+    },
+    "stragglers": {
+        "kind": "histories",
+        "partitions": 5,
+        "cast": WANDERERS,
+        "faults": "straggler:copy declare:crash straggler:image straggler:copy declare:crash "
+        "straggler:image",
     },
     "exhaustion": {
         "partitions": 5,

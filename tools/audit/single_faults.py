@@ -171,13 +171,17 @@ class SingleFaults(BaseScenario):
 
     # Compaction
 
+    def stripes(self):
+        """The files of neighbor lists. A new one shows a merge, which is here called a fold."""
+        return set(self.folder.glob("disk*/data/graphs/*/replicas/*/*/neighbors.*"))
+
     def flood(self):
         """Writes until a fold has left its files, and then restarts a server."""
-        me, rng = self.me, self.rng
+        me, rng, before = self.me, self.rng, self.stripes()
         for _ in range(40):
             src, dst = rng.choices(me.ids, k=50_000), rng.choices(me.ids, k=50_000)
             me.send(me.compose([rng.randrange(1, 2**32)], src, dst))
-            if folded := any(self.folder.glob("disk*/data/graphs/*/replicas/*/*/written.*")):
+            if folded := self.stripes() - before:
                 break
             time.sleep(0.3)
         if not folded:
@@ -186,15 +190,11 @@ class SingleFaults(BaseScenario):
 
     def fold(self, then=None):
         """Writes edges until a server begins a fold, and perhaps kills that server in it."""
-
-        def folds():
-            return set(self.folder.glob("disk*/data/graphs/*/replicas/*/*/lists.*"))
-
-        me, rng, before = self.me, self.rng, folds()
+        me, rng, before = self.me, self.rng, self.stripes()
         for _ in range(40):
             me.send(me.compose([], rng.choices(me.ids, k=25_000), rng.choices(me.ids, k=25_000)))
             for _ in range(20):
-                if begun := folds() - before:
+                if begun := self.stripes() - before:
                     if then == "kill":
                         disk = min(begun).relative_to(self.folder).parts[0]
                         self.bounce(int(disk.removeprefix("disk")), lambda: None)

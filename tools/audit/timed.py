@@ -88,6 +88,16 @@ class TimedClient(Client):
         facts, _ = self.call("facts", action, lambda got: {"got": got}, ids=ids, timeout=15, **tags)
         return facts and facts[0]
 
+    def census(self, snapshot, **tags):
+        """Reads every node through the caches, while new nodes take the places of idle ones."""
+
+        def action():
+            return sorted(node for ids in snapshot.ids() for node in ids.tolist())
+
+        sent = {"ids": [], "census": True, "timeout": 15, **tags}
+        if ids := self.call("facts", action, lambda ids: {"got": digest(ids)}, **sent)[0]:
+            self.sample(ids, [], snapshot, **tags)
+
     def read(self, source=None, **tags):
         rng, kind, window = self.rng, self.rng.random(), self.spec.window
         if source is None and rng.random() < 0.3 and (source := self.snapshot(None)):
@@ -95,6 +105,8 @@ class TimedClient(Client):
         clock = source and self.facts(source, self.pick(5), **tags)
         self.clock = max(self.clock, clock or 0)
         clock = clock or self.clock
+        if self.spec.idle and source and rng.random() < 0.3:
+            return self.census(source, **tags)
         options = {"dtype": rng.choice(["float16", "bfloat16"])} if rng.random() < 0.25 else {}
         ids = self.pick(rng.choice([1, 16]))
         if self.spec.idle and rng.random() < 0.25:
@@ -224,8 +236,15 @@ class TimedChecker(Checker):
     def fact(self, model, read):
         horizon = model.horizon if self.spec.window else None
         want = [model.clock, horizon, [len(model.between(node)) for node in read["ids"]]]
+        if "census" in read:
+            want = digest(sorted(filter(model.exists, model.rows)))
         if want != read["got"]:
-            self.note(self.wrong, "2 a clock, horizon or degree is wrong", read, f"want {want}")
+            self.note(
+                self.wrong,
+                "2 a clock, horizon, degree or list of ids is wrong",
+                read,
+                f"want {want}",
+            )
 
     def ends(self):
         self.known = {}  # `contents` has judged the ends
@@ -251,7 +270,7 @@ def corruptions(config, events):
         times = [time + by for time in options["input_time"]]
         return change(read, options={**options, "input_time": times})
 
-    fact = next(e for e in base.of["facts"] if "error" not in e)
+    fact = next(e for e in base.of["facts"] if "error" not in e and "census" not in e)
     return {
         "10 an edge is later": change(read, future=1),
         "10 an answer as of": shifted(1),
