@@ -1,6 +1,14 @@
 # What showed only at full size
 
-64 servers of two cores, 200 trainers of one, and L. The final figures are in [benchmarks/first-full-size](../benchmarks/full-size). Those
+**The problem.** With 64 servers and 200 trainers, two thirds of the writes fell behind, and batches timed out when a server came back.
+
+**The decision.** Give the threads that handle writes priority over readers, and restart a read only if it cannot do without the server that came back.
+
+**The result.** All 200,000 edges a second were acknowledged. At half the size, the p99 during a rebuild fell from 2.8 s to 1.6 s.
+
+## Background
+
+64 servers of two cores, 200 trainers of one, and L. The final figures are in [benchmarks/first-full-size](../benchmarks/first-full-size). Those
 here are single short runs whose batches were not checked. 64 servers on one machine, and 16 on separate ones, had shown none of this.
 
 ## The writes fell behind

@@ -87,7 +87,7 @@ impl Score {
         self.0 > other.0 + other.0 / 4 + 1
     }
 
-    /// The score of a row of this class that has been missed `sightings` times lately. Two misses
+    /// The score of a row of this class that has been missed `sightings` times recently. Two misses
     /// are mostly chance.
     #[inline]
     pub fn given_sightings(self, sightings: u16) -> Self {

@@ -3,7 +3,7 @@
 //! Words 0 to 3 hold an [`Entry`] for each way. Word 4 is the version, which is odd while a writer
 //! has locked the set. Word 5 is the newest epoch of any invalidation of a node that maps to this
 //! set, cached or not. Word 6 holds each way's score and its hits in this period. Word 7 holds four
-//! nodes that were missed lately.
+//! nodes that were missed recently.
 //!
 //! The last two words only steer eviction, so races in updating them do no harm.
 
@@ -142,7 +142,7 @@ impl Set<'_> {
         }
     }
 
-    /// Remembers a miss, and says how often this node has been missed lately, up to three times.
+    /// Remembers a miss, and says how often this node has been missed recently, up to three times.
     #[inline]
     pub fn count_miss(self, tag: u32) -> u16 {
         let mark = (tag as u16).wrapping_add(1) << 2;

@@ -75,7 +75,7 @@ pub enum Command {
     },
     /// A server says whether its disk has room for another replica.
     SetShortOfSpace {
-        /// Who says so.
+        /// The server that reports this.
         by: Receipt,
         /// True if it has none.
         short: bool,
@@ -152,7 +152,7 @@ pub enum Command {
     /// Reports the epochs from which a server's replicas would restart, so that the log can be
     /// truncated.
     Checkpointed {
-        /// Who reports.
+        /// The server that reports this.
         by: Receipt,
         /// For each replica, the epoch of its durable checkpoint.
         checkpoints: Vec<(PartitionId, Epoch)>,

@@ -13,7 +13,7 @@ use crate::{Cursor, State, Update};
 pub struct PerCatalog<T> {
     /// The value for the root catalog, which has the roster and the graphs' names.
     pub root: T,
-    /// That of each graph.
+    /// The value for each graph's catalog.
     pub graphs: BTreeMap<GraphId, T>,
 }
 

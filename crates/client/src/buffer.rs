@@ -62,7 +62,7 @@ pub(crate) enum Writers {
 }
 
 impl Mapped {
-    /// Whether it can be used now, for an array of so many bytes.
+    /// Whether it can be used now, for an array of this many bytes.
     fn suits(&mut self, bytes: usize, shared: bool) -> bool {
         self.stragglers.retain_mut(|straggler| !straggler.has_finished());
         self.stragglers.is_empty()

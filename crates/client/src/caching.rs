@@ -106,7 +106,7 @@ impl Default for Caching {
 }
 
 impl Caching {
-    /// The cache, if a request for so many rows should look in it.
+    /// The cache, if a request for this many rows should look in it.
     pub fn for_request(
         &self,
         schema: &Schema,

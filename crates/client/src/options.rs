@@ -20,7 +20,8 @@ pub struct Options {
     pub cache_bytes: Option<usize>,
     /// Whether this user's clients on this host, with the same graph and `cache_bytes`, use one cache.
     pub share_cache: bool,
-    /// No read is older than this: what an earlier run of the same program had seen.
+    /// The oldest epoch that a read may return, such as the newest that an earlier run of the
+    /// program had seen.
     pub min_epoch: Option<Epoch>,
     /// Connecting fails unless the graph has this history: the one that `min_epoch` came from.
     pub history: Option<HistoryId>,

@@ -9,7 +9,7 @@ use crate::cluster::Process;
 use crate::process::lock;
 use crate::write_router::rank;
 
-/// The servers that a call has yet to try. Those that failed lately come last.
+/// The servers that a call has yet to try. Those that failed recently come last.
 pub struct Route<'a> {
     process: &'a Process,
     servers: VecDeque<ServerId>,

@@ -39,7 +39,7 @@ pub struct Write<'a> {
     pub edge_attr: &'a [u8],
     /// Each edge's id, if the graph has them.
     pub e_id: &'a [i64],
-    /// From when each row holds. It may be left out even if the graph has times.
+    /// The time from which each row is valid. It may be left out even if the graph has times.
     pub row_time: &'a [Time],
     /// Creates each end of an edge that does not exist and is not among `ids`, with a row of zeros.
     pub create_missing: bool,

@@ -36,7 +36,7 @@ const WARM_UP: Duration = Duration::from_secs(11);
 const WARMING_THREADS: usize = 8;
 /// What a server allows its compaction.
 const COMPACTION_BYTES_PER_S: f64 = (128 << 20) as f64;
-/// Reads are timed for this long without compaction and then with it, so many times.
+/// Reads are timed for this long without compaction and then with it, this many times.
 const SPELL: Duration = Duration::from_secs(1);
 const SPELLS: usize = 5;
 
@@ -48,7 +48,7 @@ impl Random {
         mix(self.0)
     }
 
-    /// One of so many nodes, in proportion to its degree.
+    /// One of this many nodes, in proportion to its degree.
     fn node(&mut self, nodes: u64) -> Handle {
         let share = self.next() as f64 / u64::MAX as f64;
         Handle(((share.powi(3) * nodes as f64) as u64).min(nodes - 1) * PARTITIONS)
@@ -145,7 +145,7 @@ fn restart(dir: &Path, label: &str) -> Replica {
     replica
 }
 
-/// Writes so many entries, with the checkpoints and merges that they make due.
+/// Writes this many entries, with the checkpoints and merges that they make due.
 fn age(replica: &Replica, nodes: u64, entries: usize, random: &mut Random) {
     let files = || replica.checkpoint().manifest().files.clone();
     let mut seen: HashSet<_> = files().into_iter().map(|file| file.name).collect();

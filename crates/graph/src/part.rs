@@ -36,7 +36,7 @@ pub struct Part {
 }
 
 impl Part {
-    /// Of the encoding.
+    /// The version of the encoding.
     pub const VERSION: u8 = 2;
 
     /// Whether it changes nothing.

@@ -59,7 +59,7 @@ impl SegmentWriter {
         Self::with_stripes_of(STRIPE_BYTES, dir, schema, partition)
     }
 
-    /// As [`SegmentWriter::create`], for a partition whose lists are compacted so many bytes at a time.
+    /// As [`SegmentWriter::create`], for a partition whose lists are compacted this many bytes at a time.
     pub fn with_stripes_of(
         stripe_bytes: u64,
         dir: &Path,

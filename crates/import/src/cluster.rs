@@ -16,7 +16,8 @@ use tonic::{Response, Status};
 
 use crate::{Error, Options};
 
-/// Longer than a server takes to give up on the catalog or on a peer, and say so.
+/// The timeout of a call. It is longer than a server takes to give up on the catalog or on a peer,
+/// so that its error arrives.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 

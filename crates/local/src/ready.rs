@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crate::{Error, Server, process};
 
-/// Long enough for a large graph to be opened on a busy machine.
+/// How long to wait for a server. It is enough to open a large graph on a busy machine.
 const PATIENCE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(25);
 const HTTP_TIMEOUT: Duration = Duration::from_secs(2);

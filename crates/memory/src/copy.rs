@@ -13,7 +13,7 @@ const STEP_BYTES: usize = 16;
 pub const CAN_STREAM: bool = cfg!(all(target_arch = "x86_64", target_feature = "avx"));
 
 /// # Safety
-/// So many bytes must be readable at `source` and writable at `target`. Other threads may touch them
+/// This many bytes must be readable at `source` and writable at `target`. Other threads may touch them
 /// meanwhile only through this module.
 #[inline(always)]
 pub unsafe fn copy(source: *const u8, target: *mut u8, bytes: usize) {

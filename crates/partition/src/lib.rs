@@ -1,25 +1,23 @@
-//! From a stream of nodes and edges to an assignment and segments, in bounded memory.
+//! Builds a graph's partitions from a stream of nodes and edges, in bounded memory. It knows
+//! nothing of a cluster.
 //!
 //! Only tables of a few bytes a node are kept in memory. Edges and rows stay on disk, and are read
-//! in order. An import passes through the modules in this order:
+//! in order. An import passes through five modules:
 //!
-//! 1. `nodes` reads and checks every node, and numbers the nodes by ascending id: their *ranks*.
-//! 2. `adjacency` reads and checks every edge, and sorts them on disk into a list for each rank.
-//! 3. `assign` streams those lists a few times and gives each node a partition.
-//! 4. `layout` numbers each partition's rows by descending degree, which fixes the handles.
-//! 5. `segments` sorts lists and rows by partition and row, and writes one partition after another.
+//! - `nodes` reads and checks every node, and numbers the nodes by ascending id. That number is a
+//!   node's *rank*.
+//! - `adjacency` reads and checks every edge, and sorts them on disk into a list for each rank.
+//! - `assign` streams those lists a few times and gives each node a partition.
+//! - `layout` numbers each partition's rows by descending degree, which fixes the handles.
+//! - `segments` sorts lists and rows by partition and row, and writes each partition's files.
 //!
-//! Times and other edge data stay out of steps 2 to 4: `edge_data` only checks them in step 2, and
-//! step 5 reads the edges again to fetch them.
+//! The first four make a [`Plan`], and by then every error in the input has been found. The fifth
+//! can be run for any subset of the partitions. Times and other edge data are only checked at first
+//! (`edge_data`), and `segments` reads the edges again to get them.
 //!
-//! The first four make a [`Plan`], and have then found all that can be wrong with the input. The
-//! fifth can be asked for any subset of the partitions.
-//!
-//! Every step is a pure function of the graph: the order of the input, the number of threads and the
-//! limits on memory and disk change no byte of the result. That is all that resuming, and splitting
-//! an import over machines, rest on. The files that a killed import leaves behind only save time.
-//!
-//! This crate knows nothing of a cluster.
+//! The result depends only on the graph. The order of the input, the number of threads and the
+//! limits on memory and disk change no byte of it. That is why an import can be resumed, or split
+//! over machines. The files that a killed import leaves behind only save time.
 
 mod adjacency;
 mod assign;

@@ -17,7 +17,7 @@ use crate::{Error, Progress, Result, Step, workers};
 
 /// Every node's id, and a digest of every row.
 pub(crate) struct Nodes {
-    /// By rank, so ascending.
+    /// Each node's id, by rank, and therefore in ascending order.
     pub ids: Vec<i64>,
     /// The sum of [`digest`] over the input.
     pub digest: u64,

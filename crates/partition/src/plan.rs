@@ -41,7 +41,7 @@ impl<'a> Plan<'a> {
         let rules = options.time.rules(source.shape().edge_data, options.repeats)?;
         let budget = Budget::new(options, source.shape(), partitions)?;
         if let Partitioner::Given(name) = &options.partitioner {
-            // So that a mistyped name is not found only after the edges have been sorted.
+            // Open it now, so that a mistyped name is reported before the edges are sorted.
             assign::open_given(name)?;
         }
         let key = source.identity().map(|identity| {

@@ -49,7 +49,8 @@ impl Scratch {
         Err(io::Error::other("too many imports of this input are running"))
     }
 
-    /// Nothing, if the folder is another user's or a running import's.
+    /// Takes a folder for this import. Returns `None` if it belongs to another user or to a running
+    /// import.
     fn claim(dir: PathBuf) -> io::Result<Option<Self>> {
         DirBuilder::new().mode(0o700).recursive(true).create(&dir)?;
         let Ok(lock) = File::open(&dir) else { return Ok(None) };

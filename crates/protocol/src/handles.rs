@@ -33,7 +33,7 @@ pub fn put_piece(out: &mut Vec<u8>, owners: Owners, handles: &[Handle]) {
     put_numbers(out, handles, |index| owners.split(index).1);
 }
 
-/// As [`take`], for what [`put_piece`] wrote in a graph of so many `partitions`.
+/// As [`take`], for what [`put_piece`] wrote in a graph of this many `partitions`.
 pub fn take_piece(
     body: &mut &[u8],
     (partition, partitions): (PartitionId, u32),

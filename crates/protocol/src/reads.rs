@@ -106,7 +106,7 @@ pub enum Work {
     /// Lists a range of the partition's nodes, encoded like a sample of one list with a fanout of
     /// `limit`. The piece has one placeholder node.
     Scan {
-        /// How many nodes to pass over.
+        /// How many nodes to skip.
         from: u64,
         /// The most to give.
         limit: u32,
@@ -114,7 +114,7 @@ pub enum Work {
     /// Returns a range of each node's neighbor list, encoded like a sample with a fanout of
     /// `limit`.
     Lists {
-        /// How many entries to pass over.
+        /// How many entries to skip.
         from: u64,
         /// The most to give of each.
         limit: u32,
@@ -126,7 +126,7 @@ pub enum Work {
     /// Returns a range of the versions of each node's row: their count as a u32, then each one's
     /// time and row.
     Versions {
-        /// How many versions to pass over.
+        /// How many versions to skip.
         from: u64,
         /// The most to give of each node.
         limit: u32,
@@ -266,7 +266,7 @@ pub fn put_drawn(out: &mut Vec<u8>, fanout: Fanout, counts: &[u32], neighbors: &
     handles::put(out, neighbors);
 }
 
-/// Reads what [`put_drawn`] wrote for so many lists, and appends it. After an error the vectors may
+/// Reads what [`put_drawn`] wrote for this many lists, and appends it. After an error the vectors may
 /// end in part of it.
 pub fn take_drawn(
     mut body: &[u8],

@@ -115,9 +115,9 @@ pub struct ServerStatus {
 /// growing, or has held its replicas for under 45 minutes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DaysLeft {
-    /// Until its replicas no longer fit in memory, and reads slow down.
+    /// The days until its replicas no longer fit in memory, and reads slow down.
     pub memory: Option<f64>,
-    /// Until its disk is down to its reserve, and it refuses writes.
+    /// The days until its disk is down to its reserve, and it refuses writes.
     pub disk: Option<f64>,
 }
 

@@ -75,7 +75,7 @@ pub struct Read {
 }
 
 impl Read {
-    /// A read of a graph that has so many partitions. `seed` fixes its random choices.
+    /// A read of a graph that has this many partitions. `seed` fixes its random choices.
     pub fn new(partitions: usize, wanted: Wanted, limits: Limits, seed: u64, now: Instant) -> Self {
         let (Wanted::Newest(epoch) | Wanted::Exactly(epoch)) = wanted;
         let terms = Terms {

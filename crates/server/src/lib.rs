@@ -10,7 +10,7 @@
 //! | how replicas follow the log of epochs, are copied and compact | [`replicas`] |
 //! | what is started for each of the cluster's graphs | `hosted` |
 //! | how a batch's calls are answered | [`reads`] |
-//! | Raft, the mirror, and what the leader does unasked | `catalog` |
+//! | Raft, the mirror, and what the leader does by itself | `catalog` |
 //! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
 //! | who is let in | [`keys`], `routes`, `caller` |
 //! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring` |

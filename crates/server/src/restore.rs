@@ -3,7 +3,7 @@
 //! A restore makes the server with the longest log the only member of a new Raft group, under a new
 //! cluster identity, so that no server of the old history can talk to it. Every other server learns
 //! of the new identity from a greeting, deletes its own copy of the catalog, and joins. The leader
-//! then fills the seats again.
+//! then adds members again.
 //!
 //! A server changes history by noting in its folder what has to be done, and then starting again as
 //! a new process. Nothing of the old history stays in memory, and a crash on the way does no harm.

@@ -53,7 +53,8 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         once_disk_works(folder.path(), restored).await?;
         peers.adopt(charter);
     }
-    // Before listening, so that a folder of another cluster is refused with nothing changed.
+    // Do this before listening, so that a folder of another cluster is refused with nothing
+    // changed.
     joining::greet(&peers, &folder, &address, &config.cluster).await?;
     let founders = peers.charter().map_or(&config.cluster, |charter| &charter.founders).clone();
 

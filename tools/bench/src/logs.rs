@@ -213,7 +213,7 @@ pub struct Verdict {
     pub share: Share,
     /// Batches recomputed.
     pub checked: u64,
-    /// Those that differed.
+    /// The number of batches that differed.
     pub wrong: u64,
     /// A description of the first wrong batch.
     pub first_wrong: Option<String>,

@@ -25,7 +25,7 @@ pub(crate) struct Columns {
 }
 
 impl Timed {
-    /// Seeds' times are spread over so many days before the clock, and each looks back as far again.
+    /// Seeds' times are spread over this many days before the clock, and each looks back as far again.
     const DAYS: i64 = 15;
 
     pub(crate) fn timeline(self) -> Timeline {
@@ -75,7 +75,7 @@ impl Timed {
         Columns { edges, row_time }
     }
 
-    /// Where the clock should be once edges have been written at this rate for so long.
+    /// Where the clock should be once edges have been written at this rate for this long.
     pub(crate) fn clock_after(
         self,
         graph: &Graph,

@@ -20,7 +20,7 @@ use shoal_workload::{Graph, Shape, Spec, Timeline};
 
 const SERVERS: usize = 8;
 const SAMPLES_A_TURNOVER: u32 = 20;
-/// A server is killed after so many turnovers, and every second time its disk is wiped too.
+/// A server is killed after this many turnovers, and every second time its disk is wiped too.
 const TURNOVERS_A_FAULT: u32 = 4;
 const REPLAYED_BATCHES: u64 = 3;
 

@@ -10,7 +10,7 @@ use strum::VariantArray;
 
 use crate::{Figures, Promise, Record, Verdict, Violation, judge};
 
-/// One broken promise usually shows in many calls. So many are kept, for each promise in each run.
+/// One broken promise usually shows in many calls. This many are kept, for each promise in each run.
 const EXAMPLES: usize = 3;
 
 /// What came of one record.

@@ -51,7 +51,7 @@ pub struct Columns {
 }
 
 impl Columns {
-    /// For a write of so many edges and rows at about `time`. They are out of order, and often late.
+    /// For a write of this many edges and rows at about `time`. They are out of order, and often late.
     /// The last row is the earliest of all, since it may create a node.
     pub fn new(time: i64, version: u64, edges: usize, rows: usize) -> Self {
         let near = |number: u64| time - SPREAD + (number % (2 * SPREAD as u64)) as i64;

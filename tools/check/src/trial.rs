@@ -27,7 +27,7 @@ const RETENTION: Duration = Duration::from_secs(5);
 /// One seed in ten has rows this wide. Its answers come in many chunks, and its writes are enough
 /// to trigger compaction, at the price of some gigabytes of disk.
 const WIDE_DIM: u32 = 256;
-/// The load runs undisturbed for so long before the first fault, and after each.
+/// The load runs undisturbed for this long before the first fault, and after each.
 const CALM: Duration = Duration::from_millis(500);
 
 /// One run on a local cluster.

@@ -15,7 +15,7 @@ pub fn rounded(x: Vec<u8>, dtype: Dtype) -> Vec<u8> {
     values.flat_map(|value| nearest(value, fraction_bits).to_le_bytes()).collect()
 }
 
-/// The bits of the nearest 16-bit float that has so many bits after its binary point.
+/// The bits of the nearest 16-bit float that has this many bits after its binary point.
 fn nearest(value: f32, fraction_bits: i32) -> u16 {
     let sign = u16::from(value.is_sign_negative()) << 15;
     let (one, infinity) = (1 << fraction_bits, 0x7fff >> fraction_bits << fraction_bits);

@@ -64,7 +64,7 @@ pub struct Resource {
 }
 
 impl Resource {
-    /// Queues a job that is ready `at` a time and takes so long, and says when it ends.
+    /// Queues a job that is ready `at` a time and takes this long, and says when it ends.
     pub fn reserve(&mut self, at: Time, takes: Time, urgent: bool) -> Time {
         self.bulk_until = self.bulk_until.max(at) + takes;
         if !urgent {

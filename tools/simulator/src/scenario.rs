@@ -65,7 +65,7 @@ pub enum Faults {
     Cut,
     /// The same, but only from the catalog, so that it falls behind.
     Isolated,
-    /// About so many faults of every kind begin each second, but every partition keeps a majority.
+    /// About this many faults of every kind begin each second, but every partition keeps a majority.
     Survivable(f64),
     /// The same, with no regard for majorities.
     Harsh(f64),

@@ -67,7 +67,7 @@ impl Trainer {
         }
     }
 
-    /// Queues so much work for a core, and says when it ends.
+    /// Queues this much work for a core, and says when it ends.
     pub fn compute(&mut self, ns: f64, now: Time) -> Time {
         let core = self.cores.iter_mut().min().expect("a trainer has a core");
         *core = now.max(*core) + (ns / self.speed) as Time;

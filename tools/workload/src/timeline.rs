@@ -41,7 +41,7 @@ pub struct EdgeData {
 pub struct RowVersions {
     /// The nodes.
     pub ids: Vec<i64>,
-    /// From when each row holds.
+    /// The time from which each row is valid.
     pub time: Vec<i64>,
     /// The rows, one after another.
     pub x: Vec<u8>,

@@ -22,7 +22,7 @@ fn first_row(rig: &mut Rig, commit: &Commit) -> Result<u64, Refusal> {
     Ok(rig.state().log.record(epoch).unwrap().writes[0].first_rows[0].1)
 }
 
-/// Two partitions of so many nodes, with the clock at 100 and a window of ten if idle nodes are dropped.
+/// Two partitions of this many nodes, with the clock at 100 and a window of ten if idle nodes are dropped.
 fn imported(nodes: u64, drop_idle: bool) -> Rig {
     let mut rig = Rig::founded(3);
     let timed = Timed { first_clock: 100, window: Some(10), drop_idle, ..Timed::default() };

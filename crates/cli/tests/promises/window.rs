@@ -20,7 +20,7 @@ struct Run {
     writes: u64,
 }
 
-/// So many edges, each at its own time from `first` on. Their ends are few enough for some to be idle.
+/// This many edges, each at its own time from `first` on. Their ends are few enough for some to be idle.
 fn edges(first: i64, count: i64) -> [Vec<i64>; 3] {
     let ends = |salt: u64| {
         (first..first + count).map(|at| (mix(at as u64 ^ salt) % NODES as u64) as i64).collect()

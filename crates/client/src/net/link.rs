@@ -15,7 +15,8 @@ use shoal_protocol::reads::{Door, MAX_REPLY_BYTES, Request};
 use shoal_protocol::tls::TlsStream;
 use socket2::{Domain, SockAddr, Socket, Type};
 
-/// Enough for a whole request, so that the server need not wait for the client to be scheduled.
+/// The send buffer of a Unix socket. It holds a whole request, so that the server need not wait for
+/// the client to be scheduled.
 const LOCAL_SEND_BUFFER_BYTES: usize = 1 << 20;
 /// Buffers that one unusual call made larger than this are not kept for the next.
 const KEPT_BYTES: usize = 4 << 20;

@@ -22,7 +22,8 @@ use shoal_scheduler::Location;
 use super::link::Link;
 use crate::process::lock;
 
-/// With three, two batches can be receiving rows from a server while a third samples there.
+/// The most connections to one server. With three, two batches can be receiving rows from it while
+/// a third samples there.
 const CONNECTIONS_PER_SERVER: usize = 3;
 
 /// The connections to every server.

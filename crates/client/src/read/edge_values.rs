@@ -30,7 +30,7 @@ impl EdgeCollector {
         MAX_BATCH_ROW_BYTES / edge_data::widths(schema).iter().sum::<usize>().max(1)
     }
 
-    /// Takes the values of so many edges from the end of a chunk's body.
+    /// Takes the values of this many edges from the end of a chunk's body.
     pub fn take(
         &mut self,
         schema: &Schema,

@@ -52,7 +52,7 @@ impl Labels {
         &self.nodes[..self.count]
     }
 
-    /// Makes room to label so many `more`.
+    /// Makes room to label this many `more`.
     pub fn reserve(&mut self, more: usize, pool: &Arc<Pool>) -> Result<(), Error> {
         let mut room = self.count + more + 1;
         self.reserved = self.reserved.max(room);

@@ -139,7 +139,7 @@ impl Steps<'_> {
     }
 
     /// Finds the handles that depend on the epoch, which has now been chosen. They are those of nodes that
-    /// were written lately, and all in a graph that drops idle nodes. The next step reports any that is left.
+    /// were written recently, and all in a graph that drops idle nodes. The next step reports any that is left.
     pub fn locate_at_epoch(&mut self) -> Result<(), Stop> {
         if self.scratch.unlocated.is_empty() {
             return Ok(());

@@ -44,7 +44,7 @@ pub(crate) struct ListsLayout {
     pub stripe_bytes: u64,
     /// In order of slot.
     pub stripes: Vec<(StripeLayout, Progress)>,
-    /// That of the files of nodes.
+    /// How much of the log the files of nodes include.
     pub nodes: Progress,
     /// No node that was active before this time has been dropped yet, unless only a pin needs it.
     pub dropped_before: Time,

@@ -40,7 +40,7 @@ pub struct Manifest {
     pub(crate) lists: ListsLayout,
     /// The epochs that the files of rows can answer for.
     pub(crate) rows_kept: Retention,
-    /// No file's serial is greater.
+    /// The greatest serial number in any file's name.
     pub(crate) serial: u64,
 }
 

@@ -82,7 +82,7 @@ impl Tails {
         (filled.units * UNIT * self.entry_words + filled.spines * SPINE_WORDS) * 8
     }
 
-    /// Has the kernel supply the memory for so many records now, so that no append waits for it.
+    /// Has the kernel supply the memory for this many records now, so that no append waits for it.
     pub fn reserve(&self, nodes: u32) {
         self.records.reserve(u64::from(nodes) * RECORD_WORDS as u64);
     }

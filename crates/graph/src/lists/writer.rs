@@ -156,7 +156,7 @@ impl ListsWriter {
         self.open.layout.oldest = self.open.layout.oldest.min(time);
     }
 
-    /// Notes that the `pin`th pin needs so many of the list's entries, which have left the window.
+    /// Notes that the `pin`th pin needs this many of the list's entries, which have left the window.
     #[inline]
     pub fn note_held(&mut self, pin: usize, entries: u64) {
         self.open.layout.held[pin].1 += entries * entry_bytes(&self.plan.schema, self.plan.width);

@@ -14,7 +14,7 @@ const BUCKET_IDS: usize = 5;
 /// Buckets are this full on average.
 const MEAN_IDS: usize = 4;
 
-/// No id is negative.
+/// Marks an empty slot. No id is negative.
 const VACANT: i64 = -1;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{Builder, scope};
 
-/// A further thread is worth starting for every so many bytes, up to `MAX_THREADS` in all.
+/// A further thread is worth starting for every this many bytes, up to `MAX_THREADS` in all.
 const THREAD_BYTES: u64 = 128 << 20;
 const MAX_THREADS: u64 = 8;
 

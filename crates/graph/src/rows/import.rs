@@ -20,7 +20,7 @@ pub(crate) struct RowsWriter {
     slot: u32,
     newest: RowFileWriter,
     older: RowFileWriter,
-    /// That of `older`.
+    /// The file set that `older` belongs to.
     set: FileSet,
     files: Vec<FileEntry>,
 }

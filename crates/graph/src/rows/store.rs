@@ -44,7 +44,7 @@ pub(crate) struct NewRow<'a> {
 pub(crate) struct RowStore {
     pub(super) folder: Folder,
     pub(super) row_bytes: usize,
-    /// That of the files of versions.
+    /// The shape of the files of versions.
     pub(super) shape: Shape,
     /// Only a graph with times has one.
     pub(super) step: Option<Step>,

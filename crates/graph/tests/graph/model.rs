@@ -87,7 +87,7 @@ fn edge_data(schema: &Schema, mut times: Vec<Time>, random: &mut Random) -> Edge
 }
 
 impl Model {
-    /// Imports nodes of these degrees into `dir`, in stripes of about so many bytes.
+    /// Imports nodes of these degrees into `dir`, in stripes of about this many bytes.
     pub fn import(
         dir: &Path,
         schema: Schema,

@@ -21,16 +21,16 @@ enum Step {
     Merge,
     /// An epoch that moves the clock on by so much, in a graph that has one.
     Wait(Time),
-    /// Evicts the rows that were replaced so many epochs ago.
+    /// Evicts the rows that were replaced this many epochs ago.
     Evict(u64),
-    /// Gives the rows memory for so many.
+    /// Gives the rows memory for this many.
     LimitMemory(u64),
     Warm,
     /// Moves the horizon on. It may pass what has been applied, as when a replica is behind.
     Expire(u64),
     Pin(u64),
     Unpin(usize),
-    /// Of so many epochs ago.
+    /// Of this many epochs ago.
     HoldView(u64),
     DropViews,
     Restart,

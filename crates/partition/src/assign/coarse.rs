@@ -31,7 +31,7 @@ const MAX_TRIES: usize = 4;
 /// METIS uses the C library's global random generator, so only one call may run at a time.
 static METIS: Mutex<()> = Mutex::new(());
 
-/// The most memory that this step takes for so many edges, METIS's included, as measured on
+/// The most memory that this step takes for this many edges, METIS's included, as measured on
 /// graphs without structure.
 pub(crate) fn bytes(edges: u64) -> u64 {
     edges.saturating_mul(2).min(MAX_SAMPLED_EDGES) * 96

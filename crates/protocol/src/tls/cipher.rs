@@ -23,7 +23,7 @@ enum Key {
 }
 
 impl Cipher {
-    /// From the number of the next record, and the secrets that rustls derived.
+    /// Makes a cipher from the number of the next record and the secrets that rustls derived.
     pub fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Result<Self, Error> {
         use ConnectionTrafficSecrets::{Aes128Gcm, Aes256Gcm, Chacha20Poly1305};
         let unusable = || Error::General("an unusable traffic key".into());

@@ -186,7 +186,7 @@ impl Proposer {
         }
     }
 
-    /// Whether a majority of the catalog has been heard from lately.
+    /// Whether a majority of the catalog has been heard from recently.
     pub fn has_majority(&self) -> bool {
         self.mirror.confirmed(Epoch(u64::MAX)).is_some_and(|asked| asked.elapsed() < LEADERLESS)
     }

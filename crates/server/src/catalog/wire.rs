@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::folder::Charter;
 
-/// No request or answer is longer.
+/// The most bytes in a request or an answer.
 pub(crate) const MAX_BYTES: usize = 32 << 20;
 
 /// The rates of two machines' clocks are assumed to differ by less than one part in this many.

@@ -10,7 +10,7 @@ use shoal_catalog::{Layout, State};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 
-/// One more gateway is used for every this many writes a second.
+/// The writes a second that one gateway should take. Above that rate, more gateways are used.
 const WRITES_A_GATEWAY: f64 = 3000.0;
 /// The rate of writes is taken over this many epochs, and over no less than this time.
 const RATE_EPOCHS: u64 = 32;

@@ -52,7 +52,7 @@ struct Open {
     places: Vec<usize>,
     /// The servers that have the question now.
     asking: Vec<ServerId>,
-    /// Those that could not answer it since the last hedge.
+    /// The servers that could not answer for it since the last hedge.
     declined: Vec<ServerId>,
 }
 

@@ -1,4 +1,4 @@
-//! From one write to a part for each partition that it changes.
+//! Splits a write into one part for each partition that it changes.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;

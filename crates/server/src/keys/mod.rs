@@ -38,7 +38,7 @@ struct Loaded {
     tls: Arc<ServerConfig>,
     reads_tls: Arc<ServerConfig>,
     dialer: Dialer,
-    /// By the token's [`fingerprint`].
+    /// The right of each accepted token, by the token's [`fingerprint`].
     rights: HashMap<String, Right>,
 }
 

@@ -80,7 +80,7 @@ impl Budget {
 }
 
 impl Admission {
-    /// For a server that has so much memory in all.
+    /// For a server that has this much memory in all.
     pub fn new(memory_bytes: u64) -> Self {
         let memory_bytes = memory_bytes.max(MIN_MEMORY_BYTES);
         Self {
@@ -155,7 +155,7 @@ pub fn call_bytes(read: &Read, body_bytes: usize, schema: Option<&Schema>) -> us
     body_bytes + piece + edges * ENCODED_EDGE_BYTES + REPLY_BYTES
 }
 
-/// How many neighbors a chunk of so many nodes may give within its call's own reservation.
+/// How many neighbors a chunk of this many nodes may give within its call's own reservation.
 pub fn chunk_edges(work: Work, nodes: usize, schema: Option<&Schema>) -> usize {
     let each = match work {
         Work::Draw { fanout, .. } => fanout.0,

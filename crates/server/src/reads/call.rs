@@ -136,7 +136,7 @@ impl<'a> Call<'a> {
         Instant::now() + self.read.patience.saturating_sub(self.began.elapsed()).min(LONGEST_WAIT)
     }
 
-    /// Reads a request's body into the start of `body`, or only passes over it if it is not `wanted`.
+    /// Reads a request's body into the start of `body`, or only skips it if it is not `wanted`.
     async fn receive(&mut self, body: &mut Vec<u8>, bytes: usize, wanted: bool) -> io::Result<()> {
         /// The buffer grows only as bytes really arrive.
         const STEP_BYTES: usize = 256 << 10;

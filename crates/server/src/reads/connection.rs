@@ -17,7 +17,7 @@ use crate::keys::Shown;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection that has been idle for this long is closed. Its client reconnects when it needs to.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// Enough for a request that names every partition.
+/// The largest head of a request. It is enough for one that names every partition.
 const MAX_HEAD_BYTES: usize = 256 << 10;
 /// How much is read and dropped from a client that is turned away.
 const MAX_DISCARDED_BYTES: usize = 4 << 20;

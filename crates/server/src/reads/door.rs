@@ -55,7 +55,7 @@ impl Destinations {
         Ok(array)
     }
 
-    /// Unmaps the arrays that have not been used lately.
+    /// Unmaps the arrays that have not been used recently.
     pub fn expire(&self) {
         let _unmapped_after_unlocking: Vec<_> =
             self.0.lock().extract_if(|_, kept| kept.used.elapsed() > KEPT_FOR).collect();

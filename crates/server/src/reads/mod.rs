@@ -36,7 +36,8 @@ use self::shared::Shared;
 use self::stream::Stream;
 use crate::keys::Keys;
 
-/// Enough for a whole reply to a client on this host, so that the call seldom waits for it.
+/// The send buffer of a Unix socket. It holds a whole reply, so that the call seldom waits for its
+/// client.
 const LOCAL_SEND_BUFFER_BYTES: usize = 2 << 20;
 const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
 
@@ -48,7 +49,7 @@ pub struct Reads {
 }
 
 impl Reads {
-    /// Starts to serve these graphs, in a server that has so much memory in all. Clients on this host
+    /// Starts to serve these graphs, in a server that has this much memory in all. Clients on this host
     /// can connect from now on.
     pub fn start(graphs: Arc<dyn Graphs>, keys: Keys, memory_bytes: u64) -> io::Result<Self> {
         // The server's own runtime ends before the process does, and its timers with it.

@@ -17,7 +17,8 @@ use shoal_protocol::tls::TlsStream;
 
 use super::pool::Watch;
 
-/// Enough to take a small request in one system call. Larger reads go past this buffer.
+/// The size of the read buffer, which takes a small request in one system call. Larger reads bypass
+/// it.
 const BUFFER_BYTES: usize = 1024;
 
 /// The total send buffer that the calls in flight share, which Linux doubles. It is enough to fill

@@ -70,7 +70,7 @@ impl Slot {
     /// Like [`Slot::serving`], but waits until it holds `epoch` or the time is up.
     pub async fn serving_at(&self, epoch: Epoch, until: Instant) -> Option<Arc<Replica>> {
         loop {
-            // Made before the look at the epoch, so that it hears of any that is applied after.
+            // Subscribe before checking the epoch, so that no epoch applied in between is missed.
             let advanced = self.advanced.notified();
             let replica = self.serving()?;
             if replica.applied() >= epoch || timeout_at(until, advanced).await.is_err() {

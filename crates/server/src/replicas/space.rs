@@ -43,7 +43,7 @@ impl Space {
     /// More than any server needs.
     pub const AMPLE: Self = Self { free: 1 << 60, capacity: 1 << 60 };
 
-    /// That of the file system which holds `path`.
+    /// The space on the file system that holds `path`.
     #[allow(clippy::useless_conversion, reason = "the widths differ between platforms")]
     pub fn of(path: &Path) -> io::Result<Self> {
         let disk = nix::sys::statvfs::statvfs(path)?;
@@ -59,9 +59,9 @@ impl Space {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Pressure {
     None,
-    /// Under twice the reserve is free.
+    /// Less than twice the reserve is free.
     Short,
-    /// Under half of it is.
+    /// Less than half of the reserve is free.
     Critical,
 }
 

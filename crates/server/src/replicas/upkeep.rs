@@ -18,7 +18,7 @@ use super::slot::Slot;
 use super::space::Pressure;
 
 const TICK: Duration = Duration::from_millis(500);
-/// After a step of compaction, the next may well be due.
+/// The short pause after a step of compaction, since the next may already be due.
 const BUSY_TICK: Duration = Duration::from_millis(100);
 /// A write is in a checkpoint about this long after its commit, so a restart replays no more. With a
 /// shorter retention time, it is there when its epoch has expired.

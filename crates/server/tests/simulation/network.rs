@@ -21,7 +21,7 @@ pub struct Network {
     /// How many questions servers have asked of each other.
     pub questions: usize,
     pub lost_percent: usize,
-    /// So many messages take seconds, and a few of those longer than the fence.
+    /// This many messages take seconds, and a few of those longer than the fence.
     pub late_percent: usize,
 }
 

@@ -118,7 +118,7 @@ impl Session {
         self.wait_for_steps(u64::MAX, moment)
     }
 
-    /// As [`Session::wait_until`], but wakes as soon as all trainers have completed so many steps.
+    /// As [`Session::wait_until`], but wakes as soon as all trainers have completed this many steps.
     pub(super) fn wait_for_steps(&self, steps: u64, until: Moment) -> bool {
         let mut heard = self.heard.0.lock();
         let waiting = |heard: &mut Heard| !heard.over && heard.met < steps;

@@ -17,7 +17,7 @@ use super::{Fault, Rig, Switches};
 use crate::load::WRITE_TIMEOUT;
 use crate::record::Service;
 
-/// Long enough for calls to begin and to run out of time within it.
+/// The length of an outage. It is long enough for calls to begin and to time out within it.
 const OUTAGE: Duration = WRITE_TIMEOUT.saturating_add(Duration::from_secs(3));
 /// Long enough for an election, and for some writes after it.
 const SPELL: Duration = Duration::from_secs(4);

@@ -48,11 +48,11 @@ pub enum Fault {
     Stop,
     /// SIGSTOP, and SIGCONT.
     Pause,
-    /// Nothing passes between one server and anyone.
+    /// One server is cut off from all other servers and from the clients.
     Cut,
     /// One server is cut from the others, while clients still reach it.
     CutFromServers,
-    /// Nothing reaches one server, which is still heard.
+    /// Nothing reaches one server, but what it sends still arrives.
     CutInbound,
     /// One server hears all, and is not heard.
     CutOutbound,

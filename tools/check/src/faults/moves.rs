@@ -1,4 +1,4 @@
-//! An operator's commands, which move replicas and catalog seats from one server to others.
+//! An operator's commands, which move replicas and catalog members from one server to others.
 
 use anyhow::ensure;
 use shoal_protocol::{Error, ServerId};

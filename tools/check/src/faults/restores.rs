@@ -1,7 +1,7 @@
 //! Faults that take the whole cluster back in time, and so end one history and begin another.
 //!
 //! The disks are copied while the load runs, and the load then writes what will be lost. Once it has
-//! stopped, the copies are put back. One server without a seat in the catalog keeps its disk and its
+//! stopped, the copies are put back. One server that is not a catalog member keeps its disk and its
 //! process, and has to find out for itself that its epochs are gone.
 
 use std::thread::sleep;

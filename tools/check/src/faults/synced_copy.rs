@@ -92,7 +92,7 @@ pub fn remove(dir: &Path) -> io::Result<()> {
     }
 }
 
-/// Makes a folder that is empty but for the folders to `keep`. Those, like itself, keep their inodes,
+/// Makes a folder that is empty except for the folders to `keep`. Those, like itself, keep their inodes,
 /// as they would on a real disk, so that a server cannot tell by them that anything has happened.
 fn clear(dir: &Path, keep: impl Fn(&OsStr) -> bool) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;

@@ -10,9 +10,9 @@ use super::model::Model;
 use super::{Case, Promise};
 use crate::record::{Answer, At, Failure, Kind, Question, Read};
 
-/// A wrong batch is compared with so many epochs on either side, to say where it came from.
+/// A wrong batch is compared with this many epochs on either side, to say where it came from.
 const NEARBY_EPOCHS: u64 = 100;
-/// That is slow, so it is done only for the first few.
+/// Only this many wrong batches are explained, since that is slow.
 const EXPLAINED: usize = 20;
 
 pub fn check(case: &mut Case, model: &Model) {

@@ -10,7 +10,7 @@ use crate::record::Import;
 /// This many nodes get half of all reads and writes, so that caches hold them while they are
 /// rewritten.
 const HOT: usize = 64;
-/// So many of the nodes that writes made are new enough for some replica not to know them yet.
+/// This many of the nodes that writes made are new enough for some replica not to know them yet.
 const RECENT: usize = 16;
 
 pub struct Nodes<'a> {

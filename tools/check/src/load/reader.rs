@@ -18,11 +18,11 @@ use super::{Load, Numbered, PIN, READ_TIMEOUT, SMALL_CACHE, is_careful};
 use crate::record::{Answer, At, Past, Question, Read};
 
 const MAX_PAUSE: Duration = Duration::from_millis(30);
-/// So many answers are remembered, to be asked for again. The oldest have expired by then.
+/// This many answers are remembered, to be asked for again. The oldest have expired by then.
 const REMEMBERED: usize = 400;
-/// A reader with no client of its own makes a new one after about so many reads.
+/// A reader with no client of its own makes a new one after about this many reads.
 const NEWCOMER_READS: u32 = 20;
-/// The whole graph is read so many nodes at a time.
+/// The whole graph is read this many nodes at a time.
 const SWEEP_NODES: usize = 512;
 
 pub struct Reader<'a> {

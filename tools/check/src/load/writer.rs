@@ -17,7 +17,7 @@ use crate::record::{Ack, Attempt, Contents, Write};
 use crate::timed::Columns;
 
 const MAX_PAUSE: Duration = Duration::from_millis(30);
-/// At the end, so long is spent on writes that are still in doubt.
+/// How long is spent at the end on writes that are still in doubt.
 const SETTLING: Duration = Duration::from_secs(30);
 /// The edges of a large write.
 const BULK_EDGES: usize = 3000;
@@ -79,7 +79,7 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// No two writes of a run have the same.
+    /// A number that no other write of the run has.
     fn serial(&self) -> u64 {
         self.load.earlier_runs << 48 | (self.number as u64 + 1) << 32 | self.writes.len() as u64
     }

@@ -37,7 +37,7 @@ pub struct Write<'a> {
     pub ids: &'a [i64],
     /// Their rows, one after another.
     pub x: &'a [u8],
-    /// From when each row holds. Imported rows without one are older than everything.
+    /// The time from which each row is valid. Imported rows without one are older than everything.
     pub row_time: &'a [i64],
 }
 
