@@ -58,6 +58,10 @@ in the history, at the commit that its entry names.
 | [string-ids](string-ids.md) | String ids that can never collide, kept as the rows of a companion graph. |
 | [inputs](inputs.md) | CSV, data frames and casts: no value changes unless the user asks. |
 | [export-and-ingest](export-and-ingest.md) | An export reads as a trainer does, and an ingest keeps its place in the catalog. |
+| [history](history.md) | A restore begins a new history, and clients, caches and replicas all check which one they are in. |
+| [write-keys](write-keys.md) | The keys of an hour's writes, in segments that are saved once. |
+| [named-graphs](named-graphs.md) | Each graph has a whole catalog of its own. |
+| [upgrades](upgrades.md) | One version for all formats, raised only by an operator. |
 | [security](security.md) | One certificate, random tokens, and what was fuzzed. |
 | [monitoring](monitoring.md) | What is worth waking someone for. |
 | [wheel](wheel.md) | One wheel holds both the package and the command. |

@@ -220,3 +220,17 @@ def test_one_of_two_servers_can_lose_its_disk(start_cluster, tmp_path, wiped):
     assert value_in(graph) == 1
     graph.write(ids=IDS, x=rows(2))
     run(BIN / "shoal", "export", "--cluster", cluster.address, "--out", tmp_path / "export")
+
+
+def test_a_client_is_not_led_astray_by_one_reused_address(start_cluster, tmp_path):
+    cluster = loaded(start_cluster(3), tmp_path)
+    history = cluster.connect().history
+    kill(cluster, 2)
+    address, other = cluster.servers[2]["address"], tmp_path / "other"
+    try:
+        run(BIN / "shoal", "up", "--dir", other, "--servers", 1, "--port", address.split(":")[1])
+        shoal.import_graph(address, edges={"src": [0], "dst": [1]})
+        assert {cluster.connect().history for _ in range(30)} == {history}
+        assert value_in(cluster.connect()) == 0
+    finally:
+        run(BIN / "shoal", "down", "--dir", other)

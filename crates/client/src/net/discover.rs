@@ -16,14 +16,19 @@ use crate::options::{Deadline, Options};
 
 /// How long to wait for the addresses already asked before asking one more.
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(50);
+/// How long a map that may come from a reused address waits for a better one.
+const SECOND_OPINION: Duration = Duration::from_secs(1);
 
 /// Asks one address after another, without waiting long for any, until one has a graph.
+///
+/// Another cluster may have taken over one of the addresses. So a map whose roster has only a minority
+/// of them is used only if no server offers one that has more.
 pub fn discover(
     addresses: &str,
     options: &Options,
     connections: &Connections,
     dialer: &Dialer,
-    deadline: Deadline,
+    mut deadline: Deadline,
 ) -> Result<(Schema, ClusterMap), Error> {
     check_graph_name(&options.graph)?;
     let (graph, history, no_graph) = match options.companion_of {
@@ -49,6 +54,8 @@ pub fn discover(
     let mut problems = vec!["did not answer".to_owned(); addresses.len()];
     let mut asking: Vec<(usize, Link)> = Vec::new();
     let mut attempts = Attempts::among(addresses.len(), NEXT_ADDRESS_AFTER, Instant::now());
+    let patience = deadline.left() / 2;
+    let mut doubtful: Option<(usize, Schema, ClusterMap)> = None;
     while !deadline.passed() {
         deadline.check_interrupted()?;
         if let Some(at) = attempts.next_in_turn(addresses.len(), Instant::now()) {
@@ -72,7 +79,22 @@ pub fn discover(
             problems[*at] = match reply(link) {
                 Ok(None) => continue,
                 Ok(Some(Reply::Map(map))) => match map.schema {
-                    Some(schema) if is_sound(&schema) => return Ok((schema, map)),
+                    Some(schema) if is_sound(&schema) => {
+                        let known = map
+                            .servers
+                            .values()
+                            .filter(|it| addresses.contains(&it.as_str()))
+                            .count();
+                        // With none in common, the user calls the servers by other names.
+                        if known == 0 || 2 * known > addresses.len() {
+                            return Ok((schema, map));
+                        }
+                        if doubtful.as_ref().is_none_or(|best| best.0 < known) {
+                            doubtful = Some((known, schema, map));
+                        }
+                        deadline = deadline.within(SECOND_OPINION.min(patience));
+                        "may belong to another cluster".to_owned()
+                    }
                     _ if map.version == 0 => "is still starting".to_owned(),
                     _ => no_graph.clone(),
                 },
@@ -83,6 +105,9 @@ pub fn discover(
             };
             attempts.failed(asking.swap_remove(place).0, Instant::now());
         }
+    }
+    if let Some((_, schema, map)) = doubtful {
+        return Ok((schema, map));
     }
     if problems.iter().all(|problem| *problem == no_graph) {
         return Err(Error::unavailable(format!("the cluster {no_graph}")));
