@@ -16,6 +16,7 @@ from contextlib import suppress
 from checker import Checker, Highest, load
 from clients import YOUNG, Client
 from multiple_faults import Scenario
+from scenario import UnhealthyError
 
 import shoal
 from cluster import run
@@ -127,8 +128,11 @@ class Histories(Scenario):
         if healthy:
             self.heal()
         old, me = self.me, EraClient(self.folder, "auditor", era=self.me.era + 1)
-        ids = []
+        ids, deadline = [], time.monotonic() + 60
         while not ids:
+            if time.monotonic() > deadline:
+                self.status = None
+                raise UnhealthyError(self.cluster.command("status").stdout)
             ids = me.call(
                 "ids", lambda: [i for a in me.graph.ids() for i in a.tolist()], timeout=60
             )[0]
@@ -144,6 +148,7 @@ class Histories(Scenario):
         self.me = me
         (self.folder / "next").write_text(str(me.era))
         (self.folder / "next").rename(self.folder / "era")
+        self.heal()
         # As docs/restoring.md says to: what was lost is applied anew, and the rest is not.
         events = [e for e in load(self.folder)[1] if e["era"] == old.era]
         acked = {e["key"] for e in events if e["op"] == "write" and "error" not in e}
@@ -175,10 +180,13 @@ class Histories(Scenario):
         self.cluster.start(*self.cluster.ids)
         self.begin(ended, taken, lost=taken, same_name=how == "image")
 
-    def straggler(self, how):
+    def straggler(self, how, elections=0):
         """All but one go back to a backup. That one returns later, with the lost epochs."""
-        taken, self.began = self.backup(), time.monotonic()
-        cluster, late = self.cluster, self.target("leader")
+        taken = self.backup()
+        for _ in range(int(elections)):  # so that its term is higher than the others' will be
+            self.stop("leader")
+            self.heal()
+        self.began, cluster, late = time.monotonic(), self.cluster, self.target("leader")
         others = [n for n in cluster.ids if n != late]
         cluster.kill(*cluster.ids)
         ended = time.monotonic()
@@ -248,6 +256,10 @@ class Histories(Scenario):
         self.begin(ended, 0, lost=0)
 
     def finish(self):
+        if not self.status:
+            self.problem("9 the cluster did not recover from a restore", self.me.era, True)
+            self.stop_clients()
+            return self.stop_servers()
         self.settled()
         self.stop_clients()
         me = self.me
@@ -258,7 +270,7 @@ class Histories(Scenario):
             me.send(intents[key], 30)
         me.write()
         me.sample([i for ids in me.graph.ids() for i in ids.tolist()], [-1], final=True)
-        self.stop_servers()
+        return self.stop_servers()
 
 
 class HistoryChecker:

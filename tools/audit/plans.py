@@ -236,7 +236,7 @@ LAST = {
         "partitions": 5,
         "cast": WANDERERS,
         "faults": "straggler:copy declare:crash straggler:image straggler:copy declare:crash "
-        "straggler:image",
+        "straggler:image straggler:copy:3 straggler:image:3",
     },
     "exhaustion": {
         "partitions": 5,
