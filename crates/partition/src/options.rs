@@ -47,7 +47,7 @@ pub struct Options {
     /// The most memory to use.
     pub memory_bytes: u64,
     /// The most disk that partitions may take while they wait to be built and sent. Less means more
-    /// skips the input. By default, two thirds of what is free.
+    /// passes over the input. By default, two thirds of what is free.
     pub disk_bytes: Option<u64>,
     /// Where the import makes a folder for its own files.
     pub scratch: PathBuf,

@@ -1,4 +1,4 @@
-//! The seeds of a trainer's batches: skips a pool of accounts, each in a new order.
+//! The seeds of a trainer's batches: passes over a pool of accounts, each in a new order.
 
 use std::ops::Range;
 

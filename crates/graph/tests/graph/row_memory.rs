@@ -229,3 +229,36 @@ fn readers_see_exact_epochs_while_rows_are_written_evicted_and_compacted() {
     });
     check_all(model, replica).unwrap();
 }
+
+/// Unlike the test above, nothing here keeps the applier in step with the other thread.
+#[test]
+fn a_row_that_is_written_during_eviction_and_compaction_is_read_back() {
+    let Pair { replica, model, mut random, dir: _dir } =
+        Pair::new(schema(4, Repeats::Keep), &[0; 64], 6);
+    let (nodes, done) = (&model.handles, AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let (_end, mut random) = (SetOnDrop(&done), Random(7));
+            while !done.load(SeqCst) {
+                replica.limit_row_memory(random.below(128) as u64 * 8);
+                replica.evict(replica.applied());
+                if random.below(20) == 0 {
+                    replica.retain(replica.applied(), &[]);
+                    replica.compact(&mut |_| ()).unwrap();
+                }
+            }
+        });
+        let _end = SetOnDrop(&done);
+        let mut rows = [[0; 8]; 64];
+        for epoch in (2..50_000).map(Epoch) {
+            let first = random.below(48);
+            let slots = if epoch.0 == 2 { 0..64 } else { first..first + 16 };
+            rows[slots.clone()].fill(epoch.0.to_le_bytes());
+            let (written, new) = (nodes[slots.clone()].to_vec(), rows[slots].concat());
+            replica.apply(epoch, [&Part { nodes: written, rows: new, ..Part::default() }]).unwrap();
+            let mut read = Vec::new();
+            replica.view(epoch).unwrap().append_rows(nodes, &mut read).unwrap();
+            assert!(read.chunks(16).map(|cell| &cell[8..]).eq(&rows), "epoch {epoch}");
+        }
+    });
+}
