@@ -101,12 +101,18 @@ class Graph(Reader):
 
     @property
     def num_nodes(self) -> int:
-        """How many nodes the graph has now. It asks the cluster."""
+        """How many nodes the graph stores. It asks the cluster.
+
+        With `drop_idle`, a dropped node counts until compaction frees it. `ids()` is exact.
+        """
         return int(self._client.describe(None)["nodes"])
 
     @property
     def num_edges(self) -> int:
-        """How many edges the graph has now. An undirected edge counts once. It asks the cluster."""
+        """How many edges the graph stores. An undirected edge counts once. It asks the cluster.
+
+        With a window, an expired edge counts until compaction frees it. `degree()` is exact.
+        """
         return int(self._client.describe(None)["edges"])
 
     @property
