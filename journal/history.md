@@ -43,6 +43,8 @@ bit, a cluster that was restarted. No string can be stable in one case and chang
 - **"Healthy" too early.** In the first run of `shoal check` with restores, all three seeds failed. After a restore the seats were filled at one in two seconds, and the status was
   healthy with two members of five. Killing the leader then stopped the catalog for 4 s. The checker also took a server for one without a seat, and spared it, just before it got one. A
   cluster is now unhealthy while it lacks members, and seats are filled without a pause. The checker did not change.
+- **A restore that was undone.** The independent audit put images back on four of five servers and ran `shoal restore`, which kept the Raft group because it had a majority. The fifth
+  then returned with the lost log, won an election, and stopped the cluster for good. A restore now keeps the group only if every server answers.
 
 ## Two servers
 

@@ -176,6 +176,31 @@ def test_servers_drop_the_epochs_that_the_catalog_has_lost(start_cluster, tmp_pa
         value_in(old)
 
 
+def test_a_member_that_missed_the_restore_cannot_undo_it(start_cluster, tmp_path):
+    """It returns with the log of the lost history, which ends in a later term of Raft."""
+    cluster = loaded(start_cluster(5), tmp_path)
+    stop(cluster)
+    backup = shutil.copytree(cluster.folder, tmp_path / "backup")
+    for _ in range(3):
+        cluster.restart_the_dead()
+        cluster.connect().write(ids=IDS, x=rows(1))
+        eventually(lambda: cluster.status()["healthy"])
+        stop(cluster)
+    for id in range(4):
+        put_back(backup / f"server-{id}", cluster.folder / f"server-{id}", as_image=True)
+        start(cluster.servers[id])
+    eventually(lambda: value_in(cluster.connect()) == 0)
+    run(BIN / "shoal", "restore", "--cluster", cluster.address, "--yes")
+    new = cluster.connect()
+    new.write(ids=IDS, x=rows(2))
+
+    start(cluster.servers[4])
+    eventually(lambda: cluster.status()["healthy"])
+    new.write(src=[0], dst=[1])
+    assert cluster.connect().history == new.history
+    assert value_in(new) == 2
+
+
 def not_of_server_0(folder, names):
     return [name for name in names if name.startswith("server-") and name != "server-0"]
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use shoal_client::admin::Admin;
+use shoal_client::admin::{Admin, RestorePlan};
 use shoal_protocol::Dialer;
 
 use crate::cluster::Cluster;
@@ -43,8 +43,12 @@ pub fn run(args: Args) -> Result<()> {
     let began = Instant::now();
     loop {
         std::thread::sleep(POLL);
-        let (status, late) = (admin.status(), began.elapsed() > PATIENCE);
-        match status.ok().filter(|status| status.catalog.majority) {
+        let late = began.elapsed() > PATIENCE;
+        // Until the others have followed, they may still be a majority of the old history.
+        if !(plan.majority || late || have_followed(&plan, &dialer)) {
+            continue;
+        }
+        match admin.status().ok().filter(|status| status.catalog.majority) {
             Some(status) if status.healthy || late || !plan.silent.is_empty() => {
                 println!("Restored at epoch {}. Send later writes again.", status.epoch);
                 if !status.healthy {
@@ -58,4 +62,10 @@ pub fn run(args: Args) -> Result<()> {
             _ => {}
         }
     }
+}
+
+/// Whether every server that answered before the restore is in the new cluster.
+fn have_followed(before: &RestorePlan, dialer: &Dialer) -> bool {
+    let now = Admin::new(&before.server, dialer).and_then(|admin| admin.plan_restore());
+    now.is_ok_and(|now| now.silent.iter().all(|address| before.silent.contains(address)))
 }

@@ -64,6 +64,9 @@ impl Server {
 
     /// Asks every server how much of the catalog it has.
     pub(crate) async fn plan_restore(&self) -> Result<PlanRestoreReply, Error> {
+        if self.folder.pending().is_some() {
+            return Err(Error::unavailable(format!("{} is changing history", self.address)));
+        }
         let ask = async |address: String| {
             let end = self.peers.ask::<Option<(u64, u64)>>(&address, &Request::LogEnd);
             (timeout(SURVEY, end).await.ok().and_then(Result::ok), address)
@@ -81,8 +84,11 @@ impl Server {
             )
         })?;
         let silent = ends.iter().filter(|(end, _)| end.is_none()).map(|(_, it)| it.clone());
-        let (server, majority) = (server.clone(), newest.is_ok());
-        Ok(PlanRestoreReply { server, majority, silent: silent.collect() })
+        let silent: Vec<_> = silent.collect();
+        // A silent server may hold the lost history's log, with a later term. If the Raft group
+        // stayed the same, it would win an election on its return and undo the restore.
+        let majority = newest.is_ok() && silent.is_empty();
+        Ok(PlanRestoreReply { server: server.clone(), majority, silent })
     }
 
     /// Starts a new history: in the present Raft group if that has a `majority`, or else in a new one.
