@@ -134,7 +134,7 @@ def test_a_wrong_write_is_refused_whole(load):
         ({"edge_attr": None}, "give each edge its edge_attr"),
         ({"edge_attr": [[1, 2, 3]]}, r"shape \(1, 2\)"),
         ({"time": [1.5]}, "integers"),
-        ({"time": [-(2**63)]}, "not a time"),
+        ({"time": [-(2**63)]}, "not a valid time"),
         ({"time": [SPAN - 11]}, "max-late"),
         ({"time": [SPAN + 11]}, "max-jump"),
         ({"row_time": [SPAN + 1]}, "first row"),
