@@ -45,6 +45,8 @@ bit, a cluster that was restarted. No string can be stable in one case and chang
   cluster is now unhealthy while it lacks members, and seats are filled without a pause. The checker did not change.
 - **A restore that was undone.** The independent audit put images back on four of five servers and ran `shoal restore`, which kept the Raft group because it had a majority. The fifth
   then returned with the lost log, won an election, and stopped the cluster for good. A restore now keeps the group only if every server answers.
+- **A lost history with more elections.** A mark of a branch beyond a server's lineage was taken for news, even when the server had passed the mark's epoch. So an old client's
+  write was accepted. `shoal check` found it on an overloaded machine, where leaders changed often. Writes, replicas at start and peers now all refuse such a mark.
 
 ## Two servers
 

@@ -176,6 +176,25 @@ def test_servers_drop_the_epochs_that_the_catalog_has_lost(start_cluster, tmp_pa
         value_in(old)
 
 
+def test_an_old_client_cannot_write_though_it_saw_more_elections(start_cluster, tmp_path):
+    cluster = loaded(start_cluster(3), tmp_path)
+    stop(cluster)
+    backup = shutil.copytree(cluster.folder, tmp_path / "backup")
+    for _ in range(3):
+        cluster.restart_the_dead()
+        old = cluster.connect()
+        lost = old.write(ids=IDS, x=rows(1))
+        stop(cluster)
+    for id in range(3):
+        put_back(backup / f"server-{id}", cluster.folder / f"server-{id}", as_image=True)
+    cluster.restart_the_dead()
+    new = cluster.connect()
+    eventually(lambda: new.write(ids=IDS, x=rows(2)).epoch > lost.epoch)
+    with pytest.raises(shoal.OtherHistory):
+        old.write(ids=IDS, x=rows(3))
+    assert value_in(cluster.connect()) == 2
+
+
 def test_a_member_that_missed_the_restore_cannot_undo_it(start_cluster, tmp_path):
     """It returns with the log of the lost history, which ends in a later term of Raft."""
     cluster = loaded(start_cluster(5), tmp_path)

@@ -129,6 +129,12 @@ impl Lineage {
         }
     }
 
+    /// Whether the mark's branch comes after the last one here, though this lineage is complete up to
+    /// the epoch `newest` and so covers the mark. Then the mark is of a lost history with more elections.
+    pub fn has_passed_by(&self, mark: Mark, newest: Epoch) -> bool {
+        mark.epoch <= newest && mark.branch.number > self.last().number
+    }
+
     /// What a reader with this lineage, who has seen `seen`, claims when it reads `epoch`.
     pub fn claim(&self, seen: Mark, epoch: Epoch) -> Claim {
         // The acknowledgement of a write can name a branch before the reader's map has it.
@@ -205,6 +211,13 @@ mod tests {
         for out_of_date in [lineage(&[]), lineage(&[(10, 101)])] {
             assert!((1..30).all(|epoch| !contradicted(&out_of_date, epoch)));
         }
+    }
+
+    #[test]
+    fn a_mark_of_a_later_branch_is_lost_once_the_lineage_covers_its_epoch() {
+        let (mark, now) = (lineage(&[(10, 101), (20, 102)]).mark(Epoch(25)), lineage(&[(5, 103)]));
+        assert!(!now.contradicts(mark) && !now.has_passed_by(mark, Epoch(24)));
+        assert!(now.has_passed_by(mark, Epoch(25)));
     }
 
     #[test]

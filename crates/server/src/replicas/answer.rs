@@ -58,7 +58,9 @@ impl Replicas {
     /// Whether a server whose newest epoch has this mark is known to follow another history.
     fn is_foreign(&self, mark: Mark) -> bool {
         let state = self.ports.state();
-        mark.epoch.min(state.newest()) >= Epoch::IMPORT && state.layout.lineage.contradicts(mark)
+        let (lineage, newest) = (&state.layout.lineage, state.newest());
+        mark.epoch.min(newest) >= Epoch::IMPORT
+            && (lineage.contradicts(mark) || lineage.has_passed_by(mark, newest))
     }
 
     /// Encodes an answer, with the mark of the newest epoch that it can depend on.

@@ -33,7 +33,10 @@ impl LineageFile {
         let (before, now) = (read(&path)?, &state.layout.lineage);
         let is_lost = |epoch| match &before {
             _ if epoch > state.newest() => true,
-            Some(before) => now.has_lost(before.mark(epoch)),
+            Some(before) => {
+                let mark = before.mark(epoch);
+                now.has_lost(mark) || now.has_passed_by(mark, state.newest())
+            }
             None => now.is_restored(),
         };
         for home in Home::all(root)? {

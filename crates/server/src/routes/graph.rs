@@ -182,7 +182,10 @@ impl Server {
             )?;
             let state = self.mirror.graph(id)?.state();
             let agrees = |mark: Mark| {
-                mark.epoch <= state.newest() && !state.layout.lineage.contradicts(mark)
+                let (lineage, newest) = (&state.layout.lineage, state.newest());
+                mark.epoch <= newest
+                    && !lineage.contradicts(mark)
+                    && !lineage.has_passed_by(mark, newest)
             };
             mark.is_none_or(agrees).then_some(id)
         };
