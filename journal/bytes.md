@@ -68,7 +68,7 @@ save 0.4 MB, and sorted requests 0.2 MB. That is 1.5% together, for about 4 ms o
 
 **16-bit rows** halve the rest. The owner converts each row as it gathers it, and the cache holds what was sent, one cache for each type. Keeping a
 second, narrow copy on the servers would save the conversion, but take half as much memory again. The oracle rounds by arithmetic and the service by
-bits, and a test holds them to the same answers on three million values. [The runs](../benchmarks/read-cpu) have the speed and the examples' scores.
+bits, and a test holds them to the same answers on three million values. [The runs](../benchmarks/read-cpu) have the examples' scores.
 
 What does save bytes is memory, and company. Three trainers that pool their caches leave 74 MB of rows and not
 91, or 44 and not 61 with home seeds. See also [halos.md](halos.md) and

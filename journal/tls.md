@@ -7,6 +7,9 @@ and rustls copied it twice more at each end.
 has for the kernel's TLS. `protocol/src/tls/records.rs` frames the records, and the cipher works between a chunk and the buffer that is
 sent, or the frame that is read. What travels is plain TLS 1.3, after eight bytes that say "a reader follows".
 
+**The result.** A miss. On Zen 3, one pair of short runs made 59 batches/s with TLS and 70 without, which is 15% against a target of 8%
+([runs](../benchmarks/read-cpu)). It has not been measured on a processor with AVX-512.
+
 ## Options
 
 AES-128-GCM on records of 16 KiB, on one core of Zen 5: *ring* 9 GB/s, AWS-LC 20 GB/s, which uses 512-bit VAES. That is a probe on a shared

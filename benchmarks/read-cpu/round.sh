@@ -2,7 +2,7 @@
 # One round of short runs of M on cores 0 to 15: round.sh SHOAL DIR SEED CASE...
 #
 # The first round imports into DIR, and later ones start the same cluster again. The cases are same-host,
-# sockets, bfloat16 (over sockets) and tls (over sockets). The case `report` checks every batch of all the
+# sockets, bfloat16 (over sockets) and tls (over sockets, and last). The case `report` checks every batch of all the
 # rounds so far, and prints a line for each run, as in runs.csv.
 set -eu
 shoal=$1 dir=$2 seed=$3 address=127.0.0.1:12000
@@ -27,9 +27,13 @@ for case in "${@:4}"; do
     bfloat16) run "$case" --warm-up 3s --sockets-only --dtype bfloat16 ;;
     tls) (
         down
+        # A cluster remembers its keys, and the next round must start without them.
+        cp "$dir/cluster/cluster.json" "$dir/plain.json"
         export SHOAL_KEYS=$dir/keys/server SHOAL_TLS_CA=$dir/keys/ca.pem SHOAL_TOKEN=$(cat "$dir/keys/admin.token")
         up
         run "$case" --warm-up 4s --sockets-only
+        down
+        cp "$dir/plain.json" "$dir/cluster/cluster.json"
     ) ;;
     esac
 done
