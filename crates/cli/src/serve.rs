@@ -88,6 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     files.current = files.maximum;
     setrlimit(Resource::Nofile, files).ok();
 
+    abort_when_out_of_memory();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(workers())
         .on_thread_start(shoal_server::be_prompt)
@@ -113,6 +114,22 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         _ => ending,
     }
+}
+
+/// Makes a panic for lack of memory end the process at once. Printing its backtrace needs memory too,
+/// and the standard library deadlocks if that fails, which would leave a server that only seems to run.
+fn abort_when_out_of_memory() {
+    let usual = std::panic::take_hook();
+    let out_of_memory = std::io::Error::from(rustix::io::Errno::NOMEM).to_string();
+    std::panic::set_hook(Box::new(move |panic| {
+        match panic.payload().downcast_ref::<String>().filter(|it| it.contains(&out_of_memory)) {
+            Some(message) => {
+                eprintln!("the server is out of memory, and stops: {message}");
+                std::process::abort()
+            }
+            None => usual(panic),
+        }
+    }));
 }
 
 /// Replaces this process with a new run of the same command, under the same process id.
