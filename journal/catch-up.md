@@ -61,6 +61,9 @@ The work is the same, and only spread out. So the price is that on servers with 
 would have cost that on idle ones too. With over 16 readers a core, readers are as nice as upkeep or nicer, so the gain will be less. That was the case on the
 separate machines. A [second run](../benchmarks/stragglers#a-second-run-after-the-last-fixes) there lost 8.8% while rebuilding, 6.0% of it for the dead server. It was on other machines, so not all of the gain need be this.
 
+Only steps of 256 KiB or more yield. At first all did, and on a machine with ten runnable threads for each core three tests of tiny moves ran out of time:
+a move is dozens of small steps in a row, and each waited for a core by itself.
+
 **A hazard found by reading.** To count an upload's nodes, the import opened it as a replica, and opening
 deletes what looks like an unfinished compaction. An importer run again after the commit could have done
 that to a live replica. It now reads only the manifest.

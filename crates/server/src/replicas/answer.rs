@@ -148,15 +148,16 @@ impl Replicas {
         let ReadFile { partition, file, offset } = question;
         let checkpoint = self.slot(partition).and_then(|slot| slot.lent(&file));
         let checkpoint = checkpoint.ok_or("it no longer has that checkpoint")?;
+        let bytes = file.bytes.saturating_sub(offset).min(PIECE_BYTES);
         let job = move || {
             let path = checkpoint.path(&file);
-            let mut piece = vec![0; file.bytes.saturating_sub(offset).min(PIECE_BYTES) as usize];
+            let mut piece = vec![0; bytes as usize];
             match File::open(&path).and_then(|file| file.read_exact_at(&mut piece, offset)) {
                 Ok(()) => Ok(piece.into()),
                 Err(error) => Err(format!("cannot read {}: {error}", path.display())),
             }
         };
-        self.ports.disk.behind_reads(job).await
+        self.ports.disk.behind_reads(bytes, job).await
     }
 
     async fn survey(&self, graph: GraphId) -> Surveyed {

@@ -138,12 +138,12 @@ impl Copier<'_> {
     /// Copies the replica from itself, which succeeds if every file matches its checksum.
     async fn recheck(&self) -> Option<()> {
         let home = self.slot.home.clone();
-        let whole = move || {
-            let dir = home.newest()?;
-            let manifest = Manifest::read(&dir).ok()?;
-            manifest.files.iter().all(|file| file.verify(&dir).is_ok()).then_some(manifest)
-        };
-        let manifest = self.replicas.ports.disk.behind_reads(whole).await?;
+        let newest = move || home.newest().and_then(|dir| Some((Manifest::read(&dir).ok()?, dir)));
+        let (manifest, dir) = self.replicas.ports.disk.run(newest).await?;
+        let bytes = manifest.bytes();
+        let whole =
+            move || manifest.files.iter().all(|file| file.verify(&dir).is_ok()).then_some(manifest);
+        let manifest = self.replicas.ports.disk.behind_reads(bytes, whole).await?;
         self.install(self.stage(manifest).await.ok()?).await.ok()
     }
 
@@ -176,8 +176,9 @@ impl Copier<'_> {
 
     async fn stage(&self, manifest: Manifest) -> Result<Arc<Staging>, String> {
         let home = self.slot.home.clone();
+        let bytes = manifest.bytes();
         let job = move || Staging::begin(home.copy(), manifest, home.newest().as_deref());
-        let staging = self.replicas.ports.disk.behind_reads(job).await;
+        let staging = self.replicas.ports.disk.behind_reads(bytes, job).await;
         staging.map(Arc::new).map_err(|error| error.to_string())
     }
 
@@ -196,9 +197,15 @@ impl Copier<'_> {
     async fn install(&self, staging: Arc<Staging>) -> Result<(), String> {
         let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
         let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
+        let bytes = staging.manifest.bytes();
         let job = move || staging.install(&dir).map(|()| dir);
-        let dir =
-            self.replicas.ports.disk.behind_reads(job).await.map_err(|error| error.to_string())?;
+        let dir = self
+            .replicas
+            .ports
+            .disk
+            .behind_reads(bytes, job)
+            .await
+            .map_err(|error| error.to_string())?;
         self.open(dir).await.map_err(|error| error.to_string())
     }
 }

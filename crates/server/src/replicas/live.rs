@@ -53,7 +53,7 @@ impl Disk for Threads {
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job) {
         let (done, ended) = oneshot::channel();
         let work = move || {
-            let mut pace = Pace { bytes_per_s, due: std::time::Instant::now() };
+            let mut pace = Pace { bytes_per_s, done_bytes: 0, due: std::time::Instant::now() };
             // A job that nobody waits for any more is hurried to its end, to free what it holds.
             let mut pace = |bytes| pace.spend(if done.is_closed() { 0 } else { bytes });
             let result = catch_unwind(AssertUnwindSafe(|| job(&mut pace)));
@@ -88,13 +88,12 @@ impl Disk for Threads {
     }
 }
 
-/// Runs `work` on a new thread that yields to reads. Under a limit on threads it waits until it gets one.
+/// Runs `work` on a new thread, whose priority it may lower. Under a limit on threads it waits until it gets one.
 async fn spawn_upkeep(work: impl FnOnce() + Send + 'static) {
     loop {
         // A thread that cannot start drops its closure, so the work is sent only to one that has.
         let (send, receive) = std::sync::mpsc::channel::<Box<dyn FnOnce() + Send>>();
         let run = move || {
-            crate::priority::lower(crate::priority::UPKEEP);
             receive.into_iter().for_each(|work| work());
         };
         match std::thread::Builder::new().name("shoal-upkeep".into()).spawn(run) {
@@ -107,6 +106,7 @@ async fn spawn_upkeep(work: impl FnOnce() + Send + 'static) {
 
 struct Pace {
     bytes_per_s: Option<u64>,
+    done_bytes: u64,
     /// The time at which the bytes so far are within the rate limit.
     due: std::time::Instant,
 }
@@ -115,8 +115,17 @@ impl Pace {
     /// Shorter sleeps would cost more than they save.
     const GRAIN: Duration = Duration::from_millis(5);
 
+    /// A job yields to reads only from this size on. On a busy machine a thread that yields waits a
+    /// large part of a second for a core, and a repair has dozens of small steps in a row.
+    const SMALL_BYTES: u64 = 256 << 10;
+
     fn spend(&mut self, bytes: u64) {
         let Some(rate) = self.bytes_per_s.filter(|_| bytes > 0) else { return };
+        let was_small = self.done_bytes < Self::SMALL_BYTES;
+        self.done_bytes += bytes;
+        if was_small && self.done_bytes >= Self::SMALL_BYTES {
+            crate::priority::lower(crate::priority::UPKEEP);
+        }
         let now = std::time::Instant::now();
         self.due = now.max(self.due + Duration::from_secs_f64(bytes as f64 / rate as f64));
         if self.due - now >= Self::GRAIN {

@@ -111,12 +111,16 @@ impl dyn Disk {
         self.paced(None, |_| job()).await
     }
 
-    /// Runs a job that yields to reads, and whose caller sets the pace.
+    /// Runs a job on about so many `bytes`. It yields to reads unless they are few.
     pub(crate) async fn behind_reads<T: Send + 'static>(
         &self,
+        bytes: u64,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let (job, result) = with_result(|_| job());
+        let (job, result) = with_result(move |pace| {
+            pace(bytes);
+            job()
+        });
         self.execute_behind_reads(job).await;
         result.await
     }

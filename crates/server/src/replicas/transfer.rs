@@ -123,7 +123,7 @@ impl Transfer<'_> {
             let (staging, entry, bytes) = (self.staging.clone(), file.clone(), piece.len() as u64);
             self.replicas.headroom.admit_refill(bytes)?;
             let job = move || staging.write(&entry, offset, &piece);
-            let written = self.replicas.ports.disk.behind_reads(job).await;
+            let written = self.replicas.ports.disk.behind_reads(bytes, job).await;
             written.map_err(|error| format!("cannot write {}: {error}", file.name))?;
             offset += bytes;
             self.report_progress(file, offset);
