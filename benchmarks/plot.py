@@ -118,6 +118,22 @@ def draw_timeline(path: Path) -> None:
     save(figure, f"{path.parent.name}-{label}")
 
 
+def draw_turnovers(path: Path) -> None:
+    """A soak's summary. The band is a tenth either side of the mean from the third turnover on."""
+    rows = list(csv.DictReader(path.read_text().splitlines()))
+    turnovers = [int(row["turnover"]) for row in rows]
+    figure = Figure(figsize=(8, 5), layout="constrained")
+    columns = [("memory_bytes", 1e9, "memory, GB"), ("disk_bytes", 1e9, "disk, GB")]
+    columns += [("batches_per_s", 1, "batches/s"), ("p99_ms", 1, "p99 of a batch, ms")]
+    for axes, (key, unit, name) in zip(figure.subplots(2, 2).flat, columns, strict=True):
+        values = np.array([float(row[key]) / unit for row in rows])
+        mean = np.nanmean(values[2:])
+        axes.axhspan(0.9 * mean, 1.1 * mean, color=GREY, alpha=0.2, lw=0)
+        axes.plot(turnovers, values, color=BLUE)
+        axes.set(xlabel="turnovers of the window", ylabel=name, ylim=(0, None))
+    save(figure, f"{path.parent.name}-turnovers")
+
+
 def main() -> None:
     for folder in sorted(path for path in HERE.iterdir() if path.is_dir()):
         bars = [(label, runs, BLUE) for label, runs in rates(folder).items()]
@@ -125,6 +141,8 @@ def main() -> None:
             draw_bars(folder.name, bars)
         for path in sorted([*folder.glob("*.csv"), *folder.glob("*.csv.gz")]):
             draw_timeline(path)
+        for path in folder.glob("turnovers.csv"):
+            draw_turnovers(path)
 
     prefixes = {"peers": "", "baseline": "Shoal's baseline, ", "one-machine": "Shoal, "}
     draw_bars(

@@ -19,4 +19,4 @@ case $case in
     "$shoal" "${job[@]}" "${cluster[@]}" --logs "$dir/logs"
     ;;
 esac >"$dir/log" 2>&1 || { tail -5 "$dir/log"; exit 1; }
-echo "$case:" "$(grep -E 'batches/s$|^throughput|wait  |a batch|writes  |checked,' "$dir/log" | tail -5 | tr -s ' \n' ' ')"
+echo "$case:" "$(grep -E 'wait  |a batch|writes  |checked' "$dir/log" | tail -5 | tr -s ' \n' ' ')"

@@ -104,7 +104,7 @@ fn compaction_goes_in_small_steps_and_checkpoints_do_not_wait_for_it() {
 
 /// The busiest merchant of the reference workload gets this far in 47 days.
 #[test]
-#[ignore = "needs 40 GB of memory, and as much room in the temporary folder"]
+#[ignore = "takes minutes, 35 GB of memory, and as much room in the temporary folder"]
 fn a_list_grows_past_four_billion_entries() {
     const IMPORTED: u64 = (1 << 32) - 1000;
     let (dir, schema) = (tempfile::tempdir().unwrap(), schema(1, Repeats::Keep));
