@@ -36,6 +36,8 @@ in the history, at the commit that its entry names.
 | reads | decided |
 | --- | --- |
 | [rounds](rounds.md) | The calling thread drives a batch, with no async runtime. |
+| [scheduler](scheduler.md) | A read is a state machine without I/O, on a few connections that all batches share. |
+| [simulation](simulation.md) | Reads are simulated with faults, and that chose the policy for replicas and hedges. |
 | [transport](transport.md) | Batches travel in plain frames, and not in gRPC. |
 | [read-pool](read-pool.md) | A pool of threads answers reads, and calls are admitted by the memory that they need. |
 | [memory-bound](memory-bound.md) | On one machine a batch is bound by memory. Several designs for less CPU gained nothing. |

@@ -25,6 +25,8 @@ two batches in flight are 400 of each on every server. In return the kernel's sc
 among trainers, and a thread's niceness puts writes and heartbeats ahead of reads. At several thousand
 trainers this is the first thing to revisit.
 
+Both ends have changed since: see [scheduler.md](scheduler.md) and [read-pool.md](read-pool.md).
+
 ## Rows in one round, at the end
 
 Fetching rows while later hops are under way would hide some latency, but three quarters of a batch's
@@ -43,7 +45,7 @@ The first round, which locates the seeds, needs no epoch, and its replies say wh
 client takes the *oldest* of those, leaving out stragglers, so that nobody is waited for. Two cases needed
 more. If every answer is stale, the servers asked may be cut off from the catalog, so a majority is heard
 before choosing. And if the catalog dies just after a commit, one server may hold an epoch that the others
-never will, so a round that is refused for 600 ms settles for the epoch that they have.
+never will, so a round that a majority has refused for 600 ms settles for the epoch that they have.
 
 The checker found a third that we had not thought of: an epoch taken from a cut-off minority can have
 *expired* elsewhere, and a read of the newest epoch failed with `EpochExpired`. It now starts again above it.

@@ -34,7 +34,8 @@ The price is that *bytes* are then uneven, by design: the quickest server sends 
 A fixed delay cannot serve a call of 100 bytes and one of 10 MB. A delay by the call's size blames the server when the client
 is busy. Both were only reasoned about. What was built times *silence*, and only while the client has nothing else to do. The
 delay is twice the 95th percentile of calls' longest silences. The second replica is asked only for what has not come, and the
-loser is cancelled by closing its connection. Hedges have a budget of 5% of calls.
+loser is cancelled by closing its connection. Hedges had a budget of 5% of calls, until [a simulation](simulation.md)
+showed that the adaptive delay alone holds them down.
 
 Avoidance was wrong twice. It began at 20 ms whatever the silence had cost, so with the budget spent, three rounds of one batch
 could each wait a second for the same paused server. A fault test on a starved machine showed that. And it stopped growing at
@@ -49,7 +50,8 @@ that were only queued. Three ways to shorten the queues:
 - **A smaller send buffer on the server.** 256 KiB, kept: on 16 servers a write's p99 went from 476 to 354 ms (one run each).
 - **Turns on the server,** so that few calls send at once. Not built: a server cannot cheaply tell when bytes have left the
   network, and a frozen client would hold a turn.
-- **A window in the client.** It asks for the next piece when one has come, and chooses that piece's replica only then.
+- **A window in the client.** It asks for the next piece when one has come. (It also chose that piece's replica only then. Now
+  [a round is planned at once](simulation.md).)
 
 L on 64 servers and 200 trainers, one short run each, unchecked. The half-load runs had no writes.
 
