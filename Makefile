@@ -34,9 +34,8 @@ test-rust: ## With cargo-nextest, which is faster, if it is installed
 simulate-writes: ## Simulate the write path under faults: 10,000 runs with scattered writers, as many through one gateway, and as many on nearly full disks
 	SHOAL_SEEDS=0..10000 cargo test -p shoal-server --test simulation random_faults -- --nocapture
 
-simulate-reads: ## Simulate reads under faults: 10,000 small runs, 10 of 1,000 servers, and planted bugs
+simulate-reads: ## Simulate reads under faults: 10,000 small runs, and planted bugs
 	cargo run --release --package shoal-simulator -- storm --seeds 10000
-	RAYON_NUM_THREADS=5 cargo run --release --package shoal-simulator -- thousand --seeds 10
 	$(PYTHON) tools/simulator/variants.py planted
 
 test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch

@@ -35,7 +35,8 @@ wrote, and no loader moved an epoch. Both now do.
 
 Each figure is the mean of two seeds, so a difference of a few percent means nothing. "Use" is the share of the servers' links that carried
 useful bytes; on the small machines the cores allow about 0.77. The runs were made as the scheduler changed, and each is beside the version of
-its moment (`policies-1.jsonl` to `policies-3.jsonl`). `python tools/simulator/variants.py policies` repeats them on the present one.
+its moment (`policies-1.jsonl` to `policies-3.jsonl`). `python tools/simulator/variants.py policies` repeats them on the present one,
+and `policies-4.jsonl` has the first eleven of those.
 
 | removed | with it | without |
 | --- | --- | --- |
@@ -56,6 +57,10 @@ its moment (`policies-1.jsonl` to `policies-3.jsonl`). `python tools/simulator/v
 | moving large pieces along to even out a round | p99 at half load 144 ms | 160 ms |
 | preferring servers not yet heard from, for small pieces | 8.7 calls for a small read | 9.3 |
 | doubling the pause before a retry | 8.7 calls for a small read | 9.3 |
+
+One of these is in doubt. With the present planner, ignoring the count of calls under way is *better* on equal machines (use 0.76 against 0.70, and
+0.99 against 0.92 where links are the limit), and worse under faults (0.66 against 0.70). Stale counts probably make clients move in a herd. Counting
+only a queue that is far above the mean is the next thing to try.
 
 Three stay without such a figure. The window is better removed here (use 0.77 against 0.70), but [real runs](stragglers.md#a-window) showed
 what it does for the round trip. Settling for an older epoch is the only way to read when a majority is behind. Asking any server for a newer

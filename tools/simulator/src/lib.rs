@@ -2,7 +2,7 @@
 //!
 //! The trainers run the client's own state machines, from `shoal-scheduler`. Everything around those is
 //! a model: servers with cores and a link, a catalog that commits epochs, and faults. Pieces have sizes
-//! but no contents, so a run with 1,000 servers and 2,000 trainers takes about a minute. Every read is
+//! but no contents, so half a minute of 64 servers and 200 trainers takes a few seconds. Every read is
 //! judged against what the servers really said, by code that shares nothing with the scheduler.
 //!
 //! It leaves out writes' load, TCP's behaviour under loss, caches, and servers on the trainer's host.
