@@ -176,14 +176,15 @@ def test_servers_drop_the_epochs_that_the_catalog_has_lost(start_cluster, tmp_pa
         value_in(old)
 
 
-def test_an_old_client_cannot_write_though_it_saw_more_elections(start_cluster, tmp_path):
+def test_an_old_client_is_refused_though_it_saw_more_elections(start_cluster, tmp_path):
     cluster = loaded(start_cluster(3), tmp_path)
     stop(cluster)
     backup = shutil.copytree(cluster.folder, tmp_path / "backup")
     for _ in range(3):
         cluster.restart_the_dead()
-        old = cluster.connect()
+        old = cluster.connect(timeout=10)
         lost = old.write(ids=IDS, x=rows(1))
+        pickled = pickle.dumps(old.snapshot(2))
         stop(cluster)
     for id in range(3):
         put_back(backup / f"server-{id}", cluster.folder / f"server-{id}", as_image=True)
@@ -192,6 +193,8 @@ def test_an_old_client_cannot_write_though_it_saw_more_elections(start_cluster, 
     eventually(lambda: new.write(ids=IDS, x=rows(2)).epoch > lost.epoch)
     with pytest.raises(shoal.OtherHistory):
         old.write(ids=IDS, x=rows(3))
+    with pytest.raises((shoal.OtherHistory, shoal.Unavailable)):
+        value_in(pickle.loads(pickled))
     assert value_in(cluster.connect()) == 2
 
 

@@ -89,7 +89,11 @@ impl Cluster {
 
     /// Takes a map, if it is a newer one of the same history.
     pub fn offer_map(&self, offered: ClusterMap) {
-        if offered.schema == Some(self.schema) && !offered.lineage.contradicts(self.seen.mark()) {
+        let (lineage, seen) = (&offered.lineage, self.seen.mark());
+        if offered.schema == Some(self.schema)
+            && !lineage.contradicts(seen)
+            && !lineage.is_short_of(seen)
+        {
             let age = |map: &ClusterMap| (map.lineage.last().number, map.version);
             let offered = Arc::new(offered);
             self.map.rcu(|map| Arc::clone(if age(&offered) > age(map) { &offered } else { map }));

@@ -129,6 +129,12 @@ impl Lineage {
         }
     }
 
+    /// Whether the mark's branch is unknown here. Then this lineage is out of date or of another
+    /// history, and must not be used to read the epochs before the mark.
+    pub fn is_short_of(&self, mark: Mark) -> bool {
+        mark.branch.number > self.last().number && !self.contradicts(mark)
+    }
+
     /// Whether the mark's branch comes after the last one here, though this lineage is complete up to
     /// the epoch `newest` and so covers the mark. Then the mark is of a lost history with more elections.
     pub fn has_passed_by(&self, mark: Mark, newest: Epoch) -> bool {

@@ -79,6 +79,10 @@ pub fn discover(
             problems[*at] = match reply(link) {
                 Ok(None) => continue,
                 Ok(Some(Reply::Map(map))) => match map.schema {
+                    Some(_) if options.mark.is_some_and(|mark| map.lineage.is_short_of(mark)) => {
+                        "lacks epochs that this client has seen: it lags, or was restored"
+                            .to_owned()
+                    }
                     Some(schema) if is_sound(&schema) => {
                         let known = map
                             .servers
