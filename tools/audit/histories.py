@@ -112,7 +112,7 @@ class Histories(Scenario):
         self.single = False
         time.sleep(4)
 
-    def backup(self):
+    def backup(self, elections):
         self.settled()
         self.cluster.kill(*self.cluster.ids)
         for n in self.cluster.ids:
@@ -121,6 +121,9 @@ class Histories(Scenario):
         self.cluster.start(*self.cluster.ids)
         self.heal()
         time.sleep(3)
+        for _ in range(int(elections)):  # the lost history's terms are then higher than the next's
+            self.stop("leader")
+            self.heal()
         return taken
 
     def begin(self, ended, kept, healthy=True, **facts):
@@ -170,9 +173,9 @@ class Histories(Scenario):
             time.sleep(2)
         return {}
 
-    def put_back(self, how):
+    def put_back(self, how, elections=0):
         """Every folder goes back to a backup: as a copy, or as an image that keeps its inodes."""
-        taken, self.began = self.backup(), time.monotonic()
+        taken, self.began = self.backup(elections), time.monotonic()
         self.cluster.kill(*self.cluster.ids)
         ended = time.monotonic()
         for n in self.cluster.ids:
@@ -182,10 +185,7 @@ class Histories(Scenario):
 
     def straggler(self, how, elections=0):
         """All but one go back to a backup. That one returns later, with the lost epochs."""
-        taken = self.backup()
-        for _ in range(int(elections)):  # so that its term is higher than the others' will be
-            self.stop("leader")
-            self.heal()
+        taken = self.backup(elections)
         self.began, cluster, late = time.monotonic(), self.cluster, self.target("leader")
         others = [n for n in cluster.ids if n != late]
         cluster.kill(*cluster.ids)

@@ -220,7 +220,7 @@ LAST = {
         "partitions": 3,
         "cast": WANDERERS,
         "faults": "put_back:copy put_back:image declare lose_majority:wipe reimport:swap "
-        "lose_majority:copy declare:absent reimport:drop",
+        "lose_majority:copy declare:absent reimport:drop put_back:image:3",
     },
     "restores-three": {
         "kind": "histories",
@@ -229,7 +229,7 @@ LAST = {
         "spec": {"directed": True},
         "cast": WANDERERS,
         "faults": "lose_majority:wipe reimport:drop put_back:image reimport:cluster "
-        "lose_majority:copy put_back:copy put_back:image declare",
+        "lose_majority:copy put_back:copy put_back:image declare put_back:image:3",
     },
     "stragglers": {
         "kind": "histories",

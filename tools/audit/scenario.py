@@ -143,7 +143,14 @@ class BaseScenario:
             self.problem("1 the final graph is unreadable", event["message"], True)
         else:
             me.log(op="owners", owners=dict(zip(ids, me.graph.owner(ids).tolist(), strict=True)))
-            if (nodes := self.cluster.status().get("nodes")) != len(ids):
+            # An idle node is counted until it is compacted, as docs/time.md says.
+            ends = {
+                node
+                for key in acked | doubted
+                for node in intents[key]["src"] + intents[key]["dst"]
+            }
+            most = len({*written, *me.ids, *ends}) if self.spec.idle else len(ids)
+            if not len(ids) <= (nodes := self.cluster.status().get("nodes", -1)) <= most:
                 self.problem("status counts other nodes", f"{nodes}, not {len(ids)}")
         tags = {"at": me.pins[PIN], "pinned": True}
         if pinned := me.snapshot(PIN, **tags):
