@@ -138,13 +138,13 @@ impl Cache {
     }
 
     /// The last epoch for which a partition's invalidations have been received, if any have.
-    pub fn heard_through(&self, partition: PartitionId) -> Option<Epoch> {
+    pub fn invalidated_through(&self, partition: PartitionId) -> Option<Epoch> {
         Some(Epoch(self.words().spans[partition.index()][1].load(SeqCst))).filter(|e| e.0 > 0)
     }
 
     /// Invalidates the `changed` rows of a partition. They must include every row that changed up
-    /// to `epoch` and after the value that [`Cache::heard_through`] had when they were requested.
-    pub fn hear(&self, partition: PartitionId, epoch: Epoch, changed: &[Handle]) {
+    /// to `epoch` and after the value that [`Cache::invalidated_through`] had when they were requested.
+    pub fn invalidate(&self, partition: PartitionId, epoch: Epoch, changed: &[Handle]) {
         let words = self.words();
         for (at, node) in changed.iter().enumerate() {
             self.prefetch_set(&words, changed.get(at + AHEAD));

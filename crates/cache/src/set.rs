@@ -18,7 +18,7 @@ pub const WAYS: usize = 4;
 pub const SET_WORDS: usize = 8;
 
 const VERSION: usize = 4;
-const NEWS: usize = 5;
+const INVALIDATED: usize = 5;
 const TALLIES: usize = 6;
 const MISSED: usize = 7;
 
@@ -83,7 +83,7 @@ impl Set<'_> {
     pub fn close(self, tag: u32, epoch: Epoch) {
         // Either this thread sees an entry that a writer is inserting, or that writer sees this
         // epoch.
-        self.0[NEWS].fetch_max(epoch.0, SeqCst);
+        self.0[INVALIDATED].fetch_max(epoch.0, SeqCst);
         if let Some((way, entry)) = self.find(tag).filter(|(_, entry)| entry.epoch() < epoch) {
             // If the way has changed meanwhile, its writer has seen the epoch stored above.
             self.0[way].compare_exchange(entry.0, entry.0 & !Entry::OPEN, SeqCst, SeqCst).ok();
@@ -111,7 +111,7 @@ impl Set<'_> {
         write(way);
         self.0[way].store(entry.0, SeqCst);
         // The row may have arrived after its own invalidation.
-        if self.0[NEWS].load(SeqCst) > entry.epoch().0 {
+        if self.0[INVALIDATED].load(SeqCst) > entry.epoch().0 {
             self.0[way].store(entry.0 & !Entry::OPEN, SeqCst);
         }
         if held.is_none() {

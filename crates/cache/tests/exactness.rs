@@ -32,13 +32,13 @@ fn handle(node: u32) -> Handle {
 }
 
 fn catch_up(cache: &Cache, nodes: u32, epoch: u64) {
-    match cache.heard_through(ONLY) {
+    match cache.invalidated_through(ONLY) {
         None => cache.start_afresh(ONLY, Epoch(epoch)),
         Some(Epoch(since)) if since < epoch => {
             let changed = (0..nodes)
                 .chain(WRITTEN..WRITTEN + nodes)
                 .filter(|&node| row(node, since) != row(node, epoch));
-            cache.hear(ONLY, Epoch(epoch), &changed.map(handle).collect::<Vec<_>>());
+            cache.invalidate(ONLY, Epoch(epoch), &changed.map(handle).collect::<Vec<_>>());
         }
         Some(_) => {}
     }

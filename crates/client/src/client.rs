@@ -23,7 +23,7 @@ pub struct Client {
     pub(crate) cluster: Arc<Cluster>,
     workspaces: Arc<Workspaces>,
     /// The newest epoch that this client has seen or written to.
-    floor: Arc<AtomicU64>,
+    min_epoch: Arc<AtomicU64>,
     /// The type that rows are read in.
     dtype: Dtype,
 }
@@ -36,21 +36,21 @@ impl Client {
 
     /// [`Client::connect`], with a deadline of its own or a way to interrupt it.
     pub fn connect_with(addresses: &str, options: Options, call: &Call) -> Result<Self, Error> {
-        let floor = options.min_epoch.unwrap_or_default().max(Epoch::IMPORT);
+        let min_epoch = options.min_epoch.unwrap_or_default().max(Epoch::IMPORT);
         let deadline = Deadline::new(call, &options);
         let cluster = Arc::new(Cluster::connect(addresses, options, deadline)?);
         Ok(Self {
             dtype: cluster.schema.dtype,
             cluster,
             workspaces: Arc::default(),
-            floor: Arc::new(floor.0.into()),
+            min_epoch: Arc::new(min_epoch.0.into()),
         })
     }
 
     /// A client of its own, which starts from what this one has seen and shares its connections.
     #[must_use]
     pub fn detached(&self) -> Self {
-        Self { floor: Arc::new(self.seen().0.into()), ..self.clone() }
+        Self { min_epoch: Arc::new(self.seen().0.into()), ..self.clone() }
     }
 
     /// The same client, reading its rows as `dtype`. So do its snapshots and loaders.
@@ -93,12 +93,12 @@ impl Client {
 
     /// The newest epoch that this client has seen or written to. No later read is older.
     pub fn seen(&self) -> Epoch {
-        Epoch(self.floor.load(Ordering::SeqCst))
+        Epoch(self.min_epoch.load(Ordering::SeqCst))
     }
 
     /// Makes every later read at least as new as `epoch`.
     pub fn advance_to(&self, epoch: Epoch) {
-        self.floor.fetch_max(epoch.0, Ordering::SeqCst);
+        self.min_epoch.fetch_max(epoch.0, Ordering::SeqCst);
     }
 
     /// Samples a batch from the newest epoch.

@@ -81,7 +81,7 @@ impl Cluster {
     /// Learns from a report whether its server is on this host.
     pub fn locate(&self, process: &Process, report: &Report) {
         let location = match self.options.same_host {
-            true => process.connections.locate(report.server, report.door, &self.dialer),
+            true => process.connections.locate(report.server, report.local_socket, &self.dialer),
             false => Location::Remote,
         };
         lock(&process.health).locate(report.server, location);

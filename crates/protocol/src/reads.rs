@@ -100,7 +100,7 @@ pub enum Work {
     Ids,
     /// Each node's id, followed by its row.
     Rows,
-    /// As [`Work::Rows`], through a [`Door`], with the client's array passed beside the request. Each
+    /// As [`Work::Rows`], through a [`LocalSocket`], with the client's array passed beside the request. Each
     /// piece's nodes are followed by their places in it, and a chunk holds only their ids.
     RowsInPlace,
     /// Lists a range of the partition's nodes, encoded like a sample of one list with a fanout of
@@ -214,17 +214,17 @@ pub struct Report {
     pub newest_lag: Option<Duration>,
     /// The newest epoch when this server started or last opened a replica. The server never
     /// presents an older epoch as the newest.
-    pub floor: Epoch,
+    pub start_epoch: Epoch,
     /// Calls under way on this server, apart from this one.
     pub busy: u32,
     /// The Unix socket at which a client on the same host can reach this server.
-    pub door: Option<Door>,
+    pub local_socket: Option<LocalSocket>,
 }
 
 /// A server's abstract Unix socket. Only a client on the same host can connect to it, and that
 /// client must send the same greeting as over TCP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Door {
+pub struct LocalSocket {
     /// Drawn at random each time that the server starts.
     pub number: u64,
     /// The user that the server runs as. A client refuses a socket of this name that another user
@@ -232,7 +232,7 @@ pub struct Door {
     pub user: u32,
 }
 
-impl Door {
+impl LocalSocket {
     /// The socket's name.
     pub fn name(self) -> String {
         format!("shoal-reads-{:016x}", self.number)

@@ -4,9 +4,9 @@
 //! only when a majority of the replicas of every partition that it touched are witnesses. Only answers
 //! to this read's own calls count, so the majority was reachable while the read ran.
 //!
-//! A server that has restarted reports a *floor*: the newest epoch when it came back. It may have
+//! A server that has restarted reports a *start epoch*: the newest epoch when it came back. It may have
 //! brought back writes that the other replicas still lack, so it is a *steady* witness only for epochs
-//! from its floor on.
+//! from its start epoch on.
 
 use std::time::{Duration, Instant};
 
@@ -27,8 +27,8 @@ pub struct Evidence {
     held: HashMap<(PartitionId, ServerId), Epoch>,
     /// The newest epoch that each report offered.
     offers: Vec<Offer>,
-    /// The greatest floor that each server has reported.
-    floors: HashMap<ServerId, Epoch>,
+    /// The greatest start epoch that each server has reported.
+    start_epochs: HashMap<ServerId, Epoch>,
     /// The lag of the epoch being read.
     pub lag: Lag,
 }
@@ -53,7 +53,7 @@ impl Evidence {
             touched: vec![false; partitions],
             held: HashMap::default(),
             offers: Vec::new(),
-            floors: HashMap::default(),
+            start_epochs: HashMap::default(),
             lag: Lag::default(),
         }
     }
@@ -72,8 +72,8 @@ impl Evidence {
 
     /// Takes the report that ended a call which was sent at `asked`.
     pub fn note(&mut self, asked: Instant, report: &Report, now: Instant) {
-        let floor = self.floors.entry(report.server).or_default();
-        *floor = report.floor.max(*floor);
+        let start_epoch = self.start_epochs.entry(report.server).or_default();
+        *start_epoch = report.start_epoch.max(*start_epoch);
         self.held.extend(report.held.iter().map(|&(at, epoch)| ((at, report.server), epoch)));
         if let Some(epoch) = report.newest {
             let lag = Lag::reported(asked, report.newest_lag);
@@ -87,7 +87,7 @@ impl Evidence {
 
     /// Whether a call to this server has ended during this read.
     pub fn has_heard(&self, server: ServerId) -> bool {
-        self.floors.contains_key(&server)
+        self.start_epochs.contains_key(&server)
     }
 
     /// The newest epoch that `server` has said its replica of `partition` holds.
@@ -109,7 +109,7 @@ impl Evidence {
     ) -> usize {
         let counts = |&&server: &&ServerId| {
             self.is_witness(partition, server, epoch)
-                && (which == Witnesses::Any || self.floors[&server] <= epoch)
+                && (which == Witnesses::Any || self.start_epochs[&server] <= epoch)
         };
         let replicas = map.replicas(partition);
         majority(replicas.len()).saturating_sub(replicas.iter().filter(counts).count())
@@ -117,10 +117,11 @@ impl Evidence {
 
     /// The epoch that must be read in place of `epoch`, if a majority for that one needs a server that
     /// has restarted since.
-    pub fn floor_above(&self, map: &ClusterMap, epoch: Epoch) -> Option<Epoch> {
-        let floor = self.floors.values().copied().max().filter(|&floor| floor > epoch)?;
+    pub fn start_epoch_above(&self, map: &ClusterMap, epoch: Epoch) -> Option<Epoch> {
+        let start_epoch =
+            self.start_epochs.values().copied().max().filter(|&start_epoch| start_epoch > epoch)?;
         let is_short = |at| self.witnesses_missing(map, at, epoch, Witnesses::Steady) > 0;
-        self.touched().any(is_short).then_some(floor)
+        self.touched().any(is_short).then_some(start_epoch)
     }
 
     /// Whether every server that has answered might be far behind the others.
@@ -162,20 +163,20 @@ mod tests {
     fn a_server_that_has_restarted_moves_the_epoch_only_if_the_majority_needs_it() {
         let map =
             ClusterMap { placement: vec![[0, 1, 2].map(ServerId).into()], ..Default::default() };
-        let report = |server, held, floor| Report {
+        let report = |server, held, start_epoch| Report {
             server: ServerId(server),
             held: vec![(PartitionId(0), Epoch(held))],
-            floor: Epoch(floor),
+            start_epoch: Epoch(start_epoch),
             ..Report::default()
         };
         let (mut evidence, now) = (Evidence::new(1), Instant::now());
         evidence.touch(PartitionId(0));
         evidence.note(now, &report(0, 5, 1), now);
         evidence.note(now, &report(1, 9, 9), now);
-        assert_eq!(evidence.floor_above(&map, Epoch(5)), Some(Epoch(9)));
+        assert_eq!(evidence.start_epoch_above(&map, Epoch(5)), Some(Epoch(9)));
         evidence.note(now, &report(2, 4, 1), now);
-        assert_eq!(evidence.floor_above(&map, Epoch(5)), Some(Epoch(9)));
+        assert_eq!(evidence.start_epoch_above(&map, Epoch(5)), Some(Epoch(9)));
         evidence.note(now, &report(2, 5, 1), now);
-        assert_eq!(evidence.floor_above(&map, Epoch(5)), None);
+        assert_eq!(evidence.start_epoch_above(&map, Epoch(5)), None);
     }
 }

@@ -134,8 +134,8 @@ impl Read {
         match (std::mem::replace(&mut self.phase, Phase::Starting), outcome) {
             (_, Err(Stop::Failed(Error::Interrupted))) => Next::Finish(Err(Error::Interrupted)),
             (Phase::ReplacingWitnesses(answer), _) => {
-                match evidence.floor_above(cx.map, self.epoch()) {
-                    Some(floor) => self.start_at(floor),
+                match evidence.start_epoch_above(cx.map, self.epoch()) {
+                    Some(start_epoch) => self.start_at(start_epoch),
                     None => Next::Finish(answer),
                 }
             }
@@ -192,7 +192,7 @@ impl Read {
     /// Then the replicas that have not spoken yet are asked, which is far cheaper than starting again.
     fn conclude(&mut self, answer: Result<(), Error>, cx: &Context) -> Next {
         let evidence = &self.round.terms.evidence;
-        if !self.wants_newest || evidence.floor_above(cx.map, self.epoch()).is_none() {
+        if !self.wants_newest || evidence.start_epoch_above(cx.map, self.epoch()).is_none() {
             return Next::Finish(answer);
         }
         let next =

@@ -23,12 +23,12 @@ pub(crate) struct Probation {
 
 /// What each call knows of its connection.
 #[derive(Clone)]
-pub(crate) struct Standing {
+pub(crate) struct ConnectionInfo {
     encrypted: bool,
     admitted: Arc<AtomicBool>,
 }
 
-impl Standing {
+impl ConnectionInfo {
     pub fn is_encrypted(&self) -> bool {
         self.encrypted
     }
@@ -44,19 +44,19 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Wire for T {}
 
 pub(crate) struct Caller {
     wire: Box<dyn Wire>,
-    standing: Standing,
+    info: ConnectionInfo,
     probation: Option<Probation>,
 }
 
 impl Caller {
     pub fn new(wire: impl Wire, encrypted: bool, probation: Probation) -> Self {
-        let standing = Standing { encrypted, admitted: Arc::default() };
-        Self { wire: Box::new(wire), standing, probation: Some(probation) }
+        let info = ConnectionInfo { encrypted, admitted: Arc::default() };
+        Self { wire: Box::new(wire), info, probation: Some(probation) }
     }
 
     /// The wire, unless the probation has run out.
     fn wire(&mut self, context: &mut Context) -> io::Result<Pin<&mut dyn Wire>> {
-        self.probation.take_if(|_| self.standing.admitted.load(Relaxed));
+        self.probation.take_if(|_| self.info.admitted.load(Relaxed));
         if self.probation.as_mut().is_some_and(|left| left.ends.as_mut().poll(context).is_ready()) {
             return Err(io::ErrorKind::TimedOut.into());
         }
@@ -65,10 +65,10 @@ impl Caller {
 }
 
 impl Connected for Caller {
-    type ConnectInfo = Standing;
+    type ConnectInfo = ConnectionInfo;
 
-    fn connect_info(&self) -> Standing {
-        self.standing.clone()
+    fn connect_info(&self) -> ConnectionInfo {
+        self.info.clone()
     }
 }
 

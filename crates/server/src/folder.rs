@@ -29,7 +29,7 @@ const DISK_RETRY: Duration = Duration::from_secs(1);
 
 /// Which cluster a server belongs to. Only a restore changes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Charter {
+pub(crate) struct ClusterIdentity {
     pub cluster: ClusterId,
     /// The founding list.
     pub founders: Vec<String>,
@@ -37,7 +37,7 @@ pub(crate) struct Charter {
     pub predecessors: Vec<ClusterId>,
 }
 
-impl Charter {
+impl ClusterIdentity {
     /// Whether this cluster came from the other by one restore or more.
     pub fn succeeds(&self, other: &Self) -> bool {
         self.predecessors.contains(&other.cluster)
@@ -56,7 +56,7 @@ pub(crate) enum Pending {
 #[derive(Serialize, Deserialize)]
 struct Identity {
     address: String,
-    charter: Charter,
+    charter: ClusterIdentity,
     pending: Option<Pending>,
 }
 
@@ -126,7 +126,7 @@ impl DataFolder {
     }
 
     /// The cluster that the folder belongs to, if it says, and if it is that of the server at `address`.
-    pub fn charter(&self, address: &str) -> Result<Option<Charter>, StartError> {
+    pub fn charter(&self, address: &str) -> Result<Option<ClusterIdentity>, StartError> {
         let path = self.path.clone();
         let contents = match fs::read(path.join(IDENTITY)) {
             Ok(contents) => contents,
@@ -150,7 +150,7 @@ impl DataFolder {
     pub fn claim(
         &self,
         address: &str,
-        charter: &Charter,
+        charter: &ClusterIdentity,
         pending: Option<Pending>,
     ) -> io::Result<()> {
         let identity = json!({

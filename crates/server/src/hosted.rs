@@ -122,8 +122,8 @@ impl Graphs {
             let catalog = Catalog { mirror: mirror.clone(), proposer: self.proposer.for_graph(id) };
             let (catalog, peers) = (Arc::new(catalog), self.peers.clone());
             let ports = Ports { me: self.me, catalog, peers, disk: disk() };
-            let (floor, budget) = (mirror.state().newest(), self.budget.clone());
-            let (replicas, working) = Replicas::open(&data, floor, ports, budget).await?;
+            let (start_epoch, budget) = (mirror.state().newest(), self.budget.clone());
+            let (replicas, working) = Replicas::open(&data, start_epoch, ports, budget).await?;
             tasks.by_graph.insert(id, tasks.running.spawn(working));
             let holdings = Arc::new(Held { replicas: replicas.clone(), mirror: mirror.clone() });
             let hosted =

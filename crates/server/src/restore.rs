@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::StartError;
 use crate::catalog::wire::{self, Request};
-use crate::folder::{Charter, DataFolder, Pending, once_disk_works};
+use crate::folder::{ClusterIdentity, DataFolder, Pending, once_disk_works};
 use crate::server::Server;
 
 /// How long other servers have to answer while a restore is planned.
@@ -36,7 +36,7 @@ const FAREWELL: Duration = Duration::from_millis(200);
 pub(crate) async fn complete(
     folder: &DataFolder,
     address: &str,
-    charter: &Charter,
+    charter: &ClusterIdentity,
     retention: Duration,
 ) -> io::Result<()> {
     match folder.pending() {
@@ -101,7 +101,7 @@ impl Server {
             let problem = "has no copy of the catalog, or its folder has no `identity` file";
             return Err(Error::InvalidArgument(format!("{} {problem}", self.address)));
         };
-        let charter = Charter {
+        let charter = ClusterIdentity {
             cluster: ClusterId(rand::random()),
             founders: old.founders.clone(),
             predecessors: old.predecessors.iter().copied().chain([old.cluster]).collect(),

@@ -44,7 +44,7 @@ impl Holdings for OneReplica {
         vec![(PARTITION, self.0.applied())]
     }
 
-    fn floor(&self) -> Epoch {
+    fn start_epoch(&self) -> Epoch {
         Epoch::IMPORT
     }
 
@@ -62,8 +62,8 @@ impl Holdings for OneReplica {
     }
 }
 
-/// Millions of TCP connections would use up the machine's ports, so one asks for the door.
-static DOOR: LazyLock<SocketAddr> = LazyLock::new(|| {
+/// Millions of TCP connections would use up the machine's ports, so one asks for the local socket.
+static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
     let dir = tempfile::TempDir::new().unwrap().keep();
     let holdings = Arc::new(OneReplica(replica(&dir, &schema(Repeats::Keep))));
     let reads = Reads::start(Arc::new(OneGraph(holdings)), Default::default(), 1 << 30).unwrap();
@@ -89,7 +89,7 @@ static DOOR: LazyLock<SocketAddr> = LazyLock::new(|| {
     loop {
         inbox.fill(&mut stream).unwrap();
         if let Some((Reply::Done(report), _)) = inbox.take().unwrap() {
-            return SocketAddr::from_abstract_name(report.door.unwrap().name()).unwrap();
+            return SocketAddr::from_abstract_name(report.local_socket.unwrap().name()).unwrap();
         }
     }
 });
@@ -104,7 +104,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
         Err(_) => [&greeting[..frames::MAGIC.len()], input].concat(),
     };
-    let mut stream = UnixStream::connect_addr(&DOOR).unwrap();
+    let mut stream = UnixStream::connect_addr(&LOCAL_SOCKET).unwrap();
     stream.write_all(&bytes).and_then(|()| stream.shutdown(Shutdown::Write)).ok();
     io::copy(&mut stream, &mut io::sink()).ok();
 });

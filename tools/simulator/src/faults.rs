@@ -114,7 +114,7 @@ impl Schedule {
             Kind::Slow => server.slow_until = until,
             Kind::Kill => {
                 (server.down_until, server.recovering_until) = (until, until + RECOVERY);
-                (server.life, server.floor) = (server.life + 1, epoch_at(until));
+                (server.life, server.start_epoch) = (server.life + 1, epoch_at(until));
                 return Some(id);
             }
             Kind::Move => {

@@ -30,7 +30,7 @@ struct Claim {
     partition: PartitionId,
     server: ServerId,
     held: Epoch,
-    floor: Epoch,
+    start_epoch: Epoch,
 }
 
 impl Record {
@@ -70,9 +70,13 @@ impl Record {
     }
 
     pub fn heard(&mut self, report: &Report) {
-        let Report { server, floor, .. } = *report;
-        let claims =
-            report.held.iter().map(|&(partition, held)| Claim { partition, server, held, floor });
+        let Report { server, start_epoch, .. } = *report;
+        let claims = report.held.iter().map(|&(partition, held)| Claim {
+            partition,
+            server,
+            held,
+            start_epoch,
+        });
         self.claims.extend(claims);
     }
 
@@ -111,7 +115,7 @@ impl Record {
         // A server that restarted after the epoch cannot say that it is the newest.
         self.claims.retain(|claim| {
             claim.held >= epoch
-                && (!newest || claim.floor <= epoch)
+                && (!newest || claim.start_epoch <= epoch)
                 && map.replicas(claim.partition).contains(&claim.server)
         });
         self.claims.sort_unstable_by_key(|claim| (claim.partition, claim.server));

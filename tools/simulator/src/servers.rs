@@ -49,7 +49,7 @@ pub struct Server {
     /// How often it has been killed. A connection to an earlier life is dead.
     pub life: u8,
     /// The newest epoch when it last started, or took on a replica.
-    pub floor: Epoch,
+    pub start_epoch: Epoch,
 }
 
 impl Server {
@@ -61,7 +61,7 @@ impl Server {
     }
 
     pub fn epoch(&self, now: Time) -> Epoch {
-        epoch_at(self.informed_at(now)).max(self.floor)
+        epoch_at(self.informed_at(now)).max(self.start_epoch)
     }
 
     pub fn has_expired(&self, epoch: Epoch, now: Time) -> bool {
@@ -90,7 +90,7 @@ impl Server {
             lag: Some(lag(epoch)),
             newest: offered,
             newest_lag: offered.map(lag),
-            floor: self.floor,
+            start_epoch: self.start_epoch,
             busy: self.calls - 1,
             ..Report::default()
         }
@@ -109,7 +109,7 @@ impl Servers {
             .map(|_| Server {
                 speed: speed(scenario, random),
                 apply_delay: random.u64(2 * MILLISECOND..40 * MILLISECOND),
-                floor: Epoch::IMPORT,
+                start_epoch: Epoch::IMPORT,
                 ..Server::default()
             })
             .collect();
@@ -154,7 +154,7 @@ impl Servers {
         self.get(from).partitions.retain(|&other| other != partition);
         let to = self.get(to);
         to.partitions.push(partition);
-        to.floor = to.epoch(now);
+        to.start_epoch = to.epoch(now);
     }
 }
 

@@ -32,7 +32,7 @@ fn a_hop_makes_at_most_one_call_to_each_server() {
 }
 
 #[test]
-fn news_for_the_cache_takes_no_call_of_its_own() {
+fn cache_invalidations_take_no_call_of_their_own() {
     let service = Service::holding(payments(), 1, 8, &[]);
     let client = service.client_with(Options { cache_bytes: Some(1 << 20), ..over_sockets() });
     let sample = Sample {

@@ -168,8 +168,8 @@ fn a_reader_on_the_same_host_needs_the_same_token() {
     let Reply::Done(report) = greet(encrypted, Some(&token)) else {
         panic!("the token was not accepted");
     };
-    let door = SocketAddr::from_abstract_name(report.door.unwrap().name()).unwrap();
-    let knock = |token| greet(UnixStream::connect_addr(&door).unwrap(), token);
+    let local_socket = SocketAddr::from_abstract_name(report.local_socket.unwrap().name()).unwrap();
+    let knock = |token| greet(UnixStream::connect_addr(&local_socket).unwrap(), token);
     assert!(matches!(knock(None), Reply::Unauthorized(_)));
     assert!(matches!(knock(Some("a-guess")), Reply::Unauthorized(_)));
     assert!(matches!(knock(Some(&token)), Reply::Done(_)));

@@ -110,7 +110,7 @@ pub struct Loader {
     /// How many batches have been asked for.
     asked: u64,
     /// No batch handed over from now on is older.
-    floor: Epoch,
+    min_epoch: Epoch,
     pid: Pid,
 }
 
@@ -124,7 +124,7 @@ struct Shared {
 struct Order {
     number: u64,
     /// What the loader had seen when it was asked.
-    floor: Epoch,
+    min_epoch: Epoch,
     seeds: Vec<i64>,
     times: Option<Vec<Time>>,
     seed: u64,
@@ -142,7 +142,7 @@ impl Loader {
 
     /// A loader that has been asked for nothing yet.
     pub fn new(source: &Source, recipe: Recipe) -> Self {
-        let (origin, source, floor) = match source {
+        let (origin, source, min_epoch) = match source {
             Source::Live(client) => (client, Source::Live(client.detached()), client.seen()),
             Source::Snapshot(snapshot) => (snapshot.client(), source.clone(), snapshot.epoch()),
         };
@@ -153,7 +153,7 @@ impl Loader {
             busy: VecDeque::new(),
             idle: Vec::new(),
             asked: 0,
-            floor,
+            min_epoch,
             pid: Pid::current(),
         }
     }
@@ -162,7 +162,7 @@ impl Loader {
     pub fn advance_to(&mut self, epoch: Epoch) {
         if let Source::Live(client) = &self.shared.source {
             client.advance_to(epoch);
-            self.floor = self.floor.max(epoch);
+            self.min_epoch = self.min_epoch.max(epoch);
         }
     }
 
@@ -179,7 +179,7 @@ impl Loader {
             return Err(Error::InvalidArgument(problem));
         }
         let worker = self.idle.pop().map_or_else(|| Worker::start(&self.shared), Ok)?;
-        let order = Order { number: self.asked, floor: self.floor, seeds, times, seed };
+        let order = Order { number: self.asked, min_epoch: self.min_epoch, seeds, times, seed };
         worker.orders.send(order).map_err(|_| worker_lost())?;
         self.asked += 1;
         self.busy.push_back(worker);
@@ -205,7 +205,7 @@ impl Loader {
         let mut batch = result?;
         if let Source::Live(client) = &self.shared.source {
             let over_max_lag = client.options().max_lag.is_some_and(|most| batch.lag() > most);
-            if over_max_lag || batch.epoch < self.floor {
+            if over_max_lag || batch.epoch < self.min_epoch {
                 // Drop the old batch first, so that the new one reuses its memory.
                 drop(batch);
                 let (sample, call) = self.shared.request(&order, interrupted);
@@ -214,7 +214,11 @@ impl Loader {
                 let rest =
                     || Call { timeout: Some(timeout.saturating_sub(began.elapsed())), ..call };
                 let level = || {
-                    client.read_live(client.reader(&rest()), &sample, Wanted::Exactly(self.floor))
+                    client.read_live(
+                        client.reader(&rest()),
+                        &sample,
+                        Wanted::Exactly(self.min_epoch),
+                    )
                 };
                 batch = match (!over_max_lag).then(level) {
                     None | Some(Err(Error::EpochExpired(_))) => client.sample(&sample, &rest()),
@@ -248,7 +252,7 @@ impl Shared {
         client.read_live(
             client.reader(&call).agreeing(&agree),
             &sample,
-            Wanted::Newest(order.floor),
+            Wanted::Newest(order.min_epoch),
         )
     }
 

@@ -11,7 +11,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use shoal_protocol::Dialer;
 use shoal_protocol::frames::{self, Inbox};
-use shoal_protocol::reads::{Door, MAX_REPLY_BYTES, Request};
+use shoal_protocol::reads::{LocalSocket, MAX_REPLY_BYTES, Request};
 use shoal_protocol::tls::TlsStream;
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -58,12 +58,12 @@ impl Link {
     }
 
     /// Connects to a server on this host.
-    pub fn open_local(door: Door, dialer: &Dialer) -> io::Result<Self> {
+    pub fn open_local(local_socket: LocalSocket, dialer: &Dialer) -> io::Result<Self> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
         socket.set_send_buffer_size(LOCAL_SEND_BUFFER_BYTES)?;
-        socket.connect(&SockAddr::unix(format!("\0{}", door.name()))?)?;
-        if rustix::net::sockopt::socket_peercred(&socket)?.uid.as_raw() != door.user {
+        socket.connect(&SockAddr::unix(format!("\0{}", local_socket.name()))?)?;
+        if rustix::net::sockopt::socket_peercred(&socket)?.uid.as_raw() != local_socket.user {
             return Err(ErrorKind::PermissionDenied.into());
         }
         Ok(Self::over(socket, true, dialer))

@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use shoal_protocol::Names;
-use shoal_protocol::reads::Door;
+use shoal_protocol::reads::LocalSocket;
 use shoal_protocol::{ClusterMap, Dialer, ServerId};
 use shoal_scheduler::Location;
 
@@ -50,7 +50,7 @@ struct Server {
     idle: Vec<Link>,
     leased: usize,
     /// The Unix socket that the server last named, and whether it opened.
-    door: Option<(Door, bool)>,
+    local_socket: Option<(LocalSocket, bool)>,
 }
 
 /// The right to one connection to a server. Dropping it closes the connection.
@@ -128,13 +128,18 @@ impl Connections {
     }
 
     /// Tries the Unix socket that a report names, if it is new. Says where the server is.
-    pub fn locate(&self, server: ServerId, door: Option<Door>, dialer: &Dialer) -> Location {
-        let Some(door) = door else { return Location::Remote };
-        let known = lock(&self.state).servers.get(&server).and_then(|entry| entry.door);
+    pub fn locate(
+        &self,
+        server: ServerId,
+        local_socket: Option<LocalSocket>,
+        dialer: &Dialer,
+    ) -> Location {
+        let Some(local_socket) = local_socket else { return Location::Remote };
+        let known = lock(&self.state).servers.get(&server).and_then(|entry| entry.local_socket);
         let opens = match known {
-            Some((known, opens)) if known == door => opens,
+            Some((known, opens)) if known == local_socket => opens,
             _ => {
-                let link = match Link::open_local(door, dialer) {
+                let link = match Link::open_local(local_socket, dialer) {
                     Ok(link) => Some(link),
                     Err(error) if is_elsewhere(&error) => None,
                     // This process may be short of files just now. The next report tries again.
@@ -143,7 +148,7 @@ impl Connections {
                 let (mut state, opens) = (lock(&self.state), link.is_some());
                 let State { servers, idle, .. } = &mut *state;
                 let entry = servers.entry(server).or_default();
-                entry.door = Some((door, opens));
+                entry.local_socket = Some((local_socket, opens));
                 if let Some(link) = link {
                     *idle = *idle + 1 - entry.idle.len();
                     entry.idle = vec![link];
@@ -155,13 +160,14 @@ impl Connections {
     }
 
     fn open(&self, server: ServerId, map: &ClusterMap, dialer: &Dialer) -> io::Result<Link> {
-        let door = lock(&self.state).servers.get(&server).and_then(|entry| entry.door);
-        if let Some((door, true)) = door {
-            if let Ok(link) = Link::open_local(door, dialer) {
+        let local_socket =
+            lock(&self.state).servers.get(&server).and_then(|entry| entry.local_socket);
+        if let Some((local_socket, true)) = local_socket {
+            if let Ok(link) = Link::open_local(local_socket, dialer) {
                 return Ok(link);
             }
             // The server may have restarted. If so, its next report will name another socket.
-            lock(&self.state).servers.entry(server).or_default().door = None;
+            lock(&self.state).servers.entry(server).or_default().local_socket = None;
         }
         let address = map.servers.get(&server);
         self.dial(address.ok_or_else(|| io::Error::other("it has left the cluster"))?, dialer)
@@ -198,7 +204,7 @@ impl Drop for Lease<'_> {
         let has_room = state.idle < self.connections.max_idle;
         let entry = state.servers.entry(self.server).or_default();
         entry.leased -= 1;
-        let is_local = entry.door.is_some_and(|(_, opens)| opens);
+        let is_local = entry.local_socket.is_some_and(|(_, opens)| opens);
         let wanted = |link: &mut Link| {
             self.keep
                 && has_room

@@ -12,7 +12,7 @@ use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, NodeId, PartitionId, Time};
 
-use super::news::News;
+use super::invalidations::Invalidations;
 use super::past_rows::PastRows;
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
@@ -82,7 +82,7 @@ impl Fetcher {
         let cache = session.caching().for_request(&schema, options, reading, lookups);
         let cache = cache.as_deref();
         if let Some(cache) = cache {
-            catch_up(&News { cache, partitions: &remote }, session)?;
+            catch_up(&Invalidations { cache, partitions: &remote }, session)?;
             cache.begin(&mut self.visit, session.epoch, lookups);
             let map = session.cluster.map.load();
             for &partition in &remote {
@@ -127,14 +127,17 @@ impl Fetcher {
 
 /// Fetches the invalidations that the cache still lacks, with calls that do as little else as
 /// possible.
-fn catch_up(news: &News, session: &mut Session) -> Result<(), Stop> {
+fn catch_up(invalidations: &Invalidations, session: &mut Session) -> Result<(), Stop> {
     let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
-    for &partition in news.partitions {
-        if news.unheard(partition, session.epoch).is_some() {
+    for &partition in invalidations.partitions {
+        if invalidations.unheard(partition, session.epoch).is_some() {
             pieces[partition.index()].push(Handle::imported(0));
         }
     }
-    let task = Task { news: Some(news), ..Task::new(Work::Locate { or_newer: false }, &pieces) };
+    let task = Task {
+        invalidations: Some(invalidations),
+        ..Task::new(Work::Locate { or_newer: false }, &pieces)
+    };
     session.round(task, &mut |_| Ok(()))
 }
 

@@ -199,9 +199,10 @@ impl<'a> Session<'a> {
         head.per_node = task.per_node();
         head.dtype = Some(self.schema.dtype);
         head.pieces = asks.iter().map(|ask| (ask.partition, ask.nodes.len() as u32)).collect();
-        if let Some(news) = task.news {
-            let unheard =
-                |ask: &Ask| Some((ask.partition, news.unheard(ask.partition, self.epoch)?));
+        if let Some(invalidations) = task.invalidations {
+            let unheard = |ask: &Ask| {
+                Some((ask.partition, invalidations.unheard(ask.partition, self.epoch)?))
+            };
             head.changes_since = with_nodes().filter_map(unheard).collect();
         }
         let body = |body: &mut _| task.put_body(&self.schema, call.work, asks, body);
@@ -265,11 +266,11 @@ impl<'a> Session<'a> {
                         self.schedule(|read, cx| read.round().refused(server, partition, why, cx))?;
                     }
                     Reply::Changes(partition) => {
-                        let news = task
-                            .news
+                        let invalidations = task
+                            .invalidations
                             .ok_or(Malformed("cache invalidations that were not asked for"))?;
                         self.read.round().check_asked(server, partition)?;
-                        news.hear(partition, self.epoch, body)?;
+                        invalidations.hear(partition, self.epoch, body)?;
                     }
                     Reply::Map(map) => {
                         self.cluster.offer_map(map);

@@ -10,8 +10,8 @@ use super::draws::Draws;
 use super::edge_values::EdgeCollector;
 use super::edges::Edges;
 use super::fetch::Fetcher;
+use super::invalidations::Invalidations;
 use super::labels::Labels;
-use super::news::News;
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::subgraphs::Forest;
@@ -60,11 +60,11 @@ impl Steps<'_> {
         let cache =
             self.session.caching().in_use((&map.lineage, self.session.epoch)).filter(|_| features);
         let cache = cache.as_deref();
-        let news = cache.map(|cache| News { cache, partitions });
+        let invalidations = cache.map(|cache| Invalidations { cache, partitions });
         for (hop, &fanout) in (1..).zip(fanouts) {
-            let news = news.as_ref().filter(|_| hop == fanouts.len());
+            let invalidations = invalidations.as_ref().filter(|_| hop == fanouts.len());
             let reached = self.scratch.labels.nodes().len();
-            num_sampled_edges.push(self.hop(first, seed, fanout, news)?);
+            num_sampled_edges.push(self.hop(first, seed, fanout, invalidations)?);
             num_sampled_nodes.push(self.scratch.labels.nodes().len() - reached);
             first = reached;
         }
@@ -171,14 +171,14 @@ impl Steps<'_> {
         first: usize,
         seed: u64,
         fanout: Fanout,
-        news: Option<&News>,
+        invalidations: Option<&Invalidations>,
     ) -> Result<usize, Stop> {
         let Scratch { pieces, draws, labels, neighbors, edges, edge_values, .. } =
             &mut *self.scratch;
         let partitions = self.session.cluster.schema.partitions;
         let frontier = &labels.nodes()[first..];
         pieces.deal(partitions, (0..).zip(fetched_ahead(frontier)));
-        let task = Task { news, ..Task::new(Work::Draw { seed, fanout }, &pieces.nodes) };
+        let task = Task { invalidations, ..Task::new(Work::Draw { seed, fanout }, &pieces.nodes) };
         let total =
             draws.fetch(&mut self.session, task, fanout, edges.neighbors.len(), edge_values)?;
         labels.reserve(total, &self.session.process.buffers)?;

@@ -10,7 +10,7 @@ use shoal_scheduler::{Ask, Step};
 use shoal_types::{Handle, NodeId, PartitionId, Schema, Time};
 use zerocopy::IntoBytes;
 
-use super::news::News;
+use super::invalidations::Invalidations;
 use crate::batch::TimeRules;
 
 /// The same work on a piece of each partition.
@@ -23,7 +23,7 @@ pub struct Task<'a> {
     /// The array that a server on this host may write rows into, and the pieces' places in it.
     pub in_place: Option<(BorrowedFd<'a>, &'a [Vec<u32>])>,
     /// Receives the invalidations of each partition that has a piece.
-    pub news: Option<&'a News<'a>>,
+    pub invalidations: Option<&'a Invalidations<'a>>,
     /// Beside the pieces, the seed that each node draws with, and the time as of which it is read.
     pub seeds: Option<&'a [Vec<u64>]>,
     pub times: Option<&'a [Vec<Time>]>,
@@ -44,8 +44,8 @@ pub type Sink<'a> = dyn FnMut(Chunk) -> Result<(), Malformed> + 'a;
 
 impl<'a> Task<'a> {
     pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
-        let (in_place, news, seeds, times, time_rules) = Default::default();
-        Self { work, pieces, confirm: false, in_place, news, seeds, times, time_rules }
+        let (in_place, invalidations, seeds, times, time_rules) = Default::default();
+        Self { work, pieces, confirm: false, in_place, invalidations, seeds, times, time_rules }
     }
 
     /// Says which columns [`Task::put_body`] adds to each piece.

@@ -1,4 +1,4 @@
-//! The floor: offsets, neighbors and rows as plain arrays, on huge pages.
+//! The baseline: offsets, neighbors and rows as plain arrays, on huge pages.
 
 use memmap2::MmapMut;
 use shoal_graph::*;

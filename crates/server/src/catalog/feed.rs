@@ -65,7 +65,7 @@ impl Feeder {
                     let (address, revision) = (source.address.clone(), state.root.revision);
                     let was_fresh = is_fresh(&source.first);
                     failures = if was_fresh { 1 } else { failures };
-                    last = Some((address, self.drink(source, &mut state).await));
+                    last = Some((address, self.absorb_stream(source, &mut state).await));
                     if state.root.revision != revision {
                         changed = Instant::now();
                     }
@@ -84,7 +84,7 @@ impl Feeder {
     }
 
     /// Applies a stream's updates, and returns whether the stream stayed healthy to its end.
-    async fn drink(&self, source: Source, state: &mut States) -> bool {
+    async fn absorb_stream(&self, source: Source, state: &mut States) -> bool {
         let Source { sent, first: mut feed, mut rest, .. } = source;
         loop {
             let (fresh, Some(update)) = (is_fresh(&feed), feed.update) else { return false };

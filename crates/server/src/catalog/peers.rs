@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use tonic::Status;
 
 use super::wire::{self, Feed, Greeting, Request};
-use crate::folder::Charter;
+use crate::folder::ClusterIdentity;
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -35,9 +35,9 @@ pub(crate) struct Peers {
     name: String,
     /// The format version that the cluster is known to use, or zero.
     version_in_use: Arc<AtomicU8>,
-    charter: Arc<OnceLock<Charter>>,
+    charter: Arc<OnceLock<ClusterIdentity>>,
     /// The cluster that has replaced this one by a restore, once one of its servers has been met.
-    successor: watch::Sender<Option<Charter>>,
+    successor: watch::Sender<Option<ClusterIdentity>>,
     channels: Arc<Mutex<HashMap<String, Channel>>>,
 }
 
@@ -65,12 +65,12 @@ impl Peers {
     }
 
     /// This server's cluster, once it knows.
-    pub fn charter(&self) -> Option<&Charter> {
+    pub fn charter(&self) -> Option<&ClusterIdentity> {
         self.charter.get()
     }
 
     /// Makes this the server's cluster, unless it has one.
-    pub fn adopt(&self, charter: Charter) -> &Charter {
+    pub fn adopt(&self, charter: ClusterIdentity) -> &ClusterIdentity {
         self.charter.get_or_init(|| charter)
     }
 
@@ -92,7 +92,7 @@ impl Peers {
     }
 
     /// Waits until a greeting has shown that this cluster was restored, and gives the new charter.
-    pub async fn successor(&self) -> Charter {
+    pub async fn successor(&self) -> ClusterIdentity {
         let mut successors = self.successor.subscribe();
         let successor = successors.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
         successor.expect("the sender is part of `self`")

@@ -9,7 +9,7 @@ use shoal_catalog::{Order, Updates};
 use shoal_types::{Epoch, GraphId};
 use tokio::time::Instant;
 
-use crate::folder::Charter;
+use crate::folder::ClusterIdentity;
 
 /// The most bytes in a request or an answer.
 pub(crate) const MAX_BYTES: usize = 32 << 20;
@@ -40,7 +40,7 @@ pub(crate) enum Request {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Greeting {
     /// Its cluster, if it knows.
-    pub charter: Option<Charter>,
+    pub charter: Option<ClusterIdentity>,
     /// Whether the catalog has given it an incarnation.
     pub started: bool,
 }

@@ -290,9 +290,9 @@ impl<'a> Call<'a> {
             newest_lag: newest.and_then(lag),
             newest,
             held,
-            floor: holdings.map(Holdings::floor).unwrap_or_default(),
+            start_epoch: holdings.map(Holdings::start_epoch).unwrap_or_default(),
             busy,
-            door: self.shared.door,
+            local_socket: self.shared.local_socket,
         }
     }
 }

@@ -37,7 +37,7 @@ pub trait Holdings: Send + Sync + 'static {
     /// Each replica that has caught up and is serving, with the newest epoch that it has applied.
     fn held(&self) -> Vec<(PartitionId, Epoch)>;
     /// The newest epoch when this server started, or last opened a replica.
-    fn floor(&self) -> Epoch;
+    fn start_epoch(&self) -> Epoch;
     /// A view of a serving replica, waiting no later than `until` for it to reach the epoch.
     async fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal>;
     /// An instant such that no write acknowledged before it is missing from `epoch`.

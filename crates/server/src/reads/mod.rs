@@ -13,8 +13,8 @@ mod admission;
 mod call;
 mod chunk;
 mod connection;
-mod door;
 mod holdings;
+mod local_socket;
 mod pool;
 mod shared;
 mod stream;
@@ -57,14 +57,14 @@ impl Reads {
         // Dropping a runtime inside another one panics, and an error below would do that.
         let timers: &_ = Box::leak(Box::new(timers));
         let _entered = timers.enter();
-        let opened = door::open()
+        let opened = local_socket::open()
             .inspect_err(|error| tracing::warn!(%error, "clients on this host must use TCP"));
         let shared = Arc::new(Shared {
             graphs,
             keys,
             admission: Admission::new(memory_bytes),
             calls: Default::default(),
-            door: opened.as_ref().ok().map(|(door, _)| *door),
+            local_socket: opened.as_ref().ok().map(|(local_socket, _)| *local_socket),
             destinations: Default::default(),
             idle_buffers: Default::default(),
         });
@@ -92,7 +92,7 @@ impl Reads {
             io::Result::Ok(stream)
         };
         loop {
-            if let Ok(accepted) = tokio::time::timeout(door::KEPT_FOR / 4, accept()).await
+            if let Ok(accepted) = tokio::time::timeout(local_socket::KEPT_FOR / 4, accept()).await
                 && let Err(error) = async { self.spawn(accepted?.into(), true).await }.await
             {
                 tracing::debug!(%error, "cannot accept a client on this host");

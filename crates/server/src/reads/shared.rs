@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_protocol::reads::Door;
+use shoal_protocol::reads::LocalSocket;
 use shoal_types::Handle;
 
 use super::admission::{Admission, Gauge};
-use super::door::Destinations;
 use super::holdings::Graphs;
+use super::local_socket::Destinations;
 use crate::keys::Keys;
 
 /// How many sets of buffers are kept for later calls, and how large one may be.
@@ -21,7 +21,7 @@ pub struct Shared {
     pub admission: Admission,
     /// The calls that are running or waiting for their turn.
     pub calls: Gauge,
-    pub door: Option<Door>,
+    pub local_socket: Option<LocalSocket>,
     pub destinations: Destinations,
     /// The most recently used buffers come last, since they are the likeliest to be in a CPU cache.
     pub idle_buffers: Mutex<Vec<Buffers>>,

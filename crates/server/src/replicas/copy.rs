@@ -83,7 +83,7 @@ impl Copier<'_> {
     async fn open(&self, dir: PathBuf) -> Result<(), StoreError> {
         let (slot, ports) = (self.slot.clone(), &self.replicas.ports);
         let state = ports.state();
-        let floor = state.newest().max(self.replicas.floor);
+        let start_epoch = state.newest().max(self.replicas.start_epoch);
         let (horizon, pinned) = (state.horizon, state.pinned());
         let manifests = state.layout.graph.as_ref().and_then(|graph| graph.manifests.as_ref());
         let imported = manifests.and_then(|digests| digests.get(slot.partition.index())).copied();
@@ -106,7 +106,7 @@ impl Copier<'_> {
         self.replicas.budget.add(&replica);
         self.replicas.warm(&replica, warm_until).await?;
         let (slot, home) = (self.slot.clone(), self.slot.home.clone());
-        ports.disk.run(move || slot.fill(replica, floor)).await;
+        ports.disk.run(move || slot.fill(replica, start_epoch)).await;
         ports.disk.run(move || home.keep_only(&dir)).await;
         Ok(())
     }

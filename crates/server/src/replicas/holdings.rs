@@ -31,9 +31,12 @@ impl Holdings for Held {
             .collect()
     }
 
-    fn floor(&self) -> Epoch {
+    fn start_epoch(&self) -> Epoch {
         let slots = self.replicas.slots.read();
-        slots.values().filter_map(|slot| slot.floor()).fold(self.replicas.floor, Epoch::max)
+        slots
+            .values()
+            .filter_map(|slot| slot.start_epoch())
+            .fold(self.replicas.start_epoch, Epoch::max)
     }
 
     async fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal> {

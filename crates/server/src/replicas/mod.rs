@@ -62,7 +62,7 @@ pub use crate::catalog::ProposeError;
 pub struct Replicas {
     ports: Ports,
     /// The newest epoch when this run began.
-    floor: Epoch,
+    start_epoch: Epoch,
     root: PathBuf,
     lineage: LineageFile,
     parts: Arc<PartStore>,
@@ -77,11 +77,11 @@ pub struct Replicas {
 impl Replicas {
     /// Opens what `data` holds. Nothing happens unless the future, which never ends, is polled.
     ///
-    /// The mirror must show this run already, and `floor` must be the newest epoch as of the entry
+    /// The mirror must show this run already, and `start_epoch` must be the newest epoch as of the entry
     /// that gave the run its incarnation: any later commit has counted no earlier run's receipt.
     pub async fn open(
         data: &Path,
-        floor: Epoch,
+        start_epoch: Epoch,
         ports: Ports,
         budget: Arc<Budget>,
     ) -> io::Result<(Arc<Self>, impl Future<Output = ()> + Send + use<>)> {
@@ -94,7 +94,7 @@ impl Replicas {
         let replicas = Arc::new(Self {
             lineage,
             ports,
-            floor,
+            start_epoch,
             root,
             parts,
             slots: RwLock::default(),

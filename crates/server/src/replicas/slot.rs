@@ -21,12 +21,12 @@ const MAX_LOANS: usize = 4;
 struct Tenant {
     replica: Arc<Replica>,
     /// The newest epoch when it was opened. It answers nothing until it holds that.
-    floor: Epoch,
+    start_epoch: Epoch,
 }
 
 impl Tenant {
     fn serving(&self) -> Option<&Arc<Replica>> {
-        (self.replica.applied() >= self.floor).then_some(&self.replica)
+        (self.replica.applied() >= self.start_epoch).then_some(&self.replica)
     }
 }
 
@@ -62,9 +62,9 @@ impl Slot {
     }
 
     /// The newest epoch when the replica was opened, if it may answer.
-    pub fn floor(&self) -> Option<Epoch> {
+    pub fn start_epoch(&self) -> Option<Epoch> {
         let tenant = self.tenant.lock();
-        tenant.as_ref().filter(|tenant| tenant.serving().is_some()).map(|tenant| tenant.floor)
+        tenant.as_ref().filter(|tenant| tenant.serving().is_some()).map(|tenant| tenant.start_epoch)
     }
 
     /// Like [`Slot::serving`], but waits until it holds `epoch` or the time is up.
@@ -107,8 +107,8 @@ impl Slot {
         }
     }
 
-    pub fn fill(&self, replica: Arc<Replica>, floor: Epoch) {
-        let former = self.tenant.lock().replace(Tenant { replica, floor });
+    pub fn fill(&self, replica: Arc<Replica>, start_epoch: Epoch) {
+        let former = self.tenant.lock().replace(Tenant { replica, start_epoch });
         self.wake_readers();
         self.note(None);
         *self.copied.lock() = None;

@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use shoal_protocol::access::Right;
 use tonic::Status;
 
-use crate::caller::Standing;
+use crate::caller::ConnectionInfo;
 use crate::keys::{Keys, Shown};
 
 /// A call that is not listed is for servers alone, so one that is forgotten here is not left open.
@@ -33,8 +33,8 @@ fn needed(path: &str) -> Option<Right> {
 pub(super) async fn guard(State(keys): State<Keys>, request: Request, next: Next) -> Response {
     let path = request.uri().path();
     if let Some(needed) = needed(path) {
-        let standing = request.extensions().get::<Standing>();
-        let shown = if standing.is_some_and(Standing::is_encrypted) {
+        let info = request.extensions().get::<ConnectionInfo>();
+        let shown = if info.is_some_and(ConnectionInfo::is_encrypted) {
             let header = request.headers().get(AUTHORIZATION);
             let token = header.and_then(|header| header.as_bytes().strip_prefix(b"Bearer "));
             Shown::Token(token.unwrap_or_default())
@@ -42,7 +42,7 @@ pub(super) async fn guard(State(keys): State<Keys>, request: Request, next: Next
             Shown::InTheClear
         };
         match keys.admit(shown, needed) {
-            Ok(()) => standing.into_iter().for_each(Standing::admit),
+            Ok(()) => info.into_iter().for_each(ConnectionInfo::admit),
             Err(error) if path.starts_with("/shoal.") => return Status::from(error).into_http(),
             Err(error) => return (StatusCode::UNAUTHORIZED, format!("{error}\n")).into_response(),
         }

@@ -112,8 +112,11 @@ impl World {
         let state = self.state();
         for (id, partition) in self.ids().flat_map(|id| self.partitions().map(move |p| (id, p))) {
             let Some(replica) = self.serving(id, partition) else { continue };
-            let (applied, floor) = (replica.applied(), self.started(id).unwrap().floor);
-            assert!(applied >= floor, "server {id} answers at {applied}, but started at {floor}");
+            let (applied, start_epoch) = (replica.applied(), self.started(id).unwrap().start_epoch);
+            assert!(
+                applied >= start_epoch,
+                "server {id} answers at {applied}, but started at {start_epoch}"
+            );
             let earlier = Epoch(self.roll(1..applied.0 as usize + 1) as u64);
             for epoch in [applied, earlier].into_iter().chain(state.pinned()) {
                 let view = match replica.view(epoch) {

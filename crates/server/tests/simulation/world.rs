@@ -58,7 +58,7 @@ pub struct Process {
 pub struct Started {
     pub replicas: Arc<Replicas>,
     pub gateway: Arc<Gateway>,
-    pub floor: Epoch,
+    pub start_epoch: Epoch,
 }
 
 pub fn schema(partitions: u32) -> Schema {
@@ -236,7 +236,7 @@ impl Process {
         let server = ServerId(self.id as u32);
         let run =
             |state: &State| state.layout.servers.get(&server).map(|server| server.incarnation);
-        let (incarnation, floor) = loop {
+        let (incarnation, start_epoch) = loop {
             if let Some(after) = run(&self.state()) {
                 let deadline = Instant::now() + Duration::from_secs(2);
                 let outcome = self
@@ -263,9 +263,9 @@ impl Process {
         let ports = Ports { me, catalog: self.clone(), peers: self.clone(), disk: self.clone() };
         let data = self.world.machines[self.id].drive.lock().mount();
         let (replicas, working) =
-            Replicas::open(&data, floor, ports, Arc::default()).await.unwrap();
+            Replicas::open(&data, start_epoch, ports, Arc::default()).await.unwrap();
         let gateway = Arc::new(Gateway::new(replicas.clone()));
-        *self.started.lock() = Some(Started { replicas, gateway, floor });
+        *self.started.lock() = Some(Started { replicas, gateway, start_epoch });
         working.await;
     }
 }

@@ -15,18 +15,19 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use shoal_memory::Destination;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
-use shoal_protocol::reads::Door;
+use shoal_protocol::reads::LocalSocket;
 
 /// A mapping keeps its client's memory alive, so one that has not been used for this long is dropped.
 pub const KEPT_FOR: Duration = Duration::from_secs(10);
 const MAX_KEPT: usize = 1024;
 
 /// Listens on a new name. Needs a tokio runtime.
-pub fn open() -> io::Result<(Door, tokio::net::UnixListener)> {
-    let door = Door { number: rand::random(), user: rustix::process::geteuid().as_raw() };
-    let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(door.name())?)?;
+pub fn open() -> io::Result<(LocalSocket, tokio::net::UnixListener)> {
+    let local_socket =
+        LocalSocket { number: rand::random(), user: rustix::process::geteuid().as_raw() };
+    let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(local_socket.name())?)?;
     listener.set_nonblocking(true)?;
-    Ok((door, listener.try_into()?))
+    Ok((local_socket, listener.try_into()?))
 }
 
 /// Clients' arrays, by device and inode. Clients use the same few again and again, and mapping one

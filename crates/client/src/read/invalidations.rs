@@ -9,28 +9,28 @@ use shoal_protocol::reads::{self};
 use shoal_types::{Epoch, PartitionId};
 
 /// A cache, and the partitions whose rows a request will look for in it.
-pub struct News<'a> {
+pub struct Invalidations<'a> {
     pub cache: &'a Cache,
     /// In ascending order.
     pub partitions: &'a [PartitionId],
 }
 
-impl News<'_> {
+impl Invalidations<'_> {
     /// If the cache needs a partition's invalidations in order to serve `epoch`, the epoch after
     /// which it needs them.
     pub fn unheard(&self, partition: PartitionId, epoch: Epoch) -> Option<Epoch> {
         self.partitions.binary_search(&partition).ok()?;
-        let heard = self.cache.heard_through(partition);
+        let heard = self.cache.invalidated_through(partition);
         if heard.is_none() {
             self.cache.start_afresh(partition, epoch);
         }
         heard.filter(|&heard| heard < epoch)
     }
 
-    /// Takes a server's answer to [`News::unheard`].
+    /// Takes a server's answer to [`Invalidations::unheard`].
     pub fn hear(&self, partition: PartitionId, epoch: Epoch, body: &[u8]) -> Result<(), Malformed> {
         match reads::take_changes(body)? {
-            Some(changed) => self.cache.hear(partition, epoch, &changed),
+            Some(changed) => self.cache.invalidate(partition, epoch, &changed),
             None => self.cache.start_afresh(partition, epoch),
         }
         Ok(())
