@@ -89,10 +89,12 @@ fn main() -> Result<()> {
     let checked =
         command("bench report".into()).args(["--logs", &logs, "--out"]).arg(out).status()?;
     summarize(out, &usage, turnover)?;
-    fs::remove_dir_all(data)?;
     ensure!(same_at_the_end && same_after_restart, "{summary}");
-    ensure!(bench.wait()?.success() && checked.success(), "the benchmark failed");
-    Ok(())
+    ensure!(
+        bench.wait()?.success() && checked.success(),
+        "the benchmark failed: its logs are in {logs}"
+    );
+    Ok(fs::remove_dir_all(data)?)
 }
 
 /// Inflicts the fault with this number, and says what it was.

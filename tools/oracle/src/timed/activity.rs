@@ -14,11 +14,14 @@ pub struct Activity {
 }
 
 impl Activity {
-    /// For an import whose rows have no times.
+    /// For a history that holds only its import.
     pub fn of(import: &History, row_bytes: usize) -> Self {
         let mut latest = vec![i64::MIN; import.ids.len()];
         for (ends, &time) in import.ends.iter().zip(&import.time) {
             ends.iter().for_each(|&end| latest[end as usize] = time.max(latest[end as usize]));
+        }
+        for row in &import.versions {
+            latest[row.node as usize] = row.time.max(latest[row.node as usize]);
         }
         Self { latest, row_bytes }
     }
