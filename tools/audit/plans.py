@@ -214,6 +214,13 @@ LAST = {
         "faults": "rest kill:leader wipe restart_all pause:leader absent rollback:copy restart_all "
         "stop:leader rest",
     },
+    "turnover": {
+        "kind": "timed",
+        "partitions": 3,
+        "spec": {"step": 5, "window": 600, "idle": True, "dim": 16},
+        "cast": [*TIMED, ("founder", "founder", "bare")],
+        "faults": "rest rest rest rest kill:leader wipe rest restart_all rest",
+    },
     "restores": {
         "kind": "histories",
         "corrupt": True,

@@ -132,6 +132,17 @@ class TimedClient(Client):
         options.update(time_window=width, temporal_strategy=rng.choice(["uniform"] * 2 + ["last"]))
         return self.sample(ids, rng.choice([[6, 4], [3, 2, 2], [-1]]), source, options, **tags)
 
+    def founder(self):
+        """Creates so many nodes that compaction gives the places of idle ones to new ones."""
+        pool = range(2**37, 2**37 + 30_000)
+
+        def step():
+            ids = self.rng.sample(pool, 300)
+            ends = [self.rng.choices(ids, k=1200) for _ in range(2)]
+            self.send(self.compose(ids[:200], *ends))
+
+        self.repeat(step, 0.25)
+
     def writer(self):
         if self.spec.idle:
             write = self.write
