@@ -67,7 +67,7 @@ class EraClient(Client):
                 sent = {"timeout": 15, "at": snapshot.epoch}
                 source = self.call("unpickle", lambda: pickle.loads(pickled), **sent)[0]
             if source:
-                self.sample(hot, [2], source, at=snapshot.epoch)
+                self.sample(hot, [2], source, at=snapshot.epoch, unpickled=source is not snapshot)
         elif "error" not in self.sample(*rng.choice([(hot, []), (self.pick(20), [10, 5])]))[1]:
             (self.folder / f"{self.name}.reading").touch()
 
@@ -281,6 +281,11 @@ class HistoryChecker:
         self.wrong, self.late, self.counts = defaultdict(list), defaultdict(list), Counter()
         self.eras = {e["era"]: e for e in events if e["op"] == "era"}
         self.intents = {e["key"]: e for e in events if e["op"] == "intent"}
+        acks = [e for e in events if e["op"] == "write" and "error" not in e]
+        self.acked = [
+            Highest((e["t1"], e["epoch"]) for e in acks if e["era"] == number)
+            for number in range(len(self.eras))
+        ]
 
     def note(self, what, event, detail=""):
         brief = {k: v for k, v in event.items() if k not in ("ids", "marks", "stats")}
@@ -353,6 +358,12 @@ class HistoryChecker:
             self.note("9 a false OtherHistory", call)
         if not after or call["t0"] < after["ended"]:
             return True
+        # With no `shoal restore`, nothing sets apart a new process that knows only an epoch
+        # from before the backup. Both histories hold that epoch, and the model judges it.
+        fresh = after.get("same_name") and call.get("unpickled") and "error" not in call
+        if fresh and call["epoch"] <= self.acked[call["era"]].before(after["kept"]):
+            self.counts["answers at an epoch of both histories"] += 1
+            return True
         self.counts[f"calls from an old history: {call.get('error')}"] += 1
         if "error" not in call and call["op"] != "unpickle":
             self.note(
@@ -371,6 +382,9 @@ def corruptions(config, events):
     read = [e for e in events if "got" in e and e["era"] == 0][-1]
     new = next(e for e in events if "got" in e and e["era"] == 1 and "at" not in e)
     ghost = next(e for e in events if e.get("ghost"))
+    image = next(e for e in events if e["op"] == "era" and e.get("same_name"))
+    lost_pickle = {**read, "era": image["era"] - 1, "epoch": 2**40, "unpickled": True}
+    lost_pickle.update(t0=image["ended"] + 1, t1=image["ended"] + 2)
     events = [e for e in events if "got" not in e or e is new]
 
     def change(target, **fields):
@@ -378,6 +392,7 @@ def corruptions(config, events):
 
     return {
         "9 a client of an old": [*events, {**read, "t0": new["t0"], "t1": new["t1"]}],
+        "9 a client of an": [*events, lost_pickle],
         "9 a false": [*events, {**read, "error": "OtherHistory", "t0": 0, "t1": 1}],
         "9 histories and": change(new, history=read["history"] + "?"),
         "9 a write of another": change(era, marks=[*era["marks"], ghost["mark"]]),
