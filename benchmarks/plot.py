@@ -23,7 +23,7 @@ from matplotlib.figure import Figure
 HERE = Path(__file__).parent
 BLUE, ORANGE, RED, GREY = "#0072b2", "#e69f00", "#d55e00", "#8c8c8c"
 HEADLINE = {"peers": GREY, "baseline": ORANGE, "one-machine": BLUE}
-LOADS = {"throughput": "full", "waits": "half", "overload": "twice the full"}
+LOADS = {"throughput": "full", "barrier": "full", "waits": "half", "overload": "double"}
 # A fixed salt keeps a redrawn file the same, byte for byte.
 rcParams.update({"svg.hashsalt": "shoal", "svg.fonttype": "none", "font.size": 9})
 
@@ -88,7 +88,7 @@ def draw_timeline(path: Path) -> None:
         return [np.percentile(some, percentile) if len(some) else np.nan for some in waits]
 
     report = json.loads(path.with_name(f"{label}.json").read_text())
-    load = LOADS[report["phases"][0]["kind"]]
+    load = " and ".join(dict.fromkeys(LOADS[phase["phase"]] for phase in report["phases"]))
     title = f"{report['servers']} servers, {report['trainers']} trainers, {report['seeds']} seeds"
     figure = Figure(figsize=(8, 4.5), layout="constrained")
     waits, counts = figure.subplots(2, sharex=True, height_ratios=[3, 2])

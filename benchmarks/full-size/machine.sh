@@ -78,7 +78,8 @@ run() {
     done
     [ -z "$index" ] || role watcher $(cat "$WORK/pids")
     wait "${roles[@]}"
-    [ "$NAME" != "$CONDUCTOR" ] || kill "$beacon"
+    # The pause lets every machine see that the port has closed, before a next run opens it again.
+    [ "$NAME" != "$CONDUCTOR" ] || { kill "$beacon"; sleep 3; }
     while (: <"/dev/tcp/$CONDUCTOR/$((port + 92))") 2>/dev/null; do sleep 0.5; done
     stop_servers
 }
