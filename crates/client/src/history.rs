@@ -15,7 +15,8 @@ use crate::options::Options;
 pub struct Seen(ArcSwap<Mark>);
 
 impl Seen {
-    /// What a new connection starts from, unless its options name another history than the map's.
+    /// Makes the state of a new connection. It fails if the options ask for a history other than
+    /// the one that the cluster has.
     pub fn new(map: &ClusterMap, options: &Options) -> Result<Self, Error> {
         options.history.map_or(Ok(()), |history| check(history, map.lineage.history()))?;
         match options.mark.unwrap_or(map.lineage.mark(Epoch::IMPORT)) {

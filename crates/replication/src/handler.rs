@@ -89,7 +89,8 @@ async fn serve(member: &Arc<Member>, envelope: Envelope, call: Call) -> Result<R
         Call::Ping => Ok(Reply::Present),
     };
     let reply = reply.map_err(|error| error.to_string())?;
-    // The token is read last, so any state that is sent after it changes includes this reply.
+    // Read the token only after the reply has been made. If the token changes later, the state that
+    // this member then sends already reflects this reply.
     let fresh = Token(member.random());
     let token = *member.memory.lock().tokens.entry(envelope.from).or_insert(fresh);
     Ok(Response::Raft { token, reply })

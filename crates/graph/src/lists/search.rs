@@ -10,7 +10,7 @@ use crate::machine::{LINE_BYTES, prefetch};
 
 const LINE_TIMES: usize = LINE_BYTES / size_of::<Time>();
 
-/// How many steps guess before any halves.
+/// A search interpolates for this many steps, and then falls back on binary search.
 const GUESSES: u32 = 4;
 
 #[derive(Clone, Copy)]

@@ -94,6 +94,8 @@ fn everything_goes_on_in_the_middle_of_a_compaction() {
     };
     replica.compact_fully(&mut pause).unwrap();
     assert!(pauses >= 4);
+    // A full compaction has several steps, and a later one may save epochs applied meanwhile.
+    assert!(replica.checkpointed() >= Epoch(2));
     replica.compact(&mut |_| ()).unwrap();
     *replica = Replica::open(dir.path()).unwrap();
     pair.check_all();

@@ -159,7 +159,7 @@ impl Run {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(48, |cases| cases.parse().unwrap())))]
+    #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(160, |cases| cases.parse().unwrap())))]
 
     #[test]
     fn a_replica_matches_the_model(
