@@ -51,6 +51,7 @@ def take(batches: Iterator[LoaderBatch]) -> dict[str, Any]:
     held = {
         "epoch": batch.epoch,
         "seed": batch.seed,
+        "clock": 0,  # Only the timed variant has one, and Python does not run that.
         "digest": _native.digest(*arrays, batch.num_sampled_nodes, batch.num_sampled_edges),
         "lag": duration(batch.lag),
         "nodes": len(batch.n_id),

@@ -160,7 +160,8 @@ impl Frames {
             bytes = bytes.next_multiple_of(HUGE_PAGE_BYTES);
         }
         let memory = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
-        let memory = memory.expect("the process is out of address space");
+        // The server aborts on a panic whose message has the system's words for a lack of memory.
+        let memory = memory.unwrap_or_else(|error| panic!("cannot map memory for rows: {error}"));
         // This is only advice: small pages are slower, but work as well.
         #[cfg(target_os = "linux")]
         let _ = memory.advise(memmap2::Advice::HugePage);
