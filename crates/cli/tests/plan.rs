@@ -19,17 +19,26 @@ fn number(value: &Value) -> f64 {
     value.as_f64().expect("a number")
 }
 
-#[test]
-fn it_expects_the_bytes_and_calls_that_the_full_size_had() {
-    let report: Value =
-        serde_json::from_str(include_str!("../../../benchmarks/first-full-size/shuffled.json"))
-            .expect("a report");
+fn assert_expected(report: &str, keys: &[&str]) {
+    let report: Value = serde_json::from_str(report).expect("a report");
     let (expected, measured) =
         (&plan(&format!("{L} {MACHINES}"))["batch"], &report["phases"][0]["per_batch"]);
-    for key in ["nodes", "bytes", "calls", "cache_hits"] {
+    for key in keys {
         let ratio = number(&expected[key]) / number(&measured[key]);
         assert!((0.9..1.1).contains(&ratio), "{key}: {ratio}");
     }
+}
+
+#[test]
+fn it_expects_the_bytes_and_calls_of_the_run_that_it_was_fitted_to() {
+    let report = include_str!("../../../benchmarks/first-full-size/shuffled.json");
+    assert_expected(report, &["nodes", "bytes", "calls", "cache_hits"]);
+}
+
+#[test]
+fn it_expects_the_bytes_of_a_later_run_on_another_graph() {
+    let report = include_str!("../../../benchmarks/full-size/apart-shuffled-1.json");
+    assert_expected(report, &["nodes", "bytes", "cache_hits"]);
 }
 
 #[test]
