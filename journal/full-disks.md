@@ -40,6 +40,20 @@ that, so a server remembers the last minute of epochs.
 - The planner would rebuild a dead server's replicas on the emptiest servers by count, however full their disks. A server now tells the catalog when
   it is short of space or a copy did not fit, and the move goes elsewhere.
 
+## Two ways in which a full disk stayed full
+
+The test with pins failed in 8 of 12 runs, eight at a time on ten cores. Listing the folders at each failure showed two causes.
+
+- **The checkpoint did not fit.** A fast writer stored 60 MB of parts before the first checkpoint. Parts go only after a checkpoint, which needed
+  another 60 MB, so it failed for ever, with or without pins. Now what the replicas hold only in memory is subtracted from the free space, and a
+  part counts twice between measurements.
+- **Failed writes filled the server that had room.** While two servers refused, the third stored every attempt, and had 70 MB of parts that it had
+  to keep for a minute. Now a gateway remembers which servers were full. A write that needs one of them goes to those first, and to the rest
+  only once enough of them have taken it. A message that withdraws a failed write's parts would also do, but it needs a change to the protocol.
+
+One limit remains, which we reasoned about and did not see. A checkpoint writes even the rows that have expired, so if another program takes the room
+that was counted for it, the server stays full until that room is given back.
+
 ## Found on the way
 
 The new timing exposed two old faults in the simulation's scripts. A freshly copied replica still had expired epochs until its follower first ran, which no

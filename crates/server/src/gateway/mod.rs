@@ -28,15 +28,16 @@ mod split;
 mod store;
 mod times;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_catalog::{Ack, Births, Command, Commit, Outcome, Refusal, State, WriteId};
-use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_protocol::proto::WriteRequest;
+use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -72,6 +73,8 @@ pub struct Gateway {
     replicas: Arc<Replicas>,
     directory: Directory,
     stores: Arc<Rounds<Store>>,
+    /// The servers that had no room for the last parts that they were sent.
+    full: Mutex<BTreeSet<ServerId>>,
     traffic: Arc<Traffic>,
     newcomers: Mutex<Newcomers>,
     room: Semaphore,
@@ -85,6 +88,7 @@ impl Gateway {
         Self {
             directory: Directory::new(replicas.clone(), &traffic),
             stores: Rounds::new(replicas.clone(), &traffic),
+            full: Mutex::default(),
             traffic,
             newcomers: Mutex::default(),
             replicas,
@@ -221,7 +225,8 @@ impl Gateway {
             let state = self.ports().state();
             let write = self.name(&state);
             let receipts =
-                store::store(&self.stores, &state, graph, write, split, deadline).await?;
+                store::store(&self.stores, &self.full, &state, graph, write, split, deadline)
+                    .await?;
             let commit = Commit {
                 write,
                 key: name.key_digest(),

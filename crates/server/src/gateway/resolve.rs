@@ -110,7 +110,8 @@ impl Gateway {
         let state = self.ports().state();
         let name = self.name(&state);
         if let Err(error) =
-            store::store(&self.stores, &state, schema.graph, name, &asked, deadline).await
+            store::store(&self.stores, &self.full, &state, schema.graph, name, &asked, deadline)
+                .await
         {
             return error;
         }

@@ -4,6 +4,10 @@
 //! keeping up with the log. The second condition is the backpressure on writers. It also applies to
 //! partitions that the write touches without changing. A server is called again only while a
 //! partition that is not ready needs it.
+//!
+//! The parts of a write that fails stay on disk for a minute, so a writer that keeps trying would fill
+//! the servers that still have room. A write that needs a server whose disk was full therefore goes to
+//! the full servers first, and to the others only once enough of those have taken it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,6 +15,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use shoal_catalog::{Receipt, State, WriteId};
 use shoal_protocol::{Error, ServerId, majority};
 use shoal_types::{GraphId, PartitionId};
@@ -19,8 +24,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::no_majority;
 use super::rounds::Rounds;
 use super::split::Split;
-use crate::replicas::PartName;
 use crate::replicas::messages::{Store, Stored};
+use crate::replicas::{NEARLY_FULL, PartName};
 
 /// How long calls may continue after a majority has answered. A replica that still lacks a part
 /// fetches it later.
@@ -42,6 +47,7 @@ struct Holder {
 /// Returns the receipts for a commit by `state`'s layout, or names the partitions that are not ready.
 pub(super) async fn store(
     rounds: &Arc<Rounds<Store>>,
+    known_full: &Mutex<BTreeSet<ServerId>>,
     state: &State,
     graph: GraphId,
     write: WriteId,
@@ -70,7 +76,16 @@ pub(super) async fn store(
             (server, rounds.ask(graph, server, Store { parts }).await)
         }
     };
-    let mut calls: FuturesUnordered<_> = holders.iter_mut().map(|(&s, h)| call(s, h)).collect();
+    let mut full = known_full.lock().clone();
+    let is_blocked = needs_any(state, split, &full);
+    let (mut held_back, mut calls) = (Vec::new(), FuturesUnordered::new());
+    for (&server, holder) in &mut holders {
+        if is_blocked && !full.contains(&server) {
+            held_back.push(server);
+        } else {
+            calls.push(call(server, holder));
+        }
+    }
 
     let mut waiting: BTreeSet<PartitionId> = split.touched.clone();
     while !waiting.is_empty() {
@@ -79,6 +94,18 @@ pub(super) async fn store(
             let problem = needed.filter_map(|holder| holder.problem.clone()).next();
             return Err(no_majority(waiting.into_iter().collect(), problem));
         };
+        let Holder { touched, receipt, .. } = &holders[&server];
+        let had_parts = receipt.is_none() && touched.iter().any(|p| split.parts.contains_key(p));
+        if answer.as_ref().is_err_and(|problem| problem.contains(NEARLY_FULL)) {
+            known_full.lock().insert(server);
+        } else if answer.is_ok() && had_parts && full.remove(&server) {
+            known_full.lock().remove(&server);
+            if !needs_any(state, split, &full) {
+                for server in held_back.drain(..) {
+                    calls.extend(holders.get_mut(&server).map(|holder| call(server, holder)));
+                }
+            }
+        }
         holders.entry(server).and_modify(|holder| holder.hear(server, answer));
         for partition in &holders[&server].touched {
             if is_ready(state, split, &holders, *partition) {
@@ -111,6 +138,12 @@ impl Holder {
             Err(problem) => self.problem = Some(problem),
         }
     }
+}
+
+/// Whether some part cannot become durable without one of these servers.
+fn needs_any(state: &State, split: &Split, servers: &BTreeSet<ServerId>) -> bool {
+    let mut placements = split.parts.keys().filter_map(|&partition| state.placement(partition));
+    !servers.is_empty() && placements.any(|it| !it.is_durable(|server| !servers.contains(&server)))
 }
 
 fn is_ready(

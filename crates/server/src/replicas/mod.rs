@@ -54,6 +54,7 @@ pub use self::parts::{Appender, PartName, PartStore, SealedPart};
 pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
 use self::slot::Slot;
 use self::space::Headroom;
+pub(crate) use self::space::NEARLY_FULL;
 pub use self::space::Space;
 use crate::admin::ReplicaReport;
 pub use crate::catalog::ProposeError;

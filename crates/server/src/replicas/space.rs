@@ -1,7 +1,8 @@
 //! Keeping the disk from filling up.
 //!
 //! Freeing space takes space: parts can go only after a checkpoint, and expired data only after a
-//! compaction. So a server keeps a *reserve* free, and does less as it comes near it.
+//! compaction. So a server keeps a *reserve* free, and does less as it comes near it. The room
+//! that the next checkpoints will take does not count as free.
 //!
 //! | free space | the server |
 //! | --- | --- |
@@ -29,6 +30,9 @@ const TICK: Duration = Duration::from_millis(500);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// After a copy did not fit, the server is given no new replica for this long.
 const AFTER_MISFIT: Duration = Duration::from_secs(300);
+
+/// How a refusal for lack of space begins. Gateways recognise it by this.
+pub(crate) const NEARLY_FULL: &str = "the disk is nearly full";
 
 /// The size of a file system, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -105,10 +109,11 @@ impl Headroom {
             || self.0.lock().misfit.is_some_and(|when| when.elapsed() < AFTER_MISFIT)
     }
 
-    /// Accounts for bytes that are about to be written, unless they would cut into the reserve.
+    /// Accounts for parts that are about to be stored, unless they would cut into the reserve. They count
+    /// twice, because a checkpoint must hold them too before they can be deleted.
     pub(super) fn spend(&self, bytes: u64) -> Result<(), String> {
         let mut estimate = self.0.lock();
-        estimate.free = estimate.left_after(bytes, estimate.reserve)?;
+        estimate.free = estimate.left_after(bytes, estimate.reserve)?.saturating_sub(bytes);
         Ok(())
     }
 
@@ -131,7 +136,7 @@ impl Estimate {
     fn left_after(&self, bytes: u64, kept: u64) -> Result<u64, String> {
         self.free.checked_sub(bytes).filter(|&left| left >= kept).ok_or_else(|| {
             let (free, needed) = (self.free >> 20, (bytes + kept).div_ceil(1 << 20));
-            format!("the disk is nearly full: {free} MiB are free, and {needed} MiB must be")
+            format!("{NEARLY_FULL}: {free} MiB are free, and {needed} MiB must be")
         })
     }
 }
@@ -153,11 +158,14 @@ impl Replicas {
                 self.sweep_parts(state, commits.0.clone(), is_short).await;
                 swept = Instant::now();
             }
-            let replicas = self.slots().into_iter().filter_map(|slot| slot.replica());
-            let replica_bytes = replicas.map(|replica| replica.stats().disk_bytes).sum();
+            let replicas = || self.slots().into_iter().filter_map(|slot| slot.replica());
+            let replica_bytes = replicas().map(|replica| replica.stats().disk_bytes).sum();
+            // This is read first, so that a checkpoint that ends meanwhile is not missed.
+            let unsaved_bytes = replicas().map(|replica| replica.unsaved_bytes()).sum();
             let space = self.ports.disk.space(&self.root).await;
             let mut estimate = self.headroom.0.lock();
-            (estimate.free, estimate.reserve) = (space.free, reserve(space, replica_bytes));
+            estimate.free = space.free.saturating_sub(unsaved_bytes);
+            estimate.reserve = reserve(space, replica_bytes);
             self.parts.limit_files_to(estimate.reserve / 4);
         }
     }
