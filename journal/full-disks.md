@@ -42,7 +42,8 @@ that, so a server remembers the last minute of epochs.
 
 ## Two ways in which a full disk stayed full
 
-The test with pins failed in 8 of 12 runs, eight at a time on ten cores. Listing the folders at each failure showed two causes.
+The test with pins failed in 12 of 16 runs, eight at a time on ten cores, and in none of 108 after the fixes below. The rate varied: in
+a second batch before the fixes, at least 10 runs passed. Listing the folders at each failure showed two causes.
 
 - **The checkpoint did not fit.** A fast writer stored 60 MB of parts before the first checkpoint. Parts go only after a checkpoint, which needed
   another 60 MB, so it failed for ever, with or without pins. Now what the replicas hold only in memory is subtracted from the free space, and a
