@@ -4,9 +4,9 @@
 
 **The decision.** Servers still gather rows into the trainer's array. A row now goes from where it lies to the array or the socket in one pass.
 
-**The result.** A miss. Three single, unchecked comparisons with same-host reads gave 118 against 132, 146 against 118, and 99 against 108.
-That is no gain that can be shown. Over sockets they gave 81 against 93, 88 against 95, and 70 against 88, which is probably a loss
-([runs](../benchmarks/read-cpu)).
+**The result.** A miss. In three alternating, checked runs, `ad614cf` made a median of 132 batches/s with same-host reads against 140, which is within
+the noise. Over sockets it made 95.1 against 98.5, and was slower in every round ([runs](../benchmarks/read-cpu)). Three earlier, unchecked
+comparisons gave 118 against 132, 146 against 118, and 99 against 108 on the same host, and 81 against 93, 88 against 95, and 70 against 88 over sockets.
 
 ## Why the checksums' time did not come back
 

@@ -7,8 +7,8 @@ and rustls copied it twice more at each end.
 has for the kernel's TLS. `protocol/src/tls/records.rs` frames the records, and the cipher works between a chunk and the buffer that is
 sent, or the frame that is read. What travels is plain TLS 1.3, after eight bytes that say "a reader follows".
 
-**The result.** A miss. On Zen 3, one pair of short runs made 59 batches/s with TLS and 70 without, which is 15% against a target of 8%
-([runs](../benchmarks/read-cpu)). It has not been measured on a processor with AVX-512.
+**The result.** A miss. In three checked runs TLS cost 10%, 14% and 26% of the batches/s, against a target of 8%. It cost `aad1a64` 17%, 21% and 18%,
+so no gain has been shown ([runs](../benchmarks/read-cpu)). It has not been measured on a processor with AVX-512.
 
 ## Options
 
