@@ -1,19 +1,125 @@
-# Three independent audits
+# Four independent audits
 
 Each was made by someone who wrote none of Shoal, from the documents and the public interface alone: the `shoal` command,
-the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [audit/](../tools/audit).
-The second and the third each reviewed and extended them. The third ran them all after the last fixes.
+the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [tools/audit](../tools/audit).
+Each later one reviewed and extended them.
 
-**No answer had a wrong byte, no acknowledged write was lost, and no `lag` was false.**
+The fourth came after the storage, the read path, the placement and the catalog were rewritten, and after restores, time and named graphs were added.
+**It saw promise 9 broken in two ways, both after disk images were put back. Both are fixed.** Its last two full runs, at `6daf06c` and `b1f6a82`,
+checked 424,137 answers through 466 faults. None was wrong, and no limit on time was missed.
 
 ```sh
-make build && .venv/bin/pip install pyarrow scipy grpcio-tools
-.venv/bin/python tools/audit/run.py --seed 1      # --only traps --faults trap:wipe runs one fault
+make audit                                                              # everything, with seed 1
+.venv/bin/python tools/audit/run.py --only traps --faults trap:wipe     # one fault
 ```
 
-That takes about seven minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
+Everything takes about twelve minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
 
-## What was audited
+## The fourth audit
+
+### Its rounds
+
+Every run is here, except those that an error of the tool stopped during set-up. All builds were release builds. The machine has 32 cores and was shared, so
+the table gives its load. The servers' folders were in memory.
+
+| commit | seeds | load | faults | answers checked | result |
+| --- | --- | --- | --- | --- | --- |
+| a developer's build, a little before `0e27088`; in its last minute, perhaps `5e521d6` | 42, on 12 scenarios | 150 | 89 | 56,905 | findings 8 and 9 |
+| `5e521d6` | 43 to 49, on 14 scenarios | 110 to 610 | 117 | 87,137 | finding 10; finding 8; [misses under starvation](#starvation) |
+| `5a2df2e` | 43, 44, 46 and 48, on the scenario of finding 10; and 50 | 70 | 16 | 29,608 | finding 10 gone; finding 11 |
+| `bc9e622` | 42 and 50 again; and 51, on 5 scenarios | 60 | 48 | 63,614 | finding 11 gone; finding 9 again; [one error of the test](#two-rules-that-were-replaced) |
+| `c3bba6e` | 52, on 13 scenarios; stopped there, because the code had changed | 30 | 98 | 76,313 | nothing wrong, no limit missed |
+| `6daf06c` | **53, on all 28 scenarios;** and 42 on the scenario of finding 9 | 30 | 243 | 244,990 | nothing wrong, no limit missed; one fault did not happen |
+| `b1f6a82` | **54, on all 28 scenarios at once** | up to 330 | 233 | 187,397 | nothing wrong, no limit missed; one fault did not happen |
+
+Three runs that met finding 10 could not finish, so their faults and answers are not counted. The fault that did not happen is a merge of the lists in the scenario `churn-cuts`:
+its flood of writes caused none that the audit could see. The audit counts that as a miss, so `make audit` may end with status 2.
+
+### Its findings
+
+The numbers go on from those of [the earlier audits](#findings).
+
+8. **With a window, the counts of nodes and edges include what has left it. Documented, not changed.** `shoal status` gave 5,543 nodes where the epoch held 929.
+   Batches, `graph.ids()` and degrees were exact. [time.md](../docs/time.md) now says so.
+9. **A server that ran out of memory could hang, and not exit. Fixed by `394711d` and `6daf06c`.** A thread panicked for lack of memory, and could not print its backtrace either
+   (`RUST_BACKTRACE=1` was set). The first time, three servers of five lived on and were called healthy. After a first fix, `394711d`, another such panic left a server
+   silent for good. No answer was wrong. It did not show in three runs after the second fix, one with the same seed, which is too few to prove that fix.
+   A failed allocation can also be logged, falsely, as "the group's log has changed on the disk". That was not fixed.
+10. **An acknowledged restore could be undone. Fixed by `fdbe359`.** Four of five servers went back to images, and `shoal restore` succeeded. Then the fifth returned with its
+    newer disk. Its log of the lost history replaced the others', or mixed with theirs. Servers tried to apply lost epochs to the new history, some exited, and the cluster never recovered.
+    It showed in 5 of the 5 runs that played this fault. After the fix, the same seeds and new ones passed.
+11. **After images went back without `shoal restore`, clients of the lost history were served. Fixed by `3aa24d8` and `47084ff`.** It needs a lost history that had more elections than the
+    new one has had. `shoal check` found it first, and the audit had missed it, so the audit added that fault. Before the fix it saw 75 calls of old clients succeed, and their writes were in the new history.
+    With the same seed after the fix, it saw none.
+
+One case is not survived, and [restoring.md](../docs/restoring.md) says so: images go back on most servers, and one that was not put back starts before `shoal restore` is run.
+
+### What is promised, and how it was checked
+
+Promises 1 to 8 are checked [as before](#the-promises), on all the earlier scenarios, and on the new ones wherever they apply. The counts are those of the last full run.
+
+| promise | what the record must show | at `b1f6a82` | verdict |
+| --- | --- | --- | --- |
+| 1. Durable | The final graph has every acknowledged write, and none is acknowledged without a majority | 89,534 writes | kept |
+| 2. One epoch | Every answer equals the model's | 187,397 answers; 50 million rows from caches | kept |
+| 3. Forward only, and fresh | No client goes back, and no `lag` is false | all answers; 565 with a lag over 5 s | kept |
+| 4. Uniform, replayable | Every batch is the documented draw, also at old epochs | 36,972 at old epochs, 7,924 of them at pins | kept |
+| 5. Whole or an error | No answer without a majority; every error is true and in time | 134 refusals in outages | kept |
+| 6. Atomic, ordered | One acknowledgement for each key; refused writes never appear | 5,331 repeated acknowledgements; 9,846 refused writes looked for | kept |
+| 7. The layout never shows | One model judges every layout and cache | all answers | kept |
+| 8. No amnesia | Promises 1 to 3 after old, empty and damaged disks | all answers | kept |
+| 9. One history | Old clients fail. A new history has whole epochs of the old, and nothing of what was lost | 29 histories; 44,597 calls from old ones refused; 5,632 writes rolled back | kept, since findings 10 and 11 |
+| 10. Nothing from the future | Edges, rows, clocks and horizons equal the model's; `TimeExpired` and `UnknownNode` are true | 14,397 answers as of a time; 875,938 late edges; 1,767 `TimeExpired` | kept |
+
+| the documents also promise | at `b1f6a82` | verdict |
+| --- | --- | --- |
+| What [the earlier audits](#the-promises) list, such as no failed read and no wait over 3 s with one faulty server | all scenarios; 253 probes | kept |
+| A zone can fail with no effect | 5 losses of a zone | kept |
+| Service goes on, or resumes unaided, when descriptors, threads, memory or disk run out | 11 such faults | kept, since finding 9 |
+| An idle node is unknown, and can be created anew; `create_missing` gives zeros and replaces nothing | 32,522 nodes created anew | kept |
+| 16-bit rows are rounded to the nearest, with ties to even | 5,019 answers | kept |
+| A string is one node, whoever creates it. Named graphs are kept apart through `swap` and `drop`. `--max-late` and `--max-jump` refuse a write whole. A loader leaks nothing | 104 probes; 851 writes with strings while servers were killed | kept |
+
+**Restores.** Nine client processes connect anew in each history, and go on calling through all their old connections, snapshots and pickles. Each write creates a node of its own, which shows
+whether a history has it. The faults are: all folders put back as copies or as images; a majority of disks wiped or old; `shoal restore` while serving, with a server down, or cut short by a crash;
+a server that returns after a restore with the lost epochs; and the same files imported again, after a drop, by a swap or into a new cluster. Each history is judged as an ordinary record, with the writes that it inherited.
+
+**Time.** A second model, written from [time.md](../docs/time.md) and [draw.md](../docs/draw.md), keeps every edge and every version of a row. Writers send times that are late, tied and out of order.
+Readers ask about the clock, the middle of the window and its very edge. Five clusters, directed and undirected, meet the earlier audits' faults.
+
+**Exhaustion.** One server, and then all five, lose the means to open a file, start a thread, get memory or write a block, for eight seconds while new connections arrive.
+A server may die for lack of memory, and is then started again. It may not panic or hang.
+
+**The checks can fail.** The audit corrupts true records in 45 ways, such as an edge from the future, an answer below the horizon, a wrong clock and a write of a lost history. The checker noticed each.
+The checks of promise 9 and of exhaustion have also caught real bugs: findings 9 to 11. The probes of string ids, named graphs and the clock's limits were not shown to fail.
+
+### Two rules that were replaced
+
+Both were new or newly wrong. Someone other than the auditor checked both changes. No limit, timing, workload or seed was eased.
+
+- `shoal status` had to count exactly the epoch's nodes. With `--drop-idle` it must now count at least those, and at most all that were ever created: see finding 8. `graph.ids()` must be exact.
+- Every call from an old history had to fail. With seed 51, images went back with no `shoal restore`, and a snapshot that was unpickled afterwards read an epoch from before the backup.
+  Both histories hold that epoch, and nothing tells such a client from a new one. That case alone may now be answered, and the model checks its bytes.
+
+### Starvation
+
+With seed 43, other work took the load to 610. Five reads of large batches failed, and one of them outlasted its deadline by 3.5 s. One frozen client had a lag of 8.5 s, and seven faults were left out for lack of time.
+These count as misses. None gave a wrong answer.
+
+### What it did not check
+
+- Any change to the code after `b1f6a82`.
+- `shoal.torch`, and so `LinkNeighborLoader` and `edge_label_time`. Timestamps, and the export and ingest of times and strings.
+- That a window gives its space back. Restores of a graph with times, or of several graphs at once.
+- Control groups, and the kernel's killing of a server. Memory was limited by `prlimit`, and threads by making `clone` fail.
+- Real disks, power loss, clock jumps, delay and separate machines.
+- That a key lasts an hour; graphs beyond 80,000 nodes; more than six servers, or fewer than three.
+
+## The first three audits
+
+These are as they were written. In them no answer had a wrong byte, no acknowledged write was lost, and no `lag` was false.
+
+### What was audited
 
 | audit | commit | build | seeds | faults | result |
 | --- | --- | --- | --- | --- | --- |
@@ -40,7 +146,7 @@ seat, as the documents say. So the scenario ended early. It now has six servers,
 
 During the third audit the host took at most 9% of the machine's time, and 25% with seed 35.
 
-## Findings
+### Findings
 
 1. **After the trap, answers lacked the trapped write. Closed.** C is cut off, A and B acknowledge a write, A dies, B returns
    with an old or empty disk, and C is reconnected. Just after the partition had a majority again, a new client was answered at
@@ -64,7 +170,7 @@ During the third audit the host took at most 9% of the machine's time, and 25% w
    It showed in 90 reads of 30,824 before the fix, and in none of 26,955 after it. The table counts 51 of the 90: a read that looks
    for its half second during a fault is no miss, nor one with several servers faulty.
 
-### A frozen client
+#### A frozen client
 
 With seed 21, one read took 5.03 s and reported a `lag` of 5.14 s. That was counted as a miss. It was the test's fault.
 The audit freezes clients on purpose, and this read ended when its client was due to be woken. The answer was right, and its `lag` was true.
@@ -80,7 +186,7 @@ The third audit records each freeze, and replaced those four rules. A call that 
 | It does not fail with one faulty server | not checked | it may fail only if the freeze took all but 1 s of it |
 | Its `lag` is at most 5 s | checked, though nothing can meet it after a freeze of 5 s | it may be more only if the freeze explains all but 1 s |
 
-### Two stalls
+#### Two stalls
 
 Both count as misses. Neither gave a wrong answer.
 
@@ -89,7 +195,7 @@ Both count as misses. Neither gave a wrong answer.
 - With seed 5, three clusters stalled together for four seconds, and ten writes waited over 3 s. The cause is not known.
   The clusters shared only the machine.
 
-## The method
+### The method
 
 Sixteen clusters of three to six servers run in two shifts, each with five to fourteen client processes. Caches, same-host reads
 and hedging are on. The graphs are undirected or directed, keep or merge repeats, and have float32 or float16 rows of arbitrary bits.
@@ -130,7 +236,7 @@ It also applied the limits for one faulty server to calls between faults, and to
 Each full run also corrupts a true record in 20 ways, such as a wrong row, another draw, a write applied twice and a false lag.
 The checker noticed all of them.
 
-## The promises
+### The promises
 
 The counts are those of the first audit, and of the second at `142d9cf` and `aacd37e`. The second's other runs checked over 210,000 more
 answers and 106,000 more writes. Those of the third are of its last full run, at `9eafccc`. Its other runs checked over 450,000 more answers.
@@ -171,7 +277,7 @@ The last five rows come from about 250 probes a run, on a quiet cluster.
 Around a fault, a write that names a missing node may raise `WriteInDoubt`, not `UnknownNode`. That is allowed, since another copy of it
 may still be on its way. Sent again, it is refused or acknowledged.
 
-## Not checked
+### Not checked
 
 - Any change to the code after `9eafccc`.
 - Memory that is really short, and the limits of control groups. The audit only shows the servers a false `/proc/meminfo`.
