@@ -67,3 +67,33 @@ machine moved no more than 500 MB/s whatever its cores. These moved that much ea
 
 Not built: trainers serving each other's cached rows. Together they cache four times the graph, and their idle half would take load from the
 servers. But a trainer can be killed at any time, and would have to be trusted with others' batches.
+
+## The second time
+
+After the read path and the storage were rebuilt, both versions ran on the same machines, with TLS and cold starts ([results](../benchmarks/full-size)). No read failed without a fault, where the
+first version lost up to 7 a run. With trainers apart the new code made 1.24 times the batches. **Beside servers it made no more than the old code,** against a target of 1.3 times.
+
+We had expected a better balance and fewer calls to give most of that. Calls did fall from 183 to 126 a batch, and the busiest server from 1.27 times the mean to 1.2, and it changed nothing. What
+decides the rate there is bytes alone:
+
+| beside servers | MB a batch | batches/s | GB/s |
+| --- | --- | --- | --- |
+| shuffled seeds | 81.1 | 366 | 29.7 |
+| home seeds | 42.3 | 678 | 28.7 |
+| home seeds, the first version | 42.2 | 686 | 28.9 |
+| seeds by community | 36.3 | 768 | 27.9 |
+| home seeds, 16-bit rows | 20.4 | 1,260 | 25.7 |
+
+Each machine moves about 450 MB/s in each direction. Shoal's own processes use 100 of the 320 cores, while the machines as a whole were 88% busy, so most of the CPU goes to their network. 850 batches/s
+would therefore need 34 MB a batch, and 1,000 would need 28.
+
+[The replay](communities.md#what-it-saves) says that a host must fetch 36 MB of rows for a home batch even without writes, and 32 by community. Ids, neighbors, requests and rewritten rows add 4 to 6 MB. A cache that looks ahead
+[saves 2 MB](cache.md#a-cache-that-knows-the-coming-batches), and only on a pinned epoch. What is left to try, none of it measured:
+
+- A larger cache. The workload allows a server a quarter more memory for halos, or for a cache in their place, and these runs did not use it.
+- Owners that sum the last hop, which changes what the trainer gets, as 16-bit rows do.
+
+The slowest 1% at half load was 622 ms, against 369 ms for the first version on other machines and without TLS. The two were not run side by side at half load, so we do not know whether that is a loss.
+
+Three runs were lost to our own mistakes. The machines' script let one run's servers wait for the next run's conductor, which cost four minutes and one trainer's log. The import for 256 servers was
+stopped too early. And `shoal bench --timed` refuses a graph that has a window, which we learned only on the machines.
