@@ -28,6 +28,16 @@ LOADS = {"throughput": "full", "barrier": "full", "waits": "half", "overload": "
 rcParams.update({"svg.hashsalt": "shoal", "svg.fonttype": "none", "font.size": 9})
 
 
+# The rows of the README's table, in its words, and the labels of their runs.
+FULL_SIZE = {
+    "beside servers, seeds from their own partition": "home",
+    "the same, each batch from one community": "community",
+    "beside servers, seeds from anywhere": "shuffled",
+    "on machines of their own, seeds from anywhere": "apart-shuffled",
+    "the first row with 16-bit features": "home-16-bit",
+}
+
+
 def save(figure: Figure, name: str) -> None:
     for axes in figure.axes:
         axes.spines[["top", "right"]].set_visible(False)
@@ -56,7 +66,7 @@ def listed_rates(path: Path) -> dict[str, list[float]]:
 
 
 def draw_bars(name: str, bars: list[tuple[str, list[float], str]]) -> None:
-    figure = Figure(figsize=(7, 0.8 + 0.3 * len(bars)), layout="constrained")
+    figure = Figure(figsize=(8, 0.8 + 0.3 * len(bars)), layout="constrained")
     axes = figure.subplots()
     for row, (_, runs, color) in enumerate(bars):
         median = float(np.median(runs))
@@ -66,7 +76,7 @@ def draw_bars(name: str, bars: list[tuple[str, list[float], str]]) -> None:
     axes.set_yticks(range(len(bars)), [label for label, _, _ in bars])
     axes.invert_yaxis()
     axes.margins(x=0.08)
-    axes.set_xlabel("Batches a second at full load: the median, with a mark for each run")
+    axes.set_xlabel("Batches/s at full load (the median; a mark for each run)")
     save(figure, name)
 
 
@@ -134,16 +144,26 @@ def draw_turnovers(path: Path) -> None:
     save(figure, f"{path.parent.name}-turnovers")
 
 
+def draw_full_size() -> None:
+    runs, bars = rates(HERE / "full-size"), []
+    for words, label in FULL_SIZE.items():
+        bars.append((words, runs[label], BLUE))
+        if f"before-{label}" in runs:
+            bars.append(("the same, first version", runs[f"before-{label}"], GREY))
+    draw_bars("full-size", bars)
+
+
 def main() -> None:
     for folder in sorted(path for path in HERE.iterdir() if path.is_dir()):
         bars = [(label, runs, BLUE) for label, runs in rates(folder).items()]
-        if len(bars) > 1 and folder.name not in HEADLINE:
+        if len(bars) > 1 and folder.name not in [*HEADLINE, "full-size"]:
             draw_bars(folder.name, bars)
         for path in sorted([*folder.glob("*.csv"), *folder.glob("*.csv.gz")]):
             draw_timeline(path)
         for path in folder.glob("turnovers.csv"):
             draw_turnovers(path)
 
+    draw_full_size()
     prefixes = {"peers": "", "baseline": "Shoal's baseline, ", "one-machine": "Shoal, "}
     draw_bars(
         "headline",
