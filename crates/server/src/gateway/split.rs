@@ -60,7 +60,7 @@ impl Split {
         }
         let width = schema.row_bytes();
         for (place, &node) in handles[write.rows()].iter().enumerate() {
-            if write.keeps_rows && !unborn.contains_key(&write.ids()[write.rows().start + place]) {
+            if !takes_row(write, node) {
                 continue;
             }
             let part = &mut parts[owners.of(node).index()];
@@ -111,13 +111,21 @@ impl Split {
     }
 }
 
+/// Whether a node among the write's `ids` gets the row that the write has for it.
+fn takes_row(write: &Write, node: Handle) -> bool {
+    !write.keeps_rows || node.unborn_place().is_some()
+}
+
 /// Tells each node's shard of the directory the time of each of its rows and edges. Its owner sees those
-/// times in its own part, except for the sources of directed edges.
+/// times in its own part, except for the sources of directed edges. The two must hear of exactly the same
+/// activity, or the directory would go on giving out the handle of a node that its owner has dropped.
 fn note_activity(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
     let (owners, edge_times) = (schema.owners(), &write.times.edges.times);
     let times = edge_times.iter().chain(edge_times).chain(&write.times.rows);
-    for (&id, &time) in write.ids().iter().zip(times) {
-        parts[owners.shard_of(id).index()].active_ids.push((id, time));
+    for (place, (&id, &time)) in write.ids().iter().zip(times).enumerate() {
+        if !write.rows().contains(&place) || takes_row(write, handles[place]) {
+            parts[owners.shard_of(id).index()].active_ids.push((id, time));
+        }
     }
     for (&src, &time) in handles[write.src()].iter().zip(edge_times).filter(|_| schema.directed) {
         parts[owners.of(src).index()].active_sources.push((src, time));
