@@ -102,7 +102,7 @@ impl Handle {
 
     /// The arguments of [`Handle::unborn`], if that made this handle.
     #[inline]
-    pub(crate) fn unborn_place(self) -> Option<(PartitionId, u32)> {
+    pub fn unborn_place(self) -> Option<(PartitionId, u32)> {
         let partition = PartitionId(((self.0 ^ Self::UNBORN) >> 32) as u32);
         (self.0 >> 62 == 1).then_some((partition, self.0 as u32))
     }
