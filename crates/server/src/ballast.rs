@@ -17,6 +17,9 @@ const LEAST_BYTES: u64 = 2 << 20;
 /// Makes, enlarges or deletes the ballast in a data folder, as its disk's free space requires. Blocks.
 pub(crate) fn adjust(data: &Path) -> io::Result<()> {
     let (path, free) = (data.join("ballast"), Space::of(data)?.free);
+    // A draft is left if the process was killed while it made the ballast.
+    let draft = path.with_extension("draft");
+    let _ = fs::remove_file(&draft);
     let held = fs::metadata(&path).map_or(0, |file| file.len());
     // The catalog replaces a file by writing a new one beside it.
     let files = fs::read_dir(data.join("catalog")).into_iter().flatten().flatten();
@@ -30,8 +33,37 @@ pub(crate) fn adjust(data: &Path) -> io::Result<()> {
         );
         fs::remove_file(path)?;
     } else if held < wanted && free > 4 * wanted {
-        let file = File::options().append(true).create(true).open(path)?;
-        fallocate(&file, FallocateFlags::empty(), 0, wanted)?;
+        // The ballast gets its name only once it holds its space.
+        let file = File::create(&draft)?;
+        let made = fallocate(&file, FallocateFlags::empty(), 0, wanted).map_err(io::Error::from);
+        let made = made.and_then(|()| file.sync_all()).and_then(|()| fs::rename(&draft, path));
+        made.inspect_err(|_| drop(fs::remove_file(&draft)))?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    /// What another thread can see is what a kill at that moment would leave.
+    #[test]
+    fn the_ballast_never_exists_without_its_space() {
+        for _ in 0..100 {
+            let data = tempfile::tempdir().unwrap();
+            std::thread::scope(|scope| {
+                let making = scope.spawn(|| adjust(data.path()).unwrap());
+                let first_seen = loop {
+                    let has_ended = making.is_finished();
+                    match fs::metadata(data.path().join("ballast")) {
+                        Err(_) if !has_ended => {}
+                        seen => break seen.unwrap(),
+                    }
+                };
+                assert!(first_seen.blocks() * 512 >= LEAST_BYTES);
+            });
+        }
+    }
 }

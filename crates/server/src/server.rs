@@ -49,6 +49,8 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let peers = Peers::new(keys.dialer(), config.cluster_name.clone());
     peers.require_version(folder.version()?.unwrap_or_default());
     if let Some(charter) = folder.charter(&address)? {
+        // On a full disk, the steps of starting may need the ballast's space.
+        crate::ballast::adjust(folder.path()).ok();
         let restored = || restore::complete(&folder, &address, &charter, config.retention);
         once_disk_works(folder.path(), restored).await?;
         peers.adopt(charter);
