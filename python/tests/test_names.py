@@ -51,6 +51,18 @@ def test_strings_and_their_integers_both_name_nodes(address):
     assert graph.names(data.n_id[data.edge_label_index[:, 0]]) == ["alice", "bob\0"]
 
 
+def test_a_graph_cannot_be_parted_from_its_strings(address):
+    make(address, "kept"), make(address, "other", ["x", "y"])
+    for words in [["drop", ".kept"], ["swap", ".kept", ".other"], ["swap", "other", ".kept"]]:
+        command = [BIN / "shoal", *words, "--cluster", address]
+        done = subprocess.run(command, capture_output=True, text=True)
+        assert done.returncode != 0, words
+        assert "holds the string ids" in " ".join(done.stderr.split())
+    with pytest.raises(shoal.InvalidArgument, match="kept for another"):
+        shoal.import_graph(address, edges={"src": [0], "dst": [1]}, name=".next")
+    assert shoal.connect(address, PATIENCE, graph="kept").features(["bob"]).x.tolist() == [[1]]
+
+
 def test_a_write_creates_nodes_by_their_strings(address):
     graph = make(address, "write")
     with pytest.raises(shoal.UnknownNode, match="carol"):

@@ -1,6 +1,6 @@
 //! The arguments that name a running cluster and one of its graphs.
 
-use shoal_protocol::limits::{DEFAULT_GRAPH, check_graph_name};
+use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH, check_graph_name};
 
 #[derive(clap::Args)]
 pub struct Cluster {
@@ -23,5 +23,10 @@ impl GraphName {
 }
 
 fn checked(name: &str) -> Result<String, shoal_protocol::Error> {
+    if name.starts_with(COMPANION_PREFIX) {
+        return Err(shoal_protocol::Error::InvalidArgument(format!(
+            "a name that begins with {COMPANION_PREFIX:?} is kept for another graph's string ids: choose another"
+        )));
+    }
     check_graph_name(name).map(|()| name.to_owned())
 }

@@ -135,7 +135,8 @@ fn import_names(
     progress.note("importing the string ids");
     match import(addresses, names, &Options { graph: graph.clone(), build, ..options.clone() }) {
         Err(Error::Refused(why)) => Err(Error::Refused(format!(
-            "the string ids were refused ({why}). If an unfinished import left others, run `shoal drop {graph}`"
+            "the string ids were refused ({why}). If an unfinished import left others, run `shoal drop {}`, or `shoal drop {graph}` if there is no such graph",
+            options.graph
         ))),
         outcome => outcome.map(drop),
     }

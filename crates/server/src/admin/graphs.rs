@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use shoal_catalog::{Layout, Order};
 use shoal_protocol::Error;
-use shoal_protocol::limits::DEFAULT_GRAPH;
+use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH};
 use shoal_protocol::status::{ClusterStatus, GraphStatus};
 use tokio::time::{Instant, timeout};
 
@@ -53,12 +53,37 @@ impl Server {
     /// Drops or swaps graphs. It returns once the servers that answer know, so that a client which
     /// connects afterwards gets the new names from any of them.
     pub(super) async fn change_names(&self, order: Order, deadline: Instant) -> Result<(), Error> {
+        self.protect_string_ids(&order, deadline).await?;
         self.proposer.order(order, deadline).await?;
         let state = self.proposer.newest_state(deadline).await?;
         let request = Request::Reach(state.revision);
         let tell = |address| timeout(HEARING, self.peers.ask::<()>(address, &request));
         join_all(state.layout.roster().map(|(_, server)| tell(&server.address))).await;
         Ok(())
+    }
+
+    /// Refuses to part a graph from the companion that holds its string ids. A companion that an
+    /// unfinished import left without its graph may be dropped.
+    async fn protect_string_ids(&self, order: &Order, deadline: Instant) -> Result<(), Error> {
+        let owner = match order {
+            Order::Swap { names, .. } => {
+                names.iter().find_map(|it| it.strip_prefix(COMPANION_PREFIX))
+            }
+            Order::Drop { name, .. } => name.strip_prefix(COMPANION_PREFIX),
+            _ => None,
+        };
+        let Some(owner) = owner else { return Ok(()) };
+        if matches!(order, Order::Drop { .. }) {
+            self.proposer.newest_state(deadline).await?;
+            let schema = self.mirror.named(owner).and_then(|(_, it)| it.state().schema().copied());
+            if schema.is_none_or(|schema| schema.names.is_none()) {
+                return Ok(());
+            }
+        }
+        Err(Error::InvalidArgument(format!(
+            "{COMPANION_PREFIX}{owner} holds the string ids of the graph {owner}, and is dropped or \
+             swapped only together with it: name {owner} instead"
+        )))
     }
 }
 
