@@ -82,6 +82,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} will be full in {{ $value | humanize }} days"
           action: Add disk or servers, and unpin epochs that nobody needs. Writes are refused once it is.
 
+      - alert: ShoalMemoryFull
+        expr: shoal_memory_full{job="shoal"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes, because its memory is nearly full"
+          action: Add memory or servers, drop a graph, or unpin epochs that nobody needs.
+
       - alert: ShoalMemoryFilling
         expr: shoal_memory_days_left{job="shoal"} < 14
         for: 1h

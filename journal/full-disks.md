@@ -55,6 +55,33 @@ a second batch before the fixes, at least 10 runs passed. Listing the folders at
 One limit remains, which we reasoned about and did not see. A checkpoint writes even the rows that have expired, so if another program takes the room
 that was counted for it, the server stays full until that room is given back.
 
+## Full memory, and a second graph
+
+An independent audit wrote edges until servers with a limit of 500 MiB held 707. A real limit would have killed all three replicas, at every start. It also
+imported a second graph that took the first one's reserve. Each graph had its own estimate of the disk, and each partition of an import was checked alone,
+against half of a reserve that did not count the other graphs.
+
+A server now has one estimate of its disk and one of its memory (`replicas/headroom.rs`). With a limit of 256 MiB, a server used to pass it after 138 writes of about
+a megabyte. Now writes are refused, all three servers restart within the limit, and writes resume when edges have expired (`crates/cli/tests/full_memory.rs`).
+
+| what counts as full (reasoned about) | why, or why not |
+| --- | --- |
+| The replicas' own estimate of their size passes the limit | It misses the catalog's keys, the allocator's waste and trainers on the same machine, and the kernel counts all of those. |
+| Less is free than the tenth that rows leave | A laptop with 1.5 GB free of 16 would refuse writes to a graph of 10 MB. |
+| **What the kernel says is free, with the rows counted as free, is under a reserve that grows with the lists** | It follows what compaction needs. Opening a replica reads its whole log into memory, so the logs' size is subtracted too. |
+
+A replica that is arriving holds a *claim* on the disk and memory that it will take, so that partitions which each fit cannot overfill a server together. Rows give way
+to claims, and writes ignore them: if writes take the room, the import stops. An import fails if any server is full, although two replicas would do, because the third
+would later copy the partition from its peers under the lenient rule for repairs. That can still happen to a server that was down during the import.
+Servers on one machine do not see each other's claims.
+
+The report that servers send each other has one field for why writes are refused. A lack of memory goes there too, so that no format changes.
+
+## A ballast without weight
+
+The ballast was created and then allocated, so a kill between the two left an empty file, and a restart on a full disk had nothing to release. It now gets its name
+by a rename, and a server looks at it before its first write at a start. The server's other files are renamed into place, or carry a checksum that a torn file fails.
+
 ## Found on the way
 
 The new timing exposed two old faults in the simulation's scripts. A freshly copied replica still had expired epochs until its follower first ran, which no

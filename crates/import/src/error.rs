@@ -16,6 +16,9 @@ pub enum Error {
     /// The cluster will not take this import.
     #[error("{0}")]
     Refused(String),
+    /// A server lacks the disk or the memory for its share of the graph.
+    #[error("{0}")]
+    Full(String),
     /// The token is missing or wrong, or does not allow an import.
     #[error("{0}")]
     Unauthorized(String),
@@ -26,7 +29,9 @@ impl Error {
     pub(crate) fn may_pass(&self) -> bool {
         matches!(
             self,
-            Self::Unavailable(_) | Self::Build(shoal_partition::Error::Unreadable { .. })
+            Self::Unavailable(_)
+                | Self::Full(_)
+                | Self::Build(shoal_partition::Error::Unreadable { .. })
         )
     }
 

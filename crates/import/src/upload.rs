@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_partition::Built;
+use shoal_protocol::limits::NEARLY_FULL;
 use shoal_protocol::majority;
 use shoal_protocol::proto::{OfferReply, OfferRequest, UploadChunk};
 use tokio::sync::mpsc;
@@ -74,6 +75,14 @@ impl<'a> Uploader<'a> {
                 Ok(()) => {
                     self.failing.lock().remove(address);
                     return Ok(None);
+                }
+                // A server that was left behind would take the partition from its peers later.
+                Err(Error::Unavailable(cause)) if cause.contains(NEARLY_FULL) => {
+                    let graph = &self.cluster.options.graph;
+                    return Err(Error::Full(format!(
+                        "the graph does not fit ({cause}). Make room and run the same command \
+                         again, or give back what was sent with `shoal drop {graph}`"
+                    )));
                 }
                 Err(Error::Unavailable(cause)) => cause,
                 Err(error) => return Err(error),

@@ -21,6 +21,9 @@ pub const MAX_MESSAGE_BYTES: usize = 4 * MAX_WRITE_BYTES;
 /// server that is already handling too many writes leaves it out.
 pub const GATEWAY_HEADER: &str = "shoal-gateway";
 
+/// The words in a refusal for lack of disk or memory, by which gateways and importers recognize it.
+pub const NEARLY_FULL: &str = "is nearly full";
+
 impl crate::proto::WriteRequest {
     /// The size of a write, or the error if that is over [`MAX_WRITE_BYTES`].
     pub fn checked_size(&self) -> Result<usize, crate::Error> {

@@ -1,7 +1,7 @@
 //! The replicas and the gateway that a server runs for each graph of its cluster.
 //!
 //! Each graph has a folder `graphs/ID` and tasks of its own, which know of no other graph. They share
-//! the connections to other servers and the memory for rows. A graph's folder is made when its import
+//! the connections to other servers, the memory and the disk. A graph's folder is made when its import
 //! begins, and deleted when the catalog no longer has the graph.
 
 use std::collections::BTreeMap;
@@ -24,6 +24,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::catalog::{Mirror, Proposer};
 use crate::gateway::{Gateway, choice};
 use crate::reads::{self, Holdings};
+use crate::replicas::headroom::Headroom;
 use crate::replicas::holdings::Held;
 use crate::replicas::live::Catalog;
 use crate::replicas::{Budget, Disk, Peers, Ports, Replicas, Threads, folder};
@@ -90,6 +91,11 @@ impl Graphs {
     /// Every graph that is open.
     pub fn all(&self) -> Vec<Arc<Hosted>> {
         self.hosted.borrow().values().cloned().collect()
+    }
+
+    /// What is free of the server's disk and memory. It is measured only while there is a graph.
+    pub fn headroom(&self) -> Option<&Headroom> {
+        (!self.hosted.borrow().is_empty()).then_some(&self.budget.headroom)
     }
 
     async fn run(self: Arc<Self>, mut tasks: Tasks) {

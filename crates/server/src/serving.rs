@@ -60,11 +60,10 @@ impl Serving {
         &self.reads
     }
 
-    /// The bytes of disk that are kept free, and why writes are refused if too few are.
-    pub fn disk_reserve(&self) -> (u64, Option<String>) {
-        let graphs = self.graphs.all();
-        let neediest = graphs.iter().map(|it| &it.replicas.headroom).max_by_key(|it| it.reserve());
-        neediest.map(|headroom| (headroom.reserve(), headroom.shortage())).unwrap_or_default()
+    /// The bytes of disk that are kept free, and why writes are refused if disk or memory is short.
+    pub fn headroom(&self) -> (u64, Option<String>) {
+        let headroom = self.graphs.headroom();
+        headroom.map(|it| (it.disk_reserve(), it.shortage())).unwrap_or_default()
     }
 
     /// Every replica that this server has or is building. It does not block.

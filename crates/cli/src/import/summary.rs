@@ -24,7 +24,7 @@ pub fn json(imported: &Imported, timing: &Timing) -> serde_json::Result<Value> {
 /// Says what kind of failure it was, so that a program knows whether to try again.
 pub fn json_of_error(error: &Error) -> Value {
     let kind = match error {
-        Error::Unavailable(_) => "unavailable",
+        Error::Unavailable(_) | Error::Full(_) => "unavailable",
         Error::Unauthorized(_) => "unauthorized",
         Error::Build(_) | Error::Refused(_) => "invalid",
     };

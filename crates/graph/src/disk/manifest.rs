@@ -91,6 +91,14 @@ impl Manifest {
         self.files.iter().map(|file| file.bytes).sum()
     }
 
+    /// An estimate of the memory that opening these files takes, without the feature rows.
+    pub fn fixed_bytes(&self) -> u64 {
+        /// What a node takes beyond its files: the index of its row, and the head of its written entries.
+        const NODE_BYTES: u64 = 64;
+        let loaded = self.files.iter().filter(|it| !it.is(Kind::Rows) && !it.is(Kind::Versions));
+        loaded.map(|file| file.bytes).sum::<u64>() + u64::from(self.lists.totals.slots) * NODE_BYTES
+    }
+
     /// The nodes and the [edge ends](crate::Stats::edge_ends) of an import.
     pub fn base_size(&self) -> (u64, u64) {
         (self.lists.imported.into(), self.lists.totals.entries.edge_ends(&self.schema))

@@ -26,7 +26,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 use self::compact::{Leftovers, Saver};
-use crate::disk::folder::Folder;
+use crate::disk::folder::{Folder, Kind};
 use crate::disk::log::Record;
 use crate::lists::appender::Appender;
 use crate::lists::tails::Tails;
@@ -198,15 +198,25 @@ impl Replica {
             nodes: (state.totals.slots - state.vacant).into(),
             entries: entries.entries,
             edge_ends: entries.edge_ends(&self.schema),
-            memory_bytes: state.lists.stripe_bytes()
-                + u64::from(state.totals.slots) * Tails::NODE_BYTES
-                + state.tail_bytes
-                + state.nodes.bytes()
-                + state.unsaved_bytes
-                + rows.wanted_bytes
-                + rows.index_bytes,
+            memory_bytes: self.fixed_bytes() + rows.wanted_bytes,
             disk_bytes: manifest.bytes(),
         }
+    }
+
+    /// An estimate of the memory that it cannot do without: all but the feature rows.
+    pub fn fixed_bytes(&self) -> u64 {
+        let state = self.state.load();
+        state.lists.stripe_bytes()
+            + u64::from(state.totals.slots) * Tails::NODE_BYTES
+            + state.tail_bytes
+            + state.nodes.bytes()
+            + state.unsaved_bytes
+            + self.rows.memory().index_bytes
+    }
+
+    /// The further memory that it would take for a moment if it were opened again, to read its log.
+    pub fn reopening_bytes(&self) -> u64 {
+        self.manifest.load().files_of(Kind::Log).map(|file| file.bytes).sum()
     }
 
     /// For each pin, the bytes that are kept for it: replaced rows, and entries that have left the window.

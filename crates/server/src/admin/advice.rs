@@ -48,9 +48,13 @@ pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     }
     let seats = survey.seats();
     for (id, report) in &survey.reports {
-        if let Some(trouble) = &report.vitals.disk_trouble {
+        if let Some(trouble) = report.vitals.disk_trouble() {
             let remedy = format!("free some space, add servers, or `shoal server drain {id}`");
             problems.push(format!("server {id} cannot write to its disk ({trouble}): {remedy}"));
+        }
+        if let Some(trouble) = report.vitals.memory_trouble() {
+            let remedy = "add memory or servers, drop a graph, or remove pins";
+            problems.push(format!("server {id} refuses writes ({trouble}): {remedy}"));
         }
         match (seats.get(id), &report.waiting) {
             (Some(_), Some(why)) => problems.push(format!("server {id}: {why}")),

@@ -65,9 +65,9 @@ impl Server {
             .into_iter()
             .map(|seat| (seat.address, seat.voter && seat.keeping_up != Some(false)));
         let (reserve_bytes, shortage) =
-            self.serving.get().map(|serving| serving.disk_reserve()).unwrap_or_default();
+            self.serving.get().map(|serving| serving.headroom()).unwrap_or_default();
         let mut vitals = self.vitals.lock().clone();
-        vitals.disk_trouble = vitals.disk_trouble.or(shortage);
+        vitals.write_trouble = vitals.write_trouble.or(shortage);
         Report {
             started: self.serving.get().is_some(),
             waiting,
@@ -99,7 +99,7 @@ impl Server {
     /// `None`.
     pub(crate) fn unreadiness(&self) -> Option<String> {
         let (state, report) = (self.mirror.state(), self.report());
-        if let Some(trouble) = &report.vitals.disk_trouble {
+        if let Some(trouble) = report.vitals.disk_trouble() {
             return Some(format!("the disk takes no writes: {trouble}"));
         }
         let seated = self.mirror.seats().borrow().members.contains(&self.address);

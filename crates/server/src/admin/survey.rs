@@ -105,14 +105,15 @@ impl Survey {
         let seats = self.seats();
         let serves = |replica: &ReplicaStatus| replica.state == ReplicaState::Serving;
         let replicas_well = partitions.iter().flat_map(|partition| &partition.replicas).all(serves);
-        let disks_well = self.reports.values().all(|report| report.vitals.disk_trouble.is_none());
+        let all_take_writes =
+            self.reports.values().all(|report| report.vitals.write_trouble.is_none());
         let mut status = ClusterStatus {
             epoch: state.newest(),
             nodes,
             edges,
             healthy: self.majority
                 && replicas_well
-                && disks_well
+                && all_take_writes
                 && !self.lacks_members()
                 && seats.values().all(|&well| well),
             problems: Vec::new(),

@@ -17,6 +17,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use shoal_catalog::{Receipt, State, WriteId};
+use shoal_protocol::limits::NEARLY_FULL;
 use shoal_protocol::{Error, ServerId, majority};
 use shoal_types::{GraphId, PartitionId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -24,8 +25,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::no_majority;
 use super::rounds::Rounds;
 use super::split::Split;
+use crate::replicas::PartName;
 use crate::replicas::messages::{Store, Stored};
-use crate::replicas::{NEARLY_FULL, PartName};
 
 /// How long calls may continue after a majority has answered. A replica that still lacks a part
 /// fetches it later.

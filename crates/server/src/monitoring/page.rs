@@ -35,7 +35,7 @@ impl Server {
         text
     }
 
-    fn gauges(&self, state: &State, report: &Report) -> [(&'static str, f64, &'static str); 16] {
+    fn gauges(&self, state: &State, report: &Report) -> [(&'static str, f64, &'static str); 17] {
         let default = self.mirror.named(DEFAULT_GRAPH).map(|(_, graph)| graph.state().newest());
         let graphs = Vec::from_iter(self.mirror.graphs().into_iter().map(|(_, _, it)| it.state()));
         let sum = |of: fn(&State) -> usize| graphs.iter().map(|it| of(it)).sum::<usize>() as f64;
@@ -49,7 +49,8 @@ impl Server {
             sum(|it| it.layout.placements().iter().filter(|it| it.moving.is_some()).count());
         let (resident, private) = resident_bytes().unwrap_or_default();
         let days_left = report.vitals.days_left;
-        let failing = report.vitals.disk_trouble.is_some();
+        let failing = report.vitals.disk_trouble().is_some();
+        let memory_full = report.vitals.memory_trouble().is_some();
         [
             ("ready", self.unreadiness().is_none().into(), "Whether /ready says so"),
             ("epoch", default.unwrap_or_default().0 as f64, "The default graph's newest epoch"),
@@ -61,6 +62,7 @@ impl Server {
             ("silent_servers", silent as f64, "Servers that the leader does not hear"),
             ("moves", moves, "Replicas being built on another server"),
             ("disk_failing", failing.into(), "Whether the disk fails or is nearly full"),
+            ("memory_full", memory_full.into(), "Whether writes are refused for lack of memory"),
             ("free_bytes", report.free_bytes as f64, "Free bytes on the data disk"),
             ("reserve_bytes", report.reserve_bytes as f64, "Free bytes needed to take writes"),
             ("disk_days_left", days_left.disk.unwrap_or(f64::INFINITY), "Until writes are refused"),

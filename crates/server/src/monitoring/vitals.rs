@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::METERS;
 use super::forecast::{self, Forecast};
+use crate::replicas::headroom;
 use crate::server::Server;
 
 const EVERY: Duration = Duration::from_secs(2);
@@ -26,9 +27,19 @@ const DISK_PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) struct Vitals {
     pub cores_busy: f64,
     pub reads_per_s: f64,
-    /// What went wrong with the last trial write.
-    pub disk_trouble: Option<String>,
+    /// Why the server takes no writes: the last trial write failed, or its disk or memory is nearly full.
+    pub write_trouble: Option<String>,
     pub days_left: DaysLeft,
+}
+
+impl Vitals {
+    pub fn disk_trouble(&self) -> Option<&str> {
+        self.write_trouble.as_deref().filter(|_| self.memory_trouble().is_none())
+    }
+
+    pub fn memory_trouble(&self) -> Option<&str> {
+        self.write_trouble.as_deref().filter(|trouble| trouble.starts_with(headroom::MEMORY))
+    }
 }
 
 impl Server {
@@ -88,7 +99,7 @@ impl Server {
     }
 
     fn note_disk(&self, trouble: Option<String>) {
-        let before = std::mem::replace(&mut self.vitals.lock().disk_trouble, trouble.clone());
+        let before = std::mem::replace(&mut self.vitals.lock().write_trouble, trouble.clone());
         match (before, trouble) {
             (None, Some(trouble)) => tracing::error!(trouble, "the disk takes no writes"),
             (Some(_), None) => tracing::info!("the disk takes writes again"),

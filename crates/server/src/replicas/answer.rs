@@ -104,7 +104,8 @@ impl Replicas {
 
     async fn store(&self, Store { parts }: Store) -> Result<Stored, String> {
         if !parts.is_empty() {
-            self.headroom.spend(parts.iter().map(|(_, part)| part.bytes().len() as u64).sum())?;
+            self.headroom
+                .admit_write(parts.iter().map(|(_, part)| part.bytes().len() as u64).sum())?;
         }
         self.parts.put(parts).await?;
         let slots = self.slots();
@@ -165,13 +166,20 @@ impl Replicas {
         let held = state.layout.held_by(self.ports.me.server);
         let dirs: Vec<(PartitionId, _)> =
             held.map(|partition| (partition, self.home(graph, partition).uploaded())).collect();
-        let describe = |(partition, dir): (PartitionId, std::path::PathBuf)| {
-            let manifest = Manifest::read(&dir).ok()?;
-            let (nodes, edge_ends) = manifest.base_size();
-            Some(Upload { partition, manifest: Digest::of(&manifest.encode()), nodes, edge_ends })
+        let read = |(partition, dir): (_, std::path::PathBuf)| {
+            Some((partition, Manifest::read(&dir).ok()?))
         };
-        let job = move || dirs.into_iter().filter_map(describe).collect();
-        Surveyed { receipt: self.ports.me, uploads: self.ports.disk.run(job).await }
+        let job = move || Vec::from_iter(dirs.into_iter().filter_map(read));
+        let mut uploads = Vec::new();
+        for (partition, manifest) in self.ports.disk.run(job).await {
+            // The commit makes the server load it, and the server may have filled up since the upload.
+            if self.claim_for_upload(&manifest, 0).is_ok() {
+                let ((nodes, edge_ends), manifest) =
+                    (manifest.base_size(), Digest::of(&manifest.encode()));
+                uploads.push(Upload { partition, manifest, nodes, edge_ends });
+            }
+        }
+        Surveyed { receipt: self.ports.me, uploads }
     }
 }
 

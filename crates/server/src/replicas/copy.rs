@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Replicas;
 use super::follow::Follower;
+use super::headroom::{Claim, Margin, Need};
 use super::memory::WARM_UP;
 use super::messages::Lend;
 use super::slot::Slot;
@@ -87,6 +88,8 @@ impl Copier<'_> {
         let (horizon, pinned) = (state.horizon, state.pinned());
         let manifests = state.layout.graph.as_ref().and_then(|graph| graph.manifests.as_ref());
         let imported = manifests.and_then(|digests| digests.get(slot.partition.index())).copied();
+        let headroom = self.replicas.headroom.clone();
+        let earlier_claim = self.replicas.upload_claims.lock().remove(&slot.partition);
         let job = move || {
             let manifest = Manifest::read(&dir)?;
             let is_committed =
@@ -96,6 +99,9 @@ impl Copier<'_> {
             if !(is_ours && is_committed) {
                 return Err(StoreError::Absent(dir));
             }
+            // Replicas that are open already must not fill the memory for these lists with their rows.
+            let _claim = headroom.claim_to_open(manifest.fixed_bytes());
+            drop(earlier_claim);
             // A peer's checkpoint may hold epochs that have expired since.
             let replica = Replica::open(&dir)?;
             replica.retain(horizon, &pinned);
@@ -104,6 +110,7 @@ impl Copier<'_> {
         let warm_until = Instant::now() + WARM_UP;
         let (replica, dir) = ports.disk.run(job).await?;
         self.replicas.budget.add(&replica);
+        self.replicas.budget.divide(ports.disk.memory());
         self.replicas.warm(&replica, warm_until).await?;
         let (slot, home) = (self.slot.clone(), self.slot.home.clone());
         ports.disk.run(move || slot.fill(replica, start_epoch)).await;
@@ -124,12 +131,15 @@ impl Copier<'_> {
         self.failed.push(peer);
         let (partition, epoch, bytes) = (self.slot.partition, manifest.epoch, manifest.bytes());
         let staging = self.stage(manifest).await?;
-        self.check_room(&staging).await?;
+        let claim = self.claim_room(&staging).await?;
         tracing::info!(%partition, %peer, %epoch, bytes, "copying a replica");
         let (replicas, slot) = (self.replicas, self.slot);
-        Transfer { replicas, slot, staging: &staging, sources: &sources }.run().await?;
+        Transfer { replicas, slot, staging: &staging, sources: &sources, claim: &claim }
+            .run()
+            .await?;
         let ports = &self.replicas.ports;
         self.replicas.lineage.record(&ports.state(), &*ports.disk).await?;
+        drop(claim);
         self.install(staging).await?;
         self.failed.clear();
         Ok(())
@@ -182,15 +192,21 @@ impl Copier<'_> {
         staging.map(Arc::new).map_err(|error| error.to_string())
     }
 
-    async fn check_room(&self, staging: &Arc<Staging>) -> Result<(), String> {
+    /// A replica that is already placed here may use half of the reserves, since it usually replaces an
+    /// old copy. One that is being moved here must leave room to spare, or it goes elsewhere.
+    async fn claim_room(&self, staging: &Arc<Staging>) -> Result<Arc<Claim>, String> {
+        self.replicas.upload_claims.lock().remove(&self.slot.partition);
+        // An old copy that is open gives its memory back.
+        let freed = self.slot.replica().map_or(0, |old| old.fixed_bytes());
+        let memory = staging.manifest.fixed_bytes().saturating_sub(freed);
         let (Replicas { ports, headroom, .. }, staging) = (self.replicas, staging.clone());
         let job = move || staging.manifest.files.iter().map(|it| it.bytes - staging.held(it)).sum();
-        let missing: u64 = ports.disk.run(job).await;
+        let need = Need { disk: ports.disk.run(job).await, memory };
         let moving = ports.state().placement(self.slot.partition).and_then(|placed| placed.moving);
         if moving.is_some_and(|moving| moving.to == ports.me.server) {
-            headroom.admit_replica(missing)
+            headroom.claim(need, Margin::Wide).inspect_err(|_| headroom.note_misfit())
         } else {
-            headroom.admit_refill(missing)
+            headroom.claim(need, Margin::Narrow)
         }
     }
 

@@ -21,7 +21,6 @@ use super::Replicas;
 use super::messages::Fetch;
 use super::parts::{PartName, PartStore, SealedPart};
 use super::slot::Slot;
-use super::space::Pressure;
 
 /// No further epoch joins a step of this many parts.
 const STEP_PARTS: usize = 1024;
@@ -42,7 +41,7 @@ pub(super) struct Follower<'a> {
     replica: Arc<Replica>,
     /// Parts that the store would not take. Reads go on even when the disk is full.
     unsaved: BTreeMap<WriteId, SealedPart>,
-    /// The bytes fetched since the disk became critically full.
+    /// The bytes fetched since the disk or the memory became critically full.
     overdraft: u64,
     /// The peer that last had what was missing.
     helper: Option<ServerId>,
@@ -102,7 +101,7 @@ impl<'a> Follower<'a> {
         if !self.await_parts(writes).await {
             if self.is_overdrawn() {
                 self.was_stuck = true;
-                self.slot.note(Some("it falls behind until the disk has room".to_owned()));
+                self.slot.note(Some("it falls behind until the server has room".to_owned()));
                 sleep(RETRY).await;
                 return None;
             }
@@ -150,12 +149,13 @@ impl<'a> Follower<'a> {
     }
 
     /// Whether the replica must stop growing. It may go on a little, so that reads see the last writes
-    /// from before the disks filled.
+    /// from before the servers filled.
     fn is_overdrawn(&mut self) -> bool {
-        if self.replicas.headroom.pressure() < Pressure::Critical {
+        let limit = self.replicas.headroom.overdraft_limit();
+        if limit.is_none() {
             self.overdraft = 0;
         }
-        self.overdraft > self.replicas.headroom.reserve() / 16
+        limit.is_some_and(|limit| self.overdraft > limit)
     }
 
     fn has(&self, write: WriteId) -> bool {

@@ -22,6 +22,7 @@ use tonic::{Status, Streaming};
 
 use super::Replicas;
 use super::folder::Home;
+use super::headroom::{Margin, Need};
 use super::messages::{Survey, Upload};
 use super::staging::{PIECE_BYTES, Staging};
 
@@ -127,7 +128,7 @@ impl Replicas {
         if !self.ports.state().layout.held_by(self.ports.me.server).any(|held| held == partition) {
             return Err(invalid(format!("partition {partition} is not placed on this server")));
         }
-        let (home, bytes) = (self.home(graph.schema.graph, partition), manifest.bytes());
+        let (home, offered) = (self.home(graph.schema.graph, partition), manifest.clone());
         let job = move || match Manifest::read(&home.uploaded()) {
             Ok(installed) if installed == manifest => Ok(None),
             Ok(_) => Err(invalid(format!(
@@ -141,15 +142,37 @@ impl Replicas {
             }
         };
         let held: Option<Vec<u64>> = self.in_turn(partition, job).await?;
-        if let Some(held) = &held {
-            let fits = self.headroom.admit_refill(bytes - held.iter().sum::<u64>());
-            fits.map_err(|why| Error::unavailable(format!("{why}: add disk or servers")))?;
-        }
+        let missing = held.as_ref().map_or(0, |held| offered.bytes() - held.iter().sum::<u64>());
+        self.claim_for_upload(&offered, missing).map_err(Error::unavailable)?;
         Ok(held)
+    }
+
+    /// Promises an upload the disk for its `missing` bytes and the memory to be opened, or says why not.
+    pub(super) fn claim_for_upload(&self, manifest: &Manifest, missing: u64) -> Result<(), String> {
+        let (mut claims, margin) = (self.upload_claims.lock(), self.upload_margin());
+        claims.remove(&manifest.partition);
+        // Once the import is committed, the replica is being opened, and that is measured.
+        if self.ports.state().newest() < Epoch::IMPORT {
+            let need = Need { disk: missing, memory: manifest.fixed_bytes() };
+            claims.insert(manifest.partition, self.headroom.claim(need, margin)?);
+        }
+        Ok(())
+    }
+
+    /// An import may fill a server that holds nothing else, but must leave other graphs room to grow.
+    fn upload_margin(&self) -> Margin {
+        if self.budget.replicas().is_empty() { Margin::Narrow } else { Margin::Wide }
     }
 
     /// Adds to a file of an upload that was offered.
     pub async fn accept_chunk(&self, chunk: UploadChunk) -> Result<(), Error> {
+        let claim = self.upload_claims.lock().get(&PartitionId(chunk.partition)).cloned();
+        if self.ports.state().newest() < Epoch::IMPORT {
+            let claim =
+                claim.ok_or_else(|| disk_error(io::Error::other("no upload was offered")))?;
+            let room = self.headroom.receive(&claim, chunk.data.len() as u64, self.upload_margin());
+            room.map_err(Error::unavailable)?;
+        }
         self.staged(GraphId(chunk.graph), PartitionId(chunk.partition), move |staging, _| {
             match staging.manifest.files.get(chunk.file as usize) {
                 Some(file) => staging.write(file, chunk.offset, &chunk.data),

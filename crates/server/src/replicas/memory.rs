@@ -2,6 +2,7 @@
 //!
 //! Rows may take what is available, less a reserve for everything else. That is worked out again twice a
 //! second, so when the neighbor lists grow, or another program does, rows give way and are read from disk.
+//! The lists and the nodes cannot give way, so the [headroom](super::headroom) is told what is left for them.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
@@ -16,6 +17,7 @@ use shoal_graph::{Damage, Epoch, Memory, Replica};
 use tokio::time::{Instant, sleep};
 
 use super::Replicas;
+use super::headroom::{Gauge, Headroom};
 
 const TICK: Duration = Duration::from_millis(500);
 /// How long a replaced epoch's rows stay in memory. Few reads are of an older epoch, unless it is
@@ -36,6 +38,13 @@ fn reserve_bytes(memory: Memory) -> u64 {
     (memory.total_bytes / 10).clamp(160 << 20, 8 << 30).min(memory.total_bytes / 2)
 }
 
+/// The memory that writes must leave free, beside lists and nodes of this size. Requests need a little,
+/// compaction needs a second copy of the few stripes that it rewrites, and the rest is for the writes
+/// that are under way.
+fn write_reserve_bytes(memory: Memory, fixed_bytes: u64) -> u64 {
+    ((32 << 20) + (fixed_bytes / 2).min(96 << 20) + fixed_bytes / 8).min(memory.total_bytes / 2)
+}
+
 /// The most memory that this server's replicas can have.
 pub(crate) fn memory_limit_bytes() -> u64 {
     let memory = Memory::now();
@@ -52,16 +61,18 @@ fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
     wanted.iter().map(share).collect()
 }
 
-/// The replicas that share this server's memory, including those that are warming and do not serve yet.
+/// The replicas that share this server's memory and disk, including those that are warming and do not serve yet.
 pub struct Budget {
     replicas: Mutex<Vec<Weak<Replica>>>,
     /// What one replica may hold in memory only. Beyond that it must checkpoint before it applies more.
     unsaved_bytes: AtomicU64,
+    pub(crate) headroom: Arc<Headroom>,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { replicas: Mutex::default(), unsaved_bytes: UNSAVED_BYTES.start.into() }
+        let (replicas, headroom) = Default::default();
+        Self { replicas, unsaved_bytes: UNSAVED_BYTES.start.into(), headroom }
     }
 }
 
@@ -74,10 +85,16 @@ impl Budget {
         self.unsaved_bytes.load(Relaxed)
     }
 
-    /// Sets the limits of all the replicas, and returns them.
-    fn divide(&self, memory: Memory) -> Vec<Arc<Replica>> {
+    /// The replicas of all graphs.
+    pub(super) fn replicas(&self) -> Vec<Arc<Replica>> {
         let mut replicas = Vec::new();
         self.replicas.lock().retain(|known| known.upgrade().map(|it| replicas.push(it)).is_some());
+        replicas
+    }
+
+    /// Sets the limits of all the replicas and tells the headroom what is left. Returns the replicas.
+    pub(super) fn divide(&self, memory: Memory) -> Vec<Arc<Replica>> {
+        let replicas = self.replicas();
         let Some(available_bytes) = memory.available_bytes else { return replicas };
         let reserve = reserve_bytes(memory);
         if available_bytes < 2 * reserve {
@@ -88,7 +105,14 @@ impl Budget {
 
         let rows: Vec<_> = replicas.iter().map(|replica| replica.row_memory()).collect();
         let used: u64 = rows.iter().map(|rows| rows.used_bytes).sum();
-        let budget = available_bytes.saturating_add(used).saturating_sub(reserve);
+        let spare = available_bytes.saturating_add(used);
+        let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
+        self.headroom.measure_memory(Gauge {
+            free: spare.saturating_sub(sum(Replica::reopening_bytes)),
+            reserve: write_reserve_bytes(memory, sum(Replica::fixed_bytes)),
+        });
+
+        let budget = spare.saturating_sub(reserve + self.headroom.claimed_memory());
         let wanted: Vec<_> = rows.iter().map(|rows| rows.wanted_bytes).collect();
         for (replica, bytes) in replicas.iter().zip(shares(budget, &wanted)) {
             replica.limit_row_memory(bytes);

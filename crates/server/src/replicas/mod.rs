@@ -8,8 +8,9 @@
 //! damage are therefore all handled as being behind. A replica answers nothing until it holds the
 //! epoch that was newest when it was opened.
 //!
-//! [`upkeep`] compacts and scrubs, [`space`] keeps the disk from filling, and [`memory`] decides
-//! how many rows are in memory. [`answer`] serves other servers' [`messages`], [`holdings`] serves
+//! [`upkeep`] compacts and scrubs, [`space`] frees the disk, [`memory`] decides how many rows are
+//! in memory, and [`headroom`] refuses what would fill either.
+//! [`answer`] serves other servers' [`messages`], [`holdings`] serves
 //! reads, and [`import`] takes uploads. Only [`line`](mod@line) and [`live`] know of sockets and
 //! threads: the rest goes through [`ports`].
 
@@ -17,6 +18,7 @@ mod answer;
 mod copy;
 pub(crate) mod folder;
 mod follow;
+pub(crate) mod headroom;
 pub(crate) mod holdings;
 pub(crate) mod import;
 pub(crate) mod line;
@@ -46,6 +48,7 @@ use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::task::{AbortHandle, JoinSet};
 
 use self::folder::Home;
+use self::headroom::{Claim, Headroom};
 use self::lineage::LineageFile;
 pub use self::live::Threads;
 pub use self::memory::Budget;
@@ -53,8 +56,6 @@ pub(crate) use self::memory::memory_limit_bytes;
 pub use self::parts::{Appender, PartName, PartStore, SealedPart};
 pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
 use self::slot::Slot;
-use self::space::Headroom;
-pub(crate) use self::space::NEARLY_FULL;
 pub use self::space::Space;
 use crate::admin::ReplicaReport;
 pub use crate::catalog::ProposeError;
@@ -69,7 +70,10 @@ pub struct Replicas {
     parts: Arc<PartStore>,
     slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
     budget: Arc<Budget>,
-    pub(crate) headroom: Headroom,
+    /// It is shared with the server's other graphs, as the budget is.
+    headroom: Arc<Headroom>,
+    /// The room that is promised to each partition of an import, until its replica is open.
+    upload_claims: Mutex<BTreeMap<PartitionId, Arc<Claim>>>,
     copies_made: AtomicU64,
     /// Held while an upload's folder is changed, since two importers may send the same partition.
     upload_locks: Mutex<BTreeMap<PartitionId, Arc<Mutex<()>>>>,
@@ -89,7 +93,6 @@ impl Replicas {
         let (root, parts) = (data.join("replicas"), data.join("parts"));
         let job = move || folder::create(&root).and_then(|()| Ok((root, PartStore::open(parts)?)));
         let (root, (parts, appender)) = ports.disk.run(job).await?;
-        let headroom = Headroom::new(ports.disk.space(&root).await);
         let (file, folders, state) = (data.join("lineage"), root.clone(), ports.state());
         let lineage = ports.disk.run(move || LineageFile::open(file, &folders, &state)).await?;
         let replicas = Arc::new(Self {
@@ -99,11 +102,14 @@ impl Replicas {
             root,
             parts,
             slots: RwLock::default(),
+            headroom: budget.headroom.clone(),
+            upload_claims: Mutex::default(),
             budget,
-            headroom,
             copies_made: AtomicU64::new(0),
             upload_locks: Mutex::default(),
         });
+        replicas.measure_disk().await;
+        replicas.budget.divide(replicas.ports.disk.memory());
         Ok((replicas.clone(), replicas.run(appender)))
     }
 
@@ -191,6 +197,7 @@ impl Replicas {
             let held = state.layout.held_by(self.ports.me.server);
             homes.extend(held.map(|partition| (partition, self.home(schema.graph, partition))));
         }
+        self.upload_claims.lock().retain(|partition, _| homes.contains_key(partition));
         stale.retain(|home| !homes.values().any(|held| held == home));
 
         for slot in self.slots().iter().filter(|slot| !homes.contains_key(&slot.partition)) {

@@ -1,14 +1,6 @@
-//! Keeping the disk from filling up.
+//! Measuring the disk, and deleting the stored parts that are no longer needed.
 //!
-//! Freeing space takes space: parts can go only after a checkpoint, and expired data only after a
-//! compaction. So a server keeps a *reserve* free, and does less as it comes near it. The room
-//! that the next checkpoints will take does not count as free.
-//!
-//! | free space | the server |
-//! | --- | --- |
-//! | under twice the reserve | drops what only a lagging peer needs, compacts early, and is given no new replicas |
-//! | under the reserve | also refuses to store writes, which pushes back on writers |
-//! | under half the reserve | also stops fetching the writes that its peers accept without it |
+//! When the disk is [short](super::headroom), that includes the parts that only a lagging peer needs.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -16,11 +8,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use shoal_catalog::{EpochRecord, State, WriteId};
 use shoal_types::{Epoch, PartitionId};
 use tokio::time::{Instant, sleep};
 
+use super::headroom::Gauge;
 use super::{PartName, Replicas};
 
 /// The reserve is this much, plus an eighth of the replicas, but at most a quarter of the disk.
@@ -28,11 +20,6 @@ const LEAST_RESERVE: u64 = 64 << 20;
 const TICK: Duration = Duration::from_millis(500);
 /// Parts are swept this often while there is room, and at every tick otherwise.
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
-/// After a copy did not fit, the server is given no new replica for this long.
-const AFTER_MISFIT: Duration = Duration::from_secs(300);
-
-/// How a refusal for lack of space begins. Gateways recognise it by this.
-pub(crate) const NEARLY_FULL: &str = "the disk is nearly full";
 
 /// The size of a file system, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -59,88 +46,6 @@ impl Space {
     }
 }
 
-/// How near a disk is to full.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Pressure {
-    None,
-    /// Less than twice the reserve is free.
-    Short,
-    /// Less than half of the reserve is free.
-    Critical,
-}
-
-/// What a server knows of its free space. It is measured twice a second, and estimated in between.
-pub(crate) struct Headroom(Mutex<Estimate>);
-
-struct Estimate {
-    free: u64,
-    reserve: u64,
-    /// When a copy last did not fit.
-    misfit: Option<Instant>,
-}
-
-impl Headroom {
-    pub fn new(space: Space) -> Self {
-        Self(Mutex::new(Estimate { free: space.free, reserve: reserve(space, 0), misfit: None }))
-    }
-
-    /// The bytes that are kept free.
-    pub fn reserve(&self) -> u64 {
-        self.0.lock().reserve
-    }
-
-    /// Why writes are refused, or the next large one would be.
-    pub fn shortage(&self) -> Option<String> {
-        let estimate = self.0.lock();
-        estimate.left_after(estimate.reserve / 4, estimate.reserve).err()
-    }
-
-    pub(super) fn pressure(&self) -> Pressure {
-        match *self.0.lock() {
-            Estimate { free, reserve, .. } if free < reserve / 2 => Pressure::Critical,
-            Estimate { free, reserve, .. } if free < reserve * 2 => Pressure::Short,
-            _ => Pressure::None,
-        }
-    }
-
-    /// Whether the catalog should place no further replica here.
-    pub(super) fn is_short(&self) -> bool {
-        self.pressure() >= Pressure::Short
-            || self.0.lock().misfit.is_some_and(|when| when.elapsed() < AFTER_MISFIT)
-    }
-
-    /// Accounts for parts that are about to be stored, unless they would cut into the reserve. They count
-    /// twice, because a checkpoint must hold them too before they can be deleted.
-    pub(super) fn spend(&self, bytes: u64) -> Result<(), String> {
-        let mut estimate = self.0.lock();
-        estimate.free = estimate.left_after(bytes, estimate.reserve)?.saturating_sub(bytes);
-        Ok(())
-    }
-
-    /// Checks that a new replica of this size would leave the server with room to spare.
-    pub(super) fn admit_replica(&self, bytes: u64) -> Result<(), String> {
-        let mut estimate = self.0.lock();
-        let fits = estimate.left_after(bytes, 2 * estimate.reserve);
-        fits.map(drop).inspect_err(|_| estimate.misfit = Some(Instant::now()))
-    }
-
-    /// Checks that there is room to copy a replica that is already placed here. That may use half
-    /// of the reserve, since it usually replaces an old copy.
-    pub(super) fn admit_refill(&self, bytes: u64) -> Result<(), String> {
-        let estimate = self.0.lock();
-        estimate.left_after(bytes, estimate.reserve / 2).map(drop)
-    }
-}
-
-impl Estimate {
-    fn left_after(&self, bytes: u64, kept: u64) -> Result<u64, String> {
-        self.free.checked_sub(bytes).filter(|&left| left >= kept).ok_or_else(|| {
-            let (free, needed) = (self.free >> 20, (bytes + kept).div_ceil(1 << 20));
-            format!("{NEARLY_FULL}: {free} MiB are free, and {needed} MiB must be")
-        })
-    }
-}
-
 fn reserve(space: Space, replica_bytes: u64) -> u64 {
     (LEAST_RESERVE + replica_bytes / 8).min(space.capacity / 4)
 }
@@ -153,21 +58,27 @@ impl Replicas {
             sleep(TICK).await;
             let state = self.ports.state();
             commits.follow(&state);
-            let is_short = self.headroom.pressure() >= Pressure::Short;
+            let is_short = self.headroom.is_disk_short();
             if is_short || swept.elapsed() >= SWEEP_EVERY {
                 self.sweep_parts(state, commits.0.clone(), is_short).await;
                 swept = Instant::now();
             }
-            let replicas = || self.slots().into_iter().filter_map(|slot| slot.replica());
-            let replica_bytes = replicas().map(|replica| replica.stats().disk_bytes).sum();
-            // This is read first, so that a checkpoint that ends meanwhile is not missed.
-            let unsaved_bytes = replicas().map(|replica| replica.unsaved_bytes()).sum();
-            let space = self.ports.disk.space(&self.root).await;
-            let mut estimate = self.headroom.0.lock();
-            estimate.free = space.free.saturating_sub(unsaved_bytes);
-            estimate.reserve = reserve(space, replica_bytes);
-            self.parts.limit_files_to(estimate.reserve / 4);
+            self.measure_disk().await;
+            self.parts.limit_files_to(self.headroom.disk_reserve() / 4);
         }
+    }
+
+    /// Tells the headroom what is free, and what the replicas of all graphs need kept free.
+    pub(super) async fn measure_disk(&self) {
+        let (mut replica_bytes, mut unsaved_bytes) = (0, 0);
+        // These are read first, so that a checkpoint that ends meanwhile is not missed.
+        for replica in self.budget.replicas() {
+            replica_bytes += replica.stats().disk_bytes;
+            unsaved_bytes += replica.unsaved_bytes();
+        }
+        let space = self.ports.disk.space(&self.root).await;
+        let free = space.free.saturating_sub(unsaved_bytes);
+        self.headroom.measure_disk(Gauge { free, reserve: reserve(space, replica_bytes) });
     }
 
     /// Drops the parts that were abandoned, or whose epochs the catalog has cut from the log.

@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Replicas;
+use super::headroom::{Claim, Margin};
 use super::messages::ReadFile;
 use super::slot::Slot;
 use super::staging::{PIECE_BYTES, Staging};
@@ -55,6 +56,7 @@ pub(super) struct Transfer<'a> {
     pub slot: &'a Slot,
     pub staging: &'a Arc<Staging>,
     /// The first has every file. The others help with those that they have too.
+    pub claim: &'a Claim,
     pub sources: &'a [Source],
 }
 
@@ -121,7 +123,7 @@ impl Transfer<'_> {
     ) -> Result<(), String> {
         while let Some(piece) = pieces.recv().await {
             let (staging, entry, bytes) = (self.staging.clone(), file.clone(), piece.len() as u64);
-            self.replicas.headroom.admit_refill(bytes)?;
+            self.replicas.headroom.receive(self.claim, bytes, Margin::Narrow)?;
             let job = move || staging.write(&entry, offset, &piece);
             let written = self.replicas.ports.disk.behind_reads(bytes, job).await;
             written.map_err(|error| format!("cannot write {}: {error}", file.name))?;

@@ -15,7 +15,6 @@ use tokio::time::{Instant, sleep};
 
 use super::Replicas;
 use super::slot::Slot;
-use super::space::Pressure;
 
 const TICK: Duration = Duration::from_millis(500);
 /// The short pause after a step of compaction, since the next may already be due.
@@ -77,7 +76,7 @@ impl Replicas {
         }
     }
 
-    /// While writes are refused for lack of space, gives back the disk of whatever has expired. Ordinary
+    /// While writes are refused for lack of disk or memory, gives back whatever has expired. Ordinary
     /// compaction would wait for more writes first.
     pub(super) async fn reclaim(self: Arc<Self>) {
         let mut reclaimed = HashMap::new();
@@ -115,7 +114,7 @@ impl Replicas {
 
     fn needs_compaction(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
         let (applied, checkpointed) = (replica.applied(), replica.checkpointed());
-        let is_short = self.headroom.pressure() >= Pressure::Short;
+        let is_short = self.headroom.is_disk_short();
         let age = if is_short { EARLY_CHECKPOINT_AGE } else { CHECKPOINT_AGE };
         let is_old = |epoch, at| epoch < state.horizon || state.now.since(at) >= age;
         let mut old = state

@@ -1,0 +1,220 @@
+//! Keeping a server's disk and memory from filling up, whichever of its graphs would fill them.
+//!
+//! Freeing space takes space: parts can go only after a checkpoint, and expired data only after a
+//! compaction, which needs memory as well as disk. So a server keeps a *reserve* of each free, and
+//! does less as it comes near either.
+//!
+//! | what is free | the server |
+//! | --- | --- |
+//! | under twice the reserve | is given no new replicas, and takes no further graph |
+//! | under the reserve | also refuses to store writes, which pushes back on writers |
+//! | under half the reserve | also stops fetching the writes that its peers accept without it |
+//!
+//! The disk that the next checkpoints will take does not count as free, nor does the memory that a
+//! restart would take. The memory that holds feature rows does, since rows can be read from disk.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_protocol::limits::NEARLY_FULL;
+use tokio::time::Instant;
+
+/// After a copy did not fit, the server is given no new replica for this long.
+const AFTER_MISFIT: Duration = Duration::from_secs(300);
+/// While a part is decoded and applied, it takes up to this many times its size in memory.
+const PART_EXPANSION: u64 = 4;
+
+/// How a problem with memory begins, which tells it from a problem with the disk.
+pub(crate) const MEMORY: &str = "the memory";
+const DISK: &str = "the disk";
+
+/// One measurement of a disk or of memory, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Gauge {
+    pub free: u64,
+    /// How much of that is kept free.
+    pub reserve: u64,
+}
+
+/// What a replica needs, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Need {
+    pub disk: u64,
+    /// For its lists and nodes, which cannot be read from disk on demand.
+    pub memory: u64,
+}
+
+/// The room that is promised to a replica while it arrives. Dropping this withdraws the promise.
+///
+/// It keeps replicas that arrive together from counting on the same room. Writes ignore it, since a
+/// graph that is in service comes first.
+pub(super) struct Claim {
+    /// For the bytes that have yet to arrive.
+    disk: AtomicU64,
+    memory: u64,
+}
+
+/// What a server knows of its free disk and memory. They are measured twice a second, and estimated
+/// in between.
+pub(crate) struct Headroom(Mutex<Estimate>);
+
+struct Estimate {
+    disk: Gauge,
+    memory: Gauge,
+    claims: Vec<Weak<Claim>>,
+    /// When a copy last did not fit.
+    misfit: Option<Instant>,
+}
+
+/// How much of the reserves an arriving replica must leave free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Margin {
+    /// Twice the reserves, so that the replicas that are here already can go on growing.
+    Wide,
+    /// Half the reserves, for a replica that the server cannot do without.
+    Narrow,
+}
+
+impl Default for Headroom {
+    fn default() -> Self {
+        let ample = Gauge { free: 1 << 60, reserve: 0 };
+        Self(Mutex::new(Estimate { disk: ample, memory: ample, claims: Vec::new(), misfit: None }))
+    }
+}
+
+impl Headroom {
+    pub(super) fn measure_disk(&self, disk: Gauge) {
+        self.0.lock().disk = disk;
+    }
+
+    pub(super) fn measure_memory(&self, memory: Gauge) {
+        self.0.lock().memory = memory;
+    }
+
+    /// The bytes of disk that are kept free.
+    pub fn disk_reserve(&self) -> u64 {
+        self.0.lock().disk.reserve
+    }
+
+    /// Why writes are refused, or the next large one would be.
+    pub fn shortage(&self) -> Option<String> {
+        let Estimate { disk, memory, .. } = *self.0.lock();
+        let check = |name, gauge: Gauge| gauge.require(name, gauge.reserve / 4 + gauge.reserve);
+        check(DISK, disk).and_then(|()| check(MEMORY, memory)).err()
+    }
+
+    /// Whether the server should give up what is on its disk only for a peer's sake.
+    pub(super) fn is_disk_short(&self) -> bool {
+        self.0.lock().disk.is_short()
+    }
+
+    /// Whether the catalog should place no further replica here.
+    pub(super) fn is_short(&self) -> bool {
+        let Estimate { disk, memory, misfit, .. } = *self.0.lock();
+        disk.is_short()
+            || memory.is_short()
+            || misfit.is_some_and(|when| when.elapsed() < AFTER_MISFIT)
+    }
+
+    /// If under half of a reserve is free, the bytes that a replica may still fetch before it stops growing.
+    pub(super) fn overdraft_limit(&self) -> Option<u64> {
+        let Estimate { disk, memory, .. } = *self.0.lock();
+        let critical = [disk, memory].into_iter().filter(|it| it.free < it.reserve / 2);
+        critical.map(|it| it.reserve / 16).min()
+    }
+
+    /// Accounts for the parts of a new write, unless they would cut into a reserve.
+    pub(super) fn admit_write(&self, bytes: u64) -> Result<(), String> {
+        let (mut estimate, expanded) = (self.0.lock(), PART_EXPANSION * bytes);
+        estimate.memory.require(MEMORY, expanded + estimate.memory.reserve)?;
+        estimate.spend_disk(bytes)?;
+        estimate.memory.free -= expanded;
+        Ok(())
+    }
+
+    /// Accounts for storing parts that are committed already, unless they would cut into the disk's reserve.
+    pub(super) fn spend(&self, bytes: u64) -> Result<(), String> {
+        self.0.lock().spend_disk(bytes)
+    }
+
+    /// Promises room to a replica, if it fits beside those that were promised room before.
+    pub(super) fn claim(&self, need: Need, margin: Margin) -> Result<Arc<Claim>, String> {
+        let mut estimate = self.0.lock();
+        let claimed = estimate.claimed();
+        estimate.disk.admit(DISK, need.disk + claimed.disk, margin)?;
+        estimate.memory.admit(MEMORY, need.memory + claimed.memory, margin)?;
+        Ok(estimate.promise(need))
+    }
+
+    /// Promises memory to a replica that is being opened, whether or not it fits.
+    pub(super) fn claim_to_open(&self, memory: u64) -> Arc<Claim> {
+        self.0.lock().promise(Need { disk: 0, memory })
+    }
+
+    /// The memory that has been promised, which feature rows must leave free.
+    pub(super) fn claimed_memory(&self) -> u64 {
+        self.0.lock().claimed().memory
+    }
+
+    /// Records that a replica which the catalog is moving here did not fit.
+    pub(super) fn note_misfit(&self) {
+        self.0.lock().misfit = Some(Instant::now());
+    }
+
+    /// Accounts for the next bytes of an arriving replica, unless something else has taken their room.
+    pub(super) fn receive(&self, claim: &Claim, bytes: u64, margin: Margin) -> Result<(), String> {
+        let mut estimate = self.0.lock();
+        estimate.disk.admit(DISK, bytes, margin)?;
+        estimate.disk.free -= bytes;
+        claim.disk.store(claim.disk.load(Relaxed).saturating_sub(bytes), Relaxed);
+        Ok(())
+    }
+}
+
+impl Estimate {
+    fn claimed(&self) -> Need {
+        let claims = || self.claims.iter().filter_map(Weak::upgrade);
+        let disk = claims().map(|claim| claim.disk.load(Relaxed)).sum();
+        Need { disk, memory: claims().map(|claim| claim.memory).sum() }
+    }
+
+    fn promise(&mut self, need: Need) -> Arc<Claim> {
+        let claim = Arc::new(Claim { disk: need.disk.into(), memory: need.memory });
+        self.claims.retain(|claim| claim.strong_count() > 0);
+        self.claims.push(Arc::downgrade(&claim));
+        claim
+    }
+
+    /// Parts count twice, because a checkpoint must hold them too before they can be deleted.
+    fn spend_disk(&mut self, bytes: u64) -> Result<(), String> {
+        self.disk.require(DISK, bytes + self.disk.reserve)?;
+        self.disk.free = self.disk.free.saturating_sub(2 * bytes);
+        Ok(())
+    }
+}
+
+impl Gauge {
+    fn is_short(self) -> bool {
+        self.free < 2 * self.reserve
+    }
+
+    fn admit(self, name: &str, bytes: u64, margin: Margin) -> Result<(), String> {
+        let kept = match margin {
+            // The replica raises the reserve by an eighth of its size.
+            Margin::Wide => 2 * (self.reserve + bytes / 8),
+            Margin::Narrow => self.reserve / 2,
+        };
+        if bytes == 0 { Ok(()) } else { self.require(name, bytes + kept) }
+    }
+
+    fn require(self, name: &str, bytes: u64) -> Result<(), String> {
+        if self.free >= bytes {
+            return Ok(());
+        }
+        let (free, needed) = (self.free >> 20, bytes.div_ceil(1 << 20));
+        Err(format!("{name} {NEARLY_FULL}: {free} MiB are free, and {needed} MiB must be"))
+    }
+}
