@@ -6,10 +6,11 @@ mod common;
 
 use std::fs::File;
 use std::io::Write as _;
-use std::process::Command;
+use std::process::{Command, ExitCode};
 use std::time::{Duration, Instant};
 
 use common::*;
+use libtest_mimic::Trial;
 use shoal_client::{Client, Write};
 use shoal_import::source::Memory;
 use shoal_local::{Cluster, Plan};
@@ -21,6 +22,9 @@ use tempfile::TempDir;
 const NODES: i64 = 1000;
 /// A rewrite of every row is then one megabyte.
 const WIDE: u32 = 256;
+const NAMESPACES: [&str; 3] = ["--user", "--map-root-user", "--mount"];
+/// Set in a process that has those namespaces, to the folder for its cluster.
+const DIR_VARIABLE: &str = "SMALL_DISKS_DIR";
 
 /// Three servers with a disk each, and the last rewrite that they acknowledged.
 struct SmallDisks {
@@ -29,25 +33,50 @@ struct SmallDisks {
     version: u8,
 }
 
-/// Runs the calling test again in namespaces of its own, where it may mount file systems without root.
-fn on_small_disks(retention: &str, test: impl FnOnce(&mut SmallDisks)) {
-    let unshare = || {
-        let mut command = Command::new("unshare");
-        command.args(["--user", "--map-root-user", "--mount"]);
-        command
-    };
-    if let Some(dir) = std::env::var_os("SMALL_DISKS_DIR") {
-        let mut plan = Plan::new(SHOAL, dir, 3);
-        plan.settings = vec!["--retention".into(), retention.into()];
-        test(&mut SmallDisks::start(plan));
-    } else if unshare().arg("true").status().is_ok_and(|status| status.success()) {
-        let (dir, thread) = (TempDir::new().unwrap(), std::thread::current());
-        let mut again = unshare();
-        again.arg(std::env::current_exe().unwrap()).args([thread.name().unwrap(), "--exact"]);
-        assert!(again.env("SMALL_DISKS_DIR", dir.path()).status().unwrap().success());
-    } else {
-        eprintln!("skipped: this system does not allow user namespaces");
+fn main() -> ExitCode {
+    let mount = ["mount", "-t", "tmpfs", "trial", "/tmp"];
+    let can_mount = needs::works("unshare", &[&NAMESPACES[..], &mount].concat());
+    let tests = [
+        needs::test(
+            writes_are_refused_before_the_disks_are_full_and_go_on_once_old_rows_expire,
+            can_mount,
+        ),
+        needs::test(
+            a_dead_server_does_not_fill_the_others_and_copies_afresh_when_it_returns,
+            can_mount,
+        ),
+        needs::test(
+            servers_restart_and_serve_reads_on_disks_that_another_program_has_filled,
+            can_mount,
+        ),
+        needs::test(
+            a_second_graph_that_does_not_fit_is_refused_and_the_first_takes_writes,
+            can_mount,
+        ),
+    ];
+    if std::env::var_os(DIR_VARIABLE).is_some() {
+        return needs::run(tests);
     }
+    needs::run(tests.map(in_namespaces))
+}
+
+/// Has a test run in a process with namespaces of its own, where it may mount file systems without root.
+fn in_namespaces(test: Trial) -> Trial {
+    let name = test.name().to_owned();
+    let run = move || {
+        let (dir, mut again) = (TempDir::new()?, Command::new("unshare"));
+        again.args(NAMESPACES).arg(std::env::current_exe()?);
+        again.args([&name, "--exact", "--include-ignored"]).env(DIR_VARIABLE, dir.path());
+        assert!(again.status()?.success());
+        Ok(())
+    };
+    Trial::test(test.name(), run).with_ignored_flag(test.has_ignored_flag())
+}
+
+fn on_small_disks(retention: &str, test: impl FnOnce(&mut SmallDisks)) {
+    let mut plan = Plan::new(SHOAL, std::env::var_os(DIR_VARIABLE).unwrap(), 3);
+    plan.settings = vec!["--retention".into(), retention.into()];
+    test(&mut SmallDisks::start(plan));
 }
 
 fn rows(version: u8) -> Vec<u8> {
@@ -72,6 +101,15 @@ impl SmallDisks {
         let disks = Self { cluster, client, version: 0 };
         disks.wait_until_healthy();
         disks
+    }
+
+    /// Imports another graph, with this many megabytes of rows.
+    fn import(&self, name: &str, megabytes: usize) -> Result<(), shoal_import::Error> {
+        let (ids, x) = (Vec::from_iter(0..NODES * megabytes as i64), rows(0).repeat(megabytes));
+        let source =
+            Memory { ids, x, dim: WIDE, dtype: Dtype::Float32, src: vec![0], dst: vec![1] };
+        let options = shoal_import::Options { graph: name.to_owned(), ..Default::default() };
+        shoal_import::import(self.cluster.address(), &source, &options).map(drop)
     }
 
     /// Rewrites every row, and sends the write again until its outcome is known.
@@ -101,7 +139,6 @@ impl SmallDisks {
     }
 }
 
-#[test]
 fn writes_are_refused_before_the_disks_are_full_and_go_on_once_old_rows_expire() {
     on_small_disks("2s", |disks| {
         // Each pin keeps a megabyte of rows, however soon epochs expire.
@@ -130,7 +167,6 @@ fn writes_are_refused_before_the_disks_are_full_and_go_on_once_old_rows_expire()
     });
 }
 
-#[test]
 fn a_dead_server_does_not_fill_the_others_and_copies_afresh_when_it_returns() {
     on_small_disks("1s", |disks| {
         disks.cluster.kill(2);
@@ -149,7 +185,6 @@ fn a_dead_server_does_not_fill_the_others_and_copies_afresh_when_it_returns() {
     });
 }
 
-#[test]
 fn servers_restart_and_serve_reads_on_disks_that_another_program_has_filled() {
     on_small_disks("10m", |disks| {
         disks.rewrite().unwrap();
@@ -166,6 +201,22 @@ fn servers_restart_and_serve_reads_on_disks_that_another_program_has_filled() {
 
         data.iter().for_each(|data| std::fs::remove_file(data.join("filler")).unwrap());
         eventually("writes are accepted again", || disks.rewrite().is_ok());
+        disks.assert_rows_are_the_last_acknowledged();
+    });
+}
+
+fn a_second_graph_that_does_not_fit_is_refused_and_the_first_takes_writes() {
+    on_small_disks("1s", |disks| {
+        // Each of its three partitions would fit by itself.
+        let refusal = disks.import("second", 80).unwrap_err().to_string();
+        assert!(refusal.contains("the disk is nearly full"), "{refusal}");
+        assert!(refusal.contains("shoal drop second"), "{refusal}");
+        disks.rewrite().unwrap();
+        disks.wait_until_healthy();
+
+        assert!(shoal(&["drop", "second", "--cluster", disks.cluster.address()]).status.success());
+        eventually("a smaller graph is accepted", || disks.import("third", 30).is_ok());
+        disks.rewrite().unwrap();
         disks.assert_rows_are_the_last_acknowledged();
     });
 }

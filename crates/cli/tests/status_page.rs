@@ -4,15 +4,25 @@
 
 mod common;
 
-use std::process::Command;
+use std::process::{Command, ExitCode};
 
 use common::*;
 use shoal_client::At;
 use shoal_local::{Cluster, Plan, http_get};
 use tempfile::TempDir;
 
-/// The page as the browser has drawn it, or None without a browser.
-fn browse(url: &str) -> Option<String> {
+fn main() -> ExitCode {
+    let has_browser = needs::works("chromium", &["--version"]);
+    needs::run([
+        needs::test(the_status_is_served_as_json_and_fits_a_terminal, true),
+        needs::test(the_page_draws_zones_servers_partitions_and_what_is_wrong, has_browser),
+        needs::test(with_keys_the_status_needs_a_token, true),
+        needs::test(with_keys_the_page_shows_nothing_without_the_read_token, has_browser),
+    ])
+}
+
+/// The page as the browser has drawn it.
+fn browse(url: &str) -> String {
     let profile = TempDir::new().unwrap();
     let output = Command::new("chromium")
         .args(["--headless", "--no-sandbox", "--ignore-certificate-errors", "--dump-dom"])
@@ -21,16 +31,19 @@ fn browse(url: &str) -> Option<String> {
         .args(["--virtual-time-budget=2000", url])
         .arg(format!("--user-data-dir={}", profile.path().display()))
         .output();
-    let output = output.inspect_err(|_| eprintln!("skipped: chromium is not installed")).ok()?;
-    Some(String::from_utf8(output.stdout).unwrap())
+    String::from_utf8(output.unwrap().stdout).unwrap()
 }
 
-#[test]
-fn the_page_draws_zones_servers_partitions_and_what_is_wrong() {
+fn with_a_pin_and_a_dead_server() -> Service {
     let mut service = Service::in_zones(6, 3);
     let newest = service.client().snapshot(At::Newest, &CALL).unwrap();
     newest.pin("<b>run</b>", &CALL).unwrap();
     service.cluster.kill(5);
+    service
+}
+
+fn the_status_is_served_as_json_and_fits_a_terminal() {
+    let service = with_a_pin_and_a_dead_server();
     let address = &service.cluster.servers()[0].address;
     assert!(http_get(address, "/status.json").unwrap().1.contains(r#""healthy":false"#));
     assert_eq!(http_get(address, "/status.json?graph=default").unwrap().0, 200);
@@ -38,8 +51,11 @@ fn the_page_draws_zones_servers_partitions_and_what_is_wrong() {
 
     let text = String::from_utf8(shoal(&["status", "--cluster", address]).stdout).unwrap();
     assert!(text.contains("zone") && text.lines().all(|line| line.chars().count() <= 80), "{text}");
+}
 
-    let Some(page) = browse(&format!("http://{address}/")) else { return };
+fn the_page_draws_zones_servers_partitions_and_what_is_wrong() {
+    let service = with_a_pin_and_a_dead_server();
+    let page = browse(&format!("http://{}/", service.cluster.servers()[0].address));
     for (part, count) in [
         (r#"class="zone""#, 3),
         (r#"class="server serving""#, 5),
@@ -52,19 +68,27 @@ fn the_page_draws_zones_servers_partitions_and_what_is_wrong() {
     }
 }
 
-#[test]
-fn with_keys_the_page_shows_nothing_without_the_read_token() {
-    let dir = TempDir::new().unwrap();
+/// A server whose keys are in the folder `keys` of `dir`.
+fn with_keys(dir: &TempDir) -> Cluster {
     let keys = dir.path().join("keys");
     assert!(shoal(&["keys", "--out", keys.to_str().unwrap()]).status.success());
     let mut plan = Plan::new(SHOAL, dir.path().join("cluster"), 1);
     plan.settings = vec!["--keys".into(), keys.join("server").display().to_string()];
-    let cluster = Cluster::start(plan).unwrap();
-    assert_eq!(http_get(cluster.address(), "/status.json").unwrap().0, 401);
+    Cluster::start(plan).unwrap()
+}
 
+fn with_keys_the_status_needs_a_token() {
+    let dir = TempDir::new().unwrap();
+    let cluster = with_keys(&dir);
+    assert_eq!(http_get(cluster.address(), "/status.json").unwrap().0, 401);
+}
+
+fn with_keys_the_page_shows_nothing_without_the_read_token() {
+    let dir = TempDir::new().unwrap();
+    let (cluster, keys) = (with_keys(&dir), dir.path().join("keys"));
     let with = |token: &str| browse(&format!("https://{}/#token={token}", cluster.address()));
-    let Some(refused) = with("wrong") else { return };
+    let refused = with("wrong");
     assert!(refused.contains(">locked<") && !refused.contains("class=\"server"), "{refused}");
-    let shown = with(std::fs::read_to_string(keys.join("read.token")).unwrap().trim()).unwrap();
+    let shown = with(std::fs::read_to_string(keys.join("read.token")).unwrap().trim());
     assert!(shown.contains("1 of 1"), "{shown}");
 }
