@@ -38,3 +38,9 @@ nodes. None of this has been measured at scale, and the importer's table of stri
 ## How the colliding strings were found
 
 Brent's cycle search over 16-letter strings, with each next string spelled from the hash of the last. It took about a minute on one core.
+
+## The table has epochs of its own
+
+`min_epoch` and snapshots name epochs of the graph, and say nothing of the table. With one replica behind, a node that the epoch held was reported as unknown. We could
+have put the table's epoch in every reply of the graph, which would change the format for the sake of a rare case. A string that is found needs no such check, as
+it never changes. So only a miss asks the catalog, and only once for each epoch that the client has seen. Without a catalog, such a miss is `Unavailable`, and no longer `UnknownNode`.

@@ -1,6 +1,7 @@
 //! String ids: finding the id of a name, and giving a new name one. See [`shoal_types::names`].
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use shoal_protocol::Error;
@@ -13,9 +14,16 @@ use crate::{Call, Client, Options, Write};
 const PAGE_BYTES: usize = 2 << 20;
 
 /// A connection to the table of a graph's names.
+///
+/// It knows the name of every node in every epoch that the graph's client has seen.
 pub struct Names {
     table: NameTable,
+    /// The table is a graph of its own, with epochs of its own.
     client: Client,
+    /// The client of the graph that the names belong to.
+    named: Client,
+    /// An epoch of that graph, all of whose names `client` is sure to find.
+    covered: AtomicU64,
 }
 
 /// Where the search for a name ended.
@@ -50,7 +58,7 @@ impl Client {
                 "this graph's string ids were replaced by another import's: import it again";
             return Err(Error::InvalidArgument(problem.into()));
         }
-        Ok(Names { table, client })
+        Ok(Names { table, client, named: self.clone(), covered: AtomicU64::new(0) })
     }
 }
 
@@ -59,7 +67,8 @@ impl Names {
     pub fn ids(&self, names: &[&str], call: &Call) -> Result<Vec<Option<i64>>, Error> {
         let deadline = self.client.deadline(call);
         let id = |found| if let Found::Id(id) = found { Some(id) } else { None };
-        Ok(self.search(names, deadline, call)?.into_iter().map(id).collect())
+        let search = || Ok(Vec::from_iter(self.search(names, deadline, call)?.into_iter().map(id)));
+        self.look_up(search, |ids| ids.contains(&None), deadline, call)
     }
 
     /// The id of each name. One that has none gets one for good, but that creates no node.
@@ -95,12 +104,36 @@ impl Names {
 
     /// The name of each id. It fails with [`Error::UnknownNode`] if one has none.
     pub fn names(&self, ids: &[i64], call: &Call) -> Result<Vec<String>, Error> {
-        let held = self.read(ids, self.client.deadline(call), call)?;
+        let deadline = self.client.deadline(call);
+        let is_incomplete = |held: &HashMap<_, _>| ids.iter().any(|id| !held.contains_key(id));
+        let held =
+            self.look_up(|| self.read(ids, deadline, call), is_incomplete, deadline, call)?;
         let unknown = Vec::from_iter(ids.iter().copied().filter(|id| !held.contains_key(id)));
         if !unknown.is_empty() {
             return Err(Error::UnknownNode { ids: unknown });
         }
         Ok(ids.iter().map(|id| String::from_utf8_lossy(&held[id]).into_owned()).collect())
+    }
+
+    /// Reads the table, and reads it again if something is missing that may only be too recent.
+    ///
+    /// A name never changes, so any epoch of the table may be believed about those that it has. A name is
+    /// committed before its node, so the catalog's newest epoch of the table has all that the graph needs.
+    fn look_up<T>(
+        &self,
+        read: impl Fn() -> Result<T, Error>,
+        is_incomplete: impl Fn(&T) -> bool,
+        deadline: Deadline,
+        call: &Call,
+    ) -> Result<T, Error> {
+        let (needed, covered) = (self.named.seen().0, self.covered.load(Ordering::SeqCst));
+        let found = read()?;
+        if covered >= needed || !is_incomplete(&found) {
+            return Ok(found);
+        }
+        self.client.catch_up(&rest(deadline, call))?;
+        self.covered.fetch_max(needed, Ordering::SeqCst);
+        read()
     }
 
     /// Follows each name's candidates, until one holds that name or is free.

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use shoal_client::Options;
+use shoal_check::{Host, Link};
+use shoal_client::{Call, Options, Write};
 use shoal_protocol::Error;
 use shoal_types::Epoch;
 
@@ -90,4 +91,47 @@ fn a_new_graph_at_the_same_address_is_not_taken_for_the_old() {
     refused(old.unpin("theirs", &BRIEFLY).unwrap_err());
     service.write(&service.client(), service.nth_write(1));
     service.assert_nothing_is_lost(&service.client());
+}
+
+/// The strings are in a graph of their own, whose epochs `min_epoch` says nothing about.
+#[test]
+fn a_string_id_is_known_at_the_epoch_that_holds_its_node_though_a_replica_is_behind() {
+    let (service, network) = Service::on_a_network(3);
+    let (address, edges) = (service.cluster.address(), service.cluster.dir().join("edges.csv"));
+    std::fs::write(&edges, "src,dst\nalice,bob\n").unwrap();
+    let import = ["import", "--cluster", address, "--graph", "named", "--edges"];
+    assert!(shoal(&[&import[..], &[edges.to_str().unwrap()]].concat()).status.success());
+    let connect = || {
+        let graph = "named".into();
+        let client = service.client_with(Options { graph, same_host: false, ..Options::default() });
+        (client.connect_to_names(&CALL).unwrap(), client)
+    };
+    let (readers, (names, writer)) = ([(); 12].map(|()| connect()), connect());
+
+    let is_behind =
+        |from, to| ![from, to].contains(&Host::Clients) && [from, to].contains(&Host::Server(2));
+    network.spoil(Link::Cut, is_behind);
+    let ids = names.register(&["carol"], &CALL).unwrap();
+    let write = Write { ids: &ids, ids_have_names: true, ..Write::default() };
+    let epoch = writer.write(&write, &CALL).unwrap().epoch;
+
+    // Of the two servers that the readers can reach, one has the new string.
+    network.spoil(Link::Cut, move |from, to| {
+        is_behind(from, to) || (from, to) == (Host::Clients, Host::Server(0))
+    });
+    let (ids, timeout) = (&ids, Some(Duration::from_secs(4)));
+    std::thread::scope(|scope| {
+        for (names, client) in &readers {
+            client.advance_to(epoch);
+            scope.spawn(move || match names.ids(&["carol"], &Call { timeout, ..CALL }) {
+                Ok(found) => assert_eq!(found, [Some(ids[0])]),
+                Err(error) => assert!(matches!(error, Error::Unavailable { .. }), "{error}"),
+            });
+        }
+    });
+    network.heal();
+    for (names, _) in &readers {
+        assert_eq!(names.names(ids, &CALL).unwrap(), ["carol"]);
+        assert_eq!(names.ids(&["dave"], &CALL).unwrap(), [None]);
+    }
 }
