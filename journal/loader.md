@@ -98,3 +98,15 @@ A loader that all ranks make but only rank 0 loops over would still see a share.
 
 The servers see each seed once. Python then copies the repeated seeds and their first-hop edges, which costs a copy of `x` in those batches only.
 Drawing each copy anew would need another draw function, and the contract fixes the one that we have.
+
+## A pinned pass
+
+A loader on a pin gave other passes as the live graph moved on. It asked the live graph for its seeds' partitions. Its negatives were ordered by when they were
+created, which below the horizon depended on what compaction had pruned. It dropped unknown negatives only as it met them, so a resumed pass differed. And a string
+could get its id after the pin. Now `owner` and `community` are reads like any other, `created` gives one value for everything up to the horizon, and a loader on a
+snapshot looks up all of its negatives and strings at the start. `test_pinned.py` compares passes before and after the whole window has turned over.
+
+## A `Data` that is not the graph
+
+Comparing the numbers of edges is not enough. A `Data` lists an undirected edge twice, so a training split of one half has exactly as many edges as the whole
+graph. The loader compares every node's degree, which costs one read of 8 bytes a node, for a graph that is small enough to be in the trainer's memory already.

@@ -13,7 +13,7 @@ from ._checks import Ids
 from ._times import Times
 from .errors import InvalidArgument
 from .graph import Graph, Snapshot
-from .loader import IDS_PER_OWNER_CALL, Loader, Request
+from .loader import Loader, Request
 from .results import LoaderBatch
 
 
@@ -66,18 +66,27 @@ class LinkLoader(Loader):
     ) -> None:
         super().__init__(graph, fanouts, src, **options)
         self._dst, self._negatives = dst.copy(), negatives
-        if self._times is not None:
-            self._sampling["just_before"] = True
-            if negatives is not None:
-                self._negatives = self._by_creation(negatives)
+        self._sampling["just_before"] = self._times is not None
+        if negatives is not None and (self._times is not None or self._skips_unknown):
+            self._negatives = self._look_up(negatives, np.arange(len(negatives.ids)))
 
-    def _by_creation(self, how: Negatives) -> Negatives:
-        """Puts the nodes in order of creation, so that those which existed at a time come first."""
-        if self._skips_unknown:
-            how = how.select(np.flatnonzero(_seeds.exist(self.graph, how.ids, None, self._timeout)))
-        pages = np.array_split(how.ids, len(how.ids) // IDS_PER_OWNER_CALL + 1)
-        created = np.concatenate([self.graph.created(ids, timeout=self._timeout) for ids in pages])
-        return how._replace(created=created).select(np.argsort(created, kind="stable"))
+    def _look_up(self, how: Negatives, places: Ids) -> Negatives:
+        """Asks the graph about the negatives at these places, and leaves out those that it lacks.
+
+        If the pairs have times, the result is in order of creation, so that the nodes which existed
+        at a time come first.
+        """
+        ids, kept = how.ids[places], np.ones(len(how.ids), np.bool_)
+        if self._times is None:
+            kept[places] = _seeds.exist(self.graph, ids, None, self._timeout)
+            return how.select(np.flatnonzero(kept))
+        created = np.empty(len(how.ids), np.int64) if how.created is None else how.created.copy()
+        created[places] = _seeds.created(self.graph, ids, self._timeout)
+        kept = created != _seeds.NEVER
+        if not (kept.all() or self._skips_unknown):
+            self.graph.created(how.ids[~kept][:1], timeout=self._timeout)  # Raises `UnknownNode`.
+        order = np.argsort(created, kind="stable")
+        return how._replace(created=created).select(order[kept[order]])
 
     def _request(self, positions: Ids, seed: int) -> Request:
         src, dst = [self._seeds[positions]], [self._dst[positions]]
@@ -97,12 +106,13 @@ class LinkLoader(Loader):
         return self._request_seeds(positions, np.concatenate(src + dst), times, seed)
 
     def _keep_known(self, request: Request) -> Ids:
-        """Keeps the pairs whose ends both exist. A negative node that has gone is never drawn
-        again.
+        """Keeps the pairs whose ends both exist.
+
+        On the live graph, a negative may have gone idle, and may even have been created anew. A
+        snapshot's negatives were all looked up at the start, and never change.
         """
-        if how := self._negatives:
-            gone = request.seeds[~_seeds.exist(self.graph, request.seeds, None, self._timeout)]
-            self._negatives = how.select(np.flatnonzero(~np.isin(how.ids, gone)))
+        if (how := self._negatives) and isinstance(self.graph, Graph):
+            self._negatives = self._look_up(how, np.flatnonzero(np.isin(how.ids, request.seeds)))
         pairs = request.positions
         times = None if self._times is None else np.tile(self._times[pairs], 2)
         ends = np.concatenate([self._seeds[pairs], self._dst[pairs]])

@@ -1,7 +1,7 @@
 """Where a loader's seeds come from, and what is done when a batch holds one of them twice."""
 
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from . import _checks
 from ._checks import Ids
+from ._names import NO_ID
 from ._times import Times
 from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
@@ -18,6 +19,9 @@ NODE_FIELDS = ("n_id", "x")
 EDGE_FIELDS = ("time", "edge_attr", "e_id")
 
 NAMES_PER_CALL = 2**16
+IDS_PER_CALL = 2**18
+# This is later than any valid time.
+NEVER = 2**63 - 1
 
 
 def read_input_nodes(
@@ -38,11 +42,19 @@ def read_ids(graph: Graph | Snapshot, name: str, value: Any, lenient: bool = Fal
     if isinstance(given, np.ndarray) and (given.ndim != 1 or given.dtype.kind in "iu"):
         return _checks.ids(name, value).copy()
     # Strings are looked up a page at a time, so that each call fits its deadline.
-    pages = (
-        given[start : start + NAMES_PER_CALL] for start in range(0, len(given), NAMES_PER_CALL)
-    )
-    found = [graph._names.ids(name, page, None, lenient=lenient) for page in pages]
-    return np.concatenate([np.empty(0, np.int64), *found])
+    found = [np.empty(0, np.int64)]
+    for start in range(0, len(given), NAMES_PER_CALL):
+        ids = graph._names.ids(name, given[start : start + NAMES_PER_CALL], None, lenient=lenient)
+        if lenient and graph._names.exist and isinstance(graph, Snapshot):
+            # A string may get its id after the snapshot, and that must not show.
+            ids = np.where(exist(graph, ids, None, None), ids, NO_ID)
+        found.append(ids)
+    return np.concatenate(found)
+
+
+def pages(ids: Ids) -> list[Ids]:
+    """Splits `ids` into one or more parts, each small enough for one call."""
+    return np.array_split(ids, len(ids) // IDS_PER_CALL + 1)
 
 
 def all_ids(graph: Graph | Snapshot) -> Ids:
@@ -54,16 +66,32 @@ def exist(
     graph: Graph | Snapshot, ids: Ids, times: Times | None, timeout: float | None
 ) -> NDArray[np.bool_]:
     """Whether the graph has each node, and had it at its time if there are times."""
-    known = np.ones(len(ids), np.bool_)
-    while True:
-        try:
-            if times is None:
-                graph.sample(ids[known], [], disjoint=True, features=False, timeout=timeout)
-            else:
-                known[known] = graph.created(ids[known], timeout=timeout) <= times[known]
-            return known
-        except UnknownNode as error:  # It may name only some of those that are unknown.
-            known &= ~np.isin(ids, error.ids)
+    if times is not None:
+        return created(graph, ids, timeout) <= times
+
+    def find(some: Ids) -> Ids:
+        graph.sample(some, [], disjoint=True, features=False, timeout=timeout)
+        return np.zeros_like(some)
+
+    return _of_known(find, ids) < NEVER
+
+
+def created(graph: Graph | Snapshot, ids: Ids, timeout: float | None) -> Times:
+    """When each node was created, or `NEVER` if the graph does not have it."""
+    return _of_known(lambda some: graph.created(some, timeout=timeout), ids)
+
+
+def _of_known(read: Callable[[Ids], NDArray[np.int64]], ids: Ids) -> NDArray[np.int64]:
+    """What `read` gives for each node, or `NEVER` for one that it finds unknown."""
+    values = np.full(len(ids), NEVER)
+    for places in pages(np.arange(len(ids))):
+        while len(places):
+            try:
+                values[places] = read(ids[places])
+                break
+            except UnknownNode as error:  # It may name only some of those that are unknown.
+                places = places[~np.isin(ids[places], error.ids)]
+    return values
 
 
 def check_sampler(sampler: Any) -> None:

@@ -95,7 +95,7 @@ class Graph(Reader):
         self.history, self._names = schema["history"], Names(self._client, schema["has_names"])
         self.dim, self.dtype = schema["dim"], schema["dtype"]
         self.edge_dim, self.time_unit = schema["edge_dim"], schema["time_unit"]
-        self._communities: int = schema["communities"]
+        self._communities, self._merges_repeats = schema["communities"], schema["merges_repeats"]
         self._has_time, self.window = schema["has_time"], schema["window"]
         self.num_partitions, self.directed = schema["partitions"], schema["directed"]
 
@@ -190,20 +190,6 @@ class Graph(Reader):
         )
         return Ack(*ack, history=self.history)
 
-    def owner(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
-        """The partition of each id."""
-        return self.community(ids, timeout=timeout) // self._communities
-
-    def community(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
-        """The community of each id: a closely knit part of its partition that the import found.
-
-        Within a partition, communities with close numbers are close in the graph.
-        """
-        found = self._client.community(
-            self._ids("ids", ids, timeout).tobytes(), _checks.seconds("timeout", timeout)
-        )
-        return view(found, np.int64)
-
     def local_partitions(self) -> list[int]:
         """The partitions that have a replica on this host, whose rows do not cross the network."""
         return self._client.local_partitions()
@@ -274,6 +260,7 @@ class Snapshot(Reader):
         self.dim, self.dtype, self.history = graph.dim, graph.dtype, graph.history
         self.edge_dim, self.time_unit = graph.edge_dim, graph.time_unit
         self._has_time, self.window = graph._has_time, graph.window
+        self._communities = graph._communities
 
     def ids(self, *, timeout: float | None = None) -> Iterator[NDArray[np.int64]]:
         """Yields the ids of all nodes, in arrays, in no particular order."""

@@ -7,6 +7,7 @@ restart), the loader recovers by fetching again from that place.
 """
 
 import hashlib
+import itertools
 import os
 import time
 from collections import deque
@@ -25,8 +26,9 @@ from .graph import Graph, Snapshot, live_graph
 from .results import LoaderBatch
 
 STATE_VERSION = 1
-IDS_PER_OWNER_CALL = 2**18
 RETRY_PAUSE_SECONDS = 0.5
+# With `skip_unknown`, a batch is asked for again at most this often, while nodes come and go.
+MAX_ATTEMPTS_TO_SKIP = 100
 
 
 @dataclass(frozen=True)
@@ -262,13 +264,13 @@ class Loader:
 
     def _take(self, fetcher: _native.Loader, request: Request) -> tuple[dict[str, Any], Request]:
         """The next batch of `fetcher`, and its request without the inputs that were skipped."""
-        while True:
+        for attempt in itertools.count(1):
             fetcher.advance_to(self._min_epoch)  # Another loop over this loader may have raised it.
             try:
                 fields = self.graph._hand_over(fetcher.take(), self._dtype)
                 break
             except UnknownNode:
-                if not self._skips_unknown:
+                if not self._skips_unknown or attempt == MAX_ATTEMPTS_TO_SKIP:
                     raise
             known = self._keep_known(request)
             skipped = request.skipped + len(request.positions) - len(known)
@@ -314,11 +316,10 @@ class Loader:
 
     def _find_communities(self) -> NDArray[np.uint32]:
         communities = np.zeros(len(self._seeds), np.uint32)
-        for start in range(0, len(communities), IDS_PER_OWNER_CALL):
-            some = np.arange(start, min(start + IDS_PER_OWNER_CALL, len(communities)))
+        for some in _seeds.pages(np.arange(len(communities))):
             if self._skips_unknown:
-                some = some[_seeds.exist(self._live, self._seeds[some], None, self._timeout)]
-            communities[some] = self._live.community(self._seeds[some], timeout=self._timeout)
+                some = some[_seeds.exist(self.graph, self._seeds[some], None, self._timeout)]
+            communities[some] = self.graph.community(self._seeds[some], timeout=self._timeout)
         return communities
 
     def _describe_deal(self) -> dict[str, Any]:

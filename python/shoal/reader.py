@@ -31,6 +31,7 @@ class Reader:
     window: int | None
     """How far behind its clock the graph keeps edges, if it was imported with a window."""
 
+    _communities: int
     _has_time: bool
     _names: Names
     _source: _native.Source
@@ -59,6 +60,7 @@ class Reader:
             input_time: A time for each seed, or one for all. Each seed then gets a subgraph of its
                 own, in which no edge or row is later than that time.
             time_window: Leaves out edges that are more than this much older than the seed's time.
+                With timestamps, give a `timedelta` or a text such as `"30d"`.
             temporal_strategy: `"uniform"`, or `"last"` to take each node's latest edges.
             disjoint: Gives each seed a subgraph of its own even without times.
             features: False leaves `x` out.
@@ -109,6 +111,20 @@ class Reader:
         ids, timeout = self._ids("ids", ids, timeout), _checks.seconds("timeout", timeout)
         return view(self._source.degrees(ids.tobytes(), timeout), np.int64)
 
+    def owner(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        """The partition of each id."""
+        return self.community(ids, timeout=timeout) // self._communities
+
+    def community(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        """The community of each id: a closely knit part of its partition that the import found.
+
+        Within a partition, communities with close numbers are close in the graph.
+        """
+        found = self._source.community(
+            self._ids("ids", ids, timeout).tobytes(), _checks.seconds("timeout", timeout)
+        )
+        return view(found, np.int64)
+
     def names(self, ids: ArrayLike, *, timeout: float | None = None) -> list[str]:
         """The string of each integer id, in a graph that was imported with string ids."""
         return self._names.names(_checks.ids("ids", ids), _checks.seconds("timeout", timeout))
@@ -118,9 +134,10 @@ class Reader:
         return self._ids("names", names, timeout)
 
     def created(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
-        """The time of each node's first row, or the least int64 if it was imported without one.
+        """The time of each node's first row.
 
-        For a node that was created before the horizon, it may be any time up to the horizon.
+        It is the least int64 if that row was imported without a time, or is no later than the
+        horizon.
         """
         ids, timeout = self._ids("ids", ids, timeout), _checks.seconds("timeout", timeout)
         return view(self._source.created(ids.tobytes(), timeout), np.int64)

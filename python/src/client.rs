@@ -6,6 +6,7 @@ use std::str::FromStr;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use shoal_client::{At, Epoch, Error, Options, PartitionId, Write};
+use shoal_types::Repeats;
 
 use crate::call::{self, call, duration};
 use crate::loader::Sampling;
@@ -78,6 +79,7 @@ impl Client {
         fields.set_item("dim", schema.dim)?;
         fields.set_item("dtype", schema.dtype.to_string())?;
         fields.set_item("directed", schema.directed)?;
+        fields.set_item("merges_repeats", schema.repeats == Repeats::Merge)?;
         fields.set_item("edge_dim", schema.attr_dim)?;
         fields.set_item("has_time", schema.timed.is_some())?;
         fields
@@ -133,14 +135,6 @@ impl Client {
             )
         })?;
         Ok((ack.epoch.0, ack.position.0, ack.clock))
-    }
-
-    /// Each node's community, numbered over the whole graph: partition by partition.
-    fn community(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {
-        let found = call(py, timeout, |call| self.0.community(&call::ids(ids), call))?;
-        let count = self.0.schema().communities;
-        let numbers = found.iter().map(|(owner, within)| i64::from(owner.0 * count + within));
-        Ok(Buffer::new(numbers.collect::<Vec<_>>()))
     }
 
     fn local_partitions(&self) -> Vec<u32> {
@@ -236,6 +230,14 @@ impl Source {
             None => self.0.features(&call::ids(ids), call),
         });
         results::rows(py, rows?)
+    }
+
+    /// Each node's community, numbered over the whole graph: partition by partition.
+    fn community(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {
+        let found = call(py, timeout, |call| self.0.community(&call::ids(ids), call))?;
+        let count = self.0.client().schema().communities;
+        let numbers = found.iter().map(|(owner, within)| i64::from(owner.0 * count + within));
+        Ok(Buffer::new(numbers.collect::<Vec<_>>()))
     }
 
     fn degrees(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {

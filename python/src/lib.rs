@@ -25,6 +25,12 @@ mod native {
     #[pymodule_export]
     const MAX_PREFETCH: usize = shoal_client::Loader::MAX_AHEAD;
 
+    /// The length of a duration such as `30d`, written as on the command line.
+    #[pyfunction]
+    fn nanoseconds(text: &str) -> Option<u128> {
+        humantime::parse_duration(text).ok().map(|duration| duration.as_nanos())
+    }
+
     #[pymodule_init]
     fn init(module: &Bound<PyModule>) -> PyResult<()> {
         module.add("__version__", env!("CARGO_PKG_VERSION"))

@@ -268,3 +268,38 @@ def test_ingest_merges_rows_and_edges_by_time(shared, start_cluster, tmp_path):
     done = subprocess.run([*ingest, "feed"], input=json.dumps(edge), capture_output=True, text=True)
     assert "1 records were earlier" in done.stderr
     assert graph.sample([1], [-1]).e_id[-1] == -7
+
+
+@pytest.fixture
+def nanoseconds(start_cluster):
+    times = np.array(["2025-01-01", "2025-03-01"], "M8[ns]")
+    edges = {"src": [0, 0], "dst": [1, 2], "time": times}
+    return shoal.import_graph(start_cluster(1).address, edges=edges, time="time")
+
+
+def test_a_date_that_the_unit_cannot_hold_is_refused(nanoseconds):
+    early, fine = datetime.datetime(1600, 1, 1), pd.Timestamp("2025-02-01 00:00:00.000000001")
+    for times in [early] * 2, [fine, early], np.array(["2025", "2700"], "M8[Y]"):
+        with pytest.raises(shoal.InvalidArgument, match="cannot hold"):
+            nanoseconds.sample([0, 0], [-1], input_time=times)
+        with pytest.raises(shoal.InvalidArgument, match="cannot hold"):
+            nanoseconds.write(src=[0, 0], dst=[1, 1], time=times)
+    with pytest.raises(shoal.InvalidArgument, match="cannot hold"):
+        nanoseconds.sample([0], [-1], input_time=fine, time_window=datetime.timedelta(200_000))
+
+
+def test_a_window_over_timestamps_has_a_unit(nanoseconds):
+    def neighbors(window):
+        as_of = {"input_time": np.datetime64("2025-03-15"), "time_window": window}
+        return nanoseconds.sample([0], [-1], **as_of).n_id[1:].tolist()
+
+    for month in "30d", datetime.timedelta(30), np.timedelta64(30, "D"), pd.Timedelta("30D"):
+        assert neighbors(month) == [2]
+    assert (neighbors("1year"), neighbors(0)) == ([1, 2], [])
+    with pytest.raises(shoal.InvalidArgument, match=r'30 ns.*"30d"'):
+        neighbors(30)
+    with pytest.warns(UserWarning, match="30 days"):
+        assert neighbors(30 * 86_400 * 10**9) == [2]
+    for wrong in "30", "soon", np.timedelta64("NaT"), np.timedelta64(1, "M"), pd.Timedelta(-1):
+        with pytest.raises(shoal.InvalidArgument, match="time_window"):
+            neighbors(wrong)

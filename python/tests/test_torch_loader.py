@@ -194,3 +194,40 @@ def test_a_data_is_imported_and_its_other_attributes_follow_the_batch(start_clus
         assert (batch.y.tolist(), batch.name) == ((batch.n_id % 3).tolist(), "toy")
     with pytest.raises(shoal.InvalidArgument, match="graph="):
         NeighborLoader(data, [3])
+
+
+@pytest.mark.parametrize("directed", [True, False])
+def test_a_data_that_is_not_the_graph_is_refused(start_cluster, directed):
+    once = torch.stack([torch.arange(40), (torch.arange(40) + 1) % 50])
+
+    def as_data(edges, nodes=50):
+        both = edges if directed else torch.cat([edges, edges.flip(0)], dim=1)
+        return Data(edge_index=both, num_nodes=nodes)
+
+    whole = Data(edge_index=once, num_nodes=50)
+    graph = import_data(start_cluster(1).address, whole, directed=directed)
+    snapshot = graph.snapshot()
+    for same in whole, as_data(once), Data(num_nodes=50):
+        NeighborLoader(same, [3], graph=graph)
+    others = as_data(once[:, :20]), as_data(once + 1), as_data(once, 60), Data(num_nodes=45)
+    for other in others:
+        with pytest.raises(shoal.InvalidArgument, match="not the same graph"):
+            LinkNeighborLoader(other, [3], once[:, :5], graph=graph)
+    graph.write(src=[0], dst=[7], e_id=[40])
+    NeighborLoader(whole, [3], graph=snapshot)
+    with pytest.raises(shoal.InvalidArgument, match="not the same graph"):
+        NeighborLoader(whole, [3], graph=graph)
+
+
+@pytest.mark.parametrize("name", ["x", "edge_attr"])
+def test_float64_is_rounded_only_if_that_is_allowed(start_cluster, name):
+    data = Data(edge_index=torch.tensor([[0, 1], [1, 0]]), num_nodes=2)
+    data[name] = torch.tensor([[0.1], [2**24 + 1]], dtype=torch.float64)
+    address = start_cluster(1).address
+    with pytest.raises(shoal.InvalidArgument, match="round=True"):
+        import_data(address, data)
+    with pytest.warns(UserWarning, match="comes back as float32"):
+        batch = import_data(address, data, round=True).sample([1, 0], [1])
+    with pytest.warns(UserWarning, match="comes back as float32"):
+        import_data(address, data.clone().update({name: data[name].float().double()}), name="exact")
+    assert sorted(getattr(batch, name).tolist()) == data[name].float().tolist()

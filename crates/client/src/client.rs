@@ -12,7 +12,7 @@ use crate::cluster::Cluster;
 use crate::options::Deadline;
 use crate::process::lock;
 use crate::read::{Reader, Wanted, Workspaces};
-use crate::{Batch, Call, HistoryId, Lag, Mark, Options, Rows, Sample, history};
+use crate::{Batch, Call, HistoryId, Lag, Mark, Options, Rows, Sample, Source, history};
 
 /// How long a read may spend on making sure that a node is unknown.
 const SECOND_LOOK: Duration = Duration::from_millis(500);
@@ -130,11 +130,7 @@ impl Client {
 
     /// The partition that owns each node, and the node's community within that partition.
     pub fn community(&self, ids: &[i64], call: &Call) -> Result<Vec<(PartitionId, u32)>, Error> {
-        let (epoch, nodes) =
-            self.read_newest(call, |reader, wanted| reader.handles(ids, wanted))?;
-        self.advance_to(epoch);
-        let (schema, owners) = (self.schema(), self.schema().owners());
-        Ok(nodes.into_iter().map(|node| (owners.of(node), schema.community_of(node))).collect())
+        Source::Live(self.clone()).community(ids, call)
     }
 
     /// The partitions that have a replica on this host, whose rows do not cross the network.

@@ -1,4 +1,4 @@
-//! Reads about time, other than batches: rows as of a time, when nodes were created, and the clock.
+//! The reads other than batches that the live graph and a snapshot both offer.
 
 use std::time::Duration;
 
@@ -24,8 +24,8 @@ impl Source {
         Ok(rows)
     }
 
-    /// The time of each node's first row, which is [`Time::MIN`] if that had none. For a node that was
-    /// created before the horizon, it may be any time up to the horizon.
+    /// The time of each node's first row. It is [`Time::MIN`] if that row had no time, or is no later than
+    /// the horizon.
     pub fn created(&self, ids: &[i64], call: &Call) -> Result<Vec<Time>, Error> {
         let (epoch, times) = self.read(call, |reader, wanted| reader.created(ids, wanted))?;
         self.client().advance_to(epoch);
@@ -37,6 +37,14 @@ impl Source {
         let (epoch, degrees) = self.read(call, |reader, wanted| reader.degrees(ids, wanted))?;
         self.client().advance_to(epoch);
         Ok(degrees)
+    }
+
+    /// The partition that owns each node, and the node's community within that partition.
+    pub fn community(&self, ids: &[i64], call: &Call) -> Result<Vec<(PartitionId, u32)>, Error> {
+        let (epoch, nodes) = self.read(call, |reader, wanted| reader.handles(ids, wanted))?;
+        self.client().advance_to(epoch);
+        let (schema, owners) = (self.client().schema(), self.client().schema().owners());
+        Ok(nodes.into_iter().map(|node| (owners.of(node), schema.community_of(node))).collect())
     }
 
     /// The latest time that has been committed. Any one partition can tell it.
@@ -60,7 +68,8 @@ impl Source {
         }
     }
 
-    fn client(&self) -> &Client {
+    /// The client that this reads through.
+    pub fn client(&self) -> &Client {
         match self {
             Self::Live(client) => client,
             Self::Snapshot(snapshot) => snapshot.client(),

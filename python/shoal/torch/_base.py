@@ -13,7 +13,7 @@ from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot
 from ..loader import Loader, digest
 from ..results import LoaderBatch
-from . import _arguments, _batches, _gpu, _ranks
+from . import _arguments, _batches, _gpu, _ranks, _same_graph
 
 
 class BaseLoader:
@@ -52,6 +52,8 @@ class BaseLoader:
         self.data, self.transform = data, transform
         self.graph = data if graph is None else graph
         self._local = data if isinstance(data, Data) else None
+        if self._local is not None:
+            _same_graph.check(self._local, self.graph)
         self._is_bidirectional = _arguments.is_bidirectional(subgraph_type)
         self._delivery = _gpu.Delivery(pin_memory, device)
 

@@ -8,7 +8,7 @@ import torch
 from torch_geometric.data import Data
 
 from .. import _checks
-from ..errors import InvalidArgument
+from ..errors import InvalidArgument, warn
 from ..graph import Graph
 from ..importing import import_graph, log
 
@@ -20,8 +20,9 @@ def import_data(
 
     A node's id is its position in `data`, and an edge's `e_id` is its position in `edge_index`. The
     edges are taken as given, so the graph is directed. `x` and `edge_attr` are imported if they are
-    matrices of floats. Everything else stays in `data`: to get it in batches, pass both to a
-    loader, as in `NeighborLoader(data, [15, 10], graph=graph)`.
+    matrices of floats. float64 becomes float32, with a warning, and needs `round=True` if that
+    changes a value. Everything else stays in `data`: to get it in batches, pass both to a loader,
+    as in `NeighborLoader(data, [15, 10], graph=graph)`.
 
     Args:
         addresses: Any of the cluster's servers, as for `shoal.connect`.
@@ -46,6 +47,7 @@ def import_data(
     for table, name in [(nodes, "x"), (edges, "edge_attr")]:
         if (matrix := _float_matrix(data, name)) is not None:
             table[name] = matrix
+    doubles = [name for name in ("x", "edge_attr") if _is_float64((nodes | edges).get(name))]
     if "edge_attr" in edges:
         options["edge_attr"] = "edge_attr"
     if time_attr is not None:
@@ -60,7 +62,16 @@ def import_data(
     imported = {"edge_index", "num_nodes", time_attr, *({"x", "edge_attr"} & {*nodes, *edges})}
     if left_out := sorted(set(data.keys()) - imported):
         log.warning("these attributes stay in data, and are not imported: %s", ", ".join(left_out))
-    return import_graph(addresses, nodes, edges, **{"directed": True, "edge_id": "e_id", **options})
+    options = {"directed": True, "edge_id": "e_id", **options}
+    graph = import_graph(addresses, nodes, edges, **options)
+    for name in doubles:
+        stored = graph.dtype if name == "x" else "float32"
+        warn(UserWarning(f"data.{name} is float64, but is stored and comes back as {stored}"))
+    return graph
+
+
+def _is_float64(matrix: Any) -> bool:
+    return matrix is not None and bool(matrix.dtype == np.float64)
 
 
 def _float_matrix(data: Data, name: str) -> Any:

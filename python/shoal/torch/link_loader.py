@@ -64,10 +64,11 @@ class LinkNeighborLoader(BaseLoader):
         if "input_time" in kwargs:
             raise InvalidArgument("this loader has no argument input_time: pass edge_label_time")
         options = self._options(kwargs | {"input_time": edge_label_time})
-        src, self._dst = self._read_pairs(edge_label_index, bool(options.get("skip_unknown")))
+        lenient = bool(options.get("skip_unknown"))
+        src, self._dst = self._read_pairs(edge_label_index, lenient)
         if neg_sampling_ratio:
             neg_sampling = {"mode": "binary", "amount": neg_sampling_ratio}
-        self._negatives = self._read_negatives(neg_sampling, negatives)
+        self._negatives = self._read_negatives(neg_sampling, negatives, lenient)
         self._labels = self._read_labels(edge_label)
         loader = LinkLoader(self.graph, num_neighbors, src, self._dst, self._negatives, **options)
         self._wrap(loader, options)
@@ -87,7 +88,7 @@ class LinkNeighborLoader(BaseLoader):
         )
         return src, dst
 
-    def _read_negatives(self, neg_sampling: Any, ids: Any) -> Negatives | None:
+    def _read_negatives(self, neg_sampling: Any, ids: Any, lenient: bool) -> Negatives | None:
         try:
             how = NegativeSampling.cast(neg_sampling)
         except (TypeError, ValueError) as error:
@@ -95,7 +96,7 @@ class LinkNeighborLoader(BaseLoader):
         if how is None:
             return None
         if ids is not None:
-            ids = _seeds.read_ids(self.graph, "negatives", ids)
+            ids = _seeds.read_ids(self.graph, "negatives", ids, lenient)
         elif self._local is not None:
             ids = np.arange(self._local.num_nodes)
         else:

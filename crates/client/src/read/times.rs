@@ -90,7 +90,10 @@ impl Steps<'_> {
     /// The time of each given node's first row.
     pub fn created(&mut self) -> Result<Vec<Time>, Stop> {
         let before_all = vec![Time::MIN; self.scratch.given.len()];
-        Ok(self.given_row_starts(&before_all, true)?.1)
+        let (clock, starts) = self.given_row_starts(&before_all, true)?;
+        // Whether an older node still has its first row depends on compaction, which must not show.
+        let horizon = self.session.cluster.schema.horizon(clock);
+        Ok(starts.into_iter().map(|at| if at <= horizon { Time::MIN } else { at }).collect())
     }
 
     /// The epoch's clock, which every partition knows.
