@@ -45,6 +45,24 @@ We guessed that the client would be the limit, with its subgraphs and edge data.
 waiting for memory. Searching only the times, in three prefetched passes over 64 nodes, cut the row search from 1.4 to 0.6 times the cost of the list searches. What remains is that a drawn edge touches three cache
 lines where a plain one touches one, and that each list needs two searches. Keeping an entry's neighbor, time and attributes in one line is the next thing to try.
 
+## Times that changed without a word
+
+In an independent audit, one label was imported with the day on which it would be known. That took the clock a week ahead, and 67,000 live payments then got that time.
+Each acknowledgement had the clock, but nothing drew attention to it. Now `ack.late` counts, and Python and the importer warn.
+
+The count needs nothing new in the catalog. A key that is sent again must come with the same times, and gets its first clock, so counting again gives the same number.
+Rows that were given no time are not counted.
+
+Any two writers overtake each other, so a warning for every late time would be switched off. A minute counts as jitter. Plain integers were the hard case, since the audit's week
+could be 7 or 604,800,000. These options were reasoned about, and not measured:
+
+| jitter, for plain integers | why, or why not |
+| --- | --- |
+| One tick | Writers that use Unix milliseconds would be warned all the time. |
+| A share of the window | Most graphs have none. |
+| As far as the clock has moved in the last minute | A new client does not know that. |
+| **The same share of the clock as a minute is of Unix time, and at least one tick** | It is about a minute in seconds, milliseconds or nanoseconds, and one tick for days or steps. A wrong guess costs only a warning too many or too few. |
+
 ## Checking
 
 The oracle for timed graphs was written from the rules alone, and works out the clock for itself. With a window, `shoal bench` checks a run in stretches of epochs and forgets what has expired, so a long run fits in memory. The checker

@@ -88,6 +88,10 @@ class LagWarning(UserWarning):
     """A result may lack writes that were acknowledged more than five seconds ago."""
 
 
+class LateWarning(UserWarning):
+    """A write was committed, but some of its times were well before the clock and were replaced."""
+
+
 def warn(warning: Warning) -> None:
     """Warns at the caller's line, however deep in this package the call has gone."""
     package = str(Path(__file__).parent) + os.sep

@@ -13,13 +13,19 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
 from ._names import Names
-from .errors import Error, InvalidArgument, LagWarning, warn
+from .errors import Error, InvalidArgument, LagWarning, LateWarning, warn
 from .reader import Reader, view
 from .results import Ack
 
 LAG_WARNING_SECONDS = 5.0
 # `repr` leaves the graph's size out if the cluster takes longer than this to tell it.
 REPR_SECONDS = 0.5
+# It holds no numbers, so that Python shows it once for each line that writes, and not every time.
+LATE_MESSAGE = (
+    "the write is committed, but edges or rows in it were well before the graph's clock, and got"
+    " the clock's time: see `ack.late` and `ack.clock`. If your data is on time, an earlier write"
+    " or the import has taken the clock too far ahead"
+)
 
 
 def connect(
@@ -142,7 +148,7 @@ class Graph(Reader):
             src, dst: The ends of the new edges. They must exist, or be among `ids`.
             ids, x: Nodes and their new rows, of the graph's `dtype`. A new id makes a node.
             time, edge_attr, e_id: One for each edge, if the graph was imported with them. An edge
-                that is earlier than the graph's clock gets the clock as its time: see `Ack.clock`.
+                that is earlier than the graph's clock gets the clock as its time: see `Ack.late`.
             row_time: From when each row holds. By default a row is as late as the write's last
                 edge, except that a new node's first row is as early as that node's first edge.
             create_missing: Creates each end that does not exist, with a row of zeros. It never
@@ -177,7 +183,7 @@ class Graph(Reader):
             b"" if row_time is None else times("row_time", row_time, len(ids)),
         )
         key = None if key is None else _checks.text("key", key)
-        ack = self._client.write(
+        ack, is_very_late = self._client.write(
             (src.tobytes(), dst.tobytes()),
             (
                 ids.tobytes(),
@@ -188,6 +194,8 @@ class Graph(Reader):
             (key, create_missing),
             timeout,
         )
+        if is_very_late:
+            warn(LateWarning(LATE_MESSAGE))
         return Ack(*ack, history=self.history)
 
     def local_partitions(self) -> list[int]:

@@ -97,5 +97,7 @@ class Ack:
     """The graph's clock just before this write, if it has one. Any earlier time in the write was
     replaced by this one.
     """
+    late: int = 0
+    """How many edges and rows got the clock's time in place of the earlier one that you gave."""
     history: str = field(kw_only=True)
     """The history that `epoch` belongs to. Save it with the epoch."""

@@ -13,6 +13,12 @@ use crate::loader::Sampling;
 use crate::names::Names;
 use crate::results::{self, Buffer};
 
+/// Writers that run side by side overtake each other by up to this much, which is no cause for a warning.
+const JITTER: std::time::Duration = std::time::Duration::from_secs(60);
+
+/// The epoch, the position, the clock and the number of late times.
+type AckFields = (u64, u64, Option<i64>, u64);
+
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
 struct Settings {
@@ -100,6 +106,7 @@ impl Client {
         self.0.seen().0
     }
 
+    /// Also says whether some time in the write was later than jitter would explain.
     fn write(
         &self,
         py: Python,
@@ -108,12 +115,12 @@ impl Client {
         columns: (&[u8], &[u8], &[u8], &[u8]),
         key_and_create_missing: (Option<&str>, bool),
         timeout: Option<f64>,
-    ) -> PyResult<(u64, u64, Option<i64>)> {
+    ) -> PyResult<(AckFields, bool)> {
+        let (time, edge_attr, e_id, row_time) = columns;
+        let [time, e_id, row_time] = &[time, e_id, row_time].map(call::ids);
         let ack = call(py, timeout, |call| {
             let [src, dst, ids, near] = &[edges.0, edges.1, rows.0, rows.2].map(call::ids);
-            let (time, edge_attr, e_id, row_time) = columns;
             let (key, create_missing) = key_and_create_missing;
-            let [time, e_id, row_time] = &[time, e_id, row_time].map(call::ids);
             self.0.write(
                 &Write {
                     src,
@@ -134,7 +141,10 @@ impl Client {
                 call,
             )
         })?;
-        Ok((ack.epoch.0, ack.position.0, ack.clock))
+        let times = time.iter().chain(row_time.iter()).min().zip(ack.clock);
+        let is_very_late = (self.0.schema().timed.zip(times))
+            .is_some_and(|(timed, (&earliest, clock))| timed.is_gap_over(JITTER, earliest, clock));
+        Ok(((ack.epoch.0, ack.position.0, ack.clock, ack.late), is_very_late))
     }
 
     fn local_partitions(&self) -> Vec<u32> {

@@ -100,5 +100,6 @@ def test_writing_from_any_language(own_cluster, tmp_path):
 
 
 def test_time():
-    ((_, program),) = code_blocks("docs/time.md")
-    run(sys.executable, "-c", program)
+    first_example, late_labels = (program for _, program in code_blocks("docs/time.md"))
+    run(sys.executable, "-c", first_example)
+    run(sys.executable, "-W", "error::UserWarning", "-c", late_labels)

@@ -6,16 +6,30 @@ import sys
 import grpc
 import pytest
 
+import shoal
 from cluster import PATIENCE, ROOT, run
 
 
-def test_a_write_by_plain_grpc(cluster, graph, reference, new_ids, tmp_path, monkeypatch):
+@pytest.fixture
+def generated(tmp_path, monkeypatch):
     protos = ROOT / "crates/protocol/proto"
     outputs = [f"--python_out={tmp_path}", f"--grpc_python_out={tmp_path}"]
     run(sys.executable, "-m", "grpc_tools.protoc", f"-I{protos}", *outputs, "graph.proto")
     monkeypatch.syspath_prepend(tmp_path)
-    messages, services = map(importlib.import_module, ["graph_pb2", "graph_pb2_grpc"])
+    return map(importlib.import_module, ["graph_pb2", "graph_pb2_grpc"])
 
+
+def test_a_reply_counts_the_times_that_were_late(start_cluster, generated):
+    (messages, services), cluster = generated, start_cluster(1)
+    shoal.import_graph(cluster.address, edges={"src": [1], "dst": [2], "t": [10]}, time="t")
+    request = messages.WriteRequest(key="late", src=[1] * 4, dst=[2] * 4, time=[3, 9, 10, 20])
+    with grpc.insecure_channel(cluster.servers[0]["address"]) as channel:
+        replies = [services.GraphStub(channel).Write(request, timeout=PATIENCE) for _ in range(2)]
+    assert [(reply.clock, reply.late) for reply in replies] == [(10, 2), (10, 2)]
+
+
+def test_a_write_by_plain_grpc(cluster, graph, reference, new_ids, generated):
+    messages, services = generated
     a, b, absent = new_ids(3).tolist()
     x = reference.x[:2]
     request = messages.WriteRequest(key=f"grpc:{a}", src=[a], dst=[b], ids=[a, b], x=x.tobytes())

@@ -7,7 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use shoal_protocol::limits::GATEWAY_HEADER;
 use shoal_protocol::{Error, ServerId, proto};
-use shoal_types::{Epoch, Position, Time};
+use shoal_types::{Epoch, Position, Time, Timed};
 
 use crate::control::{Failed, Hedging};
 use crate::options::Deadline;
@@ -78,6 +78,8 @@ pub struct Ack {
     /// The graph's clock just before this write, if it has one. Any earlier time in the write was
     /// replaced by this one.
     pub clock: Option<Time>,
+    /// How many of its `time` and `row_time` were replaced in that way.
+    pub late: u64,
 }
 
 impl Client {
@@ -198,6 +200,8 @@ impl Client {
             epoch: Epoch(reply.epoch),
             position: Position(reply.position),
             clock: reply.clock,
+            // A server of an earlier release leaves the reply's count out.
+            late: Timed::count_late(write.time.iter().chain(write.row_time), reply.clock),
         })
     }
 }

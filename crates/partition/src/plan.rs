@@ -13,7 +13,7 @@ use crate::nodes::Nodes;
 use crate::options::Budget;
 use crate::scratch::Scratch;
 use crate::source::{Shape, Source};
-use crate::{Error, Options, Partitioner, Progress, Report, Result};
+use crate::{Error, Options, Partitioner, Progress, Report, Result, RowsAhead};
 
 /// Everything that an import has computed before it builds the partitions' files.
 pub struct Plan<'a> {
@@ -64,6 +64,7 @@ impl<'a> Plan<'a> {
 
         let first_clock = nodes.latest_time.max(graph.edge_data.latest_time);
         let timed = rules.map(|rules| Timed { first_clock, ..rules });
+        let rows_ahead = timed.and_then(|it| RowsAhead::of(&it, graph.edge_data.latest_time));
         let mut plan = Self {
             source,
             options,
@@ -73,7 +74,7 @@ impl<'a> Plan<'a> {
             layout,
             scratch,
             timed,
-            report,
+            report: Report { rows_ahead, ..report },
             fingerprint: 0,
         };
         let mut digest = Xxh3::with_seed(plan.nodes.digest);

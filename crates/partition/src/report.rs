@@ -1,10 +1,12 @@
 //! What an import found out about the graph and its partitions.
 
 use std::cmp::Reverse;
+use std::fmt;
+use std::time::Duration;
 
 use rayon::prelude::*;
 use serde::Serialize;
-use shoal_types::NodeId;
+use shoal_types::{NodeId, Time, TimeUnit, Timed};
 
 use crate::Result;
 use crate::adjacency::Adjacency;
@@ -28,6 +30,48 @@ pub struct Report {
     /// Whether every list has each neighbor an even number of times, as it does when an undirected
     /// graph is given each edge in both directions.
     pub is_doubled: bool,
+    /// Set if the nodes' rows take the graph's clock far past its last edge.
+    pub rows_ahead: Option<RowsAhead>,
+}
+
+/// A last row that is so long after the last edge that the next edges are likely to be earlier. They
+/// would all get that row's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct RowsAhead {
+    /// The time of the last edge.
+    pub last_edge: Time,
+    /// The time of the last row, at which the clock starts.
+    pub last_row: Time,
+    /// The unit of both, if they are timestamps.
+    pub unit: Option<TimeUnit>,
+}
+
+impl RowsAhead {
+    /// Tables that were exported one after the other may be this far apart.
+    const USUAL: Duration = Duration::from_secs(60 * 60);
+
+    pub(crate) fn of(timed: &Timed, last_edge: Time) -> Option<Self> {
+        let last_row = timed.first_clock;
+        (last_edge > Time::MIN && timed.is_gap_over(Self::USUAL, last_edge, last_row))
+            .then_some(Self { last_edge, last_row, unit: timed.unit })
+    }
+}
+
+impl fmt::Display for RowsAhead {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ticks = self.last_row.abs_diff(self.last_edge);
+        let gap = self.unit.map_or(ticks.to_string(), |unit| {
+            let seconds = ticks / (1_000_000_000 / unit.nanos().unsigned_abs());
+            humantime::format_duration(Duration::from_secs(seconds)).to_string()
+        });
+        write!(
+            f,
+            "the nodes' last row is {gap} after the last edge, and the graph's clock starts at that \
+             row. Every write with an earlier time will get the clock's time. If some rows are dated \
+             in the future, as a label may be, import again without them, and write each when its \
+             time has come"
+        )
+    }
 }
 
 /// One partition's loads.
@@ -80,6 +124,7 @@ impl Report {
             partitions: loads,
             hubs,
             is_doubled: is_doubled(graph)?,
+            rows_ahead: None,
         })
     }
 

@@ -61,7 +61,8 @@ pub struct TimeOptions {
     pub row_step: Option<Span>,
     /// By default a week for timestamps, and no limit for plain integers.
     pub max_late: Option<Span>,
-    /// The default is the same as for `max_late`.
+    /// By default as for `max_late`, but for timestamps at most half the window, so that one wrong time
+    /// cannot empty it.
     pub max_jump: Option<Span>,
     /// Whether idle nodes are dropped. This requires a window.
     pub drop_idle: bool,
@@ -95,11 +96,14 @@ impl TimeOptions {
             span.map(|it| it.in_unit(flag, unit, least)).transpose()
         };
         let default_limit = unit.map(|_| DEFAULT_LIMIT);
+        let window = count("--window", self.window, 1)?;
+        let default_jump = count("--max-jump", default_limit, 1)?
+            .map(|week| window.map_or(week, |window| week.min(window / 2).max(1)));
         let rules = Timed {
-            window: count("--window", self.window, 1)?,
+            window,
             row_step: count("--row-step", self.row_step, 1)?.unwrap_or(1),
             max_late: count("--max-late", self.max_late.or(default_limit), 0)?,
-            max_jump: count("--max-jump", self.max_jump.or(default_limit), 1)?,
+            max_jump: count("--max-jump", self.max_jump, 1)?.or(default_jump),
             drop_idle: self.drop_idle,
             unit,
             ..Timed::default()

@@ -16,7 +16,7 @@ use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::{WriteReply, WriteRequest};
 use shoal_protocol::reads::Refusal;
 use shoal_protocol::{ClusterMap, Error, ServerId};
-use shoal_types::GraphId;
+use shoal_types::{GraphId, Timed};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -198,6 +198,8 @@ impl reads::Graphs for Graphs {
 
 impl Hosted {
     pub async fn write(&self, write: WriteRequest, deadline: Instant) -> Result<WriteReply, Error> {
+        // A key that is sent again comes with the same times and gets the same clock, so the same count.
+        let times = [&write.time[..], &write.row_time].concat();
         let ack = self.gateway.write(write, deadline).await?;
         let (history, mark) = (ack.mark.history.to_string(), ack.mark.to_string());
         Ok(WriteReply {
@@ -206,6 +208,7 @@ impl Hosted {
             epoch: ack.epoch.0,
             position: ack.position.0,
             clock: ack.clock,
+            late: Timed::count_late(&times, ack.clock),
         })
     }
 

@@ -46,6 +46,25 @@ impl Timed {
         time != Time::MIN && time != Time::MAX
     }
 
+    /// How many of a write's times are replaced by `clock`, the graph's clock just before the write.
+    pub fn count_late<'a>(times: impl IntoIterator<Item = &'a Time>, clock: Option<Time>) -> u64 {
+        clock.map_or(0, |clock| times.into_iter().filter(|&&time| time < clock).count() as u64)
+    }
+
+    /// Whether more than `duration` lies between two times. It is for warnings only.
+    ///
+    /// Plain integers have no unit, so they are taken to count from 1970 in some unit. For small numbers,
+    /// such as days or steps, any gap of more than one is then too long.
+    pub fn is_gap_over(&self, duration: Duration, from: Time, to: Time) -> bool {
+        /// Roughly the seconds since 1970.
+        const UNIX_AGE_S: f64 = 1.8e9;
+        let ticks = match self.unit {
+            Some(unit) => unit.count(duration).unwrap_or(i64::MAX),
+            None => (to.unsigned_abs() as f64 * duration.as_secs_f64() / UNIX_AGE_S) as i64,
+        };
+        to.saturating_sub(from) > ticks.max(1)
+    }
+
     /// The start of the row step that holds `time`.
     #[inline]
     pub fn step_start(&self, time: Time) -> Time {

@@ -226,6 +226,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
              --directed or --repeats merge"
         );
     }
+    if let Some(rows_ahead) = imported.report.rows_ahead {
+        eprintln!("warning: {rows_ahead}");
+    }
     if args.json {
         println!("{:#}", summary::json(&imported, &timing)?);
     } else {

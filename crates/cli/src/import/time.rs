@@ -20,8 +20,8 @@ pub struct Args {
     /// timestamps, else no limit].
     #[arg(long, value_name = "N")]
     max_late: Option<Span>,
-    /// Refuse a write whose time is more than this far after the graph's clock [default: 7d for
-    /// timestamps, else no limit].
+    /// Refuse a write whose time is more than this far after the graph's clock [default: for
+    /// timestamps, the smaller of 7d and half the window, else no limit].
     #[arg(long, value_name = "N")]
     max_jump: Option<Span>,
 }
