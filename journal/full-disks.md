@@ -70,6 +70,9 @@ a megabyte. Now writes are refused, all three servers restart within the limit, 
 | Less is free than the tenth that rows leave | A laptop with 1.5 GB free of 16 would refuse writes to a graph of 10 MB. |
 | **What the kernel says is free, with the rows counted as free, is under a reserve that grows with the lists** | It follows what compaction needs. Opening a replica reads its whole log into memory, so the logs' size is subtracted too. |
 
+The first version refused even a tiny graph on a server whose limit was below the size of the process, which a test of reading rows from disk found. Refusing cannot help there,
+so the first 16 MiB are always accepted.
+
 A replica that is arriving holds a *claim* on the disk and memory that it will take, so that partitions which each fit cannot overfill a server together. Rows give way
 to claims, and writes ignore them: if writes take the room, the import stops. An import fails if any server is full, although two replicas would do, because the third
 would later copy the partition from its peers under the lenient rule for repairs. That can still happen to a server that was down during the import.

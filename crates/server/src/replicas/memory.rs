@@ -30,6 +30,9 @@ const WARMING_THREADS: u64 = 8;
 const WARMING_BYTES: u64 = 128 << 20;
 /// The bounds on [`Budget::unsaved_bytes`], which is otherwise a share of the reserve.
 const UNSAVED_BYTES: Range<u64> = 4 << 20..256 << 20;
+/// Lists and nodes may always take this much. It is less than the process needs for itself, so if memory
+/// is full, they are not the cause and refusing them would not help.
+const GRANTED_BYTES: u64 = 16 << 20;
 const SCRUB_BYTES_PER_S: u64 = 128 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 
@@ -38,11 +41,16 @@ fn reserve_bytes(memory: Memory) -> u64 {
     (memory.total_bytes / 10).clamp(160 << 20, 8 << 30).min(memory.total_bytes / 2)
 }
 
-/// The memory that writes must leave free, beside lists and nodes of this size. Requests need a little,
-/// compaction needs a second copy of the few stripes that it rewrites, and the rest is for the writes
-/// that are under way.
-fn write_reserve_bytes(memory: Memory, fixed_bytes: u64) -> u64 {
-    ((32 << 20) + (fixed_bytes / 2).min(96 << 20) + fixed_bytes / 8).min(memory.total_bytes / 2)
+/// What lists and nodes of `fixed_bytes` may still grow into, and how much of that writes must leave free.
+///
+/// Requests need a little of the reserve, compaction needs a second copy of the few stripes that it
+/// rewrites, and the rest is for the writes that are under way.
+fn gauge(memory: Memory, free: u64, fixed_bytes: u64) -> Gauge {
+    if let Some(granted) = GRANTED_BYTES.checked_sub(fixed_bytes) {
+        return Gauge { free: free.max(granted), reserve: 0 };
+    }
+    let reserve = (32 << 20) + (fixed_bytes / 2).min(96 << 20) + fixed_bytes / 8;
+    Gauge { free, reserve: reserve.min(memory.total_bytes / 2) }
 }
 
 /// The most memory that this server's replicas can have.
@@ -107,10 +115,8 @@ impl Budget {
         let used: u64 = rows.iter().map(|rows| rows.used_bytes).sum();
         let spare = available_bytes.saturating_add(used);
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
-        self.headroom.measure_memory(Gauge {
-            free: spare.saturating_sub(sum(Replica::reopening_bytes)),
-            reserve: write_reserve_bytes(memory, sum(Replica::fixed_bytes)),
-        });
+        let free = spare.saturating_sub(sum(Replica::reopening_bytes));
+        self.headroom.measure_memory(gauge(memory, free, sum(Replica::fixed_bytes)));
 
         let budget = spare.saturating_sub(reserve + self.headroom.claimed_memory());
         let wanted: Vec<_> = rows.iter().map(|rows| rows.wanted_bytes).collect();
