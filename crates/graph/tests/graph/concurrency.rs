@@ -1,5 +1,6 @@
 //! Readers, the applier and the compactor at once.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use shoal_graph::*;
@@ -83,20 +84,29 @@ fn everything_goes_on_in_the_middle_of_a_compaction() {
     let mut pair = Pair::new(schema(4096, Repeats::Merge), &[400_000, 10, 10], 2);
     pair.write(150, 150, 1000);
     let (Pair { replica, model, random, dir }, mut pauses) = (&mut pair, 0);
+    let mut checkpoints = BTreeSet::new();
     let mut pause = |_| {
         let (epoch, part) = (replica.applied().next(), model.part(random, 2, 5, 200));
         replica.apply(epoch, [&part]).unwrap();
         model.apply(epoch, &part);
         model.check(&replica.view(epoch).unwrap()).unwrap();
         let copied = copy(&replica.checkpoint());
-        assert_eq!(Replica::open(copied.path()).unwrap().applied(), replica.checkpointed());
+        let copied = Replica::open(copied.path()).unwrap();
+        assert_eq!(copied.applied(), replica.checkpointed());
+        model.check(&copied.view(copied.applied()).unwrap()).unwrap();
+        checkpoints.insert(copied.applied());
         pauses += 1;
     };
     replica.compact_fully(&mut pause).unwrap();
     assert!(pauses >= 4);
-    // A full compaction has several steps, and a later one may save epochs applied meanwhile.
-    assert!(replica.checkpointed() >= Epoch(2));
-    replica.compact(&mut |_| ()).unwrap();
+    // The first step saved the epoch at which it began, and none of those applied in its pauses.
+    assert!(checkpoints.iter().take(2).eq(&[Epoch::IMPORT, Epoch(2)]), "{checkpoints:?}");
+    // The last step began by saving all that the earlier steps' pauses had applied.
+    assert_eq!(replica.checkpointed(), replica.applied());
+    assert_eq!(
+        Replica::open(copy(&replica.checkpoint()).path()).unwrap().applied(),
+        Epoch(2 + pauses)
+    );
     *replica = Replica::open(dir.path()).unwrap();
     pair.check_all();
 }

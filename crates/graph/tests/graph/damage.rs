@@ -1,5 +1,6 @@
 //! Whatever happens to a file, at rest or while it is in use, a read is right or an error.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -25,8 +26,7 @@ pub fn with_every_file() -> Pair {
     }
     pair.replica.compact(&mut |_| ()).unwrap();
     let manifest = pair.replica.checkpoint().manifest().clone();
-    let kinds: std::collections::HashSet<_> =
-        manifest.files.iter().map(|it| it.name.split('.').next()).collect();
+    let kinds: HashSet<_> = manifest.files.iter().map(|it| it.name.split('.').next()).collect();
     assert_eq!(kinds.len(), 14);
     // Rows in memory are safe from damage to their files, so keep none there.
     pair.replica.limit_row_memory(0);
@@ -137,26 +137,46 @@ fn another_graphs_file_is_damage() {
     assert!(read_damaged(&ours, &ours.replica));
 }
 
-/// The lists and the nodes were checked when they were loaded, and are never read from disk again.
+/// Compaction copies rows and small logs from file to file, and rewrites the rest from memory. Either way,
+/// a damaged file must end up replaced by a right one, or still be known as damaged.
 #[test]
 fn compaction_never_makes_damage_look_sound() {
+    let (mut refusals, mut replacements) = (HashSet::new(), HashSet::new());
     for file in &with_every_file().replica.checkpoint().manifest().files {
-        let mut pair = with_every_file();
-        flip(&pair.dir.path().join(&file.name), 9);
-        if file.name.starts_with("rows") || file.name.starts_with("versions") {
-            continue;
-        }
-        pair.write(2, 9, 300);
-        let compacted = pair.replica.compact_fully(&mut |_| ());
-        assert!(matches!(compacted, Ok(()) | Err(StoreError::Damaged(_))), "{}", file.name);
-        pair.check_all();
-        let is_still_there = pair.replica.checkpoint().manifest().files.contains(file);
-        match Replica::open(pair.dir.path()) {
-            Ok(reopened) if !is_still_there => check_all(&pair.model, &reopened).unwrap(),
-            Err(StoreError::Damaged(_)) if is_still_there => {}
-            other => panic!("{}: {:?}", file.name, other.err()),
+        let kind = file.name.split('.').next().unwrap().to_owned();
+        for eighth in 0..8 {
+            let mut pair = with_every_file();
+            let (bit, place) =
+                (9 + eighth * (file.bytes - 1), format!("{} at {eighth}/8", file.name));
+            flip(&pair.dir.path().join(&file.name), bit.min(file.bytes * 8 - 1));
+            pair.write(2, 9, 300);
+            // With the old epochs gone, the files of versions are sparse enough to be rewritten.
+            pair.replica.retain(pair.replica.applied(), &[]);
+            match pair.replica.compact_fully(&mut |_| ()) {
+                Ok(()) => {}
+                Err(StoreError::Damaged(_)) => drop(refusals.insert(kind.clone())),
+                Err(error) => panic!("{place}: {error}"),
+            }
+            let holds_rows = kind == "rows" || kind == "versions";
+            if pair.replica.checkpoint().manifest().files.contains(file) {
+                // The lists and the nodes were checked when they were loaded, and are never read again.
+                assert!(!read_damaged(&pair, &pair.replica) || holds_rows, "{place}");
+                match Replica::open(pair.dir.path()) {
+                    Ok(reopened) if holds_rows => drop(read_damaged(&pair, &reopened)),
+                    Err(StoreError::Damaged(_)) => {}
+                    other => panic!("{place}: {:?}", other.err()),
+                }
+            } else {
+                replacements.insert(kind.clone());
+                pair.check_all();
+                let reopened = Replica::open(pair.dir.path()).unwrap();
+                reopened.scrub(&mut |_| ()).unwrap();
+                check_all(&pair.model, &reopened).unwrap();
+            }
         }
     }
+    assert!(refusals.contains("versions") && refusals.contains("log"), "{refusals:?}");
+    assert!(replacements.contains("neighbors"), "{replacements:?}");
 }
 
 #[test]
