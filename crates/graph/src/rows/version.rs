@@ -80,14 +80,12 @@ impl Step {
 
     /// Whether a read as of `horizon` or later can return a version that `next` has replaced.
     ///
-    /// A node's first row counts even if it was replaced at once, as the ends of a labelled edge may ask for it.
+    /// A node's first row counts even if it was replaced at once, for as long as its own time is in the
+    /// window, because the ends of a labelled edge may ask for it.
     pub fn shows(self, version: &Version, next: &Version, horizon: i64) -> bool {
         let range = self.range(version, Some(next));
-        if version.stamp.is_creation() {
-            horizon <= range.end().saturating_add(1)
-        } else {
-            !range.is_empty() && horizon <= *range.end()
-        }
+        (!range.is_empty() && horizon <= *range.end())
+            || (version.stamp.is_creation() && horizon <= version.time)
     }
 }
 

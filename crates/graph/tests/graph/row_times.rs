@@ -94,10 +94,8 @@ impl Timeline {
             assert_eq!(newest[8..], versions.last().unwrap().2);
             view.row_versions(*node, view.horizon(), |time, row| listed.push((time, row.to_vec())))
                 .unwrap();
-            // The end of a labelled edge at the horizon may still ask for its first row.
-            let keeps_first = versions
-                .get(1)
-                .is_none_or(|second| view.horizon() <= second.1 + (-second.1).rem_euclid(STEP));
+            // The end of a labelled edge may ask for its first row, if it was created in the window.
+            let keeps_first = versions[0].1 >= view.horizon();
             let is_shown = |row| {
                 (keeps_first && row == versions[0].2)
                     || times.iter().any(|&time| as_of(time) == row)
