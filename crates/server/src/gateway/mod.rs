@@ -119,14 +119,14 @@ impl Gateway {
         loop {
             let resolved = match self.resolve(&schema, &write, is_retry, deadline).await {
                 Err(unknown @ Error::UnknownNode { .. }) => {
-                    let name = self.compute(bytes, move || write.name()).await;
-                    return self.recall(name, deadline).await?.ok_or(unknown);
+                    return self.refuse(write, bytes, unknown, deadline).await;
                 }
                 resolved => resolved?,
             };
             if schema.names.is_some() && !write.ids_have_names && !resolved.created.is_empty() {
                 if std::mem::replace(&mut is_retry, true) {
-                    return Err(Error::InvalidArgument(NEEDS_NAMES.into()));
+                    let nameless = Error::InvalidArgument(NEEDS_NAMES.into());
+                    return self.refuse(write, bytes, nameless, deadline).await;
                 }
                 continue;
             }
@@ -136,6 +136,9 @@ impl Gateway {
                 Err(Error::InvalidArgument(_)) if !is_retry => {
                     is_retry = true;
                     continue;
+                }
+                Err(too_large @ Error::InvalidArgument(_)) => {
+                    return self.refuse(write, bytes, too_large, deadline).await;
                 }
                 room => room?,
             };
@@ -203,13 +206,20 @@ impl Gateway {
         schema.copied().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
     }
 
-    /// Looks up the outcome of an earlier write with this key. If there was one, its outcome is
-    /// returned in place of this write's error.
-    async fn recall(&self, name: request::Name, deadline: Instant) -> Result<Option<Ack>, Error> {
+    /// Answers a write of `bytes` that does not fit the graph as it is now. If it was committed before,
+    /// when its nodes had not gone idle yet, it gets its first acknowledgement in place of `error`.
+    async fn refuse(
+        &self,
+        write: Write,
+        bytes: usize,
+        error: Error,
+        deadline: Instant,
+    ) -> Result<Ack, Error> {
+        let name = self.compute(bytes, move || write.name()).await;
         let recall = Command::Recall { key: name.key_digest(), contents: name.contents };
         match self.ports().catalog.propose(recall, deadline).await? {
-            Outcome::Committed(ack) => Ok(Some(ack)),
-            _ => Ok(None),
+            Outcome::Committed(ack) => Ok(ack),
+            _ => Err(error),
         }
     }
 
