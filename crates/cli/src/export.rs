@@ -11,7 +11,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
+use shoal_client::admin::Admin;
 use shoal_client::{At, Call, Client, Epoch, Error, Options, PartitionId, Snapshot};
+use shoal_protocol::Dialer;
+use shoal_protocol::status::halt_pin;
 
 use crate::cluster::{Cluster, GraphName};
 use crate::tables;
@@ -56,8 +59,10 @@ pub fn run(args: Args) -> Result<()> {
     if let Err(error) = args.epoch.map_or_else(|| client.catch_up(&briefly()), |_| Ok(())) {
         eprintln!("warning: the export may lack the last writes: {error}");
     }
-    let at = args.epoch.map_or(At::Newest, |epoch| At::Epoch(Epoch(epoch)));
-    let snapshot = client.snapshot(at, &Call::default())?;
+    let snapshot = match args.epoch {
+        Some(epoch) => client.snapshot(At::Epoch(Epoch(epoch)), &Call::default())?,
+        None => newest_whole(&client, &args)?,
+    };
     fs::create_dir_all(&args.out).with_context(|| format!("cannot make {}", args.out.display()))?;
     let out = fs::canonicalize(&args.out)?;
 
@@ -85,6 +90,19 @@ pub fn run(args: Args) -> Result<()> {
         tables::import_flags(&schema),
     );
     Ok(())
+}
+
+/// The newest epoch, unless a partition's replicas have halted before it. Then it is their last.
+fn newest_whole(client: &Client, args: &Args) -> Result<Snapshot> {
+    let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
+    let status = admin.status_of(args.graph.given.as_deref());
+    let Some(epoch) = status.ok().and_then(|status| status.halted_at()) else {
+        return Ok(client.snapshot(At::Newest, &Call::default())?);
+    };
+    eprintln!(
+        "warning: a partition has halted, so the export lacks every write after epoch {epoch}"
+    );
+    Ok(client.snapshot(At::Pin(&halt_pin(epoch)), &Call::default())?)
 }
 
 /// A short deadline for calls to the catalog. An export can go on if they fail.

@@ -65,14 +65,38 @@ pub enum StoreError {
         /// What the system said.
         source: io::Error,
     },
-    /// The epoch is not a later one, or a part does not fit this partition: a bug in the caller.
-    #[error("epoch {epoch} cannot be applied: {problem}")]
-    Refused {
-        /// The epoch that was to be applied.
-        epoch: Epoch,
-        /// What does not fit.
-        problem: String,
-    },
+}
+
+/// Why an epoch was not applied. The replica is as it was before the call.
+///
+/// There is no way to refuse a write here. Every limit and every check on what a user sent comes before
+/// the commit, since what one replica cannot apply, none can.
+#[derive(Debug, thiserror::Error)]
+pub enum ApplyError {
+    /// This replica's disk failed in a step of compaction that had to come first.
+    #[error(transparent)]
+    Disk(#[from] StoreError),
+    /// The epoch could only have been committed through a bug.
+    #[error(transparent)]
+    Bug(#[from] BrokenInvariant),
+}
+
+/// A committed epoch contradicts the ones before it. The replica's files are sound, and a copy of them
+/// would meet the same contradiction.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("epoch {epoch} cannot be applied: {problem}")]
+pub struct BrokenInvariant {
+    /// The epoch that was to be applied.
+    pub epoch: Epoch,
+    /// What does not hold.
+    pub problem: String,
+}
+
+impl BrokenInvariant {
+    /// The epoch just before, which is the last that can be read.
+    pub fn last_sound_epoch(&self) -> Epoch {
+        Epoch(self.epoch.0.saturating_sub(1))
+    }
 }
 
 impl StoreError {

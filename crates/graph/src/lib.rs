@@ -44,7 +44,9 @@ mod view;
 
 pub use disk::{FileEntry, Manifest};
 pub use edge_data::EdgeData;
-pub use error::{Damage, DecodeError, ReadError, StoreError, ViewError};
+pub use error::{
+    ApplyError, BrokenInvariant, Damage, DecodeError, ReadError, StoreError, ViewError,
+};
 pub use machine::Memory;
 pub use part::Part;
 pub use replica::{Checkpoint, Replica, Stats};

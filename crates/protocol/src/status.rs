@@ -188,3 +188,23 @@ pub enum ReplicaState {
     /// Its server does not answer.
     Down,
 }
+
+/// The name of the pin that a replica makes if a bug keeps it from going past `epoch`.
+pub fn halt_pin(epoch: Epoch) -> String {
+    format!("a replica halted after epoch {epoch}")
+}
+
+impl ClusterStatus {
+    /// If most replicas of some partition have halted, the last epoch at which the whole graph can be
+    /// read. [`halt_pin`] keeps it.
+    pub fn halted_at(&self) -> Option<Epoch> {
+        let held_by_majority = |partition: &PartitionStatus| {
+            let built = partition.replicas.iter().filter(|it| it.state != ReplicaState::Building);
+            let mut epochs = Vec::from_iter(built.map(|replica| replica.epoch));
+            epochs.sort_unstable();
+            epochs.iter().rev().nth(crate::majority(epochs.len()) - 1).copied()
+        };
+        let epoch = self.partitions.iter().filter_map(held_by_majority).min()?;
+        self.pins.contains_key(&halt_pin(epoch)).then_some(epoch)
+    }
+}

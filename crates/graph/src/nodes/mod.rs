@@ -199,6 +199,12 @@ impl Nodes {
         slots.rev().filter(|&slot| self.slots.life(slot).handle == VACANT.handle).collect()
     }
 
+    /// In a graph that uses slots again, each slot and the epoch at which its node was created.
+    pub fn births(&self) -> impl Iterator<Item = (u32, Epoch)> {
+        let slots = 0..if self.drops_idle { self.slot_count } else { 0 };
+        slots.map(|slot| (slot, self.slots.life(slot).born))
+    }
+
     /// The slots whose nodes exist at no `readable` epoch, if they were created by `epoch`.
     pub fn idle(&self, readable: &Readable, epoch: Epoch) -> Vec<u32> {
         let is_idle = |life: Life| life.born <= epoch && !readable.needs(&life);

@@ -1,6 +1,7 @@
 //! Applying one epoch's parts.
 //!
-//! All that can fail comes first and changes nothing: checking the parts, and finding their nodes' slots.
+//! The parts are committed, so only a bug can make them unfit to apply. The first pass looks for one
+//! while it finds their nodes' slots, and changes nothing, so the epochs before stay readable.
 //! Then the rows, the nodes and the tails are appended to, which cannot fail, and a new state is published.
 
 use std::sync::Arc;
@@ -10,9 +11,9 @@ use super::compact::Pacer;
 use crate::disk::log::Record;
 use crate::lists::merge::EntryCount;
 use crate::nodes::When;
-use crate::rows::NewRow;
+use crate::rows::{NewRow, RowStore};
 use crate::state::State;
-use crate::{Epoch, Handle, Part, Repeats, Schema, StoreError, Time};
+use crate::{ApplyError, BrokenInvariant, Epoch, Handle, Part, Repeats, Schema, StoreError, Time};
 
 /// How many row updates are remembered for [`View::changed_since`](crate::View::changed_since).
 const RECENT_ROWS: usize = 1 << 18;
@@ -23,7 +24,7 @@ impl Replica {
         &self,
         epoch: Epoch,
         parts: impl IntoIterator<Item = &'a Part>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(), ApplyError> {
         self.apply_at(epoch, Time::MIN, parts)
     }
 
@@ -40,7 +41,7 @@ impl Replica {
         epoch: Epoch,
         clock: Time,
         parts: impl IntoIterator<Item = &'a Part>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(), ApplyError> {
         self.make_room(epoch)?;
         let mut applier = self.applier.lock();
         let state = self.state.load_full();
@@ -49,8 +50,8 @@ impl Replica {
             format!("the replica is at epoch {}", state.applied)
         })?;
         parts.into_iter().try_for_each(|part| draft.add(part))?;
-        draft.require(self.rows.has_room(epoch, draft.rows.len()), || {
-            "the partition has no room for more row versions".into()
+        draft.require(RowStore::can_number(epoch, &draft.rows), || {
+            "its rows cannot be numbered".into()
         })?;
         let Draft { mut record, rows, recent, mut self_loops, slot_count, .. } = draft;
 
@@ -138,7 +139,7 @@ impl<'a, 'p> Draft<'a, 'p> {
         }
     }
 
-    fn add(&mut self, part: &'p Part) -> Result<(), StoreError> {
+    fn add(&mut self, part: &'p Part) -> Result<(), BrokenInvariant> {
         self.require(part.fits(&self.state.schema), || "a part does not fit the schema".into())?;
         let first_new = self.before.rows + self.record.created.len() as u64;
         for &id in &part.created {
@@ -159,7 +160,7 @@ impl<'a, 'p> Draft<'a, 'p> {
     }
 
     /// Adds a part's rows. The rows of this partition from `first_new` on are those that it creates.
-    fn add_rows(&mut self, part: &'p Part, first_new: u64) -> Result<(), StoreError> {
+    fn add_rows(&mut self, part: &'p Part, first_new: u64) -> Result<(), BrokenInvariant> {
         let State { schema, nodes, .. } = self.state;
         let (width, owners) = (schema.row_bytes(), schema.owners());
         let mut has_row = vec![false; part.created.len()];
@@ -183,7 +184,7 @@ impl<'a, 'p> Draft<'a, 'p> {
         self.require(!has_row.contains(&false), || "a new node has no row".into())
     }
 
-    fn add_entries(&mut self, part: &Part) -> Result<(), StoreError> {
+    fn add_entries(&mut self, part: &Part) -> Result<(), BrokenInvariant> {
         let (lists, neighbors): (Vec<_>, Vec<_>) = part.entries.iter().copied().unzip();
         let are_handles = neighbors.iter().all(|&neighbor| neighbor <= Handle::MAX);
         self.require(are_handles, || "a neighbor is not a handle".into())?;
@@ -201,7 +202,7 @@ impl<'a, 'p> Draft<'a, 'p> {
     }
 
     /// The slot of each node, which must exist or have been created by this epoch so far.
-    fn slots_of(&self, mut handles: &[Handle]) -> Result<Vec<u32>, StoreError> {
+    fn slots_of(&self, mut handles: &[Handle]) -> Result<Vec<u32>, BrokenInvariant> {
         let (nodes, mut slots) = (&self.state.nodes, Vec::with_capacity(handles.len()));
         let owners = self.state.schema.owners();
         let new_slot = |node: Handle| {
@@ -213,7 +214,7 @@ impl<'a, 'p> Draft<'a, 'p> {
             let old = handles.iter().take_while(|&&node| new_slot(node).is_none()).count();
             if let Err(at) = nodes.find(&handles[..old], &self.before, &mut slots) {
                 let problem = format!("the partition has no node with the handle {}", handles[at]);
-                return Err(StoreError::Refused { epoch: self.record.epoch, problem });
+                return Err(BrokenInvariant { epoch: self.record.epoch, problem });
             }
             slots.extend(handles.get(old).and_then(|&node| new_slot(node)));
             handles = handles.get(old + 1..).unwrap_or_default();
@@ -222,11 +223,15 @@ impl<'a, 'p> Draft<'a, 'p> {
     }
 
     #[inline(always)]
-    fn require(&self, condition: bool, problem: impl FnOnce() -> String) -> Result<(), StoreError> {
+    fn require(
+        &self,
+        condition: bool,
+        problem: impl FnOnce() -> String,
+    ) -> Result<(), BrokenInvariant> {
         if condition {
             Ok(())
         } else {
-            Err(StoreError::Refused { epoch: self.record.epoch, problem: problem() })
+            Err(BrokenInvariant { epoch: self.record.epoch, problem: problem() })
         }
     }
 }

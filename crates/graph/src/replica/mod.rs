@@ -125,7 +125,7 @@ impl Replica {
         );
         let ((nodes, appender), rows) = (loaded?, rows?);
         let vacant = nodes.vacant();
-        rows.forget(&vacant);
+        rows.forget_earlier_nodes(nodes.births());
         let readable = Arc::new(Readable::new(layout.kept.clone(), &nodes.timeline, &schema));
         let mut leftovers = Leftovers::default();
         leftovers.readable.push(Arc::downgrade(&readable));

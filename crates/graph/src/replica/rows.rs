@@ -5,6 +5,16 @@ use super::compact::{Pacer, Saver};
 use crate::{Damage, Epoch, Manifest, RowMemory, StoreError, Time};
 
 impl Replica {
+    /// A partition that holds this many versions of rows must be sent no more. Applying does not stop
+    /// there: cells on disk are numbered in 32 bits, which leaves room for as many dead ones again, and
+    /// for the writes that were under way.
+    pub const MAX_ROW_VERSIONS: u64 = 1 << 30;
+
+    /// How many versions of rows it holds. Each node has at least one.
+    pub fn row_versions(&self) -> u64 {
+        self.rows.versions()
+    }
+
     /// The memory that the feature rows use, and what they would like to.
     pub fn row_memory(&self) -> RowMemory {
         self.rows.memory()

@@ -18,6 +18,10 @@ use crate::{Epoch, NodeId};
 /// A head has room for epochs below this. A row that is written later is found through its history.
 const HEAD_EPOCHS: u64 = (1 << (64 - Frame::BITS)) - 1;
 
+/// An array's length takes this many bits of a word, and its start the rest. So there can be eight
+/// records for each version that a partition may hold, of which growing arrays waste at most three.
+const LENGTH_BITS: u32 = 31;
+
 const NO_LOCATION: u32 = u32::MAX;
 
 pub(super) struct Index {
@@ -26,7 +30,7 @@ pub(super) struct Index {
     is_timed: bool,
     /// For each slot: the id, then `epoch << Frame::BITS | frame`. The id is set when a frame first is.
     heads: Words,
-    /// For each slot: `start << 32 | length` of its array.
+    /// For each slot: `start << LENGTH_BITS | length` of its array.
     arrays: Words,
     /// For each record of an array: the stamp, then `location << 32 | frame`.
     records: Words,
@@ -37,24 +41,32 @@ pub(super) struct Index {
 /// A range of records. It has room for the next power of two.
 #[derive(Clone, Copy)]
 pub(super) struct Array {
-    start: u32,
+    start: u64,
     length: u32,
+}
+
+impl Array {
+    #[inline(always)]
+    fn record(self, at: u32) -> u64 {
+        self.start + u64::from(at)
+    }
 }
 
 /// Which records are free.
 #[derive(Default)]
 pub(super) struct Heap {
-    end: u32,
+    end: u64,
     /// At `k`, the starts of free arrays of `2^k` records.
-    free: [Vec<u32>; 32],
+    free: [Vec<u64>; 32],
 }
 
 impl Heap {
     fn allocate(&mut self, length: u32) -> Array {
         let room = length.next_power_of_two();
         let start = self.free[room.ilog2() as usize].pop().unwrap_or_else(|| {
-            self.end = self.end.checked_add(room).expect("writes are refused before this");
-            self.end - room
+            assert!(self.end >> (64 - LENGTH_BITS) == 0, "writes are refused long before this");
+            self.end += u64::from(room);
+            self.end - u64::from(room)
         });
         Array { start, length }
     }
@@ -64,7 +76,7 @@ impl Heap {
     }
 
     /// How many records have ever been in use at once.
-    pub fn records(&self) -> u32 {
+    pub fn records(&self) -> u64 {
         self.end
     }
 }
@@ -97,7 +109,7 @@ impl History<'_> {
             let (stamp, frame) = (Stamp::new(Epoch::IMPORT, 0), frame_of(self.head));
             return Version { stamp, time: i64::MIN, location: Some(self.slot), frame };
         }
-        let record = u64::from(self.array.start + at);
+        let record = self.array.record(at);
         let [stamp, place] = self.index.records.group(record).expect("it has been written");
         let place = place.load(Acquire);
         Version {
@@ -129,14 +141,14 @@ impl History<'_> {
         if length == 0 {
             return self.len();
         }
-        let is_shown = |record: u32| self.index.times.get(record.into()) as i64 <= time;
-        let (mut first, mut left) = (start, length);
+        let is_shown = |record: u64| self.index.times.get(record) as i64 <= time;
+        let (mut first, mut left) = (start, u64::from(length));
         while left > 1 {
             let middle = first + left / 2;
             first = select_unpredictable(is_shown(middle), middle, first);
             left -= left / 2;
         }
-        first - start + u32::from(is_shown(first))
+        (first - start) as u32 + u32::from(is_shown(first))
     }
 
     /// The place and the state of a version, unless it has been dropped.
@@ -148,7 +160,7 @@ impl History<'_> {
     /// Starts to fetch the newest records, where every search begins.
     #[inline(always)]
     pub fn prefetch(&self) {
-        let last = u64::from(self.array.start + self.array.length.saturating_sub(1));
+        let last = self.array.record(self.array.length.saturating_sub(1));
         self.index.records.prefetch(2 * last);
     }
 
@@ -157,14 +169,14 @@ impl History<'_> {
     pub fn prefetch_times(&self) {
         let Array { start, length } = self.array;
         for quarter in 0..4 {
-            self.index.times.prefetch(u64::from(start) + u64::from(length) * (2 * quarter + 1) / 8);
+            self.index.times.prefetch(start + u64::from(length) * (2 * quarter + 1) / 8);
         }
     }
 
     /// Starts to fetch the version at a place.
     #[inline(always)]
     pub fn prefetch_version(&self, at: u32) {
-        self.index.records.prefetch(2 * u64::from(self.array.start + at));
+        self.index.records.prefetch(2 * self.array.record(at));
     }
 }
 
@@ -223,14 +235,12 @@ impl Index {
     #[inline(always)]
     pub fn history(&self, slot: u32) -> History<'_> {
         let head = self.heads.get(2 * u64::from(slot) + 1);
-        let array = self.arrays.get(slot.into());
-        let array = Array { start: (array >> 32) as u32, length: array as u32 };
-        History { index: self, slot, head, array }
+        History { index: self, slot, head, array: self.array(slot) }
     }
 
     /// Whether a node has more than one version. This does not touch its head.
     pub fn has_old_versions(&self, slot: u32) -> bool {
-        self.arrays.get(slot.into()) as u32 > 1
+        self.array(slot).length > 1
     }
 
     pub fn set_id(&self, slot: u32, id: NodeId) {
@@ -241,7 +251,7 @@ impl Index {
     pub fn update(&self, slot: u32, at: u32, version: Version) {
         let history = self.history(slot);
         if history.array.length > 0 {
-            self.write(history.array.start + at, version);
+            self.write(history.array.record(at), version);
         }
         if at + 1 == history.len() {
             self.set_head(slot, version);
@@ -256,7 +266,7 @@ impl Index {
             let versions: Vec<_> = history.versions().chain([version]).collect();
             return self.replace(heap, slot, &versions);
         }
-        self.write(start + length, version);
+        self.write(history.array.record(length), version);
         self.set_array(slot, Array { start, length: length + 1 });
         self.set_head(slot, version);
         None
@@ -281,8 +291,8 @@ impl Index {
         Some(old).filter(|old| old.length > 0)
     }
 
-    fn write(&self, record: u32, version: Version) {
-        let (record, location) = (u64::from(record), version.location.unwrap_or(NO_LOCATION));
+    fn write(&self, record: u64, version: Version) {
+        let location = version.location.unwrap_or(NO_LOCATION);
         let frame = version.frame.map_or(0, Frame::number);
         self.records.set(2 * record, version.stamp.0);
         self.records.set(2 * record + 1, u64::from(location) << 32 | u64::from(frame));
@@ -291,8 +301,14 @@ impl Index {
         }
     }
 
+    #[inline(always)]
+    fn array(&self, slot: u32) -> Array {
+        let word = self.arrays.get(slot.into());
+        Array { start: word >> LENGTH_BITS, length: (word & ((1 << LENGTH_BITS) - 1)) as u32 }
+    }
+
     fn set_array(&self, slot: u32, array: Array) {
-        self.arrays.set(slot.into(), u64::from(array.start) << 32 | u64::from(array.length));
+        self.arrays.set(slot.into(), array.start << LENGTH_BITS | u64::from(array.length));
     }
 
     fn set_head(&self, slot: u32, version: Version) {

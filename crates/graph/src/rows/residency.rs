@@ -52,7 +52,7 @@ impl RowStore {
             used_bytes: frames * row_bytes,
             wanted_bytes: wanted.max(self.frames.used().into()) * row_bytes,
             index_bytes: u64::from(ledger.nodes) * Index::NODE_BYTES
-                + u64::from(ledger.heap.records()) * self.index.record_bytes()
+                + ledger.heap.records() * self.index.record_bytes()
                 + frames * 8,
             unsaved_bytes: ledger.unsaved.len() as u64 * self.shape.version_bytes(),
         }
@@ -133,10 +133,7 @@ impl RowStore {
                 continue;
             }
             let cells = block.file.cells(block.locations, &mut buffer)?;
-            // The imported file may still hold the row of a dropped node whose slot has been reused.
-            let rows = keys.iter().zip(cells).zip(wanted).filter(|((key, cell), is_wanted)| {
-                *is_wanted && (!block.is_for_old_versions || self.index.id(key.slot) == cell.id)
-            });
+            let rows = keys.iter().zip(cells).zip(wanted).filter(|(_, is_wanted)| *is_wanted);
             self.load(&Vec::from_iter(rows.map(|((key, cell), _)| (key.slot, key.stamp, cell))));
             bytes = bytes.saturating_sub(buffer.len() as u64);
         }

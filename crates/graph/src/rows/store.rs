@@ -17,9 +17,6 @@ use crate::mix;
 use crate::retention::Retention;
 use crate::{Damage, Epoch, Manifest, NodeId, Schema, StoreError};
 
-/// Writes of rows are refused beyond this many versions, which leaves the index and the locations room.
-const MAX_VERSIONS: u64 = 1 << 30;
-
 /// Loading from disk leaves this many frames for written rows.
 pub(super) const MAX_CAPACITY: u32 = Frame::MAX - (1 << 26);
 
@@ -239,7 +236,7 @@ impl RowStore {
         Ok(())
     }
 
-    /// Puts each node's versions in order, and drops those of earlier nodes that had its slot.
+    /// Puts each node's versions in order.
     fn sort_histories(&self, ledger: &mut Ledger) {
         for slot in (0..ledger.nodes).filter(|&slot| self.index.has_old_versions(slot)) {
             let mut versions: Vec<_> = self.index.history(slot).versions().collect();
@@ -248,18 +245,34 @@ impl RowStore {
                 let old = self.index.replace(&mut ledger.heap, slot, &versions);
                 old.into_iter().for_each(|array| ledger.heap.free(array));
             }
-            if let Some(first @ 1..) = versions.iter().rposition(|it| it.stamp.is_creation()) {
-                self.keep_only(ledger, slot, |at| at >= first);
+        }
+    }
+
+    /// Drops the rows that the files still hold of earlier nodes in each slot. It takes the slots with
+    /// the epoch at which their present node was created, which for a vacant slot is the greatest.
+    pub fn forget_earlier_nodes(&self, births: impl Iterator<Item = (u32, Epoch)>) {
+        let ledger = &mut *self.ledger.lock();
+        for (slot, born) in births.filter(|&(_, born)| born > Epoch::IMPORT) {
+            if let earlier @ 1.. = self.index.history(slot).count_at(Epoch(born.0 - 1)) {
+                self.keep_only(ledger, slot, |at| at >= earlier as usize);
             }
         }
     }
 
-    /// Whether an epoch with this many rows can be appended.
-    pub fn has_room(&self, epoch: Epoch, rows: usize) -> bool {
-        rows == 0
-            || (epoch <= Stamp::MAX_EPOCH
-                && rows < Stamp::MAX_PLACE as usize
-                && self.ledger.lock().versions + rows as u64 <= MAX_VERSIONS)
+    /// Whether each of an epoch's rows can get a [`Stamp`] of its own.
+    pub fn can_number(epoch: Epoch, rows: &[NewRow]) -> bool {
+        let most = Stamp::MAX_PLACE as usize;
+        let most_for_one_node = || {
+            let mut slots = Vec::from_iter(rows.iter().map(|row| row.slot));
+            slots.sort_unstable();
+            slots.chunk_by(u32::eq).map(<[_]>::len).max()
+        };
+        epoch <= Stamp::MAX_EPOCH && (rows.len() < most || most_for_one_node() < Some(most))
+    }
+
+    /// How many versions it holds, of all its nodes.
+    pub fn versions(&self) -> u64 {
+        self.ledger.lock().versions
     }
 
     /// Adds the rows of an epoch, in commit order.

@@ -127,13 +127,10 @@ fn a_part_that_does_not_fit_is_refused_whole() {
         Part { row_times: vec![0], ..row(own, 4) },
     ];
     for misfit in misfits {
-        assert!(matches!(
-            pair.replica.apply(Epoch(2), [&good, &misfit]),
-            Err(StoreError::Refused { .. })
-        ));
+        assert!(matches!(pair.replica.apply(Epoch(2), [&good, &misfit]), Err(ApplyError::Bug(_))));
     }
     for epoch in [Epoch(0), Epoch(1), Epoch(u64::MAX)] {
-        assert!(matches!(pair.replica.apply(epoch, [&good]), Err(StoreError::Refused { .. })));
+        assert!(matches!(pair.replica.apply(epoch, [&good]), Err(ApplyError::Bug(_))));
     }
     pair.model.check_stats(pair.replica.stats());
     pair.apply(&good);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use shoal_catalog::Digest;
 use shoal_graph::Epoch;
-use shoal_graph::{Manifest, Replica};
+use shoal_graph::{Manifest, Part, Replica};
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Mark;
 use shoal_types::{GraphId, NodeId, PartitionId};
@@ -19,7 +19,7 @@ use super::messages::{
     Addressed, Fetch, Fetched, Lend, Locate, Located, Question, ReadFile, Request, Store, Stored,
     Surveyed, Upload, decode, encode,
 };
-use super::parts::PartName;
+use super::parts::{PartName, SealedPart};
 use super::slot::Slot;
 use super::staging::PIECE_BYTES;
 
@@ -103,6 +103,10 @@ impl Replicas {
     }
 
     async fn store(&self, Store { parts }: Store) -> Result<Stored, String> {
+        for (name, part) in &parts {
+            let replica = self.slot(name.partition).and_then(|slot| slot.replica());
+            admit_rows(replica.map_or(0, |replica| replica.row_versions()), name.partition, part)?;
+        }
         if !parts.is_empty() {
             self.headroom
                 .admit_write(parts.iter().map(|(_, part)| part.bytes().len() as u64).sum())?;
@@ -117,7 +121,8 @@ impl Replicas {
         let Some(applied) = slot.serving().map(|replica| replica.applied()) else { return false };
         let state = self.ports.state();
         let oldest = state.log.after(applied).next();
-        state.log.covers(slot.partition, applied)
+        slot.halted().is_none()
+            && state.log.covers(slot.partition, applied)
             && oldest.is_none_or(|record| state.now.since(record.at) <= MAX_BACKLOG)
     }
 
@@ -183,10 +188,42 @@ impl Replicas {
     }
 }
 
+/// Refuses a part with rows if its partition holds as many versions as it may. The write then gets no
+/// receipt, and so cannot be committed.
+fn admit_rows(versions: u64, partition: PartitionId, part: &SealedPart) -> Result<(), String> {
+    let has_rows = || Part::decode(part.bytes()).is_ok_and(|part| !part.nodes.is_empty());
+    if versions >= Replica::MAX_ROW_VERSIONS && has_rows() {
+        return Err(format!(
+            "partition {partition} holds {versions} versions of rows, and takes no more: remove \
+             pins, or export the graph and import it with more partitions or a --window"
+        ));
+    }
+    Ok(())
+}
+
 fn locate_in(slot: &Slot, ids: &[NodeId]) -> Option<Located> {
     let replica: Arc<Replica> = slot.serving()?;
     let view = replica.view(replica.applied()).ok()?;
     let mut handles = Vec::with_capacity(ids.len());
     let active_since = view.locate(ids, &mut handles);
     Some(Located { epoch: view.epoch(), handles, active_since, nodes: view.stored_nodes() })
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_types::Handle;
+
+    use super::*;
+
+    #[test]
+    fn a_partition_that_is_full_of_row_versions_takes_edges_and_no_rows() {
+        let edge = Part { entries: vec![(Handle(0), Handle(1))], ..Part::default() };
+        let row = Part { nodes: vec![Handle(0)], ..edge.clone() };
+        let admits = |versions, part: &Part| {
+            admit_rows(versions, PartitionId(0), &SealedPart::new(part.encode())).is_ok()
+        };
+        assert!(admits(Replica::MAX_ROW_VERSIONS - 1, &row));
+        assert!(!admits(Replica::MAX_ROW_VERSIONS, &row));
+        assert!(admits(Replica::MAX_ROW_VERSIONS, &edge));
+    }
 }

@@ -4,6 +4,9 @@
 //! fetches and stores any part that this server lacks, so that there are three copies again. If no
 //! peer has the part, the follower waits for as long as that takes, since a late replica is safe
 //! and a wrong one is not. Each partition has its own follower, so one that waits delays no other.
+//!
+//! Only a bug can make a committed epoch impossible to apply. The follower then [halts](super::halt)
+//! the replica.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,15 +15,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Log, State, WriteId, WriteRecord};
-use shoal_graph::{Part, Replica, StoreError};
+use shoal_graph::{ApplyError, BrokenInvariant, Part, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::Replicas;
 use super::messages::Fetch;
 use super::parts::{PartName, PartStore, SealedPart};
 use super::slot::Slot;
+use super::{Replicas, halt};
 
 /// No further epoch joins a step of this many parts.
 const STEP_PARTS: usize = 1024;
@@ -67,6 +70,10 @@ impl<'a> Follower<'a> {
     pub async fn run(mut self) -> Epoch {
         let mut retained = None;
         loop {
+            if let Some(broken) = self.slot.halted() {
+                self.replicas.keep_readable(&broken).await;
+                return broken.epoch;
+            }
             let state = self.replicas.ports.state();
             let applied = self.replica.applied();
             if !state.log.covers(self.slot.partition, applied) {
@@ -123,8 +130,13 @@ impl<'a> Follower<'a> {
                 }
                 return None;
             }
-            Err(error @ StoreError::Io { .. }) => self.slot.note(Some(error.to_string())),
-            Err(error) => self.slot.condemn(&self.replica, &error),
+            Err(ApplyError::Disk(error @ StoreError::Io { .. })) => {
+                self.slot.note(Some(error.to_string()));
+            }
+            Err(ApplyError::Disk(damage)) => self.slot.condemn(&self.replica, &damage),
+            Err(ApplyError::Bug(broken)) => {
+                self.replicas.halt(self.slot, &self.replica, broken).await
+            }
         }
         sleep(RETRY).await;
         None
@@ -240,7 +252,7 @@ fn apply(
     log: &Log,
     step: &Step,
     room: u64,
-) -> Result<(), StoreError> {
+) -> Result<(), ApplyError> {
     for (epoch, writes) in step {
         if !writes.is_empty() && replica.unsaved_bytes() >= room {
             replica.compact(&mut |_| ())?;
@@ -252,11 +264,9 @@ fn apply(
         for &WriteRecord { write, clock, ref first_rows, .. } in records {
             let stored = || store.get(PartName { write, partition: slot.partition });
             let Some(part) = unsaved.get(&write).cloned().or_else(stored) else { return Ok(()) };
-            let refuse = |error: shoal_graph::DecodeError| StoreError::Refused {
-                epoch: *epoch,
-                problem: error.to_string(),
-            };
-            let mut part = Part::decode(part.bytes()).map_err(refuse)?;
+            // The part has passed its checksum, so these are the bytes that the gateway made.
+            let mut part = Part::decode(part.bytes())
+                .map_err(|error| BrokenInvariant { epoch: *epoch, problem: error.to_string() })?;
             part.place(first_rows, replica.schema());
             if let Some(clock) = clock {
                 part.stamp(clock, replica.schema());
@@ -264,7 +274,8 @@ fn apply(
             parts.push(part);
         }
         let clock = log.record(*epoch).and_then(|record| record.new_clock);
-        replica.apply_at(*epoch, clock.unwrap_or(shoal_types::Time::MIN), &parts)?;
+        let clock = clock.unwrap_or(shoal_types::Time::MIN);
+        halt::catching_panics(*epoch, || replica.apply_at(*epoch, clock, &parts))?;
         slot.wake_readers();
         unsaved.retain(|write, _| !writes.contains(write));
     }

@@ -6,7 +6,7 @@
 //! For each partition that the catalog places here there is a [`slot`] and one task, which opens or
 //! [`copy`]s a replica and has it [`follow`] the log. A restart, an old disk, an empty disk and
 //! damage are therefore all handled as being behind. A replica answers nothing until it holds the
-//! epoch that was newest when it was opened.
+//! epoch that was newest when it was opened, unless a bug has made it [`halt`] before that.
 //!
 //! [`upkeep`] compacts and scrubs, [`space`] frees the disk, [`memory`] decides how many rows are
 //! in memory, and [`headroom`] refuses what would fill either.
@@ -18,6 +18,7 @@ mod answer;
 mod copy;
 pub(crate) mod folder;
 mod follow;
+mod halt;
 pub(crate) mod headroom;
 pub(crate) mod holdings;
 pub(crate) mod import;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_graph::{Checkpoint, FileEntry, Replica};
+use shoal_graph::{BrokenInvariant, Checkpoint, FileEntry, Replica};
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -22,11 +22,14 @@ struct Tenant {
     replica: Arc<Replica>,
     /// The newest epoch when it was opened. It answers nothing until it holds that.
     start_epoch: Epoch,
+    /// Set if it has [halted](super::halt). It then holds all that it ever can, and answers for that.
+    halted: Option<BrokenInvariant>,
 }
 
 impl Tenant {
     fn serving(&self) -> Option<&Arc<Replica>> {
-        (self.replica.applied() >= self.start_epoch).then_some(&self.replica)
+        (self.replica.applied() >= self.start_epoch || self.halted.is_some())
+            .then_some(&self.replica)
     }
 }
 
@@ -90,12 +93,13 @@ impl Slot {
 
     pub fn report(&self) -> ReplicaReport {
         let replica = self.replica();
+        let halted = self.halted().as_ref().map(describe_halt);
         let stats = replica.as_ref().map(|replica| replica.stats()).unwrap_or_default();
         ReplicaReport {
             graph: self.graph,
             partition: self.partition,
             serving: self.serving().is_some(),
-            trouble: self.trouble.lock().clone(),
+            trouble: halted.or_else(|| self.trouble.lock().clone()),
             copied: *self.copied.lock(),
             held_by_pins: replica.as_ref().map(|it| it.held_by_pins()).unwrap_or_default(),
             applied: replica.map(|replica| replica.applied()).unwrap_or_default(),
@@ -108,7 +112,7 @@ impl Slot {
     }
 
     pub fn fill(&self, replica: Arc<Replica>, start_epoch: Epoch) {
-        let former = self.tenant.lock().replace(Tenant { replica, start_epoch });
+        let former = self.tenant.lock().replace(Tenant { replica, start_epoch, halted: None });
         self.wake_readers();
         self.note(None);
         *self.copied.lock() = None;
@@ -137,6 +141,25 @@ impl Slot {
             self.vacated.notify_one();
             self.wake_readers();
         }
+    }
+
+    /// Records that a replica can go no further, unless it has been replaced already.
+    pub fn halt(&self, replica: &Arc<Replica>, broken: BrokenInvariant) {
+        let mut tenant = self.tenant.lock();
+        if let Some(tenant) = tenant.as_mut().filter(|it| Arc::ptr_eq(&it.replica, replica)) {
+            tracing::error!(partition = %self.partition, "{}", describe_halt(&broken));
+            tenant.halted = Some(broken);
+        }
+    }
+
+    /// What has halted the replica, if anything has.
+    pub fn halted(&self) -> Option<BrokenInvariant> {
+        self.tenant.lock().as_ref()?.halted.clone()
+    }
+
+    /// The replica, if its files may be rewritten.
+    pub fn compactable(&self) -> Option<Arc<Replica>> {
+        self.replica().filter(|_| self.halted().is_none())
     }
 
     /// The replica's checkpoint, which is kept for a peer to copy.
@@ -170,6 +193,16 @@ impl Slot {
         let mut loans = self.loans.lock();
         loans.extract_if(.., |(_, until)| *until <= now).map(|(checkpoint, _)| checkpoint).collect()
     }
+}
+
+/// What an operator is told of a halted replica.
+fn describe_halt(broken: &BrokenInvariant) -> String {
+    format!(
+        "{broken}. This is a bug in Shoal: please report it. The replica keeps its files, answers up to \
+         epoch {}, and takes no writes. If the partition's other replicas say the same, run `shoal export` \
+         and import the result",
+        broken.last_sound_epoch()
+    )
 }
 
 #[cfg(test)]

@@ -58,7 +58,9 @@ impl Replicas {
         loop {
             sleep(std::mem::replace(&mut rest, TICK)).await;
             for slot in self.slots() {
-                let Some(replica) = slot.replica().filter(|it| is_due(&slot, it)) else { continue };
+                let Some(replica) = slot.compactable().filter(|it| is_due(&slot, it)) else {
+                    continue;
+                };
                 let kept = replica.clone();
                 let job = move |pace: &mut dyn FnMut(u64)| step(&kept, pace);
                 match self.ports.disk.paced(Some(COMPACTION_BYTES_PER_S), job).await {
@@ -93,7 +95,7 @@ impl Replicas {
                     && state.horizon > Epoch::IMPORT
                     && last.is_none_or(|(_, at, rest)| at.elapsed() >= *rest);
                 let follows = |replica: &Arc<Replica>| replica.applied() >= state.horizon;
-                let Some(replica) = slot.replica().filter(|it| is_due && follows(it)) else {
+                let Some(replica) = slot.compactable().filter(|it| is_due && follows(it)) else {
                     continue;
                 };
                 // By then the follower has told the replica of this horizon.
