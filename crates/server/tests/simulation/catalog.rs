@@ -45,6 +45,11 @@ impl Consensus {
         self.holds.lock().is_some_and(|holds| self.queue.lock().iter().any(|(it, _)| holds(it)))
     }
 
+    /// Changes the commands that are on their way.
+    pub fn alter(&self, change: fn(&mut Command)) {
+        self.queue.lock().iter_mut().for_each(|(command, _)| change(command));
+    }
+
     pub fn release(&self) {
         *self.holds.lock() = None;
         self.proposed.notify_one();

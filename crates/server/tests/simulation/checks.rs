@@ -137,7 +137,7 @@ impl World {
         }
     }
 
-    fn check_view(
+    pub fn check_view(
         &self,
         view: &shoal_graph::View,
         partition: PartitionId,
@@ -184,6 +184,12 @@ impl World {
             drop(drive);
             self.start(id);
         }
+        self.catch_up().await;
+        self.check_reads();
+    }
+
+    /// Waits until every replica holds every write.
+    pub async fn catch_up(&self) {
         let is_whole = || {
             let state = self.state();
             self.partitions().all(|partition| {
@@ -194,7 +200,6 @@ impl World {
             })
         };
         self.until("every replica has every write", is_whole).await;
-        self.check_reads();
     }
 
     /// Waits until checkpoints have let the log be cut, and every part be dropped.

@@ -26,15 +26,24 @@ struct Built {
 impl World {
     /// Imports the graph, leaving out the uploads to one server if it is given.
     pub async fn import(self: &Arc<Self>, left_out: Option<usize>) {
+        self.import_with(left_out, |partition, writer| self.write_ring(partition, writer)).await;
+        self.heal().await;
+    }
+
+    /// Imports the graph whose partitions `fill` writes.
+    pub async fn import_with(
+        &self,
+        left_out: Option<usize>,
+        fill: impl Fn(PartitionId, &mut SegmentWriter),
+    ) {
         self.begin_import().await;
         for partition in self.partitions() {
-            let built = self.build(partition);
+            let built = self.build_with(partition, &fill);
             for id in self.replicas_of(partition).into_iter().filter(|&id| Some(id) != left_out) {
                 self.upload(id, &built).await.unwrap();
             }
         }
         self.commit_import().await.unwrap();
-        self.heal().await;
     }
 
     async fn begin_import(&self) {
@@ -48,9 +57,11 @@ impl World {
     }
 
     fn build(&self, partition: PartitionId) -> Built {
-        let dir = tempfile::tempdir().unwrap();
+        self.build_with(partition, |partition, writer| self.write_ring(partition, writer))
+    }
+
+    fn write_ring(&self, partition: PartitionId, writer: &mut SegmentWriter) {
         let (nodes, owners) = (self.model.lock().at(Epoch::IMPORT), self.schema.owners());
-        let mut writer = SegmentWriter::create(dir.path(), &self.schema, partition).unwrap();
         for (&id, node) in nodes.iter().filter(|(id, _)| owners.of(imported(**id)) == partition) {
             writer.push_node(NodeId(id), &node.row).unwrap();
             writer.push_list(&node.list.iter().map(|&id| id as u32).collect::<Vec<_>>()).unwrap();
@@ -58,6 +69,16 @@ impl World {
         let shard = nodes.keys().map(|&id| (NodeId(id), id as u32));
         let shard: Vec<_> = shard.filter(|&(id, _)| owners.shard_of(id) == partition).collect();
         writer.write_directory(&shard).unwrap();
+    }
+
+    fn build_with(
+        &self,
+        partition: PartitionId,
+        fill: impl Fn(PartitionId, &mut SegmentWriter),
+    ) -> Built {
+        let dir = tempfile::tempdir().unwrap();
+        let mut writer = SegmentWriter::create(dir.path(), &self.schema, partition).unwrap();
+        fill(partition, &mut writer);
         let manifest = writer.finish().unwrap();
         let read = |name: &str| std::fs::read(Path::join(dir.path(), name)).unwrap();
         Built { files: manifest.files.iter().map(|file| read(&file.name)).collect(), manifest }

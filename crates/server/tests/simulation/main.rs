@@ -4,18 +4,22 @@
 //! the real ones. Time, the network, `fsync` and the catalog's consensus are made up here, so a run
 //! takes milliseconds and repeats exactly. Raft has a simulation of its own.
 //!
-//! [`races`] scripts the known dangers. [`random`] looks for the unknown ones: `SHOAL_SEEDS=17..18`
-//! replays one seed, and `SHOAL_TRACE=1` prints what happens in it.
+//! [`races`] scripts the known dangers. [`random`] looks for the unknown ones among faults, and
+//! [`combinations`] among the options of graphs and writes. `SHOAL_SEEDS=17..18` replays one seed,
+//! and `SHOAL_TRACE=1` prints what happens in it.
 
 #![allow(clippy::unwrap_used)]
 
 mod catalog;
 mod checks;
+mod combinations;
 mod disk;
+mod halts;
 mod import;
 mod model;
 mod network;
 mod races;
 mod random;
+mod seeds;
 mod sharing;
 mod world;

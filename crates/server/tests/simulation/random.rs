@@ -3,7 +3,6 @@
 //! Any number of servers may be down, cut off or without power at once. Disks lose or change what was
 //! synced on only one server at a time, since three replicas promise no more than that.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -15,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::model::IMPORTED;
 use crate::network::CATALOG;
+use crate::seeds::for_each_seed;
 use crate::world::{World, schema, simulate};
 
 /// Who writes, and through whom.
@@ -55,28 +55,10 @@ fn random_faults_lose_nothing_when_servers_drop_parts_early_for_lack_of_space() 
 }
 
 fn run_seeds(crowd: Crowd) {
-    let seeds = std::env::var("SHOAL_SEEDS").unwrap_or("0..100".to_owned());
-    let (first, end) = seeds.split_once("..").expect("SHOAL_SEEDS is like 0..100");
-    let seeds: Range<u64> = first.parse().unwrap()..end.parse().unwrap();
-    let (next, totals) = (AtomicU64::new(seeds.start), Totals::default());
-    let work = || {
-        let mut failed = Vec::new();
-        while let seed = next.fetch_add(1, Ordering::Relaxed)
-            && seed < seeds.end
-        {
-            failed
-                .extend(std::panic::catch_unwind(|| run(seed, crowd, &totals)).err().map(|_| seed));
-        }
-        failed
-    };
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let failed: Vec<u64> = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-    });
+    let totals = Totals::default();
+    for_each_seed(|seed| _ = run(seed, crowd, &totals));
     let Totals { faults, writes, refusals } = totals;
-    println!("seeds {seeds:?}: {faults:?} faults, {writes:?} writes, {refusals:?} commits refused");
-    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+    println!("{faults:?} faults, {writes:?} writes, {refusals:?} commits refused");
 }
 
 #[test]

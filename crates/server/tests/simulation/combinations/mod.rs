@@ -1,0 +1,195 @@
+//! Every field of a write, with every option of a graph, beside a model.
+//!
+//! A seed draws a graph and some hundreds of steps: writes alone and at once, keys sent again, moves of
+//! the clock, pins, expiry, compaction, eviction, restarts and lost disks. A write must be acknowledged
+//! exactly if the model takes it, every replica must apply it, and every readable epoch of every
+//! replica must be the model's.
+
+mod draw;
+mod model;
+mod read;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use shoal_catalog::{Ack, Command, Digest};
+use shoal_graph::Replica;
+use shoal_protocol::Error;
+use shoal_protocol::proto::WriteRequest;
+use shoal_types::{Epoch, Time};
+use tokio::time::sleep;
+
+use self::draw::Dice;
+use self::model::Graph;
+use crate::catalog::RETENTION;
+use crate::seeds::for_each_seed;
+use crate::world::{World, simulate};
+
+const STEPS: usize = 200;
+
+#[test]
+fn every_write_that_is_acknowledged_is_applied_and_read_as_the_model_has_it() {
+    for_each_seed(|seed| {
+        let mut dice = Dice(StdRng::seed_from_u64(seed));
+        let (mut graph, servers) = (dice.import(), dice.pick(&[1, 3, 3, 4]));
+        simulate(seed, servers, graph.schema, async |world| {
+            world.note(format_args!("{:?}", graph.schema));
+            world.import_with(None, |at, writer| read::write_partition(&graph, at, writer)).await;
+            graph.move_clock(graph.schema.timed.map_or(Time::MIN, |timed| timed.first_clock));
+            let epochs = BTreeMap::from([(Epoch::IMPORT, graph)]);
+            let mut run = Run { world: world.clone(), dice, epochs, acknowledged: Vec::new() };
+            run.check().await;
+            for _ in 0..STEPS {
+                run.step().await;
+            }
+            run.check().await;
+        });
+    });
+}
+
+struct Run {
+    world: Arc<World>,
+    dice: Dice,
+    epochs: BTreeMap<Epoch, Graph>,
+    acknowledged: Vec<(WriteRequest, Ack)>,
+}
+
+impl Run {
+    async fn step(&mut self) {
+        let server = self.dice.below(self.world.machines.len());
+        match self.dice.below(100) {
+            0..45 => self.write(1).await,
+            45..57 => self.write(3).await,
+            57..62 => self.write_again().await,
+            62..66 => self.move_clock().await,
+            66..69 => self.pin_or_unpin().await,
+            69..75 => sleep(RETENTION * self.dice.pick(&[1, 3]) / 2).await,
+            75..88 => self.tidy(server),
+            88..94 => self.reopen(server).await,
+            _ => self.check().await,
+        }
+    }
+
+    fn graph(&self) -> &Graph {
+        self.epochs.values().next_back().unwrap()
+    }
+
+    /// Sends writes at once, each through any gateway.
+    async fn write(&mut self, count: usize) {
+        let (graph, mut writes) = (self.graph().clone(), Vec::new());
+        for _ in 0..count {
+            let sent = &mut self.world.model.lock().sent;
+            let write = self.dice.write(&graph, format!("write {}", sent.len()));
+            sent.insert(Digest::of(write.key.as_bytes()), write.clone());
+            self.world.note(format_args!("{write:?}"));
+            writes.push(write);
+        }
+        let answers = join_all(writes.iter().map(|write| send(&self.world, write))).await;
+        let (mut accepted, mut refused) = (Vec::new(), Vec::new());
+        for (write, answer) in writes.into_iter().zip(answers) {
+            match answer {
+                Ok(ack) => accepted.push((write, ack)),
+                Err(error) => refused.push((write, error)),
+            }
+        }
+        accepted.sort_by_key(|(_, ack)| ack.position);
+        let mut passed = vec![graph];
+        for (write, ack) in accepted {
+            let before = self.graph();
+            assert_eq!(ack.clock, before.schema.timed.map(|_| before.clock));
+            let after = before.after(&write);
+            let after = after.unwrap_or_else(|why| panic!("{} was taken, but {why}", write.key));
+            passed.push(after.clone());
+            self.epochs.insert(ack.epoch, after);
+            self.acknowledged.push((write, ack));
+        }
+        for (write, error) in refused {
+            let had_a_reason = passed.iter().any(|graph| graph.after(&write).is_err());
+            assert!(had_a_reason, "{} is valid, but was refused: {error}", write.key);
+            self.world.give_up(&write);
+        }
+    }
+
+    /// A key that is sent again gets its first answer, whatever has become of the write's nodes.
+    async fn write_again(&mut self) {
+        if !self.acknowledged.is_empty() {
+            let (write, ack) = &self.acknowledged[self.dice.below(self.acknowledged.len())];
+            let again = send(&self.world, write).await;
+            assert_eq!(again.as_ref().ok(), Some(ack), "{} again: {again:?}", write.key);
+        }
+    }
+
+    async fn move_clock(&mut self) {
+        let mut graph = self.graph().clone();
+        let to = self.dice.time(&graph) + self.dice.pick(&[0, 3, 10]);
+        self.world.note(format_args!("move the clock to {to}"));
+        if self.world.decide(Command::MoveClock(to)).await.is_ok() {
+            graph.move_clock(to);
+            self.epochs.insert(self.world.state().newest(), graph);
+        }
+    }
+
+    async fn pin_or_unpin(&mut self) {
+        let (state, name) = (self.world.state(), self.dice.pick(&["a", "b"]).to_owned());
+        let command = match state.layout.pins.contains_key(&name) {
+            true => Command::Unpin { name, nonce: state.revision },
+            false => Command::Pin { name, epoch: state.newest(), nonce: state.revision },
+        };
+        self.world.note(format_args!("{command:?}"));
+        self.world.decide(command).await.unwrap();
+    }
+
+    /// Does some upkeep on a server's replicas, long before so small a graph would need it.
+    fn tidy(&mut self, server: usize) {
+        let replicas = self.world.partitions().filter_map(|it| self.world.serving(server, it));
+        // The catalog knows an imported manifest by its digest, so a server never rewrites that one.
+        for replica in replicas.filter(|replica| replica.applied() > Epoch::IMPORT) {
+            let kind = self.dice.below(5);
+            self.world.note(format_args!("upkeep {kind} of {} on {server}", replica.partition()));
+            match kind {
+                0 => replica.compact(&mut |_| ()).unwrap(),
+                1 => replica.limit_row_memory(self.dice.pick(&[0, 40])),
+                _ => replica.compact_fully(&mut |_| ()).unwrap(),
+            }
+            replica.evict(replica.applied());
+        }
+    }
+
+    /// Has a server open its replicas again, from its own disk or from its peers'.
+    async fn reopen(&mut self, server: usize) {
+        self.world.catch_up().await;
+        if self.world.machines.len() > 1 && self.dice.chance(25) {
+            self.world.wipe(server);
+        }
+        self.world.restart(server).await;
+        self.check().await;
+    }
+
+    /// Reads every replica at the newest epoch, at the oldest, at one between them, and at each pin.
+    async fn check(&mut self) {
+        self.world.catch_up().await;
+        let (world, state) = (&self.world, self.world.state());
+        let between = self.dice.below((state.newest().0 - state.horizon.0) as usize + 1);
+        let epochs = [state.horizon, Epoch(state.horizon.0 + between as u64), state.newest()];
+        for nth in 0..world.machines.len().min(3) {
+            let nth_of = |partition| world.serving(world.replicas_of(partition)[nth], partition);
+            let replicas: Vec<Arc<Replica>> = world.partitions().filter_map(nth_of).collect();
+            for epoch in epochs.into_iter().chain(state.pinned()) {
+                let views = Vec::from_iter(replicas.iter().map(|it| it.view(epoch).unwrap()));
+                read::assert_holds(&views, &self.epochs[&epoch]);
+            }
+        }
+    }
+}
+
+/// Sends a write while every server is up, so that only the write itself can be at fault.
+async fn send(world: &World, write: &WriteRequest) -> Result<Ack, Error> {
+    let answer = world.write(world.roll(world.ids()), write).await;
+    let is_settled =
+        matches!(answer, Ok(_) | Err(Error::InvalidArgument(_) | Error::UnknownNode { .. }));
+    assert!(is_settled, "{}: {answer:?}", write.key);
+    answer
+}

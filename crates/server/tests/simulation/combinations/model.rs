@@ -1,0 +1,220 @@
+//! A graph with every option, kept in the plainest way that its documents allow.
+//!
+//! It knows nothing of partitions, handles or files. It forgets nothing but idle nodes, and works
+//! out what the window hides when it is asked.
+
+use std::collections::BTreeMap;
+
+use shoal_protocol::proto::WriteRequest;
+use shoal_types::{Repeats, Schema, Time};
+
+/// No edge or row that has a time is earlier than this.
+const DAWN: Time = -20;
+
+#[derive(Clone)]
+pub struct Graph {
+    pub schema: Schema,
+    /// It is `Time::MIN` until something has had a time.
+    pub clock: Time,
+    pub nodes: BTreeMap<i64, Node>,
+    pub bookmark: Vec<u8>,
+}
+
+#[derive(Clone)]
+pub struct Node {
+    /// Every version of its row, oldest first.
+    pub rows: Vec<(Time, Vec<u8>)>,
+    pub list: Vec<Entry>,
+    /// The time of its latest row or edge.
+    pub active: Time,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Entry {
+    pub neighbor: i64,
+    pub time: Option<Time>,
+    pub attrs: Vec<u8>,
+    pub e_id: Option<i64>,
+}
+
+/// All that reads can tell of one node.
+#[derive(Debug, PartialEq)]
+pub struct Visible {
+    pub row: Vec<u8>,
+    pub list: Vec<Entry>,
+    /// Its row as of each of [`Graph::readable_times`].
+    pub as_of: Vec<Vec<u8>>,
+    /// When it was created, or the horizon if that is later.
+    pub created: Time,
+    /// The versions of its row that an export holds.
+    pub versions: Vec<(Time, Vec<u8>)>,
+}
+
+impl Graph {
+    pub fn empty(schema: Schema) -> Self {
+        Self { schema, clock: Time::MIN, nodes: BTreeMap::new(), bookmark: Vec::new() }
+    }
+
+    pub fn horizon(&self) -> Time {
+        let window = self.schema.timed.and_then(|timed| timed.window);
+        window.map_or(Time::MIN, |window| self.clock.saturating_sub(window))
+    }
+
+    /// The graph after a write, or why the write must be refused.
+    pub fn after(&self, write: &WriteRequest) -> Result<Self, &'static str> {
+        self.check_shape(write)?;
+        self.check_times(write)?;
+        let (mut next, width) = (self.clone(), self.schema.row_bytes());
+        let edges = 0..write.src.len();
+        let edge_time = |edge: usize| write.time.get(edge).map_or(Time::MIN, |&it| self.stamp(it));
+        let first_edge = |id: i64| {
+            let own = edges.clone().filter(|&edge| write.src[edge] == id || write.dst[edge] == id);
+            own.map(edge_time).min()
+        };
+        let last_edge = edges.clone().map(edge_time).max().unwrap_or(self.clock);
+
+        for (at, &id) in write.ids.iter().enumerate() {
+            let is_new = !self.nodes.contains_key(&id);
+            let first_edge = first_edge(id).filter(|_| is_new);
+            let given = write.row_time.get(at).map(|&time| self.stamp(time));
+            let time = given.or(first_edge).unwrap_or(last_edge);
+            if first_edge.is_some_and(|edge| edge < time) {
+                return Err("an edge is earlier than the first row of its end");
+            }
+            if is_new || !write.keep_rows {
+                next.add_row(id, time, write.x[at * width..][..width].to_vec());
+            }
+        }
+        for &id in write.src.iter().chain(&write.dst) {
+            if !next.nodes.contains_key(&id) {
+                if !write.create_missing {
+                    return Err("an end of an edge does not exist");
+                }
+                next.add_row(id, first_edge(id).unwrap(), vec![0; width]);
+            }
+        }
+        if self.schema.names.is_some()
+            && !write.ids_have_names
+            && next.nodes.len() > self.nodes.len()
+        {
+            return Err("a new node has no name");
+        }
+        let mut in_order = Vec::from_iter(edges.clone());
+        in_order.sort_by_key(|&edge| edge_time(edge));
+        for edge in in_order {
+            let attr_bytes = self.schema.attr_bytes();
+            let entry = Entry {
+                neighbor: write.src[edge],
+                time: self.schema.timed.map(|_| edge_time(edge)),
+                attrs: write.edge_attr[edge * attr_bytes..][..attr_bytes].to_vec(),
+                e_id: write.e_id.get(edge).copied(),
+            };
+            next.add_edge(write.dst[edge], entry);
+        }
+        if let Some(bookmark) = &write.bookmark {
+            if bookmark.from != self.bookmark {
+                return Err("the bookmark is elsewhere");
+            }
+            next.bookmark = bookmark.to.to_vec();
+        }
+        next.move_clock(
+            write.time.iter().chain(&write.row_time).copied().fold(Time::MIN, Time::max),
+        );
+        Ok(next)
+    }
+
+    pub fn add_row(&mut self, id: i64, time: Time, row: Vec<u8>) {
+        let new = Node { rows: Vec::new(), list: Vec::new(), active: time };
+        let node = self.nodes.entry(id).or_insert(new);
+        node.rows.push((time, row));
+        node.active = node.active.max(time);
+    }
+
+    /// Adds an edge from the entry's neighbor to `dst`.
+    pub fn add_edge(&mut self, dst: i64, entry: Entry) {
+        let src = entry.neighbor;
+        for (end, neighbor, is_listed) in
+            [(dst, src, true), (src, dst, !self.schema.directed && src != dst)]
+        {
+            let node = self.nodes.get_mut(&end).unwrap();
+            node.active = node.active.max(entry.time.unwrap_or(Time::MIN));
+            let is_repeat = node.list.iter().any(|it| it.neighbor == neighbor);
+            if is_listed && !(is_repeat && self.schema.repeats == Repeats::Merge) {
+                node.list.push(Entry { neighbor, ..entry.clone() });
+            }
+        }
+    }
+
+    pub fn move_clock(&mut self, to: Time) {
+        self.clock = self.clock.max(to);
+        if self.schema.timed.is_some_and(|timed| timed.drop_idle) {
+            let horizon = self.horizon();
+            self.nodes.retain(|_, node| node.active >= horizon);
+        }
+    }
+
+    /// The times as of which rows may be read, up to where every node has its newest.
+    pub fn readable_times(&self) -> Vec<Time> {
+        let Some(timed) = self.schema.timed else { return Vec::new() };
+        Vec::from_iter(self.horizon().max(DAWN)..=self.clock.max(0) + timed.row_step)
+    }
+
+    pub fn visible(&self) -> BTreeMap<i64, Visible> {
+        let (horizon, times) = (self.horizon(), self.readable_times());
+        let step = self.schema.timed.map_or(1, |timed| timed.row_step);
+        let visible = |Node { rows, list, .. }: &Node| {
+            let version_at = |time: &Time| {
+                rows.iter().rposition(|row| row.0 <= time - time.rem_euclid(step)).unwrap_or(0)
+            };
+            let read = Vec::from_iter(times.iter().map(version_at));
+            // An end of a labelled edge that was created at the label's time has its first row.
+            let keeps_first = self.schema.timed.is_some() && rows[0].0 >= horizon;
+            let is_exported =
+                |at: &usize| read.contains(at) || (*at == 0 && keeps_first) || at + 1 == rows.len();
+            let is_in_window = |entry: &&Entry| entry.time.is_none_or(|time| time >= horizon);
+            Visible {
+                row: rows.last().unwrap().1.clone(),
+                list: list.iter().filter(is_in_window).cloned().collect(),
+                as_of: read.iter().map(|&at| rows[at].1.clone()).collect(),
+                created: rows[0].0.max(horizon),
+                versions: (0..rows.len()).filter(is_exported).map(|at| rows[at].clone()).collect(),
+            }
+        };
+        self.nodes.iter().map(|(&id, node)| (id, visible(node))).collect()
+    }
+
+    /// The time that something gets if it is written now with this one.
+    fn stamp(&self, time: Time) -> Time {
+        time.max(self.clock)
+    }
+
+    fn check_shape(&self, write: &WriteRequest) -> Result<(), &'static str> {
+        let (schema, edges, rows) = (&self.schema, write.src.len(), write.ids.len());
+        let count_if = |has_column: bool, count: usize| if has_column { count } else { 0 };
+        let fits = write.dst.len() == edges
+            && write.x.len() == rows * schema.row_bytes()
+            && write.time.len() == count_if(schema.timed.is_some(), edges)
+            && write.e_id.len() == count_if(schema.edge_ids, edges)
+            && write.edge_attr.len() == edges * schema.attr_bytes()
+            && [0, count_if(schema.timed.is_some(), rows)].contains(&write.row_time.len())
+            && [0, rows].contains(&write.near.len())
+            && [&write.src, &write.dst, &write.ids].into_iter().flatten().all(|&id| id >= 0);
+        if fits { Ok(()) } else { Err("its columns do not fit the graph") }
+    }
+
+    fn check_times(&self, write: &WriteRequest) -> Result<(), &'static str> {
+        let Some(timed) = self.schema.timed else { return Ok(()) };
+        for &time in write.time.iter().chain(&write.row_time) {
+            if time == Time::MIN || time == Time::MAX {
+                return Err("a time is not valid");
+            }
+            if self.clock > Time::MIN
+                && (timed.max_late.is_some_and(|limit| self.clock - time > limit)
+                    || timed.max_jump.is_some_and(|limit| time - self.clock > limit))
+            {
+                return Err("a time is too far from the clock");
+            }
+        }
+        Ok(())
+    }
+}
