@@ -82,6 +82,12 @@ fn read_node(view: &View, node: Handle, graph: &Graph, ids: &BTreeMap<Handle, No
     view.created(&[node], &mut created).unwrap();
     view.row_versions(node, view.horizon(), |time, row| versions.push((time, row.to_vec())))
         .unwrap();
+    // Which versions a replica still has from before the window is its own affair, but whose is not.
+    let own = &graph.nodes[&ids[&node].0].rows;
+    let check_own = |time, row: &[u8]| {
+        assert!(own.contains(&(time, row.to_vec())), "node {} has another's row", ids[&node]);
+    };
+    view.row_versions(node, Time::MIN, check_own).unwrap();
     Visible {
         row: rows.pop().unwrap(),
         list: neighbors.iter().enumerate().map(entry).collect(),
