@@ -12,7 +12,7 @@ OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit planted soak lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit planted soak lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -33,6 +33,9 @@ test-rust: ## With cargo-nextest, which is faster, if it is installed
 
 simulate-writes: ## Simulate the write path under faults: 10,000 runs with scattered writers, as many through one gateway, and as many on nearly full disks
 	SHOAL_SEEDS=0..10000 cargo test -p shoal-server --test simulation random_faults -- --nocapture
+
+simulate-options: ## Check 10,000 graphs with random options and writes against a model
+	SHOAL_SEEDS=0..10000 cargo test -p shoal-server --test simulation combinations
 
 simulate-reads: ## Simulate reads under faults: 10,000 small runs, and planted bugs
 	cargo run --release --package shoal-simulator -- storm --seeds 10000

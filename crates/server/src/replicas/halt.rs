@@ -62,3 +62,16 @@ impl Replicas {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_while_applying_is_reported_as_a_broken_invariant() {
+        let slot = 7;
+        let ended = catching_panics(Epoch(3), || panic!("slot {slot} is vacant"));
+        let expected = BrokenInvariant { epoch: Epoch(3), problem: "slot 7 is vacant".into() };
+        assert!(matches!(ended, Err(ApplyError::Bug(broken)) if broken == expected));
+    }
+}
