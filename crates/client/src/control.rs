@@ -1,7 +1,8 @@
 //! The gRPC calls: writes and pins, through any server that will take them.
 //!
 //! Every one of these calls is safe to repeat. So if a server fails or stays silent, the call is
-//! also sent to another, until the first real answer or the deadline.
+//! also sent to another, until the first real answer or the deadline. If that answer is a refusal that
+//! another copy of a write might not get, the other copies are waited for, so that the outcome is known.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -65,7 +66,8 @@ impl Cluster {
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<R, Error> {
-        let reply = self.call(deadline, Hedging::for_small_call(deadline), None, request, send);
+        let reply =
+            self.call(deadline, Hedging::for_small_call(deadline), None, |_| true, request, send);
         reply.map(|(_, reply)| reply.into_inner()).map_err(|failed| failed.error)
     }
 
@@ -77,7 +79,8 @@ impl Cluster {
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<(), Error> {
-        match self.call(deadline, Hedging::for_small_call(deadline), None, request, send) {
+        match self.call(deadline, Hedging::for_small_call(deadline), None, |_| true, request, send)
+        {
             Ok(_) => Ok(()),
             Err(Failed { error: error @ Error::Unavailable { .. }, in_doubt: true }) => {
                 let cause = format!("it changes the pin of that name; {error}");
@@ -88,11 +91,13 @@ impl Cluster {
     }
 
     /// Gives the reply, and who sent it. A small write names the `gateway` to try first.
+    /// `is_final` says whether a refusal of one copy proves that no other copy has any effect.
     pub(crate) fn call<Q: Clone, R>(
         &self,
         deadline: Deadline,
         Hedging(hedge_delay): Hedging,
         gateway: Option<ServerId>,
+        is_final: impl Fn(&Error) -> bool,
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<(ServerId, Response<R>), Failed> {
@@ -127,7 +132,8 @@ impl Cluster {
                 let choose = |silent: &[ServerId]| {
                     silent.iter().for_each(|&slow| lock(&process.health).strike(slow, now));
                     // A copy sent with no time to be answered could only add doubt.
-                    let useful = !failures.any() || deadline.left() > allowed / 4;
+                    let useful =
+                        !failures.is_refused && (!failures.any() || deadline.left() > allowed / 4);
                     (silent.len() < MAX_COPIES && useful).then(|| route.next(silent, now))?
                 };
                 copies.extend(attempts.next(now, choose).map(&send_to));
@@ -146,7 +152,11 @@ impl Cluster {
                 if Error::from_status(&status).is_none() {
                     lock(&process.health).strike(server, now);
                 }
-                if !failures.note(&map.servers[&server], &status)
+                failures.note(&map.servers[&server], &status);
+                let is_known = attempts.waiting().is_empty()
+                    || failures.in_doubt
+                    || failures.refusal.as_ref().is_some_and(&is_final);
+                if (failures.is_refused && is_known)
                     || failures.foreign.len() >= majority(map.servers.len())
                 {
                     break;
@@ -166,6 +176,8 @@ struct Failures {
     transport: Option<String>,
     /// The addresses at which another graph or history answers. One may merely have been reused.
     foreign: BTreeSet<String>,
+    /// Whether `refusal` is one that a new attempt would get too.
+    is_refused: bool,
     in_doubt: bool,
 }
 
@@ -174,8 +186,7 @@ impl Failures {
         self.refusal.is_some() || self.transport.is_some()
     }
 
-    /// Records a failure, and returns whether another attempt could succeed.
-    fn note(&mut self, address: &str, status: &Status) -> bool {
+    fn note(&mut self, address: &str, status: &Status) {
         match Error::from_status(status) {
             None => {
                 self.in_doubt |= !never_connected(status);
@@ -189,15 +200,12 @@ impl Failures {
                 self.foreign.insert(address.to_owned());
                 self.refusal.get_or_insert(error);
             }
+            Some(_) if self.is_refused => {}
             Some(Error::Unavailable { partitions, .. })
                 if partitions.is_empty() && self.refusal.is_some() => {}
             Some(error @ Error::Unavailable { .. }) => self.refusal = Some(error),
-            Some(error) => {
-                self.refusal = Some(error);
-                return false;
-            }
+            Some(error) => (self.refusal, self.is_refused) = (Some(error), true),
         }
-        true
     }
 
     fn conclude(self, attempts: &Attempts<ServerId>, deadline: Deadline) -> Failed {

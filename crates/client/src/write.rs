@@ -156,6 +156,10 @@ impl Client {
         let bytes = request.checked_size()?;
         // A write that is too far ahead of the clock now may not be a moment later.
         let has_times = !(write.time.is_empty() && write.row_time.is_empty());
+        let is_final = |error: &Error| match error {
+            Error::InvalidArgument(_) => !has_times,
+            error => !matches!(error, Error::UnknownNode { .. }),
+        };
         // The key makes it safe to send the write through a second server while the first has it.
         let (process, deadline, sent) =
             (self.cluster.process.get(), self.deadline(call), Instant::now());
@@ -167,7 +171,7 @@ impl Client {
         let hedging = Hedging::for_bytes(bytes).at_least(overdue.min(deadline.timeout / 2));
         let (acknowledged_by, reply) = self
             .cluster
-            .call(deadline, hedging, planned, request, async |mut graph, request| {
+            .call(deadline, hedging, planned, is_final, request, async |mut graph, request| {
                 graph.write(request).await
             })
             .map_err(|Failed { error, in_doubt }| match error {

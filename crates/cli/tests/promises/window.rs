@@ -107,15 +107,10 @@ impl Run {
                 digest_of(&batch) == oracle.sample(batch.epoch.0, &request).unwrap().plain.digest()
             );
         }
-        let key = format!("to an idle node, after {} writes", self.writes);
-        let key = Some(&*key);
-        let write =
-            Write { src: &seeds[..1], dst: &idle[..1], time: &[0], key, ..Write::default() };
-        // On a busy machine the client asks a second gateway, whose refusal leaves the first in doubt.
-        let mut outcomes = std::iter::repeat_with(|| client.write(&write, &CALL)).take(100);
-        let outcome = outcomes.find(|it| !matches!(it, Err(Error::WriteInDoubt { .. })));
+        let write = Write { src: &seeds[..1], dst: &idle[..1], time: &[0], ..Write::default() };
+        let outcome = client.write(&write, &CALL);
         assert!(
-            matches!(&outcome, Some(Err(Error::UnknownNode { ids })) if ids[..] == idle[..1]),
+            matches!(&outcome, Err(Error::UnknownNode { ids }) if ids[..] == idle[..1]),
             "{outcome:?}"
         );
         self.history = Some(oracle.into_history());

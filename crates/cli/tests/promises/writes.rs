@@ -76,3 +76,22 @@ fn a_pin_that_may_yet_be_made_is_in_doubt() {
     (0..3).for_each(|id| service.cluster.resume(id));
     snapshot.pin("second", &CALL).unwrap();
 }
+
+#[test]
+fn a_write_that_a_slow_gateway_and_its_substitute_both_refuse_is_not_in_doubt() {
+    let mut service = Service::start(3);
+    // A new client's first write always goes to the same server, so one of these pauses holds it up.
+    for slow in 0..3 {
+        let client = service.client();
+        service.cluster.pause(slow);
+        let outcome = thread::scope(|scope| {
+            let write = shoal_client::Write { src: &[1], dst: &[2], ..Default::default() };
+            let outcome = scope.spawn(move || client.write(&write, &CALL));
+            thread::sleep(std::time::Duration::from_secs(3));
+            service.cluster.resume(slow);
+            outcome.join().unwrap()
+        });
+        assert!(matches!(outcome, Err(Error::UnknownNode { .. })), "{outcome:?}");
+        service.wait_until_healthy();
+    }
+}
