@@ -28,6 +28,7 @@ in the history, at the commit that its entry names.
 | [full-disks](full-disks.md) | A server keeps a reserve, and pushes back before its disk is full. |
 | [stripes](stripes.md) | Lists are compacted a stripe at a time, with times and edge data beside them, and a window. |
 | [births](births.md) | A written node gets an ordinary handle beside its neighbors, and can be dropped when idle. |
+| [races](races.md) | The commit settles whether a write's nodes exist, so that a large write need not win a race. |
 | [storage-layout](storage-layout.md), [compaction](compaction.md) | The first design: one base and one delta, read without locks and folded whole. |
 | [row-store](row-store.md) | Rows lie in memory that the server manages, and are checked once. |
 | [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |

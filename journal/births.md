@@ -34,6 +34,7 @@ and the writes since the export must be sent to both. It stays the remedy for us
 
 Two writers may create one id at once, beside different neighbors. So a commit lists its new ids, and the epoch at which the directory lacked them. The catalog remembers ten seconds of new ids, and refuses a commit that repeats one or that looked before then.
 The gateway looks again, and finds the node. A command holds 512 KiB, so a large write announces its ids in pieces first. A Bloom filter would have been smaller, but for a million ids it would clash with nearly every small write.
+That was format version 8. Refusing such writes starved the large ones, and [the commit now settles the race](races.md).
 
 A reader finds its seeds before it has chosen its epoch. That was safe while a handle followed from an id. Now the first look-up returns only nodes that exist at every epoch the reader might choose, and the rest take a second round. Imported seeds never do.
 

@@ -1,9 +1,10 @@
-//! Creates nodes: gives each a row number, and makes sure that no id is created twice.
+//! Gives each new node a row number.
 //!
 //! A gateway chooses a partition for each node that its write creates, and the catalog assigns that
-//! partition's next row numbers when it commits the write. The gateway has already found the ids
-//! missing from the directory at some epoch, so the catalog only has to remember which ids were
-//! created since.
+//! partition's next row numbers when it commits the write. Which nodes are new is decided in `races`.
+//!
+//! In format version 8 a commit has [`Births`] instead, and is refused if any of those ids has been created
+//! since its gateway found them missing. All that is here but the row numbers serves that version.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +15,10 @@ use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema};
 use crate::{Refusal, Time, WriteId};
 
 /// How long created ids are remembered. This is well over the lag of any replica that is serving.
-const MEMORY: Duration = Duration::from_secs(10);
+pub(crate) const MEMORY: Duration = Duration::from_secs(10);
 /// The most ids that are remembered. A write whose look-up is older than a forgotten id must look
 /// again.
-const MOST_IDS: usize = 1 << 22;
+pub(crate) const MOST_IDS: usize = 1 << 22;
 
 /// The nodes that one write creates.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,17 +87,27 @@ impl Register {
                 "the counts of the write's new nodes do not match their ids".into(),
             ));
         }
-        for &(partition, count) in &births.counts {
+        self.check_room(&births.counts, schema)?;
+        let mut since = self.recent.iter().rev().take_while(|it| it.epoch > births.looked);
+        let is_stale = count > 0
+            && (births.looked < self.forgotten || since.any(|it| share_any(&it.ids, &births.ids)));
+        if is_stale { Err(Refusal::NodesChanged) } else { Ok(()) }
+    }
+
+    /// Whether each partition can give out so many more rows.
+    pub fn check_room(
+        &self,
+        counts: &[(PartitionId, u32)],
+        schema: &Schema,
+    ) -> Result<(), Refusal> {
+        for &(partition, count) in counts {
             let rows =
                 self.rows.get(partition.index()).map(|rows| rows.saturating_add(count.into()));
             if rows.is_none_or(|rows| rows > most_rows(schema)) {
                 return Err(Refusal::NoMoreRows(partition.0));
             }
         }
-        let mut since = self.recent.iter().rev().take_while(|it| it.epoch > births.looked);
-        let is_stale = count > 0
-            && (births.looked < self.forgotten || since.any(|it| share_any(&it.ids, &births.ids)));
-        if is_stale { Err(Refusal::NodesChanged) } else { Ok(()) }
+        Ok(())
     }
 
     /// Creates nodes that have passed the check, and returns the first new row of each of their partitions.
@@ -105,11 +116,16 @@ impl Register {
             self.recent.push_back(Created { epoch, at: now, ids: births.ids.clone() });
             self.recent_ids += births.ids.len();
         }
+        self.give_rows(&births.counts)
+    }
+
+    /// Gives out rows for which there is room, and returns the first of each partition.
+    pub fn give_rows(&mut self, counts: &[(PartitionId, u32)]) -> Vec<(PartitionId, u64)> {
         let give = |&(partition, count): &(PartitionId, u32)| {
             let rows = &mut self.rows[partition.index()];
             (partition, std::mem::replace(rows, *rows + u64::from(count)))
         };
-        births.counts.iter().map(give).collect()
+        counts.iter().map(give).collect()
     }
 
     /// Forgets old ids, and the announcements of writes that began before `fence` and so can never

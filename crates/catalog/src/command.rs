@@ -3,6 +3,7 @@
 //! A proposal can be lost, delayed or sent twice, so every command is safe to repeat: a repeat either
 //! gives the same answer or is refused and changes nothing.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -12,8 +13,8 @@ use shoal_protocol::version::Versions;
 use shoal_types::{Epoch, GraphId, PartitionId, Position, Schema};
 
 use crate::{
-    BookmarkMove, ClusterId, Digest, Graph, Incarnation, Move, PartitionSet, Standing, WriteId,
-    WriteTimes,
+    BookmarkMove, ClusterId, Digest, Graph, Homes, Incarnation, Listing, Move, PartitionSet,
+    Standing, Unsettled, WriteId, WriteTimes,
 };
 
 /// One entry of the Raft log. All the writes that it commits make one epoch.
@@ -118,7 +119,7 @@ pub enum Command {
         /// Which piece of the ids this is, from zero.
         piece: u32,
         /// At most [`Births::COMMAND_IDS`](crate::Births::COMMAND_IDS).
-        ids: std::sync::Arc<Vec<shoal_types::NodeId>>,
+        ids: Arc<Vec<shoal_types::NodeId>>,
     },
     /// Looks up a write's key and changes nothing. If the key has been used, the answer is what a
     /// commit would get. Otherwise it is [`Outcome::Done`].
@@ -183,6 +184,37 @@ pub enum Command {
         /// least [`Move::since`].
         durable: Epoch,
     },
+    /// As [`Command::Commit`], for a write with nodes that may or may not exist. From format version 9.
+    Settle(Commit, Listing),
+    /// Sends some of a write's [`Listing`] ahead of its commit, when that does not fit in one command.
+    List {
+        /// As [`Commit::write`].
+        write: WriteId,
+        /// Which piece of the nodes this is, from zero.
+        piece: u32,
+        /// At most [`Listing::COMMAND_NODES`].
+        nodes: Arc<Vec<Unsettled>>,
+    },
+    /// Has every write create these nodes in these partitions, until the write with this key is committed or
+    /// some seconds have passed. Gives [`Outcome::Homes`]. From format version 9.
+    Claim {
+        /// As [`Commit::key`].
+        key: Digest,
+        /// At most [`Listing::COMMAND_NODES`].
+        homes: Arc<Homes>,
+        /// As [`Listing::looked`].
+        looked: Epoch,
+    },
+}
+
+impl Command {
+    /// The write that this command commits, if any.
+    pub fn commit(&self) -> Option<&Commit> {
+        match self {
+            Self::Commit(commit) | Self::Settle(commit, _) => Some(commit),
+            _ => None,
+        }
+    }
 }
 
 /// A server's confirmation that something is on its disk. It stops counting when that server restarts.
@@ -211,9 +243,9 @@ pub struct Commit {
     /// of the partitions has moved since, the commit is refused for good and the parts must be
     /// stored again.
     pub layout: u64,
-    /// The nodes that it creates.
+    /// The nodes that it creates, in format version 8.
     pub births: crate::Births,
-    /// Each of the other nodes that it names has had a row or an edge at this time or later.
+    /// Each node that it names, other than its births and its [`Listing`], has had a row or an edge at this time or later.
     pub active_since: shoal_types::Time,
     /// The edges in it.
     pub edges: u64,
@@ -275,6 +307,8 @@ pub enum Outcome {
     Clock(shoal_types::Time),
     /// What the bookmark holds, which is nothing if it does not exist.
     Bookmark(Vec<u8>),
+    /// The claim holds, with these homes in place of the ones that it asked for.
+    Homes(Homes),
 }
 
 /// Why a command changed nothing.
@@ -286,7 +320,7 @@ pub enum Refusal {
     /// The attempt began before the fence, so its parts may have been dropped.
     #[error("the write took too long between storing and committing; store it again")]
     Fenced,
-    /// A node that the write creates may exist already, or one that it names may have been dropped.
+    /// A node has been created or dropped since the look-up, in a way that the write's parts do not allow for.
     #[error("the write's nodes have changed since they were looked up; look again")]
     NodesChanged,
     /// The partition has given out all its rows.

@@ -14,6 +14,8 @@ use crate::{EpochRecord, Layout, State, Time};
 
 /// No further epoch is added to an update that already has this many writes.
 const MAX_WRITES: usize = 5_000;
+/// This many existing nodes in a write's record count as one more write.
+const NODES_A_WRITE: usize = 16;
 
 /// What a mirror has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +75,8 @@ impl State {
         let mut writes = 0;
         let fits = |record: &&Arc<EpochRecord>| {
             let room = writes < MAX_WRITES;
-            writes += record.writes.len();
+            let existing: usize = record.writes.iter().map(|it| it.nodes.existing.len()).sum();
+            writes += record.writes.len() + existing / NODES_A_WRITE;
             room
         };
         let follows =

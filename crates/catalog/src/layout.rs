@@ -77,6 +77,11 @@ impl Server {
 }
 
 impl Layout {
+    /// Whether the cluster uses this format version, or a later one.
+    pub fn uses(&self, format: u8) -> bool {
+        self.format >= Some(format)
+    }
+
     /// The [`Entry::leader`](crate::Entry::leader) of the latest entry.
     pub fn leader(&self) -> u64 {
         self.leaders.last().map_or(0, |&(_, leader)| leader)

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shoal_types::{Epoch, PartitionId, Position};
+use shoal_types::{Epoch, PartitionId, Position, Settlement};
 
 use crate::{Time, WriteId};
 
@@ -51,8 +51,8 @@ pub struct WriteRecord {
     pub partitions: PartitionSet,
     /// As [`Ack::clock`](crate::Ack::clock).
     pub clock: Option<shoal_types::Time>,
-    /// The first row that it got in each partition where it creates nodes, by ascending partition.
-    pub first_rows: Vec<(PartitionId, u64)>,
+    /// The handles of the nodes that it was to create.
+    pub nodes: Settlement,
 }
 
 /// One epoch after the import.
@@ -125,6 +125,13 @@ impl Log {
     /// The record of one epoch, if the log holds it.
     pub fn record(&self, epoch: Epoch) -> Option<&EpochRecord> {
         self.records.get(epoch.0.checked_sub(self.base.0 + 1)? as usize).map(Arc::as_ref)
+    }
+
+    /// The graph's clock before the first write at or after `at`, among those that the log holds.
+    pub fn clock_since(&self, at: Time) -> Option<shoal_types::Time> {
+        let first =
+            self.records.binary_search_by(|record| record.at.cmp(&at)).unwrap_or_else(|it| it);
+        (first..self.records.len()).find_map(|index| self.records[index].writes.first()?.clock)
     }
 
     /// Drops the oldest record. `partitions` is the graph's number of partitions.

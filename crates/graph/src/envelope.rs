@@ -21,6 +21,11 @@ impl Envelope {
         bytes
     }
 
+    /// Whether the bytes begin as a message of this kind and version does.
+    pub fn heads(&self, bytes: &[u8]) -> bool {
+        bytes.strip_prefix(&self.magic).is_some_and(|rest| rest.first() == Some(&self.version))
+    }
+
     pub fn open<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, DecodeError> {
         let (sealed, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Malformed)?;
         if xxh3_64(sealed) != u64::from_le_bytes(*checksum) {

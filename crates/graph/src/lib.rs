@@ -48,7 +48,7 @@ pub use error::{
     ApplyError, BrokenInvariant, Damage, DecodeError, ReadError, StoreError, ViewError,
 };
 pub use machine::Memory;
-pub use part::Part;
+pub use part::{Contingent, Part};
 pub use replica::{Checkpoint, Replica, Stats};
 pub use rows::RowMemory;
 pub use segment::SegmentWriter;

@@ -1,11 +1,16 @@
 //! What one write changes in one partition.
 
+use std::collections::HashMap;
+
 use serde::{Deserialize, Serialize};
+use shoal_types::Settlement;
 
 use crate::envelope::Envelope;
 use crate::{DecodeError, EdgeData, Handle, NodeId, PartitionId, Schema, Time, packed};
 
 const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: Part::VERSION };
+/// The envelope of a part that is followed by its [`Contingent`]. Format version 8 has none.
+const CONTINGENT: Envelope = Envelope { version: Part::VERSION + 1, ..ENVELOPE };
 
 /// What one write changes in one partition. Its rows take effect before its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,10 +38,25 @@ pub struct Part {
     pub active_ids: Vec<(NodeId, Time)>,
     /// If such a graph is directed: this partition's nodes that are an edge's source, and its time.
     pub active_sources: Vec<(Handle, Time)>,
+    /// What depends on whether the nodes that the write is to create exist already.
+    #[serde(skip)]
+    pub contingent: Contingent,
+}
+
+/// What a part does differently for an [unborn](Handle::unborn) node that turns out to exist, apart from
+/// not creating it. [`Part::place`] folds this into the rest of the part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contingent {
+    /// Nodes whose rows then get another time, or are left out if there is `None`.
+    pub rows: Vec<(Handle, Option<Time>)>,
+    /// More [`Part::active_ids`], each of which counts only if the node with that handle is new.
+    pub active_if_new: Vec<(Handle, NodeId, Time)>,
+    /// The same, for those that count only if it exists.
+    pub active_if_existing: Vec<(Handle, NodeId, Time)>,
 }
 
 impl Part {
-    /// The version of the encoding.
+    /// The version of the encoding of a part in which nothing is contingent.
     pub const VERSION: u8 = 2;
 
     /// Whether it changes nothing.
@@ -58,19 +78,49 @@ impl Part {
             && self.named.iter().all(|&(_, handle)| handle <= Handle::MAX)
     }
 
-    /// Gives the nodes that its write creates their handles. `first_rows` is as for [`Owners::born`].
-    ///
-    /// [`Owners::born`]: crate::Owners::born
-    pub fn place(&mut self, first_rows: &[(PartitionId, u64)], schema: &Schema) {
-        if first_rows.is_empty() {
+    /// Gives the write's unborn nodes their handles, and creates only those that did not exist.
+    pub fn place(&mut self, settlement: &Settlement, partition: PartitionId, schema: &Schema) {
+        if settlement.is_empty() {
             return;
         }
         let owners = schema.owners();
+        let existed = |node| settlement.existed(node, owners);
+        let Contingent { rows, active_if_new, active_if_existing } =
+            std::mem::take(&mut self.contingent);
+        let if_new = active_if_new.into_iter().filter(|it| !existed(it.0));
+        let active = if_new.chain(active_if_existing.into_iter().filter(|it| existed(it.0)));
+        self.active_ids.extend(active.map(|(_, id, time)| (id, time)));
+        let mut places = 0..;
+        self.created
+            .retain(|_| places.next().is_some_and(|it| !existed(Handle::unborn(partition, it))));
+        self.named.retain(|&(_, node)| !existed(node));
+        self.change_rows(&rows.into_iter().filter(|it| existed(it.0)).collect(), schema);
+
         let ends = self.entries.iter_mut().flat_map(|(list, neighbor)| [list, neighbor]);
         let named = self.named.iter_mut().map(|(_, node)| node);
         let sources = self.active_sources.iter_mut().map(|(node, _)| node);
         for node in ends.chain(&mut self.nodes).chain(named).chain(sources) {
-            *node = owners.born(*node, first_rows);
+            *node = settlement.handle(*node, owners);
+        }
+    }
+
+    /// Gives the rows of some nodes another time, and removes those that have `None`.
+    fn change_rows(&mut self, changes: &HashMap<Handle, Option<Time>>, schema: &Schema) {
+        if changes.is_empty() {
+            return;
+        }
+        let (nodes, rows) = (std::mem::take(&mut self.nodes), std::mem::take(&mut self.rows));
+        let (times, width) = (std::mem::take(&mut self.row_times), schema.row_bytes());
+        for (at, node) in nodes.into_iter().enumerate() {
+            let time = match changes.get(&node) {
+                Some(None) => continue,
+                Some(&time) => time,
+                None => times.get(at).copied(),
+            };
+            self.nodes.push(node);
+            self.row_times.extend(time);
+            // A part that does not fit the schema is left for the replica to refuse.
+            self.rows.extend_from_slice(rows.get(at * width..(at + 1) * width).unwrap_or_default());
         }
     }
 
@@ -95,11 +145,18 @@ impl Part {
 
     /// The bytes that are sent and stored, with a version and a checksum.
     pub fn encode(&self) -> Vec<u8> {
-        ENVELOPE.seal(self)
+        if self.contingent == Contingent::default() {
+            ENVELOPE.seal(self)
+        } else {
+            CONTINGENT.seal(&(self, &self.contingent))
+        }
     }
 
     /// The inverse of [`Part::encode`]. It allocates no more than a small multiple of `bytes`.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        ENVELOPE.open(bytes)
+        if ENVELOPE.heads(bytes) {
+            return ENVELOPE.open(bytes);
+        }
+        CONTINGENT.open(bytes).map(|(part, contingent)| Self { contingent, ..part })
     }
 }

@@ -5,12 +5,14 @@
 
 mod dtype;
 mod ids;
+mod lives;
 pub mod names;
 mod schema;
 mod time;
 
 pub use dtype::Dtype;
 pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
+pub use lives::{Settlement, is_alive};
 pub use schema::{Owners, Repeats, Schema};
 pub use time::{TimeUnit, Timed};
 

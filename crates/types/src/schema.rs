@@ -175,16 +175,4 @@ impl Owners {
             _ => PartitionId(0),
         }
     }
-
-    /// The handle that an [unborn](Handle::unborn) node got, given the first row that its write got in
-    /// each partition, by ascending partition. Any other handle stays as it is.
-    #[inline]
-    pub fn born(self, node: Handle, first_rows: &[(PartitionId, u64)]) -> Handle {
-        let born = |(partition, place): (PartitionId, u32)| {
-            let at =
-                first_rows.binary_search_by_key(&partition, |&(partition, _)| partition).ok()?;
-            Some(self.handle(partition, first_rows[at].1.saturating_add(place.into())))
-        };
-        node.unborn_place().and_then(born).unwrap_or(node)
-    }
 }

@@ -14,6 +14,7 @@ use shoal_protocol::limits::{MAX_GRAPHS, check_graph_name};
 use shoal_types::{GraphId, Schema};
 
 use super::{Catalog, invalid};
+use crate::races::Arbiter;
 use crate::{Command, Entry, Outcome, Refusal, States, Verdict};
 
 /// One request to a cluster's catalogs. Like a [`Command`], it is safe to repeat.
@@ -80,15 +81,23 @@ impl Catalogs {
     /// buffer in each later snapshot until those keys expire.
     pub fn snapshot(&mut self) -> Vec<Bytes> {
         let keys = Vec::from_iter(self.graphs.values_mut().flat_map(|graph| graph.keys.seal()));
-        let rest = postcard::to_stdvec(self).expect("the catalog is plain data");
+        let mut rest = postcard::to_stdvec(self).expect("the catalog is plain data");
+        let arbiters = Vec::from_iter(self.graphs.values().map(|graph| &graph.arbiter));
+        if arbiters.iter().any(|it| it.is_some()) {
+            rest = postcard::to_extend(&arbiters, rest).expect("an arbiter is plain data");
+        }
         [rest.into()].into_iter().chain(keys).collect()
     }
 
     /// The catalogs that gave this snapshot, unless it is malformed.
     pub fn from_snapshot(parts: &[Bytes]) -> Option<Self> {
         let (rest, keys) = parts.split_first()?;
-        let (mut all, mut keys): (Self, _) =
-            (postcard::from_bytes(rest).ok()?, keys.iter().cloned());
+        let (mut all, arbiters) = postcard::take_from_bytes::<Self>(rest).ok()?;
+        if !arbiters.is_empty() {
+            let arbiters: Vec<Option<Arbiter>> = postcard::from_bytes(arbiters).ok()?;
+            all.graphs.values_mut().zip(arbiters).for_each(|(graph, it)| graph.arbiter = it);
+        }
+        let mut keys = keys.iter().cloned();
         all.graphs.values_mut().try_for_each(|graph| graph.keys.attach(&mut keys))?;
         Some(all)
     }

@@ -4,6 +4,7 @@
 //! Then its commands run, with the commits last, so that they are checked against any restart or move
 //! in the same entry. The accepted commits form the next epoch. An entry without any makes no epoch.
 
+mod commits;
 pub(crate) mod graphs;
 mod history;
 mod import;
@@ -22,10 +23,11 @@ use shoal_types::{Epoch, Position};
 use crate::births::Register;
 use crate::bookmarks::Bookmarks;
 use crate::keys::{Keys, Remembered};
+use crate::races::Arbiter;
 use crate::retention::{Ages, Checkpoints};
 use crate::{
-    Ack, Command, Commit, Digest, Entry, EpochRecord, Layout, Outcome, Receipt, Refusal, State,
-    Verdict, WriteRecord,
+    Ack, Command, Digest, Entry, EpochRecord, Layout, Listing, Outcome, Receipt, Refusal, State,
+    Verdict,
 };
 
 /// How long a write may take from its first stored part to its commit.
@@ -48,6 +50,9 @@ pub struct Catalog {
     ages: Ages,
     checkpoints: Checkpoints,
     decided: pins::Decided,
+    /// Format version 8 has none, so a snapshot keeps it apart from the other fields.
+    #[serde(skip)]
+    arbiter: Option<Arbiter>,
 }
 
 impl Catalog {
@@ -64,6 +69,7 @@ impl Catalog {
         self.state.fence = self.state.now.before(COMMIT_WINDOW);
         self.ages.advance(&mut self.state, entry.retention);
         self.register.expire(self.state.now, self.state.fence);
+        self.arbiter.iter_mut().for_each(|it| it.expire(self.state.now, self.state.fence));
         self.keys.expire(self.state.now);
 
         let mut verdicts: Vec<Verdict> =
@@ -77,7 +83,12 @@ impl Catalog {
         for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
             match command {
                 Command::Commit(commit) => {
-                    *verdict = self.commit(commit, &mut record).map(Outcome::Committed);
+                    *verdict = self
+                        .commit(commit, &Listing::default(), &mut record)
+                        .map(Outcome::Committed);
+                }
+                Command::Settle(commit, listing) => {
+                    *verdict = self.commit(commit, listing, &mut record).map(Outcome::Committed);
                 }
                 Command::MoveClock(to) => *verdict = self.move_clock(*to, &mut record),
                 _ => {}
@@ -129,63 +140,19 @@ impl Catalog {
                 self.register.announce(*write, *piece, ids);
                 Ok(Outcome::Done)
             }
-            Command::Commit(_) | Command::MoveClock(_) => Ok(Outcome::Done),
-        }
-    }
-
-    fn commit(&mut self, commit: &Commit, record: &mut EpochRecord) -> Result<Ack, Refusal> {
-        self.require_graph()?;
-        let births = self.register.complete(commit.write, &commit.births);
-        if let Some(ack) = self.recall(commit.key, commit.contents)? {
-            return Ok(ack);
-        }
-        if commit.write.begun < self.state.fence {
-            return Err(Refusal::Fenced);
-        }
-        if let Some(schema) = self.state.schema() {
-            self.register.check(&births, schema)?;
-            let horizon = self.clock.filter(|_| schema.drops_idle()).map(|it| schema.horizon(it));
-            if horizon.is_some_and(|horizon| commit.active_since < horizon) {
-                return Err(Refusal::NodesChanged);
+            Command::List { write, piece, nodes } => {
+                self.arbiter().into_iter().for_each(|it| it.add_piece(*write, *piece, nodes));
+                Ok(Outcome::Done)
             }
+            Command::Claim { key, homes, looked } => {
+                self.require_graph()?;
+                let owners = self.state.schema().ok_or(Refusal::NoGraph)?.owners();
+                let now = self.state.now;
+                let claimed = self.arbiter().map(|it| it.claim(*key, homes, *looked, owners, now));
+                Ok(Outcome::Homes(claimed.unwrap_or_default()))
+            }
+            Command::Commit(_) | Command::Settle(..) | Command::MoveClock(_) => Ok(Outcome::Done),
         }
-        let rules = self.state.schema().and_then(|schema| schema.timed);
-        if let (Some(times), Some(clock), Some(rules)) = (commit.times, self.clock, rules) {
-            times.check(clock, &rules)?;
-        }
-        let stored = self.current(&commit.receipts);
-        let weak = commit.partitions.iter().filter(|&partition| {
-            let Some(placement) = self.state.placement(partition) else { return true };
-            placement.placed > commit.layout
-                || !placement.is_durable(|server| stored.contains(&server))
-        });
-        let weak: Vec<u32> = weak.map(|partition| partition.0).collect();
-        if !weak.is_empty() {
-            return Err(Refusal::NotDurable(weak));
-        }
-        if let Some(bookmark) = &commit.bookmark {
-            self.bookmarks.apply(bookmark)?;
-        }
-
-        self.position.0 += 1;
-        self.extend_history(record.epoch);
-        let write = Remembered { epoch: record.epoch, position: self.position, clock: self.clock };
-        self.keys.remember(commit.key, commit.contents, write, self.state.now);
-        let ack = self.acknowledge(write);
-        self.state.nodes = self.state.nodes.saturating_add(births.ids.len() as u64);
-        self.state.edges = self.state.edges.saturating_add(commit.edges);
-        let partitions = commit.partitions.clone();
-        record.writes.push(WriteRecord {
-            write: commit.write,
-            position: ack.position,
-            partitions,
-            clock: ack.clock,
-            first_rows: self.register.add(&births, record.epoch, self.state.now),
-        });
-        if let Some(times) = commit.times {
-            self.advance_clock(times.latest, record);
-        }
-        Ok(ack)
     }
 
     fn move_clock(&mut self, to: shoal_types::Time, record: &mut EpochRecord) -> Verdict {

@@ -1,9 +1,10 @@
-//! Creating nodes, and naming those that may have been dropped.
+//! Creating nodes, and naming those that may have been dropped, in format version 8.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::*;
+use shoal_protocol::version::Versions;
 use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Timed};
 
 use crate::rig::{Rig, schema};
@@ -19,12 +20,15 @@ fn creating(rig: &mut Rig, ids: &[i64], partition: u32, looked: Epoch) -> Commit
 /// Commits a write, and returns the first row that it got.
 fn first_row(rig: &mut Rig, commit: &Commit) -> Result<u64, Refusal> {
     let epoch = rig.commit(commit)?.epoch;
-    Ok(rig.state().log.record(epoch).unwrap().writes[0].first_rows[0].1)
+    Ok(rig.state().log.record(epoch).unwrap().writes[0].nodes.first_rows[0].1)
 }
 
 /// Two partitions of this many nodes, with the clock at 100 and a window of ten if idle nodes are dropped.
 fn imported(nodes: u64, drop_idle: bool) -> Rig {
-    let mut rig = Rig::founded(3);
+    import(Rig::founded_at(3, Versions { oldest: 8, newest: 8 }), nodes, drop_idle)
+}
+
+pub fn import(mut rig: Rig, nodes: u64, drop_idle: bool) -> Rig {
     let timed = Timed { first_clock: 100, window: Some(10), drop_idle, ..Timed::default() };
     let schema = Schema { timed: drop_idle.then_some(timed), ..schema(1, 2) };
     rig.must(Command::BeginImport { schema, fingerprint: 1 });
@@ -99,4 +103,19 @@ fn a_write_is_refused_if_one_of_its_nodes_may_have_been_dropped_as_idle() {
     };
     assert_eq!(naming(&mut rig, 90), Ok(()));
     assert_eq!(naming(&mut rig, 89), Err(Refusal::NodesChanged));
+}
+
+#[test]
+fn an_upgrade_refuses_the_writes_that_looked_before_it() {
+    let mut rig = imported(10, false);
+    let [before, late] = [5, 6].map(|id| creating(&mut rig, &[id], 0, Epoch::IMPORT));
+    assert_eq!(first_row(&mut rig, &before), Ok(10));
+    rig.versions = Versions::own();
+    (0..3).for_each(|server| rig.restart(server));
+    rig.must(Command::Upgrade);
+
+    assert_eq!(rig.commit(&late), Err(Refusal::NodesChanged));
+    assert_eq!(first_row(&mut rig, &before), Ok(10), "its key is known");
+    let again = crate::races::creating(&mut rig, &[(5, 0)], Epoch::IMPORT);
+    assert_eq!(rig.send(again), Err(Refusal::NodesChanged));
 }

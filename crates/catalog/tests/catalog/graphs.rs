@@ -85,6 +85,23 @@ fn graphs_have_their_own_keys_and_epochs_and_share_the_roster() {
 }
 
 #[test]
+fn a_snapshot_carries_what_is_needed_to_settle_races() {
+    let (mut cluster, mut rig) = (Cluster::holding(&["a", "b"]), Rig::imported(3, 3));
+    for _ in 0..2 {
+        let Command::Settle(commit, listing) =
+            crate::races::creating(&mut rig, &[(5, 0)], Epoch::IMPORT)
+        else {
+            panic!()
+        };
+        cluster
+            .command(2, Command::Settle(Commit { layout: u64::MAX, ..commit }, listing))
+            .unwrap();
+        cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
+    }
+    assert_eq!(cluster.mirror.graphs[&GraphId(2)].nodes, 31);
+}
+
+#[test]
 fn a_swap_or_a_drop_acts_once_and_takes_the_companion_along() {
     let mut cluster = Cluster::holding(&["a", "b", ".a"]);
     let swap = Order::Swap { names: ["a".into(), "b".into()], nonce: 100 };

@@ -12,6 +12,7 @@ mod import;
 mod model;
 mod moves;
 mod placement;
+mod races;
 mod repair;
 mod rig;
 mod safety;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shoal_catalog::*;
 use shoal_protocol::ServerId;
+use shoal_protocol::version::Versions;
 use shoal_types::{Dtype, Epoch, GraphId, PartitionId, Schema};
 
 pub const RETENTION: Duration = Duration::from_secs(600);
@@ -11,6 +12,8 @@ pub const RETENTION: Duration = Duration::from_secs(600);
 #[derive(Clone)]
 pub struct Rig {
     pub catalog: Catalog,
+    /// What the servers' program supports.
+    pub versions: Versions,
     writes: u64,
 }
 
@@ -21,7 +24,11 @@ pub fn schema(graph: u64, partitions: u32) -> Schema {
 impl Rig {
     /// Every server has started once.
     pub fn founded(servers: u32) -> Self {
-        let mut rig = Self { catalog: Catalog::default(), writes: 0 };
+        Self::founded_at(servers, Versions::own())
+    }
+
+    pub fn founded_at(servers: u32, versions: Versions) -> Self {
+        let mut rig = Self { catalog: Catalog::default(), versions, writes: 0 };
         let addresses = (0..servers).map(|id| format!("graph{id}:7400")).collect();
         rig.must(Command::Found { cluster: ClusterId(7), addresses });
         (0..servers).for_each(|id| rig.restart(id));
@@ -89,12 +96,7 @@ impl Rig {
 
     pub fn start_in(&mut self, server: u32, zone: Option<String>) {
         let Receipt { server, incarnation } = self.receipt(server);
-        self.must(Command::Start {
-            server,
-            after: incarnation,
-            zone,
-            versions: shoal_protocol::version::Versions::own(),
-        });
+        self.must(Command::Start { server, after: incarnation, zone, versions: self.versions });
     }
 
     /// A new write to these partitions, which these servers have just stored.

@@ -11,6 +11,7 @@ mod durable;
 mod forward;
 mod layout;
 mod one_epoch;
+mod races;
 mod traffic;
 mod uniform;
 mod whole;

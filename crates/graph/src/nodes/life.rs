@@ -1,5 +1,6 @@
 //! When a node exists.
 
+use shoal_types::is_alive;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::timeline::Timeline;
@@ -28,7 +29,7 @@ impl Life {
     /// Whether the node exists at an epoch whose window has this horizon.
     #[inline(always)]
     pub fn exists_at(&self, epoch: Epoch, horizon: Time) -> bool {
-        self.born <= epoch && self.active >= horizon
+        self.born <= epoch && is_alive(self.active, horizon)
     }
 
     /// The lives in a file of them.
@@ -56,6 +57,6 @@ impl Readable {
     /// Whether the node exists at any of the epochs, or may at a later one.
     pub fn needs(&self, life: &Life) -> bool {
         let first_pin = self.epochs.pins().partition_point(|&pin| pin < life.born);
-        life.active >= *self.at_pins.get(first_pin).unwrap_or(&self.at_oldest)
+        is_alive(life.active, *self.at_pins.get(first_pin).unwrap_or(&self.at_oldest))
     }
 }

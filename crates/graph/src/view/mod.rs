@@ -74,7 +74,18 @@ impl View {
     /// The handle of each id that is of this partition's shard and exists at this epoch. Returns a time
     /// at or after which each of those has had a row or an edge, which matters if idle nodes are dropped.
     pub fn locate(&self, ids: &[NodeId], handles: &mut Vec<Option<Handle>>) -> Time {
-        self.locate_at(self.when.epoch, ids, handles)
+        let mut active_since = Time::MAX;
+        self.locate_each(ids, |found| {
+            active_since = found.map_or(active_since, |(_, active)| active.min(active_since));
+            handles.push(found.map(|(handle, _)| handle));
+        });
+        active_since
+    }
+
+    /// As [`View::locate`], but calls `each` with every node's handle and the time of its latest row or
+    /// edge, as of this epoch or a later one.
+    pub fn locate_each(&self, ids: &[NodeId], each: impl FnMut(Option<(Handle, Time)>)) {
+        self.locate_at(self.when.epoch, ids, each);
     }
 
     /// As [`View::locate`], for just the nodes that have that handle at `epoch` and at all later ones.
@@ -82,19 +93,23 @@ impl View {
         if self.state.nodes.drops_idle {
             handles.resize(handles.len() + ids.len(), None);
         } else {
-            self.locate_at(epoch.min(self.when.epoch), ids, handles);
+            self.locate_at(epoch.min(self.when.epoch), ids, |it| handles.push(it.map(|it| it.0)));
         }
     }
 
-    fn locate_at(&self, epoch: Epoch, ids: &[NodeId], handles: &mut Vec<Option<Handle>>) -> Time {
-        let (directory, mut active_since) = (&*self.state.nodes.directory, Time::MAX);
+    fn locate_at(
+        &self,
+        epoch: Epoch,
+        ids: &[NodeId],
+        mut each: impl FnMut(Option<(Handle, Time)>),
+    ) {
+        let directory = &*self.state.nodes.directory;
         for (at, &id) in ids.iter().enumerate() {
             directory.prefetch(*ids.get(at + AHEAD).unwrap_or(&id));
-            let life = directory.get(id, epoch, self.when.horizon);
-            active_since = life.map_or(active_since, |life| life.active.min(active_since));
-            handles.push(life.map(|life| life.handle));
+            each(
+                directory.get(id, epoch, self.when.horizon).map(|life| (life.handle, life.active)),
+            );
         }
-        active_since
     }
 
     /// The id of each node.

@@ -37,8 +37,8 @@ fn a_part_that_is_changed_cut_or_of_another_version_is_refused() {
         assert_eq!(Part::decode(&changed), Err(DecodeError::Malformed));
         assert_eq!(Part::decode(&bytes[..at]), Err(DecodeError::Malformed));
     }
-    let newer = forged(bytes.clone(), |bytes| bytes[4] = 3);
-    assert_eq!(Part::decode(&newer), Err(DecodeError::Version { found: 3, expected: 2 }));
+    let newer = forged(bytes.clone(), |bytes| bytes[4] = 4);
+    assert_eq!(Part::decode(&newer), Err(DecodeError::Version { found: 4, expected: 3 }));
     let claims_much =
         forged(bytes, |bytes| drop(bytes.splice(5.., [0xff, 0xff, 0xff, 0xff, 0xff, 0x7f])));
     assert_eq!(Part::decode(&claims_much), Err(DecodeError::Malformed));

@@ -74,8 +74,9 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
         }
         let since = previous.replace((status.term, now)).filter(|&(term, _)| term == status.term);
         let elapsed = since.map_or(Duration::ZERO, |(_, at)| now - at);
-        let is_urgent =
-            |one: &Waiting| matches!(one.command.command(), Some(Command::Commit(it)) if it.urgent);
+        let is_urgent = |one: &Waiting| {
+            one.command.command().and_then(Command::commit).is_some_and(|it| it.urgent)
+        };
         let spacing = if batch.iter().any(is_urgent) { URGENT_SPACING } else { SPACING };
         let spacing = spacing.max(SPACING_PER_COMMAND * batch.len() as u32);
         if since.is_none() {

@@ -83,7 +83,7 @@ impl Member {
 
     /// Only the leader can.
     pub async fn propose(&self, command: Order) -> Led<Verdict> {
-        if matches!(command.command(), Some(Command::Commit(_))) && self.is_unreplicated() {
+        if command.command().and_then(Command::commit).is_some() && self.is_unreplicated() {
             return Err(Undecided::Declined("it is waiting for a second member".into()));
         }
         self.committer.propose(command).await

@@ -7,12 +7,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shoal_catalog::State;
+use shoal_protocol::version::SETTLED_RACES;
 use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
 use tokio::time::{Instant, timeout_at};
@@ -21,7 +23,7 @@ use super::no_majority;
 use super::placing::Sizes;
 use super::rounds::{Rounds, Traffic};
 use crate::replicas::Replicas;
-use crate::replicas::messages::{Locate, Located};
+use crate::replicas::messages::{Activity, Locate, LocateActive, Located};
 
 /// A hedge is sent after this many times the usual latency, within these bounds.
 const HEDGE_FACTOR: u32 = 2;
@@ -33,13 +35,27 @@ const ID_TIME: Duration = Duration::from_nanos(250);
 /// How long a server that failed or was hedged past is asked only if no other can be.
 const SHUNNED: Duration = Duration::from_secs(1);
 
-/// An id's handle and a time at which its node was active, or else an epoch that does not hold the id.
-pub(super) type Answer = Result<(Handle, Time), Epoch>;
+/// An id's node, or else an epoch that does not hold the id.
+pub(super) type Answer = Result<Found, Epoch>;
+
+/// A node that exists.
+#[derive(Clone, Copy)]
+pub(super) struct Found {
+    pub handle: Handle,
+    /// It has had a row or an edge at this time or later.
+    pub active: Time,
+    /// An epoch up to which it has had none later, if that is known.
+    pub exact_at: Option<Epoch>,
+}
 
 /// A gateway's client of the directory, which remembers which servers have been answering.
 pub(super) struct Directory {
     replicas: Arc<Replicas>,
     rounds: Arc<Rounds<Locate>>,
+    /// The rounds for a graph that drops idle nodes.
+    active_rounds: Arc<Rounds<LocateActive>>,
+    /// The latest clock that any answer in those has had.
+    clock: AtomicI64,
     pub sizes: Mutex<Sizes>,
     usual_wait: Mutex<Duration>,
     shunned_until: Mutex<BTreeMap<ServerId, Instant>>,
@@ -60,12 +76,19 @@ impl Directory {
     pub fn new(replicas: Arc<Replicas>, traffic: &Arc<Traffic>) -> Self {
         let rounds = Rounds::new(replicas.clone(), traffic);
         Self {
+            active_rounds: Rounds::new(replicas.clone(), traffic),
+            clock: AtomicI64::new(Time::MIN),
             replicas,
             rounds,
             sizes: Mutex::default(),
             usual_wait: Mutex::default(),
             shunned_until: Mutex::default(),
         }
+    }
+
+    /// The graph's clock as last heard, if the graph drops idle nodes.
+    pub fn clock(&self) -> Time {
+        self.clock.load(Ordering::Relaxed)
     }
 
     /// Looks up each id, at the epoch `at_least` or a later one.
@@ -76,20 +99,24 @@ impl Directory {
         at_least: Epoch,
         deadline: Instant,
     ) -> Result<Vec<Answer>, Error> {
+        let with_activity =
+            schema.drops_idle() && self.replicas.ports().state().layout.uses(SETTLED_RACES);
+        let departure =
+            || if with_activity { self.active_rounds.departure() } else { self.rounds.departure() };
         let mut open = by_shard(schema, ids);
         let mut handles = vec![Err(at_least); ids.len()];
         let mut calls = FuturesUnordered::new();
         let mut patience = (*self.usual_wait.lock() * HEDGE_FACTOR).clamp(MIN_HEDGE, MAX_HEDGE);
         let work = ID_TIME * ids.len() as u32;
-        let (mut hedge_at, mut problem) = (self.rounds.departure() + work + patience, None);
+        let (mut hedge_at, mut problem) = (departure() + work + patience, None);
         let mut due: Vec<PartitionId> = open.keys().copied().collect();
         while !open.is_empty() {
             for (server, shards) in self.cover(&mut open, std::mem::take(&mut due)) {
                 let ids_of = |shard| open[&shard].places.iter().map(|&place| ids[place]).collect();
                 let question = Locate { shards: shards.iter().map(|&s| (s, ids_of(s))).collect() };
                 calls.push(async move {
-                    let sent = self.rounds.departure();
-                    (server, shards, sent, self.rounds.ask(schema.graph, server, question).await)
+                    let sent = departure();
+                    (server, shards, sent, self.ask(schema, server, question, with_activity).await)
                 });
             }
             let next = async {
@@ -109,7 +136,7 @@ impl Directory {
                     due.push(shard);
                 }
                 patience = (patience * 2).min(MAX_HEDGE);
-                hedge_at = self.rounds.departure() + work + patience;
+                hedge_at = departure() + work + patience;
                 continue;
             };
             let mut answers = match answer {
@@ -126,12 +153,20 @@ impl Directory {
             for shard in shards {
                 let answer = answers.next().flatten();
                 let Some(waiting) = open.get_mut(&shard) else { continue };
-                if let Some(answer) =
-                    answer.filter(|answer| waiting.is_settled_by(answer, at_least, schema))
+                if let Some((answer, activity)) =
+                    answer.filter(|(answer, _)| waiting.is_settled_by(answer, at_least, schema))
                 {
-                    for (&at, handle) in waiting.places.iter().zip(answer.handles) {
-                        handles[at] =
-                            handle.map(|it| (it, answer.active_since)).ok_or(answer.epoch);
+                    let Activity { clock, times } =
+                        activity.unwrap_or(Activity { clock: Time::MIN, times: Vec::new() });
+                    self.clock.fetch_max(clock, Ordering::Relaxed);
+                    let mut times = times.into_iter();
+                    let mut found = |handle| {
+                        let exact = times.next();
+                        let active = exact.unwrap_or(answer.active_since);
+                        Found { handle, active, exact_at: exact.map(|_| answer.epoch) }
+                    };
+                    for (&at, handle) in waiting.places.iter().zip(&answer.handles) {
+                        handles[at] = handle.map(&mut found).ok_or(answer.epoch);
                     }
                     self.sizes.lock().hear(shard, answer.nodes);
                     open.remove(&shard);
@@ -143,6 +178,23 @@ impl Directory {
             }
         }
         Ok(handles)
+    }
+
+    async fn ask(
+        &self,
+        schema: &Schema,
+        server: ServerId,
+        question: Locate,
+        with_activity: bool,
+    ) -> Result<Vec<Option<(Located, Option<Activity>)>>, String> {
+        Ok(if with_activity {
+            let answers =
+                self.active_rounds.ask(schema.graph, server, LocateActive(question)).await?;
+            answers.into_iter().map(|it| it.map(|(located, it)| (located, Some(it)))).collect()
+        } else {
+            let answers = self.rounds.ask(schema.graph, server, question).await?;
+            answers.into_iter().map(|it| it.map(|located| (located, None))).collect()
+        })
     }
 
     /// Chooses a further server for each of the `due` shards that has one left.

@@ -7,8 +7,11 @@
 //!
 //! Last, the catalog commits the write. That is the only step that decides anything. If a replica
 //! has restarted or moved since it gave its receipt, the catalog refuses, and the parts are stored
-//! again under a new name. If another write has created one of its nodes meanwhile, the gateway
-//! starts again from the look-up.
+//! again under a new name.
+//!
+//! Meanwhile another write may have created one of its new nodes, or one that was [`fading`] may have gone
+//! idle. The parts allow for both, and the commit has a [`listing`] of those nodes, from which the catalog
+//! settles what became of each. In the rare case that it cannot, the gateway starts again from the look-up.
 //!
 //! Concurrent writes share their look-ups and stores in [`rounds`], and [`choice`] tells writers
 //! which gateways to use.
@@ -18,6 +21,8 @@
 //! not answered. The write's key makes sending it again safe.
 
 pub(crate) mod choice;
+mod fading;
+mod listing;
 mod locate;
 mod newcomers;
 mod placing;
@@ -37,6 +42,7 @@ use parking_lot::Mutex;
 use shoal_catalog::{Ack, Births, Command, Commit, Outcome, Refusal, State, WriteId};
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_protocol::proto::WriteRequest;
+use shoal_protocol::version::SETTLED_RACES;
 use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -44,6 +50,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::locate::Directory;
 use self::newcomers::Newcomers;
+use self::placing::Choices;
 use self::request::Write;
 use self::rounds::{Rounds, Traffic};
 use self::split::Split;
@@ -77,6 +84,7 @@ pub struct Gateway {
     full: Mutex<BTreeSet<ServerId>>,
     traffic: Arc<Traffic>,
     newcomers: Mutex<Newcomers>,
+    choices: Mutex<Choices>,
     room: Semaphore,
     attempts: AtomicU32,
 }
@@ -91,6 +99,7 @@ impl Gateway {
             full: Mutex::default(),
             traffic,
             newcomers: Mutex::default(),
+            choices: Mutex::default(),
             replicas,
             room: Semaphore::new(IN_FLIGHT_BYTES),
             attempts: 0.into(),
@@ -114,10 +123,25 @@ impl Gateway {
         let _room = self.admit(bytes.max(SMALLEST_BYTES), deadline).await?;
         let _under_way = self.traffic.enter(request.urgent);
         let schema = self.schema(deadline).await?;
-        let mut write = self.compute(bytes, move || Write::check(request, &schema)).await?;
+        let write = self.compute(bytes, move || Write::check(request, &schema)).await?;
+        let mut losses = Losses::default();
+        let outcome = self.carry(schema, write, bytes, &mut losses, deadline).await;
+        outcome.map_err(|error| losses.explain(error, deadline))
+    }
+
+    /// Looks up, splits, stores and commits a write, again and again while it loses races.
+    async fn carry(
+        &self,
+        schema: Schema,
+        mut write: Write,
+        bytes: usize,
+        losses: &mut Losses,
+        deadline: Instant,
+    ) -> Result<Ack, Error> {
         let mut is_retry = false;
         loop {
-            let resolved = match self.resolve(&schema, &write, is_retry, deadline).await {
+            let began = Instant::now();
+            let resolved = match self.resolve(&schema, &write, bytes, is_retry, deadline).await {
                 Err(unknown @ Error::UnknownNode { .. }) => {
                     return self.refuse(write, bytes, unknown, deadline).await;
                 }
@@ -142,16 +166,29 @@ impl Gateway {
                 }
                 room => room?,
             };
+            // The version is read after the look-up, which finds fading nodes only if races are settled.
+            let settles = self.ports().state().layout.uses(SETTLED_RACES);
             let sizes = self.directory.sizes.lock().estimate(schema.partitions);
-            let work = move || {
+            let place = move || {
                 write.set_created(&resolved.created);
-                let homes = placing::place(&schema, &write, &resolved, sizes);
-                (Split::new(&schema, &write, resolved, &homes), write.name(), write)
+                (placing::place(&schema, &write, &resolved, sizes), write.name(), write, resolved)
             };
-            let (split, name);
-            (split, name, write) = self.compute(bytes + zeros, work).await;
-            if let Some(ack) = self.commit(schema.graph, &split, name, deadline).await? {
+            let (mut homes, name, placed, resolved) = self.compute(bytes, place).await;
+            // A claim takes a trip to the catalog, so only a write that is likely to lose makes one.
+            if settles && (is_retry || (bytes > INLINE_BYTES && !resolved.fading.is_empty())) {
+                self.claim(name.key_digest(), &resolved, &mut homes, deadline).await?;
+            } else if settles && !homes.is_empty() {
+                self.choices.lock().agree(&resolved, &mut homes);
+            }
+            let work = move || (Split::new(&schema, &placed, resolved, &homes, settles), placed);
+            let split;
+            (split, write) = self.compute(bytes + zeros, work).await;
+            if let Some(ack) = self.commit(schema.graph, &split, settles, name, deadline).await? {
                 return Ok(ack);
+            }
+            losses.note(began);
+            if Instant::now() + RETRY >= deadline {
+                return Err(losses.error());
             }
             is_retry = true;
         }
@@ -228,6 +265,7 @@ impl Gateway {
         &self,
         graph: GraphId,
         split: &Split,
+        settles: bool,
         name: request::Name,
         deadline: Instant,
     ) -> Result<Option<Ack>, Error> {
@@ -244,28 +282,31 @@ impl Gateway {
                 partitions: split.parts.keys().copied().collect(),
                 receipts,
                 layout: state.layout.version,
-                births: self.announce(write, &split.births, deadline).await?,
+                births: Births::default(),
                 active_since: split.active_since,
                 edges: split.edges,
                 urgent: self.traffic.is_urgent(),
                 bookmark: name.bookmark.clone(),
                 times: name.times,
             };
-            let refusal =
-                match self.ports().catalog.propose(Command::Commit(commit), deadline).await {
-                    Ok(Outcome::Committed(ack)) => {
-                        self.newcomers.lock().welcome(&split.unborn, write, ack);
-                        return Ok(Some(ack));
-                    }
-                    Ok(other) => unreachable!("a commit was answered with {other:?}"),
-                    Err(ProposeError::Refused(refusal)) => refusal,
-                    Err(ProposeError::InDoubt(cause)) => {
-                        return Err(Error::WriteInDoubt { key: name.key, cause });
-                    }
-                    Err(error) => {
-                        return Err(Error::unavailable(format!("nothing was written: {error}")));
-                    }
-                };
+            let command = match settles {
+                true => self.list(commit, split, deadline).await?,
+                false => self.announce(commit, split, deadline).await?,
+            };
+            let refusal = match self.ports().catalog.propose(command, deadline).await {
+                Ok(Outcome::Committed(ack)) => {
+                    self.newcomers.lock().welcome(&split.unsettled, write, ack);
+                    return Ok(Some(ack));
+                }
+                Ok(other) => unreachable!("a commit was answered with {other:?}"),
+                Err(ProposeError::Refused(refusal)) => refusal,
+                Err(ProposeError::InDoubt(cause)) => {
+                    return Err(Error::WriteInDoubt { key: name.key, cause });
+                }
+                Err(error) => {
+                    return Err(Error::unavailable(format!("nothing was written: {error}")));
+                }
+            };
             let partitions = match &refusal {
                 Refusal::KeyReused
                 | Refusal::Bookmark(_)
@@ -273,7 +314,7 @@ impl Gateway {
                 | Refusal::NoMoreRows(_) => {
                     return Err(Error::InvalidArgument(refusal.to_string()));
                 }
-                Refusal::NodesChanged if Instant::now() + RETRY < deadline => return Ok(None),
+                Refusal::NodesChanged => return Ok(None),
                 Refusal::Fenced => Vec::new(),
                 Refusal::NotDurable(weak) => weak.iter().copied().map(PartitionId).collect(),
                 _ => return Err(Error::unavailable(refusal.to_string())),
@@ -286,23 +327,6 @@ impl Gateway {
             }
             sleep(RETRY).await;
         }
-    }
-
-    /// Sends the catalog the ids that do not fit in a commit, and returns what is left for that.
-    async fn announce(
-        &self,
-        write: WriteId,
-        births: &Births,
-        deadline: Instant,
-    ) -> Result<Births, Error> {
-        let (pieces, rest) = births.ids.as_chunks::<{ Births::COMMAND_IDS }>();
-        let announce = |(piece, ids): (u32, &[_; _])| {
-            let command = Command::Announce { write, piece, ids: Arc::new(ids.to_vec()) };
-            self.ports().catalog.propose(command, deadline)
-        };
-        let announced = futures::future::try_join_all((0..).zip(pieces).map(announce)).await;
-        announced.map_err(|error| Error::unavailable(format!("nothing was written: {error}")))?;
-        Ok(Births { ids: Arc::new(rest.to_vec()), ..births.clone() })
     }
 
     /// A name for one attempt's parts, which no other attempt of any gateway has.
@@ -318,6 +342,37 @@ impl Gateway {
     }
 }
 
+/// The attempts of one write that the catalog refused because its nodes had changed.
+#[derive(Default)]
+struct Losses {
+    count: u32,
+    longest: Duration,
+    last_ended: Option<Instant>,
+}
+
+impl Losses {
+    fn note(&mut self, began: Instant) {
+        self.count += 1;
+        self.longest = self.longest.max(began.elapsed());
+        self.last_ended = Some(Instant::now());
+    }
+
+    /// Blames the losses for a timeout, if they left the last attempt too little time to blame any server.
+    fn explain(&self, error: Error, deadline: Instant) -> Error {
+        let was_short = self.last_ended.is_some_and(|ended| ended + 2 * self.longest > deadline);
+        let timed_out = matches!(error, Error::Unavailable { .. }) && Instant::now() >= deadline;
+        if was_short && timed_out { self.error() } else { error }
+    }
+
+    fn error(&self) -> Error {
+        Error::unavailable(format!(
+            "nothing was written: some of this write's nodes were created or went idle while it was being \
+             stored, and the deadline passed (attempts lost: {}): send it again with a longer timeout, or split it",
+            self.count
+        ))
+    }
+}
+
 fn out_of_touch() -> Error {
     Error::unavailable("this server has not heard from the catalog: try another")
 }
@@ -327,11 +382,17 @@ fn no_majority(partitions: Vec<PartitionId>, problem: Option<String>) -> Error {
     const NAMED: usize = 16;
     let mut names: Vec<String> = partitions.iter().take(NAMED).map(ToString::to_string).collect();
     names.extend((partitions.len() > NAMED).then(|| "...".to_owned()));
-    let problem = problem.unwrap_or_else(|| "no answer came before the deadline".to_owned());
-    let message = format!(
-        "nothing was written: partition {} has no majority of replicas that answer and keep up \
-         ({problem}): send the write again later, and see `shoal status`",
-        names.join(", ")
-    );
+    let names = names.join(", ");
+    let message = match problem {
+        Some(problem) => format!(
+            "nothing was written: partition {names} has no majority of replicas that answer and keep up \
+             ({problem}): send the write again later, and see `shoal status`"
+        ),
+        None => format!(
+            "nothing was written: the deadline passed while waiting for a majority of the replicas of partition \
+             {names}, none of which reported a failure: if `shoal status` is healthy, give the write a longer \
+             timeout or split it"
+        ),
+    };
     Error::Unavailable { partitions, message }
 }

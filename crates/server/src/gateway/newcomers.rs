@@ -7,8 +7,10 @@
 
 use std::collections::HashMap;
 
-use shoal_catalog::{Ack, State, WriteId};
+use shoal_catalog::{Ack, State, Unsettled, WriteId};
 use shoal_types::{Handle, NodeId, Time};
+
+use super::locate::Found;
 
 /// The number of nodes in one generation of the table. It is half a minute of the reference load,
 /// in which replicas may be two seconds behind.
@@ -30,20 +32,25 @@ pub(super) struct Newcomers {
 
 impl Newcomers {
     /// A newcomer's handle and a time at which it was active, if `state` has its write.
-    pub fn get(&self, id: NodeId, state: &State) -> Option<(Handle, Time)> {
+    pub fn get(&self, id: NodeId, state: &State) -> Option<Found> {
         let Newcomer { unborn, write, ack } = self.young.get(&id).or_else(|| self.old.get(&id))?;
         // A write whose key had been used before was acknowledged, but is not in the log.
         let record = state.log.record(ack.epoch)?.writes.iter().find(|it| it.write == *write)?;
-        let handle = state.schema()?.owners().born(*unborn, &record.first_rows);
-        Some((handle, ack.clock.unwrap_or(Time::MAX)))
+        let handle = record.nodes.handle(*unborn, state.schema()?.owners());
+        let drops_idle = state.schema()?.drops_idle();
+        let active = ack.clock.filter(|_| drops_idle).unwrap_or(Time::MAX);
+        Some(Found { handle, active, exact_at: None })
     }
 
-    /// Notes the nodes that an acknowledged write was to create.
-    pub fn welcome(&mut self, nodes: &[(NodeId, Handle)], write: WriteId, ack: Ack) {
+    /// Notes the nodes that an acknowledged write has created or refreshed.
+    pub fn welcome(&mut self, nodes: &[Unsettled], write: WriteId, ack: Ack) {
         if self.young.len() >= GENERATION {
             self.old = std::mem::take(&mut self.young);
         }
-        let nodes = nodes.iter().take(GENERATION);
-        self.young.extend(nodes.map(|&(id, unborn)| (id, Newcomer { unborn, write, ack })));
+        let newcomer = |node: &Unsettled| {
+            let (home, place) = node.unborn.filter(|_| node.is_refreshed)?;
+            Some((node.id, Newcomer { unborn: Handle::unborn(home, place), write, ack }))
+        };
+        self.young.extend(nodes.iter().filter_map(newcomer).take(GENERATION));
     }
 }

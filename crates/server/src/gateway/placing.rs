@@ -3,11 +3,16 @@
 //! A node goes where the writer's hint says, or else where most of its first edges lead, so that draws
 //! from it mostly stay in one partition. One that has neither goes where its id hashes. A partition that
 //! has far more nodes than the others takes no new ones, so that no hub can make it grow without bound.
+//!
+//! Writes that create the same node can all be committed only if they chose the same partition for it. So a
+//! node that may still exist stays where it is, and a gateway's writes follow each other's [`Choices`].
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::time::Duration;
 
 use shoal_types::{NodeId, PartitionId, Schema};
+use tokio::time::Instant;
 
 use super::request::Write;
 use super::resolve::Resolved;
@@ -17,6 +22,41 @@ use super::resolve::Resolved;
 const SLACK_SHARE: u64 = 5;
 /// The extra nodes that any partition may have, so that a small graph is not forced to be even.
 const SLACK_NODES: u64 = 64;
+
+/// A generation of [`Choices`] lasts this long, unless it reaches this size first.
+const GENERATION_TIME: Duration = Duration::from_secs(2);
+const GENERATION_NODES: usize = 1 << 17;
+
+/// The partitions that this gateway's latest writes chose for their new nodes.
+#[derive(Default)]
+pub(super) struct Choices {
+    young: HashMap<NodeId, PartitionId>,
+    old: HashMap<NodeId, PartitionId>,
+    young_since: Option<Instant>,
+}
+
+impl Choices {
+    /// Changes the `homes` of a write's new nodes to any that were chosen earlier, and remembers the rest.
+    pub fn agree(&mut self, resolved: &Resolved, homes: &mut [PartitionId]) {
+        let age = self.young_since.get_or_insert_with(Instant::now).elapsed();
+        if age > GENERATION_TIME || self.young.len() >= GENERATION_NODES {
+            std::mem::swap(&mut self.young, &mut self.old);
+            self.young.clear();
+            self.young_since = Some(Instant::now());
+            if age > 2 * GENERATION_TIME {
+                self.old.clear();
+            }
+        }
+        for (&id, home) in resolved.created.iter().zip(homes).take(GENERATION_NODES) {
+            if resolved.fading.contains_key(&id) {
+                self.young.insert(id, *home);
+            } else {
+                let earlier = || self.old.get(&id).copied().unwrap_or(*home);
+                *home = *self.young.entry(id).or_insert_with(earlier);
+            }
+        }
+    }
+}
 
 /// How many nodes each partition has, as this gateway last heard or has made it since.
 #[derive(Default)]
@@ -41,7 +81,7 @@ impl Sizes {
 pub(super) fn place(
     schema: &Schema,
     write: &Write,
-    Resolved { found, created, hints, .. }: &Resolved,
+    Resolved { found, created, hints, fading, .. }: &Resolved,
     mut sizes: Vec<u64>,
 ) -> Vec<PartitionId> {
     if created.is_empty() {
@@ -68,7 +108,9 @@ pub(super) fn place(
     order.sort_by_key(|&node| {
         hint(node).is_none() && neighbors[node].iter().all(|&other| found[other].is_none())
     });
-    let mut chosen: Vec<Option<PartitionId>> = vec![None; created.len()];
+    let present_home = |id| fading.get(id).map(|node| owners.of(node.handle));
+    let mut chosen = Vec::from_iter(created.iter().map(present_home));
+    order.retain(|&node| chosen[node].is_none());
     for node in order {
         let partition_of = |&other: &usize| match found[other] {
             Some(handle) => Some(owners.of(handle)),

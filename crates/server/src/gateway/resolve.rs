@@ -1,32 +1,38 @@
 //! Finding the nodes that a write names, and which of them it creates.
 //!
 //! The first look is at whichever replicas of the directory answer, however far behind. That is safe,
-//! because the catalog refuses the write if one of its new ids has been created since, or if one of its
-//! nodes may have been dropped as idle. The gateway then looks again, at the newest epoch.
+//! because the commit tells the catalog what was seen and when, and the catalog knows what has changed since.
+//! If it refuses the write, the gateway looks again, at the newest epoch.
+
+use std::collections::BTreeMap;
 
 use shoal_protocol::Error;
+use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
 use tokio::time::Instant;
 
+use super::fading::{self, Fading};
 use super::request::Write;
 use super::split::Split;
-use super::{Gateway, store};
+use super::{Gateway, INLINE_BYTES, store};
 
 /// Looking up a write's hints may take one part in this many of the time that it has left.
 const HINT_SHARE: u32 = 4;
 
 /// What the directory said of a write's ids.
 pub(super) struct Resolved {
-    /// For each of the write's ids, its handle, unless the write creates it.
+    /// For each of the write's ids, its handle, unless the write may create it.
     pub found: Vec<Option<Handle>>,
-    /// The nodes that the write creates: first those that it gives a row, in its order, and then
+    /// The nodes that the write creates unless they exist at its commit: first those that it gives a row, in its order, and then
     /// those that get zeros, ascending.
     pub created: Vec<NodeId>,
     /// How many of those get zeros.
     pub zero_rows: usize,
-    /// An epoch at which none of those existed.
+    /// The nodes that were found, and may be idle at the commit. Some of them may be among `created`.
+    pub fading: BTreeMap<NodeId, Fading>,
+    /// Each node in `created` or `fading` was looked up at this epoch or a later one.
     pub looked: Epoch,
-    /// Every node that was found has had a row or an edge at this time or later.
+    /// Every other node has had a row or an edge at this time or later.
     pub active_since: Time,
     /// The partition that the writer's hint names, for each of the first nodes in `created`. It may
     /// be empty.
@@ -39,6 +45,7 @@ impl Gateway {
         &self,
         schema: &Schema,
         write: &Write,
+        bytes: usize,
         is_retry: bool,
         deadline: Instant,
     ) -> Result<Resolved, Error> {
@@ -47,11 +54,14 @@ impl Gateway {
         let mut answers = self.directory.locate(schema, ids, looked, deadline).await?;
         let state = self.ports().state();
         let mut absent = Vec::new();
-        for (place, (answer, &id)) in answers.iter_mut().zip(ids).enumerate() {
-            if answer.is_err() {
-                match self.newcomers.lock().get(id, &state).filter(|_| !is_retry) {
-                    Some(newcomer) => *answer = Ok(newcomer),
-                    None => absent.extend((!write.has_row(id)).then_some(place)),
+        if answers.iter().any(Result::is_err) {
+            let newcomers = self.newcomers.lock();
+            for (place, (answer, &id)) in answers.iter_mut().zip(ids).enumerate() {
+                if answer.is_err() {
+                    match newcomers.get(id, &state).filter(|_| !is_retry) {
+                        Some(newcomer) => *answer = Ok(newcomer),
+                        None => absent.extend((!write.has_row(id)).then_some(place)),
+                    }
                 }
             }
         }
@@ -73,8 +83,26 @@ impl Gateway {
                 .unknown(schema, absent.iter().map(|&at| ids[at]).collect(), deadline)
                 .await);
         }
-        looked = answers.iter().filter_map(|answer| answer.err()).min().unwrap_or(looked);
-        let created = write.rows().filter(|&place| answers[place].is_err());
+
+        let (clock, is_quick) = (self.directory.clock(), !is_retry && bytes <= INLINE_BYTES);
+        let fading = fading::among(schema, &state, clock, ids, &answers, is_quick);
+        let zero_rows = (MAX_WRITE_BYTES - bytes) / schema.row_bytes().max(1);
+        let renewable = renewable(schema, write, &fading, zero_rows.saturating_sub(missing.len()));
+        missing.extend(renewable.iter().filter(|&&id| !write.has_row(id)));
+        missing.sort_unstable();
+        let (mut active_since, mut first_look) = (Time::MAX, None);
+        let mut found = Vec::with_capacity(ids.len());
+        for (id, answer) in ids.iter().zip(answers) {
+            let is_fading = fading.contains_key(id);
+            let look = answer.map_or_else(Some, |node| node.exact_at.filter(|_| is_fading));
+            first_look = first_look.into_iter().chain(look).min();
+            let node = answer.ok().filter(|_| !is_fading || renewable.binary_search(id).is_err());
+            found.push(node.map(|node| node.handle));
+            active_since =
+                node.filter(|_| !is_fading).map_or(active_since, |it| it.active.min(active_since));
+        }
+        looked = first_look.unwrap_or(looked);
+        let created = write.rows().filter(|&place| found[place].is_none());
         let near = created.clone().filter_map(|place| write.near.get(place - write.rows().start));
         let near: Vec<NodeId> = near.copied().collect();
         Ok(Resolved {
@@ -82,12 +110,9 @@ impl Gateway {
             zero_rows: missing.len(),
             created: created.map(|place| ids[place]).chain(missing).collect(),
             looked,
-            active_since: answers
-                .iter()
-                .flatten()
-                .map(|&(_, active)| active)
-                .fold(Time::MAX, Time::min),
-            found: answers.iter().map(|answer| answer.ok().map(|(handle, _)| handle)).collect(),
+            active_since,
+            fading,
+            found,
         })
     }
 
@@ -100,7 +125,7 @@ impl Gateway {
     ) -> Vec<Option<PartitionId>> {
         let soon = Instant::now() + deadline.saturating_duration_since(Instant::now()) / HINT_SHARE;
         let answers = self.directory.locate(schema, ids, Epoch(0), soon).await.unwrap_or_default();
-        answers.into_iter().map(|answer| Some(schema.owners().of(answer.ok()?.0))).collect()
+        answers.into_iter().map(|answer| Some(schema.owners().of(answer.ok()?.handle))).collect()
     }
 
     /// The error for ids that the newest epoch does not hold.
@@ -119,4 +144,24 @@ impl Gateway {
         ids.dedup();
         Error::UnknownNode { ids: ids.into_iter().map(|id| id.0).collect() }
     }
+}
+
+/// The fading nodes that the write prepares to create anew, ascending. At most `zero_rows` of them may need
+/// a row of zeros.
+fn renewable(
+    schema: &Schema,
+    write: &Write,
+    fading: &BTreeMap<NodeId, Fading>,
+    zero_rows: usize,
+) -> Vec<NodeId> {
+    if fading.is_empty() || (schema.names.is_some() && !write.ids_have_names) {
+        return Vec::new();
+    }
+    let (late_rows, mut zero_rows) = (write.times.late_rows(write.ids()), 0..zero_rows);
+    let at_risk = fading.iter().filter(|(_, node)| node.is_at_risk).map(|(&id, _)| id);
+    let can_create = |&id: &NodeId| match write.has_row(id) {
+        true => !late_rows.contains(&id),
+        false => write.creates_missing && zero_rows.next().is_some(),
+    };
+    at_risk.filter(can_create).collect()
 }

@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use crate::replicas::Replicas;
-use crate::replicas::messages::{Locate, Question, Store};
+use crate::replicas::messages::{Locate, LocateActive, Question, Store};
 
 /// The time between rounds is the first of these, plus the second for each server, up to the third.
 /// That holds down a gateway's calls a second in a large cluster.
@@ -66,6 +66,22 @@ impl Shared for Locate {
         let items = other.shards.len();
         self.shards.extend(other.shards);
         items
+    }
+
+    fn part_with(answer: &mut Self::Answer, items: usize) -> Self::Answer {
+        answer.split_off(answer.len().saturating_sub(items))
+    }
+}
+
+impl Shared for LocateActive {
+    const ROUNDS_A_GAP: u32 = Locate::ROUNDS_A_GAP;
+
+    fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
+    fn join(&mut self, other: Self) -> usize {
+        self.0.join(other.0)
     }
 
     fn part_with(answer: &mut Self::Answer, items: usize) -> Self::Answer {

@@ -1,14 +1,17 @@
 //! Splits a write into one part for each partition that it changes.
+//!
+//! The parts name a node that the write may create by an unborn handle. They are right whether or not that
+//! node exists at the commit, since they also say what to do differently if it does.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use shoal_catalog::Births;
+use shoal_catalog::Unsettled;
 use shoal_graph::Part;
-use shoal_types::{Handle, NodeId, PartitionId, Schema, Time};
+use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
 
 use super::request::Write;
 use super::resolve::Resolved;
+use super::times::last_of;
 use crate::replicas::SealedPart;
 
 /// A write, ready to be stored.
@@ -18,17 +21,25 @@ pub(super) struct Split {
     /// The partitions that must have a majority: those that own its nodes, or were asked about them.
     pub touched: BTreeSet<PartitionId>,
     pub edges: u64,
-    pub births: Births,
-    /// Each node that it creates, with the handle that stands in for it.
-    pub unborn: Vec<(NodeId, Handle)>,
+    /// The nodes that it may create, and those that may be idle at its commit, by ascending id.
+    pub unsettled: Vec<Unsettled>,
+    /// As [`Resolved::looked`].
+    pub looked: Epoch,
     /// As [`Resolved::active_since`].
     pub active_since: Time,
 }
 
 impl Split {
-    /// `homes` has the partition of each node that the write creates.
-    pub fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
-        let Resolved { found, mut created, zero_rows, looked, active_since, .. } = resolved;
+    /// `homes` has the partition of each node that the write may create. Unless the catalog `settles` races,
+    /// the parts hold only for the case that all those are new.
+    pub fn new(
+        schema: &Schema,
+        write: &Write,
+        resolved: Resolved,
+        homes: &[PartitionId],
+        settles: bool,
+    ) -> Self {
+        let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
         let mut parts = vec![Part::default(); schema.partitions as usize];
         let mut unborn = HashMap::with_capacity(created.len());
@@ -41,7 +52,7 @@ impl Split {
         let handle = |(found, id): (Option<Handle>, &NodeId)| found.unwrap_or_else(|| unborn[id]);
         let handles = &Vec::from_iter(found.into_iter().zip(write.ids()).map(handle));
         if schema.drops_idle() {
-            note_activity(schema, write, handles, &mut parts);
+            note_edges(schema, write, handles, &mut parts);
         }
         for (edge, (&src, &dst)) in
             handles[write.src()].iter().zip(&handles[write.dst()]).enumerate()
@@ -58,16 +69,7 @@ impl Split {
                 list(src, dst);
             }
         }
-        let width = schema.row_bytes();
-        for (place, &node) in handles[write.rows()].iter().enumerate() {
-            if !takes_row(write, node) {
-                continue;
-            }
-            let part = &mut parts[owners.of(node).index()];
-            part.nodes.push(node);
-            part.row_times.extend(write.times.rows.get(place));
-            part.rows.extend_from_slice(&write.x[place * width..][..width]);
-        }
+        add_rows(schema, write, handles, settles, &mut parts);
         let zeroed = &created[created.len() - zero_rows..];
         let mut first_edges = vec![Time::MAX; zeroed.len()];
         if !zeroed.is_empty() {
@@ -82,7 +84,8 @@ impl Split {
             let part = &mut parts[owners.of(unborn[id]).index()];
             part.nodes.push(unborn[id]);
             part.row_times.extend(schema.timed.map(|_| first_edge));
-            part.rows.resize(part.rows.len() + width, 0);
+            part.rows.resize(part.rows.len() + schema.row_bytes(), 0);
+            part.contingent.rows.extend(settles.then_some((unborn[id], None)));
         }
 
         let mut is_touched = vec![false; parts.len()];
@@ -91,16 +94,23 @@ impl Split {
             is_touched[owners.of(node).index()] = true;
         }
         let partitions = || (0..).map(PartitionId);
-        let counts = partitions().zip(parts.iter().map(|part| part.created.len() as u32));
-        let counts = counts.filter(|&(_, count)| count > 0).collect();
-        created.sort_unstable();
+        let refreshed: Option<HashSet<_>> =
+            write.keeps_rows.then(|| write.ids()[..write.rows().start].iter().collect());
+        let only_fading = fading.keys().filter(|id| !unborn.contains_key(id));
+        let mut unsettled = Vec::from_iter(created.iter().chain(only_fading).map(|id| Unsettled {
+            id: *id,
+            unborn: unborn.get(id).and_then(|node| node.unborn_place()),
+            found: fading.get(id).map(|node| (node.handle, node.active)),
+            is_refreshed: refreshed.as_ref().is_none_or(|ends| ends.contains(id)),
+        }));
+        unsettled.sort_unstable_by_key(|node| node.id);
         let changed = partitions().zip(parts).filter(|(_, part)| !part.is_empty());
         Self {
             parts: changed.map(|(at, part)| (at, SealedPart::new(part.encode()))).collect(),
             touched: partitions().zip(is_touched).filter_map(|(at, is)| is.then_some(at)).collect(),
             edges: write.src().len() as u64,
-            births: Births { ids: Arc::new(created), counts, looked },
-            unborn: unborn.into_iter().collect(),
+            unsettled,
+            looked,
             active_since,
         }
     }
@@ -111,21 +121,47 @@ impl Split {
     }
 }
 
-/// Whether a node among the write's `ids` gets the row that the write has for it.
-fn takes_row(write: &Write, node: Handle) -> bool {
-    !write.keeps_rows || node.unborn_place().is_some()
+/// Adds the rows that the writer gave. If the graph drops idle nodes, each node's shard of the directory is
+/// told the time of the row that its owner gets. The two must hear of exactly the same activity, or the
+/// directory would go on giving out the handle of a node that its owner has dropped.
+fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], settles: bool, parts: &mut [Part]) {
+    let (owners, width) = (schema.owners(), schema.row_bytes());
+    let last_edge = last_of(&write.times.edges.times);
+    let nodes = write.ids()[write.rows()].iter().zip(&handles[write.rows()]);
+    for (place, (&id, &node)) in nodes.enumerate() {
+        let is_unborn = node.unborn_place().is_some();
+        if write.keeps_rows && !is_unborn {
+            continue;
+        }
+        let time = write.times.rows.get(place).copied();
+        let if_existing =
+            write.times.of_existing_row(place, last_edge).filter(|_| !write.keeps_rows);
+        let is_contingent = settles && is_unborn && (write.keeps_rows || if_existing != time);
+
+        let owner = &mut parts[owners.of(node).index()];
+        owner.nodes.push(node);
+        owner.row_times.extend(time);
+        owner.rows.extend_from_slice(&write.x[place * width..][..width]);
+        owner.contingent.rows.extend(is_contingent.then_some((node, if_existing)));
+
+        let shard = &mut parts[owners.shard_of(id).index()];
+        match time.filter(|_| schema.drops_idle()) {
+            Some(time) if is_contingent => {
+                shard.contingent.active_if_new.push((node, id, time));
+                shard.contingent.active_if_existing.extend(if_existing.map(|it| (node, id, it)));
+            }
+            Some(time) => shard.active_ids.push((id, time)),
+            None => {}
+        }
+    }
 }
 
-/// Tells each node's shard of the directory the time of each of its rows and edges. Its owner sees those
-/// times in its own part, except for the sources of directed edges. The two must hear of exactly the same
-/// activity, or the directory would go on giving out the handle of a node that its owner has dropped.
-fn note_activity(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
+/// Tells each node's shard of the directory the time of each of its edges. Its owner sees those times in its
+/// own part, except for the sources of directed edges.
+fn note_edges(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
     let (owners, edge_times) = (schema.owners(), &write.times.edges.times);
-    let times = edge_times.iter().chain(edge_times).chain(&write.times.rows);
-    for (place, (&id, &time)) in write.ids().iter().zip(times).enumerate() {
-        if !write.rows().contains(&place) || takes_row(write, handles[place]) {
-            parts[owners.shard_of(id).index()].active_ids.push((id, time));
-        }
+    for (&id, &time) in write.ids().iter().zip(edge_times.iter().chain(edge_times)) {
+        parts[owners.shard_of(id).index()].active_ids.push((id, time));
     }
     for (&src, &time) in handles[write.src()].iter().zip(edge_times).filter(|_| schema.directed) {
         parts[owners.of(src).index()].active_sources.push((src, time));

@@ -1,7 +1,7 @@
 //! Checks that a write's times and edge data fit the graph, and gives a time to rows that have
 //! none.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use shoal_catalog::WriteTimes;
 use shoal_graph::EdgeData;
@@ -91,6 +91,24 @@ impl Times {
         }
     }
 
+    /// The time of the row at `place`, if its node is not new.
+    pub(super) fn of_existing_row(&self, place: usize, last_edge: Time) -> Option<Time> {
+        self.rows.get(place).map(|&time| if self.rows_are_given { time } else { last_edge })
+    }
+
+    /// The nodes whose rows the writer made later than one of their edges, and so unfit to be their first.
+    /// `ids` is as for [`Times::set_created`].
+    pub(super) fn late_rows(&self, ids: &[NodeId]) -> HashSet<NodeId> {
+        if !self.rows_are_given {
+            return HashSet::new();
+        }
+        let (ends, rows) = ids.split_at(2 * self.edges.times.len());
+        let row_times: HashMap<_, _> = rows.iter().zip(&self.rows).collect();
+        let edges = ends.iter().zip(self.edges.times.iter().cycle());
+        let late = edges.filter(|&(id, time)| row_times.get(id).is_some_and(|&row| row > time));
+        late.map(|(&id, _)| id).collect()
+    }
+
     /// What the catalog needs to know, if the writer gave any time.
     pub fn summary(&self) -> Option<WriteTimes> {
         let given = || self.edges.times.iter().chain(self.given_rows()).copied();
@@ -113,7 +131,7 @@ impl Times {
 
 /// The time of a row that was given none. It may reflect any edge of its write, so it must not be seen
 /// before the last.
-fn last_of(edge_times: &[Time]) -> Time {
+pub(super) fn last_of(edge_times: &[Time]) -> Time {
     edge_times.iter().copied().max().unwrap_or(Time::MIN)
 }
 

@@ -16,8 +16,8 @@ use shoal_types::{GraphId, NodeId, PartitionId};
 
 use super::Replicas;
 use super::messages::{
-    Addressed, Fetch, Fetched, Lend, Locate, Located, Question, ReadFile, Request, Store, Stored,
-    Surveyed, Upload, decode, encode,
+    Activity, Addressed, Fetch, Fetched, Lend, Locate, LocateActive, Located, Question, ReadFile,
+    Request, Store, Stored, Surveyed, Upload, decode, encode,
 };
 use super::parts::{PartName, SealedPart};
 use super::slot::Slot;
@@ -83,7 +83,13 @@ impl Replicas {
             return Err("it has not heard of this graph".to_owned());
         }
         Ok(match request {
-            Request::Locate(question) => self.reply(&self.locate(question).await),
+            Request::Locate(question) => {
+                let answers = self.locate(question).await.into_iter();
+                self.reply(&Vec::from_iter(answers.map(|it| it.map(|(located, _)| located))))
+            }
+            Request::LocateActive(LocateActive(question)) => {
+                self.reply(&self.locate(question).await)
+            }
             Request::Store(question) => self.reply(&self.store(question).await?),
             Request::Fetch(question) => self.reply(&self.fetch(question).await),
             Request::Lend(question) => self.reply(&self.lend(&question)?),
@@ -92,7 +98,7 @@ impl Replicas {
         })
     }
 
-    async fn locate(&self, Locate { shards }: Locate) -> Vec<Option<Located>> {
+    async fn locate(&self, Locate { shards }: Locate) -> Vec<Option<(Located, Activity)>> {
         let slots: Vec<_> = shards.iter().map(|(shard, _)| self.slot(*shard)).collect();
         let ids: usize = shards.iter().map(|(_, ids)| ids.len()).sum();
         let job = move || {
@@ -201,12 +207,18 @@ fn admit_rows(versions: u64, partition: PartitionId, part: &SealedPart) -> Resul
     Ok(())
 }
 
-fn locate_in(slot: &Slot, ids: &[NodeId]) -> Option<Located> {
+fn locate_in(slot: &Slot, ids: &[NodeId]) -> Option<(Located, Activity)> {
     let replica: Arc<Replica> = slot.serving()?;
     let view = replica.view(replica.applied()).ok()?;
-    let mut handles = Vec::with_capacity(ids.len());
-    let active_since = view.locate(ids, &mut handles);
-    Some(Located { epoch: view.epoch(), handles, active_since, nodes: view.stored_nodes() })
+    let (mut handles, mut times) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
+    view.locate_each(ids, |found| {
+        handles.push(found.map(|(handle, _)| handle));
+        times.extend(found.map(|(_, active)| active));
+    });
+    let active_since = times.iter().copied().fold(shoal_types::Time::MAX, Ord::min);
+    let located =
+        Located { epoch: view.epoch(), handles, active_since, nodes: view.stored_nodes() };
+    Some((located, Activity { clock: view.clock(), times }))
 }
 
 #[cfg(test)]

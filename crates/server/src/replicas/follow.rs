@@ -261,13 +261,13 @@ fn apply(
         let mut parts = Vec::with_capacity(writes.len());
         let records = log.record(*epoch).into_iter().flat_map(|record| &record.writes);
         let records = records.filter(|record| record.partitions.contains(slot.partition));
-        for &WriteRecord { write, clock, ref first_rows, .. } in records {
+        for &WriteRecord { write, clock, ref nodes, .. } in records {
             let stored = || store.get(PartName { write, partition: slot.partition });
             let Some(part) = unsaved.get(&write).cloned().or_else(stored) else { return Ok(()) };
             // The part has passed its checksum, so these are the bytes that the gateway made.
             let mut part = Part::decode(part.bytes())
                 .map_err(|error| BrokenInvariant { epoch: *epoch, problem: error.to_string() })?;
-            part.place(first_rows, replica.schema());
+            part.place(nodes, slot.partition, replica.schema());
             if let Some(clock) = clock {
                 part.stamp(clock, replica.schema());
             }

@@ -48,6 +48,7 @@ questions! {
     Lend on Repairs gives Bytes;
     ReadFile on Repairs gives Bytes;
     Survey on Repairs gives Surveyed;
+    LocateActive on Writes gives Vec<Option<(Located, Activity)>>;
 }
 
 /// Asks for the handles of these ids. A shard that the server does not serve is answered with
@@ -67,6 +68,19 @@ pub(crate) struct Located {
     pub active_since: shoal_types::Time,
     /// How many nodes the partition owns.
     pub nodes: u64,
+}
+
+/// As [`Locate`], and asks how close each node is to going idle. From format version 9.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LocateActive(pub Locate);
+
+/// When the nodes of one [`Located`] were last active.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Activity {
+    /// The graph's clock at the answer's epoch.
+    pub clock: shoal_types::Time,
+    /// For each node that was found, in order, the time of its latest row or edge.
+    pub times: Vec<shoal_types::Time>,
 }
 
 /// Asks a server to sync these parts, which may be none, and to say which of its replicas are

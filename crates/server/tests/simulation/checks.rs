@@ -72,7 +72,7 @@ impl World {
             (Command::Start { server, .. }, Ok(_)) => {
                 self.machines[server.0 as usize].drive.lock().forgot_unnoticed = false;
             }
-            (Command::Commit(commit), verdict) => {
+            (Command::Commit(commit) | Command::Settle(commit, _), verdict) => {
                 self.consensus.commits.lock().push(verdict.clone());
                 if let Ok(Outcome::Committed(ack)) = verdict {
                     self.check_commit(commit, *ack);

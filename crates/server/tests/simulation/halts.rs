@@ -19,12 +19,12 @@ const FIRST: PartitionId = PartitionId(0);
 /// Commits an edge to a new node, but has the catalog leave the node out. Returns the write's epoch.
 async fn commit_a_contradiction(world: &Arc<World>, end: i64) -> Epoch {
     let write = world.compose(&[(end, 100)], &[100]);
-    world.consensus.hold(|command| matches!(command, Command::Commit(_)));
+    world.consensus.hold(|command| command.commit().is_some());
     let spoil = async {
         world.until("the commit is on its way", || world.consensus.is_holding()).await;
         world.consensus.alter(|command| {
-            if let Command::Commit(commit) = command {
-                commit.births = Default::default();
+            if let Command::Settle(_, listing) = command {
+                *listing = Default::default();
             }
         });
         world.consensus.release();

@@ -10,6 +10,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod births;
 mod catalog;
 mod checks;
 mod combinations;

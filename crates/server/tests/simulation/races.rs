@@ -45,7 +45,7 @@ impl World {
         through: usize,
         meanwhile: impl AsyncFnOnce(),
     ) -> Result<Ack, Error> {
-        self.consensus.hold(|command| matches!(command, Command::Commit(_)));
+        self.consensus.hold(|command| command.commit().is_some());
         let write = self.compose(&[(1, 2)], &[3]);
         let interfere = async {
             self.until("it is stored", || self.consensus.is_holding()).await;
@@ -431,7 +431,7 @@ fn replicas_that_fall_behind_push_back_on_writers() {
 fn more_writes_than_a_gateway_has_room_for_are_refused_at_once() {
     scenario(3, 1, async |world| {
         let writes: Vec<_> = (0..1100).map(|_| world.compose(&[], &[])).collect();
-        world.consensus.hold(|command| matches!(command, Command::Commit(_)));
+        world.consensus.hold(|command| command.commit().is_some());
         let release = async {
             sleep(SECOND).await;
             world.consensus.release();

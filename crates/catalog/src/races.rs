@@ -1,0 +1,338 @@
+//! Settles the races between writes that create the same node, and between a write and the window.
+//!
+//! A gateway looks up a write's nodes some time before the commit. Meanwhile another write may create a node
+//! that was missing, or the clock may move on until a node that was found is idle. A large write on a busy
+//! graph meets both every time, so it must not be refused for that. Instead, its gateway lists each node whose
+//! fate is open as [`Unsettled`], and stores parts that are right in either case. At the commit, the [`Arbiter`]
+//! works out which of those nodes exist, and the log tells the replicas in a [`Settlement`].
+//!
+//! The catalog holds no graph data. It needs only what the gateway saw, and the nodes that were listed by the
+//! commits since. Every write lists the nodes that it creates, so a node that was missing and has not been
+//! listed since is still missing. Every write also lists the nodes that are close to going idle, and says in
+//! [`Commit::active_since`](crate::Commit::active_since) how far from it the others were. So the arbiter
+//! knows whether any write can have kept such a node alive.
+//!
+//! A node's edges are stored in the partition that its gateway chose, so a write can share a node only with
+//! writes that chose the same one. Writes at one gateway agree among themselves. A write that is likely to meet
+//! others first *claims* its choices here. It learns of any earlier choice, and later writes must follow its own.
+//!
+//! A write is refused if it chose another partition, if a node that it cannot create has gone, or if the
+//! arbiter cannot tell. Its gateway then looks again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_types::{Epoch, Handle, NodeId, Owners, PartitionId, Settlement, is_alive};
+
+use crate::births::{MEMORY, MOST_IDS};
+use crate::{Digest, Time, WriteId};
+
+/// A node whose fate the commit of a write has to settle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsettled {
+    /// Its id.
+    pub id: NodeId,
+    /// The partition and place of its [unborn](Handle::unborn) handle, if the write is able to create it.
+    /// Otherwise the parts name it by the handle in `found`.
+    pub unborn: Option<(PartitionId, u32)>,
+    /// Its handle and the exact time of its latest row or edge, unless it was missing.
+    pub found: Option<(Handle, shoal_types::Time)>,
+    /// Whether the write gives it a row or an edge even if it exists already.
+    pub is_refreshed: bool,
+}
+
+/// The nodes of one write that are [`Unsettled`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// The nodes, by ascending id. Those that were [sent ahead](crate::Command::List) come first, and are
+    /// left out here.
+    pub nodes: Arc<Vec<Unsettled>>,
+    /// How many there are, with those that were sent ahead.
+    pub count: u64,
+    /// Each of them was looked up at this epoch or a later one.
+    pub looked: Epoch,
+}
+
+impl Listing {
+    /// The most nodes that fit in one command.
+    pub const COMMAND_NODES: usize = 1 << 13;
+    /// The most unborn nodes that may turn out to exist in one epoch, since its record lists them all.
+    pub const MOST_EXISTING: usize = 1 << 18;
+}
+
+/// Ids, ascending, each with the partition in which it is to be created.
+pub type Homes = Vec<(NodeId, PartitionId)>;
+
+/// What the arbiter remembers of a commit.
+#[derive(Clone, Serialize, Deserialize)]
+struct Recent {
+    epoch: Epoch,
+    at: Time,
+    /// The listed nodes that it created or refreshed, by ascending id.
+    nodes: Arc<Vec<(NodeId, Handle)>>,
+    /// The graph's clock before it. Each of `nodes` got a row or an edge at this time or later.
+    clock: shoal_types::Time,
+    /// None of the nodes that it did not list had been seen with an earlier activity than this.
+    active_since: shoal_types::Time,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Claim {
+    key: Digest,
+    at: Time,
+    homes: Arc<Homes>,
+}
+
+/// What a commit would do with its listed nodes.
+#[derive(Default)]
+pub(crate) struct Ruling {
+    /// How many nodes it creates in each partition that gets any, by ascending partition.
+    pub counts: Vec<(PartitionId, u32)>,
+    /// As [`Settlement::existing`].
+    pub existing: Vec<(Handle, u32)>,
+    /// Whether a node that the gateway found missing exists.
+    pub was_overtaken: bool,
+    /// The nodes that it creates or refreshes, each with its handle in the write's parts.
+    active: Vec<(NodeId, Handle)>,
+}
+
+/// What the catalog remembers in order to settle races, from format version 9 on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Arbiter {
+    /// The pieces of the listings of large writes that have not been committed yet.
+    pieces: imbl::OrdMap<(WriteId, u32), Arc<Vec<Unsettled>>>,
+    /// The attempts that were refused here. A late copy of one must be refused too, though a claim has lapsed.
+    refused: imbl::OrdSet<WriteId>,
+    /// Oldest first.
+    recent: imbl::Vector<Recent>,
+    recent_nodes: usize,
+    /// The last epoch whose commits have been forgotten.
+    forgotten: Epoch,
+    /// Oldest first. No two have different homes for one id.
+    claims: imbl::Vector<Claim>,
+}
+
+impl Arbiter {
+    /// An arbiter that knows nothing of the commits up to `newest`.
+    pub fn after(newest: Epoch) -> Self {
+        Self { forgotten: newest, ..Self::default() }
+    }
+
+    pub fn add_piece(&mut self, write: WriteId, piece: u32, nodes: &Arc<Vec<Unsettled>>) {
+        self.pieces.insert((write, piece), nodes.clone());
+    }
+
+    /// The nodes of a write that is being committed, with those that were sent ahead.
+    pub fn complete(&mut self, write: WriteId, listing: &Listing) -> Vec<Unsettled> {
+        let pieces = (0..).map_while(|piece| self.pieces.remove(&(write, piece)));
+        let pieces = Vec::from_iter(pieces.chain([listing.nodes.clone()]));
+        pieces.iter().flat_map(|piece| piece.iter().copied()).collect()
+    }
+
+    /// Holds the homes of the write with this key until it commits. Returns the ids that must have other
+    /// homes than it asked for, because they were claimed or created first.
+    pub fn claim(
+        &mut self,
+        key: Digest,
+        wanted: &Homes,
+        looked: Epoch,
+        owners: Owners,
+        now: Time,
+    ) -> Homes {
+        // Such a write will be refused, and its homes may contradict nodes that exist.
+        if looked < self.forgotten {
+            return Homes::new();
+        }
+        let mut homes = wanted.clone();
+        let listed = self.last_listed(wanted, |it| it.0, looked);
+        for ((_, home), listed) in homes.iter_mut().zip(listed) {
+            *home = listed.map_or(*home, |(node, _)| owners.of(node));
+        }
+        for claim in &self.claims {
+            for_common(wanted, |it| it.0, &claim.homes, |at, home| homes[at].1 = home);
+        }
+        let changed = homes.iter().zip(wanted).filter(|(home, wanted)| home != wanted);
+        let changed = changed.map(|(&home, _)| home).collect();
+        self.claims.push_back(Claim { key, at: now, homes: Arc::new(homes) });
+        changed
+    }
+
+    /// Drops the claims of a write that has been committed.
+    pub fn release(&mut self, key: Digest) {
+        if self.claims.iter().any(|claim| claim.key == key) {
+            self.claims.retain(|claim| claim.key != key);
+        }
+    }
+
+    /// Decides which of a write's nodes exist in a window that begins at `horizon`. `None` means that the
+    /// write must look again.
+    pub fn rule(
+        &self,
+        write: WriteId,
+        nodes: &[Unsettled],
+        looked: Epoch,
+        horizon: shoal_types::Time,
+        owners: Owners,
+    ) -> Option<Ruling> {
+        let mut ruling = Ruling::default();
+        if self.refused.contains(&write) {
+            return None;
+        } else if nodes.is_empty() {
+            return Some(ruling);
+        } else if looked < self.forgotten {
+            return None;
+        }
+        let unlisted_since = self.since(looked).map(|it| it.active_since).min();
+        let (mut births, mut counts) = (Homes::new(), BTreeMap::new());
+        for (node, listed) in nodes.iter().zip(self.last_listed(nodes, |it| it.id, looked)) {
+            let handle = match (fate(node, listed, unlisted_since, horizon)?, node.unborn) {
+                (Fate::Exists(handle), None) if node.found?.0 == handle => {
+                    node.is_refreshed.then_some(handle)
+                }
+                (Fate::Exists(handle), Some((home, place))) if owners.of(handle) == home => {
+                    ruling.existing.push((handle, place));
+                    ruling.was_overtaken |= node.found.is_none();
+                    node.is_refreshed.then_some(handle)
+                }
+                (Fate::Missing, Some((home, place))) => {
+                    births.push((node.id, home));
+                    *counts.entry(home).or_default() += 1;
+                    Some(Handle::unborn(home, place))
+                }
+                _ => return None,
+            };
+            ruling.active.extend(handle.map(|handle| (node.id, handle)));
+        }
+        let mut follows_claims = true;
+        for claim in &self.claims {
+            for_common(
+                &births,
+                |it| it.0,
+                &claim.homes,
+                |at, home| {
+                    follows_claims &= births[at].1 == home;
+                },
+            );
+        }
+        ruling.existing.sort_unstable_by_key(|&(node, place)| (owners.of(node), place));
+        ruling.counts = counts.into_iter().collect();
+        follows_claims.then_some(ruling)
+    }
+
+    /// Makes the refusal of an attempt final.
+    pub fn refuse(&mut self, write: WriteId) {
+        self.refused.insert(write);
+    }
+
+    /// Carries out a ruling, whose new nodes were given `first_rows`. `clock` is the graph's before the write.
+    pub fn settle(
+        &mut self,
+        Ruling { existing, mut active, .. }: Ruling,
+        first_rows: Vec<(PartitionId, u64)>,
+        owners: Owners,
+        (epoch, at): (Epoch, Time),
+        clock: shoal_types::Time,
+        active_since: shoal_types::Time,
+    ) -> Settlement {
+        let settlement = Settlement { first_rows, existing };
+        active.iter_mut().for_each(|(_, node)| *node = settlement.handle(*node, owners));
+        if !active.is_empty() || active_since < shoal_types::Time::MAX {
+            self.recent_nodes += active.len();
+            let nodes = Arc::new(active);
+            self.recent.push_back(Recent { epoch, at, nodes, clock, active_since });
+        }
+        settlement
+    }
+
+    /// Forgets old commits and claims, and the attempts that began before `fence` and so can never commit.
+    pub fn expire(&mut self, now: Time, fence: Time) {
+        while self.pieces.get_min().is_some_and(|((write, _), _)| write.begun < fence) {
+            self.pieces = self.pieces.without_min().1;
+        }
+        while self.refused.get_min().is_some_and(|write| write.begun < fence) {
+            self.refused.remove_min();
+        }
+        while let Some(oldest) = self.recent.front()
+            && (now.since(oldest.at) > MEMORY || self.recent_nodes > MOST_IDS)
+        {
+            self.recent_nodes -= oldest.nodes.len();
+            self.forgotten = oldest.epoch;
+            self.recent.pop_front();
+        }
+        let mut claimed: usize = self.claims.iter().map(|claim| claim.homes.len()).sum();
+        while let Some(oldest) = self.claims.front()
+            && (now.since(oldest.at) > MEMORY || claimed > MOST_IDS)
+        {
+            claimed -= oldest.homes.len();
+            self.claims.pop_front();
+        }
+    }
+
+    /// The commits after an epoch, newest first.
+    fn since(&self, epoch: Epoch) -> impl Iterator<Item = &Recent> {
+        self.recent.iter().rev().take_while(move |it| it.epoch > epoch)
+    }
+
+    /// For each of `nodes` that a commit after `looked` created or refreshed: its handle in the last such
+    /// commit, and a time at which it was active.
+    fn last_listed<T>(
+        &self,
+        nodes: &[T],
+        id: impl Fn(&T) -> NodeId + Copy,
+        looked: Epoch,
+    ) -> Vec<Option<(Handle, shoal_types::Time)>> {
+        let mut last = vec![None; nodes.len()];
+        for recent in self.since(looked) {
+            for_common(nodes, id, &recent.nodes, |at, handle| {
+                last[at].get_or_insert((handle, recent.clock));
+            });
+        }
+        last
+    }
+}
+
+enum Fate {
+    Exists(Handle),
+    Missing,
+}
+
+/// Whether a node exists now, if that can be told. `listed` is as from [`Arbiter::last_listed`], and
+/// `unlisted_since` is the least `active_since` of the same commits.
+fn fate(
+    node: &Unsettled,
+    listed: Option<(Handle, shoal_types::Time)>,
+    unlisted_since: Option<shoal_types::Time>,
+    horizon: shoal_types::Time,
+) -> Option<Fate> {
+    let mut sightings = listed.into_iter().chain(node.found);
+    if let Some((handle, _)) = sightings.find(|&(_, active)| is_alive(active, horizon)) {
+        return Some(Fate::Exists(handle));
+    }
+    // The first write to refresh the node without listing it would have seen this activity, or an earlier one.
+    let may_be_refreshed = |(_, active)| unlisted_since.is_some_and(|since| since <= active);
+    (listed.is_none() && !node.found.is_some_and(may_be_refreshed)).then_some(Fate::Missing)
+}
+
+/// Calls `each` with the place in `nodes`, and the value in `table`, of every id that both have. Both are
+/// in order of id.
+fn for_common<T, V: Copy>(
+    nodes: &[T],
+    id: impl Fn(&T) -> NodeId,
+    table: &[(NodeId, V)],
+    mut each: impl FnMut(usize, V),
+) {
+    let (mut at, mut other) = (0, 0);
+    while let (Some(node), Some(&(next, value))) = (nodes.get(at), table.get(other)) {
+        match id(node).cmp(&next) {
+            std::cmp::Ordering::Less => at += nodes[at..].partition_point(|it| id(it) < next),
+            std::cmp::Ordering::Greater => {
+                other += table[other..].partition_point(|it| it.0 < id(node));
+            }
+            std::cmp::Ordering::Equal => {
+                each(at, value);
+                (at, other) = (at + 1, other + 1);
+            }
+        }
+    }
+}

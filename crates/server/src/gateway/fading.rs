@@ -1,0 +1,64 @@
+//! Finds the nodes of a write that are *fading*: alive when they were looked up, but so close to the
+//! window's horizon that they may be idle by the time of the commit.
+//!
+//! The commit lists them, and the catalog settles what became of each. If the write could create such a
+//! node, its parts carry a row for it in case it has gone. The margins here only decide how often a write
+//! has to be stored again, and never what it does.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_catalog::{Listing, State};
+use shoal_types::{Handle, NodeId, Schema, Time};
+
+use super::locate::Answer;
+
+/// A node is fading if the clock has moved further in this time than the node is from the horizon.
+const FORESIGHT: Duration = Duration::from_secs(10);
+/// The margin is between these shares of the window, however the clock has been moving.
+const LEAST_SHARE: i64 = 64;
+const MOST_SHARE: i64 = 2;
+/// A write that is expected to be quick carries rows only for the nodes in this share of the margin.
+const QUICK_SHARE: i64 = 8;
+/// The most nodes of one write that count as fading.
+const MOST_NODES: usize = Listing::MOST_EXISTING / 2;
+
+/// A node that may be idle by the time of the commit.
+#[derive(Clone, Copy)]
+pub(super) struct Fading {
+    pub handle: Handle,
+    /// The time of its latest row or edge.
+    pub active: Time,
+    /// Whether it is worth preparing the write to create it anew.
+    pub is_at_risk: bool,
+}
+
+/// The fading nodes among `ids`, which the directory gave these `answers` for when it was at `clock`.
+pub(super) fn among(
+    schema: &Schema,
+    state: &State,
+    clock: Time,
+    ids: &[NodeId],
+    answers: &[Answer],
+    is_quick: bool,
+) -> BTreeMap<NodeId, Fading> {
+    let Some(window) = schema.timed.and_then(|it| it.window).filter(|_| schema.drops_idle()) else {
+        return BTreeMap::new();
+    };
+    let earlier = state.log.clock_since(state.now.before(FORESIGHT)).unwrap_or(clock);
+    let margin = clock.saturating_sub(earlier).clamp(window / LEAST_SHARE, window / MOST_SHARE);
+    let is_within = |active, margin| active <= schema.horizon(clock).saturating_add(margin);
+    let risky = if is_quick { margin / QUICK_SHARE } else { margin };
+    let fading = ids.iter().zip(answers).filter_map(|(&id, answer)| {
+        let found =
+            answer.ok().filter(|it| it.exact_at.is_some() && is_within(it.active, margin))?;
+        let is_at_risk = is_within(found.active, risky);
+        Some((id, Fading { handle: found.handle, active: found.active, is_at_risk }))
+    });
+    let mut fading = Vec::from_iter(fading);
+    if fading.len() > MOST_NODES {
+        fading.select_nth_unstable_by_key(MOST_NODES, |(_, node)| node.active);
+        fading.truncate(MOST_NODES);
+    }
+    fading.into_iter().collect()
+}

@@ -1,0 +1,98 @@
+//! Tells the catalog about the nodes that a write may create, and those that may be idle at its commit.
+//!
+//! A command has room for some thousands of nodes, so a large write sends them in pieces.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use shoal_catalog::{Births, Command, Commit, Digest, Homes, Listing, Outcome};
+use shoal_protocol::Error;
+use shoal_types::PartitionId;
+use tokio::time::Instant;
+
+use super::Gateway;
+use super::resolve::Resolved;
+use super::split::Split;
+
+impl Gateway {
+    /// Claims the `homes` of the nodes that a write may create, and changes those that other writes chose first.
+    pub(super) async fn claim(
+        &self,
+        key: Digest,
+        Resolved { created, looked, .. }: &Resolved,
+        homes: &mut [PartitionId],
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let mut wanted: Homes = created.iter().copied().zip(homes.iter().copied()).collect();
+        wanted.sort_unstable();
+        let claim =
+            |homes: &[_]| Command::Claim { key, homes: Arc::new(homes.into()), looked: *looked };
+        let claims = wanted.chunks(Listing::COMMAND_NODES).map(claim).collect();
+        let mut changed = HashMap::new();
+        for outcome in self.propose_all(claims, deadline).await? {
+            let Outcome::Homes(homes) = outcome else {
+                unreachable!("a claim was answered with {outcome:?}")
+            };
+            changed.extend(homes);
+        }
+        for (id, home) in created.iter().zip(homes) {
+            *home = changed.get(id).copied().unwrap_or(*home);
+        }
+        Ok(())
+    }
+
+    /// Sends ahead the unsettled nodes that do not fit in a commit, and returns the command with the rest.
+    pub(super) async fn list(
+        &self,
+        commit: Commit,
+        Split { unsettled, looked, .. }: &Split,
+        deadline: Instant,
+    ) -> Result<Command, Error> {
+        if unsettled.is_empty() {
+            return Ok(Command::Commit(commit));
+        }
+        let (pieces, rest) = unsettled.as_chunks::<{ Listing::COMMAND_NODES }>();
+        let list = |(piece, nodes): (u32, &[_; _])| Command::List {
+            write: commit.write,
+            piece,
+            nodes: Arc::new(nodes.to_vec()),
+        };
+        self.propose_all((0..).zip(pieces).map(list).collect(), deadline).await?;
+        let (nodes, count) = (Arc::new(rest.to_vec()), unsettled.len() as u64);
+        Ok(Command::Settle(commit, Listing { nodes, count, looked: *looked }))
+    }
+
+    /// As [`Gateway::list`], in format version 8, where every unsettled node must be new.
+    pub(super) async fn announce(
+        &self,
+        commit: Commit,
+        Split { unsettled, looked, .. }: &Split,
+        deadline: Instant,
+    ) -> Result<Command, Error> {
+        let mut counts = BTreeMap::new();
+        for (home, _) in unsettled.iter().filter_map(|node| node.unborn) {
+            *counts.entry(home).or_default() += 1;
+        }
+        let ids = Vec::from_iter(unsettled.iter().map(|node| node.id));
+        let (pieces, rest) = ids.as_chunks::<{ Births::COMMAND_IDS }>();
+        let announce = |(piece, ids): (u32, &[_; _])| Command::Announce {
+            write: commit.write,
+            piece,
+            ids: Arc::new(ids.to_vec()),
+        };
+        self.propose_all((0..).zip(pieces).map(announce).collect(), deadline).await?;
+        let (ids, counts) = (Arc::new(rest.to_vec()), counts.into_iter().collect());
+        Ok(Command::Commit(Commit { births: Births { ids, counts, looked: *looked }, ..commit }))
+    }
+
+    async fn propose_all(
+        &self,
+        commands: Vec<Command>,
+        deadline: Instant,
+    ) -> Result<Vec<Outcome>, Error> {
+        let outcomes = commands.into_iter().map(|it| self.ports().catalog.propose(it, deadline));
+        let outcomes = try_join_all(outcomes).await;
+        outcomes.map_err(|error| Error::unavailable(format!("nothing was written: {error}")))
+    }
+}

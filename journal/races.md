@@ -1,0 +1,56 @@
+# The commit settles the races for a write's nodes
+
+**The problem.** A gateway looks up a write's nodes, stores the parts and then commits. If one new node had been created meanwhile, or one old node might have gone idle, the catalog refused the whole write.
+A review found both ends of that. On a busy `--drop-idle` graph, 6 of 6 writes of 100,000 edges were stored again and again until their deadline, and then blamed a missing majority.
+And 64 writers that shared 1% of their new nodes fell from 1,119 writes a second to 438.
+
+**The decision.** A write's parts are right whether or not its doubtful nodes exist. The commit lists those nodes, the catalog works out which exist, and the log tells the replicas
+(`crates/catalog/src/races.rs`). This is format version 9.
+
+**The result.** The large writes commit (`crates/cli/tests/promises/races.rs`). With the old format the same test lost 66 attempts at one gateway, and never committed its first write.
+`tools/check/examples/races.rs` measures the 64 writers ([benchmarks/window](../benchmarks/window#writers-that-share-new-nodes)).
+
+## The options
+
+Only the last was built. The numbers for the others are arithmetic. With a million nodes and a window of ten minutes, some 300 of a large write's own nodes reach the horizon each second.
+
+| | |
+| --- | --- |
+| Redo only the nodes concerned | An amendment takes a store and a commit, about 30 ms, in which nine more nodes reach the horizon. It would almost never win either. |
+| Create the nodes first, in a write of their own | They would appear in an earlier epoch than their edges, and would stay if the write failed. |
+| Give a write that has lost the next turn | It is the least code. But every writer that moves the clock would wait for a large write's store, and for a timeout if its gateway died. |
+| Have a write wait at its gateway for the one that creates its node | A chain of writes that each share a node with the next would commit one at a time. It does nothing about idle nodes. |
+| Revive an idle node under its old handle | No other partition would need to hear of it. But caches and old epochs know a life by its handle, and it does nothing about new nodes. |
+| **Settle at the commit** | No write waits for another. It costs a spare row for each node that is about to go idle, and a longer command. |
+
+## What the catalog has to know
+
+It holds no graph data, so it cannot look up whether a node is alive. For a node that was missing that is easy: every write lists the nodes that it creates, and the catalog remembers ten seconds of those.
+
+A node that was found, and whose activity is now outside the window, is harder. It is idle unless another write has refreshed it since, and listing every node of every write would send all edges through Raft.
+So a write lists only the nodes within a margin of the horizon, and reports the oldest activity among the rest. If every commit since the look-up reported a later one than this node's, none of them can have named it
+without listing it. Otherwise the catalog cannot tell, and refuses. So the margin bears only on how often a write is stored again. It is what the clock moved in the last ten seconds, and between 1/64 and half of the window.
+
+One function, `is_alive`, now holds the rule for the owner, the directory and the catalog. One function at the gateway tells the owner and the directory of a row.
+
+## Agreeing on a partition
+
+A node's edges are stored, before the commit, in the partition that the gateway chose. So two writes can share a node only if they chose alike. Placing by hash would do that, but it [cuts 72% of the edges, against 51%](births.md).
+
+Small writes meet at one gateway, which remembers its last seconds of choices, and that costs no call. A write that has lost once, or a large one with nodes near the horizon, first claims its choices in the catalog.
+A claim blocks nobody. A write that chose otherwise is refused once, claims in its turn, and learns the partition. Claiming for every write would add a Raft entry to each.
+
+Claims lapse, so a refusal was no longer final by itself: a late copy of a refused commit could have been accepted after its writer had been told that nothing was written. The catalog now remembers the attempts that it refused.
+
+## Errors
+
+"No majority" was what any timeout said. Now it takes a server that reported a failure. A timeout without one says only what was being waited for, and one that follows lost attempts names those.
+
+A test of idle nodes had been changed to put up with `WriteInDoubt`. The cause was not a race. The client had asked a second gateway, and gave up on the first as soon as the second refused. It now waits for both.
+If the first stays silent, the call takes until its deadline to say that the write is in doubt.
+
+## What is left
+
+- A write that cannot create a node is still refused if that node goes idle, and then fails with `UnknownNode`, which is true.
+- A write that takes more than ten seconds from its look-up to its commit, on a graph where others create nodes, is refused as before.
+- Above 3,000 writes a second there are several gateways, and writes that choose differently at two of them still lose once. We have not measured that.
