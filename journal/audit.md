@@ -52,7 +52,7 @@ The numbers go on from those of [the earlier audits](#findings).
     new one has had. `shoal check` found it first, and the audit had missed it, so the audit added that fault. Before the fix it saw 75 calls of old clients succeed, and their writes were in the new history.
     With the same seed after the fix, it saw none.
 
-One case is not survived, and [restoring.md](../docs/restoring.md) says so: images go back on most servers, and one that was not put back starts before `shoal restore` is run.
+One case was not survived at the time: images go back on most servers, and one that was not put back starts before `shoal restore` is run. [history.md](history.md#a-member-that-was-not-put-back) has the cure.
 
 ### What is promised, and how it was checked
 

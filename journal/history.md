@@ -48,6 +48,14 @@ bit, a cluster that was restarted. No string can be stable in one case and chang
 - **A lost history with more elections.** A mark of a branch beyond a server's lineage was taken for news, even when the server had passed the mark's epoch. So an old client's
   write was accepted. `shoal check` found it on an overloaded machine, where leaders changed often. Writes, replicas at start and peers now all refuse such a mark.
 
+## A member that was not put back
+
+If nobody ran the command, that fifth server could still undo the restore, and with it writes that had been acknowledged since. Raft cannot see the problem: terms and
+indexes are used again, so the lost log either wins on its term or appears to match. We considered a random number in every ballot. That stops the logs from
+matching, but not the lost one from winning. So each Raft message now lists the leaders of the entries that its sender has applied, and is dropped if the receiver's
+list disagrees (`server/src/catalog/fence.rs`). Our first plan sent only the last leader, but then only the member that is further along can tell, and the other has
+already acted on the message. The list takes about 12 bytes for each election, and is limited to 64 of them.
+
 ## Two servers
 
 With two members, the survivor took part in every decision. So when its partner answers as a stranger, it makes itself the only member without a

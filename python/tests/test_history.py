@@ -128,6 +128,38 @@ def test_nothing_lost_is_served_after_every_folder_is_put_back(start_cluster, tm
     assert value_in(cluster.connect()) == 2
 
 
+@pytest.mark.parametrize(("lost_elections", "with_an_election"), [(1, False), (4, True)])
+def test_a_server_that_was_not_put_back_cannot_undo_the_writes_since(
+    start_cluster, tmp_path, lost_elections, with_an_election
+):
+    """Nobody runs `shoal restore`, and the fifth server returns with the lost history's log."""
+    cluster = loaded(start_cluster(5), tmp_path)
+    stop(cluster)
+    backup = shutil.copytree(cluster.folder, tmp_path / "backup")
+    for _ in range(lost_elections):
+        cluster.restart_the_dead()
+        cluster.connect().write(ids=IDS, x=rows(1))
+        eventually(lambda: cluster.status()["healthy"])
+        stop(cluster)
+
+    for id in range(4):
+        put_back(backup / f"server-{id}", cluster.folder / f"server-{id}", as_image=True)
+        start(cluster.servers[id])
+    new = cluster.connect()
+    acks = {value: new.write(ids=IDS, x=rows(value)) for value in (2, 3)}
+    if with_an_election:
+        kill(cluster, *range(4))
+    for server in cluster.servers[0 if with_an_election else 4 :]:
+        start(server)
+    acks[4] = new.write(ids=IDS, x=rows(4))
+    eventually(lambda: cluster.status()["healthy"])
+
+    kill(cluster, 0)
+    acks[5] = new.write(ids=IDS, x=rows(5))
+    for value, ack in acks.items():
+        assert value_in(cluster.connect(cache_bytes=0).snapshot(ack.epoch)) == value
+
+
 @pytest.mark.parametrize("as_image", [False, True])
 def test_servers_drop_the_epochs_that_the_catalog_has_lost(start_cluster, tmp_path, as_image):
     """Two members miss a write, and the three that had it lose their disks. One has an old copy."""

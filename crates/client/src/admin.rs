@@ -22,6 +22,7 @@ use tokio::time::sleep_until;
 use tonic::{Request, Status};
 
 use crate::channels::Channels;
+use crate::control::never_connected;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const NEXT_SERVER_AFTER: Duration = Duration::from_millis(500);
@@ -148,13 +149,17 @@ impl Admin {
             let mut attempts = Attempts::among(count, NEXT_SERVER_AFTER, Instant::now());
             let (mut deadline, mut answer, mut refusal) = (Instant::now() + TIMEOUT, None, None);
             let mut cause = "all are silent".to_owned();
+            // Each server is asked once, and once more if one hangs up, as it does when it restarts.
+            let mut turns = 1;
             while Instant::now() < deadline {
-                // Each server is asked once.
-                let unasked = Some(attempts.sent()).filter(|&at| at < count);
+                let unasked = Some(attempts.sent()).filter(|&sent| sent < turns * count);
+                let unasked = unasked.map(|sent| sent % count);
                 let next = attempts.next(Instant::now(), |_| unasked);
                 calls.extend(next.map(async |at| (at, ask(self.servers[at].1.clone()).await)));
                 let (at, reply) = tokio::select! {
-                    call = calls.next() => if let Some(call) = call { call } else { break },
+                    call = calls.next(), if !calls.is_empty() || attempts.sent() == turns * count => {
+                        if let Some(call) = call { call } else { break }
+                    }
                     () = sleep_until(deadline.min(attempts.next_at()).into()) => continue,
                 };
                 attempts.failed(at, Instant::now());
@@ -167,7 +172,10 @@ impl Admin {
                     }
                     Err((Some(error @ Error::Unavailable { .. }), _)) => refusal = Some(error),
                     Err((Some(error), _)) => return Err(error),
-                    Err((None, status)) => cause = format!("{address}: {}", status.message()),
+                    Err((None, status)) => {
+                        cause = format!("{address}: {}", status.message());
+                        turns = if never_connected(&status) { turns } else { 2 };
+                    }
                 }
             }
             let silence = || {

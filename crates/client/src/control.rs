@@ -224,7 +224,7 @@ impl Failures {
     }
 }
 
-fn never_connected(status: &Status) -> bool {
+pub(crate) fn never_connected(status: &Status) -> bool {
     std::iter::successors(std::error::Error::source(status), |error| error.source())
         .any(|error| error.is::<tonic::ConnectError>())
 }

@@ -15,15 +15,12 @@ use shoal_catalog::States;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::member::BEAT;
-use super::wire::Feed;
+use super::wire::{Feed, STALE};
 use super::{Mirror, Peers};
 
 const LATE: Duration = BEAT.saturating_mul(2);
 /// How long to wait after every member has been asked, before asking them all again.
 const GRACE: Duration = Duration::from_secs(1);
-/// A member whose last confirmation by a majority is older than this may be cut off from the
-/// others.
-const STALE: Duration = Duration::from_millis(500);
 const PAUSE_PER_SERVER: Duration = Duration::from_millis(2);
 /// If no known member answers, up to this many other servers are asked who the members are.
 const MAX_BYSTANDERS: usize = 2;

@@ -10,12 +10,15 @@ use std::time::Duration;
 
 use futures::Stream;
 use shoal_catalog::{Command, Cursors, Order, States, Verdict};
+use shoal_protocol::proto::Envelope;
 use shoal_replication::{Folder, Group, Role};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
+use tonic::Status;
 
 use super::Peers;
 use super::committer::Committer;
+use super::fence::Fence;
 use super::machine::Machine;
 use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
@@ -37,6 +40,7 @@ pub(crate) struct Member {
     round: watch::Sender<Option<(Newest, Instant)>>,
     /// Whether this member has applied entries that the leader has lost.
     diverged: watch::Sender<bool>,
+    fence: Fence,
 }
 
 impl Member {
@@ -48,10 +52,12 @@ impl Member {
         peers: &Peers,
     ) -> (Self, impl Future<Output = ()> + use<>) {
         let (machine, state) = Machine::new();
-        let group = Group::start(config, disk, peers.apart(), machine);
-        let (committer, committing) = Committer::new(group.clone(), retention);
         let (round, diverged) = Default::default();
-        let member = Self { group, state, committer, round, diverged };
+        let fence = Fence { peers: peers.apart(), state, round, diverged };
+        let group = Group::start(config, disk, fence.clone(), machine);
+        let (committer, committing) = Committer::new(group.clone(), retention);
+        let Fence { state, round, diverged, .. } = fence.clone();
+        let member = Self { group, state, committer, round, diverged, fence };
         let confirming = member.clone().keep_confirming(peers.clone());
         (member, async {
             tokio::join!(committing, confirming);
@@ -60,6 +66,12 @@ impl Member {
 
     pub fn group(&self) -> &Group {
         &self.group
+    }
+
+    /// Answers another member's Raft message.
+    pub async fn answer(&self, request: Envelope) -> Result<Envelope, Status> {
+        let reply = self.group.handle(self.fence.unseal(request)?).await;
+        Ok(self.fence.seal(reply))
     }
 
     /// What this member has applied.

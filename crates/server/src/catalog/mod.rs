@@ -11,6 +11,7 @@
 
 mod committer;
 mod feed;
+mod fence;
 mod machine;
 mod member;
 mod mirror;

@@ -2,14 +2,13 @@
 
 use std::collections::HashMap;
 use std::error::Error;
-use std::io;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{BoxFuture, ready};
+use futures::future::ready;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -156,13 +155,14 @@ impl Peers {
             cluster: self.charter().map(|charter| charter.cluster.0),
             body,
             name: self.name.clone(),
+            past: Bytes::new(),
         }
     }
 
     /// Opens an envelope. It fails if the sender shares no format version with this server, or is
     /// from another cluster and the message is not a `greeting`.
     pub fn unseal(&self, envelope: Envelope, greeting: bool) -> Result<Bytes, Status> {
-        let Envelope { oldest_version, newest_version, cluster, body, name } = envelope;
+        let Envelope { oldest_version, newest_version, cluster, body, name, .. } = envelope;
         let [oldest, newest] =
             [oldest_version, newest_version].map(|it| it.try_into().unwrap_or(u8::MAX));
         let (theirs, own) = (Versions { oldest, newest }, self.versions());
@@ -188,23 +188,11 @@ impl Peers {
         }
     }
 
-    fn client(&self, address: &str) -> Result<CatalogClient<Channel>, Status> {
+    pub(super) fn client(&self, address: &str) -> Result<CatalogClient<Channel>, Status> {
         let mut channels = self.channels.lock();
         if !channels.contains_key(address) {
             channels.insert(address.to_owned(), self.dialer.channel(address)?);
         }
         Ok(CatalogClient::new(channels[address].clone()).max_decoding_message_size(wire::MAX_BYTES))
-    }
-}
-
-impl shoal_replication::Transport for Peers {
-    fn call(&self, address: &str, request: Bytes) -> BoxFuture<'static, io::Result<Bytes>> {
-        let (peers, client) = (self.clone(), self.client(address));
-        let call = async move {
-            peers.unseal(client?.raft(peers.seal(request)).await?.into_inner(), false)
-        };
-        Box::pin(async {
-            call.await.map_err(|status| io::Error::other(status.message().to_owned()))
-        })
     }
 }

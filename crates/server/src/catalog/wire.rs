@@ -11,6 +11,10 @@ use tokio::time::Instant;
 
 use crate::folder::ClusterIdentity;
 
+/// A member whose last confirmation by a majority is older than this may be cut off from the
+/// others.
+pub(super) const STALE: Duration = Duration::from_millis(500);
+
 /// The most bytes in a request or an answer.
 pub(crate) const MAX_BYTES: usize = 32 << 20;
 

@@ -14,9 +14,7 @@ impl Catalog for Server {
     type FeedStream = BoxStream<'static, Result<Envelope, Status>>;
 
     async fn raft(&self, request: tonic::Request<Envelope>) -> Result<Response<Envelope>, Status> {
-        let reply =
-            self.member.group().handle(self.peers.unseal(request.into_inner(), false)?).await;
-        Ok(Response::new(self.peers.seal(reply)))
+        self.member.answer(request.into_inner()).await.map(Response::new)
     }
 
     async fn feed(
