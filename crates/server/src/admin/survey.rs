@@ -15,6 +15,7 @@ use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, timeout};
 
 use super::{ReplicaReport, Report, advice};
+use crate::catalog::Past;
 use crate::catalog::wire::Request;
 use crate::server::Server;
 
@@ -58,8 +59,11 @@ impl Server {
             servers = (0..).map(ServerId).zip(founders.iter().cloned()).collect();
         }
         let request = Request::Report(chosen.map(|id| (id, state.newest())));
+        // A server that has yet to learn of a restore is not healthy, however well it feels.
+        let past = Past::encode(&self.mirror.state(), majority);
         let reports = servers.iter().map(|(&id, address)| {
-            let report = timeout(PATIENCE, self.peers.ask::<Report>(address, &request));
+            let report = self.peers.ask_within::<Report>(past.clone(), address, &request);
+            let report = timeout(PATIENCE, report);
             async move { Some((id, report.await.ok()?.ok()?)) }
         });
         let full_reports = Arc::new(join_all(reports).await.into_iter().flatten().collect());

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use shoal_catalog::States;
+use shoal_catalog::{State, States};
 use shoal_protocol::proto::Envelope;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -23,15 +23,36 @@ use tonic::Status;
 use super::Peers;
 use super::wire::{self, Newest, STALE};
 
-/// What a Raft message says about its sender.
+/// What a message says about its sender's history.
 #[derive(Serialize, Deserialize)]
-struct Past {
+pub(crate) struct Past {
     /// The last revision that the sender has applied.
     revision: u64,
     /// The first revision of each of the latest leaders, and that leader's random number.
     leaders: Vec<(u64, u64)>,
     /// Whether a majority has just confirmed the sender's leader.
     has_majority: bool,
+}
+
+impl Past {
+    /// The past of a sender with this root state, ready for an envelope.
+    pub fn encode(root: &State, has_majority: bool) -> Bytes {
+        let leaders = root.layout.leaders.clone();
+        wire::encode(&Self { revision: root.revision, leaders, has_majority })
+    }
+
+    /// The past in an envelope, if it has one and that is of another history than `root`.
+    pub fn if_foreign(envelope: &Envelope, root: &State) -> Option<Self> {
+        let past: Self = wire::decode(&envelope.past).ok()?;
+        let shared = past.revision.min(root.revision);
+        let &(_, leader) = past.leaders.iter().rfind(|&&(first, _)| first <= shared)?;
+        root.has_diverged(shared, leader).then_some(past)
+    }
+
+    /// The error with which a message of another history is answered.
+    pub fn refusal(&self) -> Status {
+        Status::aborted("the two servers hold different histories of the catalog")
+    }
 }
 
 /// The way by which all of a member's Raft messages leave and arrive. Clones share it.
@@ -48,29 +69,20 @@ pub(crate) struct Fence {
 impl Fence {
     /// Wraps a Raft message for sending.
     pub fn seal(&self, message: Bytes) -> Envelope {
-        let root = self.state.borrow().root.clone();
         let has_majority = self.round.borrow().as_ref().is_some_and(|it| it.1.elapsed() < STALE);
-        let past =
-            Past { revision: root.revision, leaders: root.layout.leaders.clone(), has_majority };
-        Envelope { past: wire::encode(&past), ..self.peers.seal(message) }
+        let past = Past::encode(&self.state.borrow().root, has_majority);
+        Envelope { past, ..self.peers.seal(message) }
     }
 
     /// Unwraps a Raft message, unless it comes from another history.
-    pub fn unseal(&self, mut envelope: Envelope) -> Result<Bytes, Status> {
-        let past = std::mem::take(&mut envelope.past);
+    pub fn unseal(&self, envelope: Envelope) -> Result<Bytes, Status> {
+        let foreign = Past::if_foreign(&envelope, &self.state.borrow().root);
         let message = self.peers.unseal(envelope, false)?;
-        // An earlier release sends none.
-        let Ok(past) = wire::decode::<Past>(&past) else { return Ok(message) };
-        let root = self.state.borrow().root.clone();
-        let shared = past.revision.min(root.revision);
-        let theirs = past.leaders.iter().rfind(|&&(first, _)| first <= shared);
-        if !theirs.is_some_and(|&(_, leader)| root.has_diverged(shared, leader)) {
-            return Ok(message);
-        }
+        let Some(past) = foreign else { return Ok(message) };
         if past.has_majority {
             self.diverged.send_replace(true);
         }
-        Err(Status::aborted("the two members hold different histories of the catalog"))
+        Err(past.refusal())
     }
 }
 

@@ -103,7 +103,17 @@ impl Peers {
         address: &str,
         request: &Request,
     ) -> Result<T, Unanswered> {
-        let mut envelope = self.seal(wire::encode(request));
+        self.ask_within(Bytes::new(), address, request).await
+    }
+
+    /// As [`Peers::ask`], but a server refuses if its history differs from this encoded `past`.
+    pub async fn ask_within<T: DeserializeOwned>(
+        &self,
+        past: Bytes,
+        address: &str,
+        request: &Request,
+    ) -> Result<T, Unanswered> {
+        let mut envelope = Envelope { past, ..self.seal(wire::encode(request)) };
         if matches!(request, Request::Hello) {
             envelope.cluster = None;
         }

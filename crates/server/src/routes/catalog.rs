@@ -6,6 +6,7 @@ use shoal_protocol::proto::Envelope;
 use shoal_protocol::proto::catalog_server::Catalog;
 use tonic::{Response, Status};
 
+use crate::catalog::Past;
 use crate::catalog::wire::{self, Feed, Greeting, Request};
 use crate::server::Server;
 
@@ -31,6 +32,9 @@ impl Catalog for Server {
     }
 
     async fn ask(&self, request: tonic::Request<Envelope>) -> Result<Response<Envelope>, Status> {
+        if let Some(past) = Past::if_foreign(request.get_ref(), &self.mirror.state()) {
+            return Err(past.refusal());
+        }
         let reply = match wire::decode(&self.peers.unseal(request.into_inner(), false)?)? {
             Request::Hello => wire::encode(&Greeting {
                 charter: self.peers.charter().cloned(),
