@@ -134,6 +134,7 @@ impl Client {
                     create_missing,
                     near,
                     keep_rows: false,
+                    edges_before: None,
                     // The Python package has already checked this.
                     ids_have_names: true,
                     key,

@@ -29,7 +29,7 @@ pub struct Write<'a> {
     pub src: &'a [i64],
     /// Where each edge ends.
     pub dst: &'a [i64],
-    /// Nodes to create, or whose rows to replace.
+    /// Nodes to create, or whose rows to replace. A node may have several rows if their times differ.
     pub ids: &'a [i64],
     /// One row for each of `ids`, end to end.
     pub x: &'a [u8],
@@ -52,6 +52,10 @@ pub struct Write<'a> {
     /// Promises that every node that this may create has been [registered](crate::Names::register).
     /// In a graph with string ids, only such a write can create nodes.
     pub ids_have_names: bool,
+    /// Makes the write a sequence of records, by saying how many of the edges come before each row. It
+    /// then stores what the records would if each were written alone. The cluster must use at least
+    /// version [`SEQUENCES`](shoal_protocol::version::SEQUENCES).
+    pub edges_before: Option<&'a [u32]>,
     /// The idempotency key, which makes the write safe to send again. One is generated if none is
     /// given.
     pub key: Option<&'a str>,
@@ -150,6 +154,7 @@ impl Client {
             near: write.near.to_vec(),
             keep_rows: write.keep_rows,
             ids_have_names: write.ids_have_names,
+            sequence: write.edges_before.map(|it| proto::Sequence { edges_before: it.to_vec() }),
             bookmark,
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
         };

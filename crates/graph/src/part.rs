@@ -1,7 +1,5 @@
 //! What one write changes in one partition.
 
-use std::collections::HashMap;
-
 use serde::{Deserialize, Serialize};
 use shoal_types::Settlement;
 
@@ -47,7 +45,8 @@ pub struct Part {
 /// not creating it. [`Part::place`] folds this into the rest of the part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contingent {
-    /// Nodes whose rows then get another time, or are left out if there is `None`.
+    /// The rows that then get another time, or are left out if there is `None`. They are in the order of
+    /// [`Part::nodes`], and come before any other rows of their nodes.
     pub rows: Vec<(Handle, Option<Time>)>,
     /// More [`Part::active_ids`], each of which counts only if the node with that handle is new.
     pub active_if_new: Vec<(Handle, NodeId, Time)>,
@@ -94,7 +93,7 @@ impl Part {
         self.created
             .retain(|_| places.next().is_some_and(|it| !existed(Handle::unborn(partition, it))));
         self.named.retain(|&(_, node)| !existed(node));
-        self.change_rows(&rows.into_iter().filter(|it| existed(it.0)).collect(), schema);
+        self.change_rows(rows.into_iter().filter(|it| existed(it.0)), schema);
 
         let ends = self.entries.iter_mut().flat_map(|(list, neighbor)| [list, neighbor]);
         let named = self.named.iter_mut().map(|(_, node)| node);
@@ -104,17 +103,22 @@ impl Part {
         }
     }
 
-    /// Gives the rows of some nodes another time, and removes those that have `None`.
-    fn change_rows(&mut self, changes: &HashMap<Handle, Option<Time>>, schema: &Schema) {
-        if changes.is_empty() {
+    /// Gives some rows another time, and removes those that have `None`.
+    fn change_rows(
+        &mut self,
+        changes: impl Iterator<Item = (Handle, Option<Time>)>,
+        schema: &Schema,
+    ) {
+        let mut changes = changes.peekable();
+        if changes.peek().is_none() {
             return;
         }
         let (nodes, rows) = (std::mem::take(&mut self.nodes), std::mem::take(&mut self.rows));
         let (times, width) = (std::mem::take(&mut self.row_times), schema.row_bytes());
         for (at, node) in nodes.into_iter().enumerate() {
-            let time = match changes.get(&node) {
-                Some(None) => continue,
-                Some(&time) => time,
+            let time = match changes.next_if(|change| change.0 == node) {
+                Some((_, None)) => continue,
+                Some((_, time)) => time,
                 None => times.get(at).copied(),
             };
             self.nodes.push(node);

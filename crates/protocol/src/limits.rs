@@ -30,6 +30,7 @@ impl crate::proto::WriteRequest {
         let numbers =
             [&self.src, &self.dst, &self.ids, &self.time, &self.e_id, &self.row_time, &self.near];
         let bytes = numbers.iter().map(|column| size_of_val(&column[..])).sum::<usize>()
+            + self.sequence.as_ref().map_or(0, |it| size_of_val(&it.edges_before[..]))
             + self.x.len()
             + self.edge_attr.len();
         if bytes > MAX_WRITE_BYTES {

@@ -24,6 +24,8 @@ const SUPPORTED: Versions = Versions { oldest: 8, newest: 9 };
 
 /// From this version on, a commit settles the races for a write's nodes, where it used to refuse the write.
 pub const SETTLED_RACES: u8 = 9;
+/// From this version on, every server takes a write that is a sequence of records.
+pub const SEQUENCES: u8 = 9;
 
 /// With this variable, as in `8-9`, a debug build poses as another release, for tests of upgrades.
 const POSE_AS: &str = "SHOAL_POSE_AS_VERSIONS";

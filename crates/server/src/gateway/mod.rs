@@ -29,6 +29,7 @@ mod placing;
 pub(crate) mod request;
 mod resolve;
 mod rounds;
+mod row_order;
 mod split;
 mod store;
 mod times;
@@ -142,8 +143,8 @@ impl Gateway {
         loop {
             let began = Instant::now();
             let resolved = match self.resolve(&schema, &write, bytes, is_retry, deadline).await {
-                Err(unknown @ Error::UnknownNode { .. }) => {
-                    return self.refuse(write, bytes, unknown, deadline).await;
+                Err(refusal @ (Error::UnknownNode { .. } | Error::InvalidArgument(_))) => {
+                    return self.refuse(write, bytes, refusal, deadline).await;
                 }
                 resolved => resolved?,
             };
@@ -170,7 +171,7 @@ impl Gateway {
             let settles = self.ports().state().layout.uses(SETTLED_RACES);
             let sizes = self.directory.sizes.lock().estimate(schema.partitions);
             let place = move || {
-                write.set_created(&resolved.created);
+                write.set_created(&resolved.created[..resolved.created.len() - resolved.zero_rows]);
                 (placing::place(&schema, &write, &resolved, sizes), write.name(), write, resolved)
             };
             let (mut homes, name, placed, resolved) = self.compute(bytes, place).await;

@@ -7,10 +7,11 @@ use shoal_catalog::{BookmarkMove, Digest, WriteTimes};
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::proto::{self, WriteRequest};
-use shoal_types::{NodeId, Schema};
+use shoal_types::{NodeId, Schema, Time};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
+use super::row_order::RowOrder;
 use super::times::Times;
 
 /// A write that is well formed.
@@ -20,7 +21,7 @@ pub(crate) struct Write {
     /// The edges' `src`, then their `dst`, then the ids of the rows.
     ids: Vec<NodeId>,
     edges: usize,
-    sorted_rows: Vec<NodeId>,
+    pub row_order: RowOrder,
     pub x: Bytes,
     pub times: Times,
     /// Whether an end of an edge that does not exist is created, with a row of zeros.
@@ -61,6 +62,7 @@ impl Write {
             near,
             keep_rows: keeps_rows,
             ids_have_names,
+            sequence,
             ..
         } = request;
         let bookmark = bookmark.map(check_bookmark).transpose()?;
@@ -95,17 +97,13 @@ impl Write {
         if let Some(id) = ids.iter().find(|id| id.0 < 0) {
             return invalid(format!("{id} is not a node's id: ids are never negative"));
         }
-        let mut sorted_rows = ids[2 * src.len()..].to_vec();
-        sorted_rows.sort_unstable();
-        if let Some(pair) = sorted_rows.windows(2).find(|pair| pair[0] == pair[1]) {
-            return invalid(format!("node {} has two rows in one write: keep the later", pair[0]));
-        }
+        let row_order = RowOrder::new(&ids, src.len(), &times.rows, sequence)?;
         Ok(Self {
             key,
             bookmark,
             ids,
             edges: src.len(),
-            sorted_rows,
+            row_order,
             x,
             times,
             creates_missing,
@@ -132,13 +130,36 @@ impl Write {
         2 * self.edges..self.ids.len()
     }
 
-    /// Says which nodes it creates, which bears on the times of their rows.
+    /// Says which nodes it creates with rows of its own, which bears on the times of those rows.
     pub fn set_created(&mut self, created: &[NodeId]) {
-        self.times.set_created(&self.ids, created);
+        self.times.set_created(&self.ids, created, &self.row_order);
     }
 
+    /// Whether it has a row that can create this node.
     pub fn has_row(&self, id: NodeId) -> bool {
-        self.sorted_rows.binary_search(&id).is_ok()
+        self.row_order.first_of(id).is_some()
+    }
+
+    /// Whether the row at this place is the one that would create its node.
+    pub fn is_first_row(&self, place: usize) -> bool {
+        self.row_order.first_of(self.ids[place]) == Some(place - self.rows().start)
+    }
+
+    /// Refuses a sequence that would keep a node which its records, written one by one, might have let
+    /// go idle. `active` has a time at which each of its nodes that exists had a row or an edge.
+    pub fn check_none_goes_idle(
+        &self,
+        schema: &Schema,
+        active: impl Iterator<Item = Time>,
+    ) -> Result<(), Error> {
+        if self.row_order.edges_before.is_none() || !schema.drops_idle() {
+            return Ok(());
+        }
+        let Some((first, clock)) = self.times.span_before_last() else { return Ok(()) };
+        if active.fold(first, Time::min) < schema.horizon(clock) {
+            return invalid("a node may go idle part way through this sequence: split it".into());
+        }
+        Ok(())
     }
 
     pub fn name(&self) -> Name {
@@ -148,6 +169,10 @@ impl Write {
         hasher.update(&self.x);
         hasher.update(&[self.creates_missing.into(), self.keeps_rows.into()]);
         self.times.hash(&mut hasher);
+        if let Some(edges_before) = &self.row_order.edges_before {
+            hasher.update(b"sequence");
+            hasher.update(edges_before.as_bytes());
+        }
         for field in self.bookmark.iter().flat_map(|it| [it.name.as_bytes(), &it.from, &it.to]) {
             hasher.update(field);
             hasher.update(&(field.len() as u64).to_le_bytes());

@@ -84,6 +84,7 @@ impl Gateway {
                 .await);
         }
 
+        write.check_none_goes_idle(schema, answers.iter().flatten().map(|node| node.active))?;
         let (clock, is_quick) = (self.directory.clock(), !is_retry && bytes <= INLINE_BYTES);
         let fading = fading::among(schema, &state, clock, ids, &answers, is_quick);
         let zero_rows = (MAX_WRITE_BYTES - bytes) / schema.row_bytes().max(1);
@@ -102,7 +103,8 @@ impl Gateway {
                 node.filter(|_| !is_fading).map_or(active_since, |it| it.active.min(active_since));
         }
         looked = first_look.unwrap_or(looked);
-        let created = write.rows().filter(|&place| found[place].is_none());
+        let created =
+            write.rows().filter(|&place| found[place].is_none() && write.is_first_row(place));
         let near = created.clone().filter_map(|place| write.near.get(place - write.rows().start));
         let near: Vec<NodeId> = near.copied().collect();
         Ok(Resolved {

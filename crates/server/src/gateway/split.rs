@@ -69,7 +69,6 @@ impl Split {
                 list(src, dst);
             }
         }
-        add_rows(schema, write, handles, settles, &mut parts);
         let zeroed = &created[created.len() - zero_rows..];
         let mut first_edges = vec![Time::MAX; zeroed.len()];
         if !zeroed.is_empty() {
@@ -87,6 +86,7 @@ impl Split {
             part.rows.resize(part.rows.len() + schema.row_bytes(), 0);
             part.contingent.rows.extend(settles.then_some((unborn[id], None)));
         }
+        add_rows(schema, write, handles, settles, &mut parts);
 
         let mut is_touched = vec![false; parts.len()];
         for (&id, &node) in write.ids().iter().zip(handles) {
@@ -127,8 +127,8 @@ impl Split {
 fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], settles: bool, parts: &mut [Part]) {
     let (owners, width) = (schema.owners(), schema.row_bytes());
     let last_edge = last_of(&write.times.edges.times);
-    let nodes = write.ids()[write.rows()].iter().zip(&handles[write.rows()]);
-    for (place, (&id, &node)) in nodes.enumerate() {
+    for place in write.row_order.places() {
+        let (id, node) = (write.ids()[write.rows()][place], handles[write.rows()][place]);
         let is_unborn = node.unborn_place().is_some();
         if write.keeps_rows && !is_unborn {
             continue;

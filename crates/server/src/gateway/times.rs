@@ -11,6 +11,8 @@ use shoal_types::{NodeId, Schema, Time, Timed};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
+use super::row_order::RowOrder;
+
 /// The columns of a write that only some graphs have.
 pub(crate) struct Times {
     pub edges: EdgeData,
@@ -66,7 +68,7 @@ impl Times {
     /// the writer chose the row's time, the catalog checks it against the clock. Otherwise the row
     /// is moved back to the node's first edge. `ids` holds the edges' `src`, then their `dst`, then
     /// the ids of the rows.
-    pub(super) fn set_created(&mut self, ids: &[NodeId], created: &[NodeId]) {
+    pub(super) fn set_created(&mut self, ids: &[NodeId], created: &[NodeId], order: &RowOrder) {
         // An earlier attempt may have taken other nodes to be new.
         self.first_row_after_edge = None;
         if !self.rows_are_given {
@@ -80,8 +82,9 @@ impl Times {
         for (id, &time) in ends.iter().zip(self.edges.times.iter().cycle()) {
             first_edges.entry(id).and_modify(|first| *first = time.min(*first));
         }
-        for (id, row_time) in rows.iter().zip(&mut self.rows) {
+        for (place, (id, row_time)) in rows.iter().zip(&mut self.rows).enumerate() {
             match first_edges.get(id).filter(|&first| first < row_time) {
+                Some(_) if order.first_of(*id) != Some(place) => {}
                 Some(_) if self.rows_are_given => {
                     self.first_row_after_edge = self.first_row_after_edge.max(Some(*row_time));
                 }
@@ -96,14 +99,17 @@ impl Times {
         self.rows.get(place).map(|&time| if self.rows_are_given { time } else { last_edge })
     }
 
-    /// The nodes whose rows the writer made later than one of their edges, and so unfit to be their first.
+    /// The nodes whose rows the writer made all later than one of their edges, and so unfit to be their first.
     /// `ids` is as for [`Times::set_created`].
     pub(super) fn late_rows(&self, ids: &[NodeId]) -> HashSet<NodeId> {
         if !self.rows_are_given {
             return HashSet::new();
         }
         let (ends, rows) = ids.split_at(2 * self.edges.times.len());
-        let row_times: HashMap<_, _> = rows.iter().zip(&self.rows).collect();
+        let mut row_times = HashMap::new();
+        for (id, time) in rows.iter().zip(&self.rows) {
+            row_times.entry(id).and_modify(|first| *first = time.min(*first)).or_insert(time);
+        }
         let edges = ends.iter().zip(self.edges.times.iter().cycle());
         let late = edges.filter(|&(id, time)| row_times.get(id).is_some_and(|&row| row > time));
         late.map(|(&id, _)| id).collect()
@@ -114,6 +120,14 @@ impl Times {
         let given = || self.edges.times.iter().chain(self.given_rows()).copied();
         let (earliest, latest) = given().min().zip(given().max())?;
         Some(WriteTimes { earliest, latest, first_row_after_edge: self.first_row_after_edge })
+    }
+
+    /// The earliest and the latest of the times that the writer gave, leaving out the last record's.
+    pub fn span_before_last(&self) -> Option<(Time, Time)> {
+        let mut given = Vec::from_iter(self.edges.times.iter().chain(self.given_rows()).copied());
+        given.sort_unstable();
+        given.pop();
+        given.first().copied().zip(given.last().copied())
     }
 
     /// Adds what the writer sent to the digest of a write's contents.

@@ -5,7 +5,7 @@
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use shoal_protocol::proto::{BookmarkMove, WriteRequest};
+use shoal_protocol::proto::{BookmarkMove, Sequence, WriteRequest};
 use shoal_types::names::NameTable;
 use shoal_types::{Dtype, GraphId, Repeats, Schema, Time, TimeUnit, Timed};
 
@@ -130,11 +130,38 @@ impl Dice {
             near: (0..rows).filter(|_| has_hints).map(|_| self.0.random_range(-1..IDS)).collect(),
             keep_rows: self.chance(30),
             ids_have_names: self.chance(70),
+            sequence: None,
         };
         if self.chance(4) {
             self.spoil(&mut write);
         }
         write
+    }
+
+    /// A write in which the order of the rows matters: it may repeat ids, and may be a sequence.
+    pub fn write_with_order(&mut self, graph: &Graph, key: String) -> WriteRequest {
+        let mut write = self.write(graph, key);
+        for at in 1..write.ids.len() {
+            if self.chance(40) {
+                write.ids[at] = write.ids[0];
+            }
+        }
+        // Where nodes go idle, a gateway that is behind may refuse a sequence that the model takes.
+        let has_all_times = graph.schema.timed.is_none() || write.row_time.len() == write.ids.len();
+        if graph.schema.drops_idle() || !has_all_times || self.chance(30) {
+            return write;
+        }
+        write.time.sort_unstable();
+        write.row_time.sort_unstable();
+        let mut edges_before = Vec::from_iter((0..write.ids.len()).map(|at| {
+            let Some(time) = write.row_time.get(at) else {
+                return self.below(write.src.len() + 1) as u32;
+            };
+            let tie_is_before = self.chance(50);
+            write.time.partition_point(|it| it < time || (it == time && tie_is_before)) as u32
+        }));
+        edges_before.sort_unstable();
+        WriteRequest { sequence: Some(Sequence { edges_before }), ..write }
     }
 
     /// Makes a mistake in one column.

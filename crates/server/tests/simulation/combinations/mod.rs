@@ -32,6 +32,17 @@ const STEPS: usize = 200;
 
 #[test]
 fn every_write_that_is_acknowledged_is_applied_and_read_as_the_model_has_it() {
+    check_writes(Dice::write);
+}
+
+#[test]
+fn so_is_every_sequence_and_every_write_with_several_rows_of_a_node() {
+    check_writes(Dice::write_with_order);
+}
+
+type DrawWrite = fn(&mut Dice, &Graph, String) -> WriteRequest;
+
+fn check_writes(draw_write: DrawWrite) {
     for_each_seed(|seed| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let (mut graph, servers) = (dice.import(), dice.pick(&[1, 3, 3, 4]));
@@ -40,7 +51,8 @@ fn every_write_that_is_acknowledged_is_applied_and_read_as_the_model_has_it() {
             world.import_with(None, |at, writer| read::write_partition(&graph, at, writer)).await;
             graph.move_clock(graph.schema.timed.map_or(Time::MIN, |timed| timed.first_clock));
             let epochs = BTreeMap::from([(Epoch::IMPORT, graph)]);
-            let mut run = Run { world: world.clone(), dice, epochs, acknowledged: Vec::new() };
+            let mut run =
+                Run { world: world.clone(), dice, draw_write, epochs, acknowledged: Vec::new() };
             run.check().await;
             for _ in 0..STEPS {
                 run.step().await;
@@ -53,6 +65,7 @@ fn every_write_that_is_acknowledged_is_applied_and_read_as_the_model_has_it() {
 struct Run {
     world: Arc<World>,
     dice: Dice,
+    draw_write: DrawWrite,
     epochs: BTreeMap<Epoch, Graph>,
     acknowledged: Vec<(WriteRequest, Ack)>,
 }
@@ -82,7 +95,7 @@ impl Run {
         let (graph, mut writes) = (self.graph().clone(), Vec::new());
         for _ in 0..count {
             let sent = &mut self.world.model.lock().sent;
-            let write = self.dice.write(&graph, format!("write {}", sent.len()));
+            let write = (self.draw_write)(&mut self.dice, &graph, format!("write {}", sent.len()));
             sent.insert(Digest::of(write.key.as_bytes()), write.clone());
             self.world.note(format_args!("{write:?}"));
             writes.push(write);

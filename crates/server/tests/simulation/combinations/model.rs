@@ -73,9 +73,19 @@ impl Graph {
         };
         let last_edge = edges.clone().map(edge_time).max().unwrap_or(self.clock);
 
-        for (at, &id) in write.ids.iter().enumerate() {
+        for at in Self::rows_in_order(write)? {
+            let id = write.ids[at];
             let is_new = !self.nodes.contains_key(&id);
-            let first_edge = first_edge(id).filter(|_| is_new);
+            let before = write.sequence.as_ref().map_or(0, |it| it.edges_before[at] as usize);
+            let follows_edge =
+                (0..before).any(|edge| write.src[edge] == id || write.dst[edge] == id);
+            if follows_edge && !next.nodes.contains_key(&id) {
+                if !write.create_missing {
+                    return Err("an end of an edge does not exist yet");
+                }
+                next.add_row(id, first_edge(id).unwrap(), vec![0; width]);
+            }
+            let first_edge = first_edge(id).filter(|_| !next.nodes.contains_key(&id));
             let given = write.row_time.get(at).map(|&time| self.stamp(time));
             let time = given.or(first_edge).unwrap_or(last_edge);
             if first_edge.is_some_and(|edge| edge < time) {
@@ -121,6 +131,19 @@ impl Graph {
             write.time.iter().chain(&write.row_time).copied().fold(Time::MIN, Time::max),
         );
         Ok(next)
+    }
+
+    /// The places of a write's rows, in the order in which they take effect.
+    fn rows_in_order(write: &WriteRequest) -> Result<Vec<usize>, &'static str> {
+        let mut places = Vec::from_iter(0..write.ids.len());
+        if write.sequence.is_none() {
+            let key = |at: &usize| (write.row_time.get(*at), write.ids[*at]);
+            places.sort_by_key(key);
+            if places.windows(2).any(|pair| key(&pair[0]) == key(&pair[1])) {
+                return Err("a node has two rows with the same time");
+            }
+        }
+        Ok(places)
     }
 
     pub fn add_row(&mut self, id: i64, time: Time, row: Vec<u8>) {

@@ -1,0 +1,73 @@
+//! The order of a write's rows, among themselves and among its edges.
+//!
+//! A write may hold several rows of one node. Usually their times put them in order, and all rows take
+//! effect before the edges. A write that stands for a sequence of records gives the order itself.
+
+use std::collections::HashSet;
+
+use shoal_protocol::Error;
+use shoal_protocol::proto::Sequence;
+use shoal_types::{NodeId, Time};
+
+pub(crate) struct RowOrder {
+    /// Each row's node and its place among the write's rows. A node's rows are together, oldest first.
+    sorted: Vec<(NodeId, usize)>,
+    /// For each row, how many edges come before it, if the write is a sequence.
+    pub edges_before: Option<Vec<u32>>,
+    /// The nodes of a sequence that have an edge before all of their rows.
+    edge_is_first: HashSet<NodeId>,
+}
+
+impl RowOrder {
+    /// `ids` holds the `src` of this many edges, then their `dst`, then the ids of the rows. `times` has
+    /// one for each row, or is empty if the graph has none.
+    pub fn new(
+        ids: &[NodeId],
+        edges: usize,
+        times: &[Time],
+        sequence: Option<Sequence>,
+    ) -> Result<Self, Error> {
+        let (ends, ids) = ids.split_at(2 * edges);
+        let mut sorted = Vec::from_iter(ids.iter().copied().zip(0..));
+        if let Some(Sequence { edges_before }) = sequence {
+            let fits = edges_before.len() == ids.len()
+                && edges_before.iter().map(|&count| count as usize).chain([edges]).is_sorted();
+            if !fits {
+                return Err(Error::InvalidArgument(format!(
+                    "edges_before needs a number for each of ids, in rising order and at most {edges}"
+                )));
+            }
+            sorted.sort_unstable();
+            let edge_is_first = ends.iter().zip((0..edges).cycle()).filter_map(|(&id, edge)| {
+                (edge < edges_before[oldest(&sorted, id)?] as usize).then_some(id)
+            });
+            let edge_is_first = edge_is_first.collect();
+            return Ok(Self { sorted, edges_before: Some(edges_before), edge_is_first });
+        }
+        let key = |&(id, place): &(NodeId, usize)| (id, times.get(place));
+        sorted.sort_unstable_by_key(key);
+        if let Some(pair) = sorted.windows(2).find(|pair| key(&pair[0]) == key(&pair[1])) {
+            let when = if times.is_empty() { "" } else { " with the same time" };
+            return Err(Error::InvalidArgument(format!(
+                "node {} has two rows{when} in one write: keep the later",
+                pair[0].0
+            )));
+        }
+        Ok(Self { sorted, edges_before: None, edge_is_first: HashSet::new() })
+    }
+
+    /// The places of all the rows, in an order in which they can take effect.
+    pub fn places(&self) -> impl Iterator<Item = usize> {
+        self.sorted.iter().map(|&(_, place)| place)
+    }
+
+    /// The place of the row that can create a node: its oldest, unless one of its edges comes before that.
+    pub fn first_of(&self, id: NodeId) -> Option<usize> {
+        oldest(&self.sorted, id).filter(|_| !self.edge_is_first.contains(&id))
+    }
+}
+
+fn oldest(sorted: &[(NodeId, usize)], id: NodeId) -> Option<usize> {
+    let &(found, place) = sorted.get(sorted.partition_point(|&(other, _)| other < id))?;
+    (found == id).then_some(place)
+}
