@@ -2,8 +2,9 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use shoal_client::{Call, Source, Time, TimeUnit};
+use shoal_import::source::parse_timestamp;
 
 use crate::cluster::{Cluster, GraphName};
 
@@ -13,8 +14,8 @@ pub struct Args {
     cluster: Cluster,
     #[command(flatten)]
     graph: GraphName,
-    /// Move the clock forward to this time: a number in the graph's unit or, for timestamps, a time in
-    /// UTC such as 2025-03-01T00:00:00Z. It can never be moved back.
+    /// Move the clock forward to this time: a number in the graph's unit or, for timestamps, a time such
+    /// as 2025-03-01T00:00:00Z or 2025-03-01T09:00:00+09:00. It can never be moved back.
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     move_to: Option<String>,
     /// Move it even if that makes every edge leave the window.
@@ -45,18 +46,13 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// A number in the graph's unit or, if its times are timestamps, a date and time in UTC.
+/// A number in the graph's unit or, if its times are timestamps, a date and time.
 pub fn parse_time(text: &str, unit: Option<TimeUnit>) -> Result<Time> {
-    let Some(unit) = unit.filter(|_| text.parse::<Time>().is_err()) else {
-        return text.parse().with_context(|| format!("the time {text:?} is not a whole number"));
-    };
-    let since =
-        humantime::parse_rfc3339_weak(text).ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    since.and_then(|since| unit.at(since.as_nanos() as i128)).with_context(|| {
-        format!(
-            "{text:?} is neither a number of {unit} nor a time in UTC such as 2025-03-01T00:00:00Z"
-        )
-    })
+    match (text.parse(), unit) {
+        (Ok(time), _) => Ok(time),
+        (Err(_), Some(unit)) => parse_timestamp(text, unit).map_err(anyhow::Error::msg),
+        (Err(_), None) => bail!("the time {text:?} is not a whole number"),
+    }
 }
 
 fn show(time: Time, unit: Option<TimeUnit>) -> String {

@@ -11,13 +11,14 @@ use arrow_array::types::{
     TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType,
 };
 use arrow_array::{
-    ArrayRef, FixedSizeListArray, Float16Array, Float32Array, Int64Array, RecordBatch, StringArray,
-    UInt16Array,
+    ArrayRef, BooleanArray, FixedSizeListArray, Float16Array, Float32Array, Int64Array,
+    RecordBatch, StringArray, UInt16Array,
 };
 use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use shoal_client::{Call, EdgePage, Names, NodePage};
+use shoal_import::source::FIRST_ROW;
 use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit};
 
 /// The columns that `shoal export` writes times and edge data to, and that `shoal ingest` looks in.
@@ -52,6 +53,12 @@ pub fn node_page(page: NodePage, schema: &Schema) -> Result<RecordBatch> {
     with_columns(&nodes(page.ids, &page.x, schema.dim, schema.dtype)?, [time])
 }
 
+/// As [`node_page`], and if rows have times, it also says which are their nodes' first.
+pub fn version_page(mut page: NodePage, schema: &Schema) -> Result<RecordBatch> {
+    let is_first: ArrayRef = Arc::new(BooleanArray::from(std::mem::take(&mut page.is_first)));
+    with_columns(&node_page(page, schema)?, [schema.timed.map(|_| (FIRST_ROW, is_first))])
+}
+
 /// A page of a graph's edges, with whatever data it keeps about them.
 pub fn edge_page(page: EdgePage, schema: &Schema) -> Result<RecordBatch> {
     let attrs = lists(&page.edge_attr, page.src.len(), schema.attr_dim, Dtype::Float32)?;
@@ -68,7 +75,8 @@ fn with_columns<'a>(
     more: impl IntoIterator<Item = Option<(&'a str, ArrayRef)>>,
 ) -> Result<RecordBatch> {
     let fields = table.schema_ref().fields().iter().zip(table.columns());
-    let own = fields.map(|(field, column)| (field.name().clone(), column.clone(), false));
+    let own =
+        fields.map(|(field, column)| (field.name().clone(), column.clone(), field.is_nullable()));
     let more =
         more.into_iter().flatten().map(|(name, column)| (name.to_owned(), column, name == TIME));
     Ok(RecordBatch::try_from_iter_with_nullable(own.chain(more))?)

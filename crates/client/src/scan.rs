@@ -25,9 +25,13 @@ pub struct NodePage {
     /// In a graph with times, a node is listed once for each version of its row, and this says from
     /// when each holds. It is [`Time::MIN`] for a row that was imported without a time.
     pub time: Vec<Time>,
+    /// In a graph with times, whether each row is the first that its node has. A node's rows come
+    /// oldest first, and only its first two can have the same time.
+    pub is_first: Vec<bool>,
 }
 
 /// Some edges.
+#[derive(Default)]
 pub struct EdgePage {
     /// Where each starts.
     pub src: Vec<i64>,
@@ -46,13 +50,14 @@ impl Snapshot {
     pub fn nodes(&self, partition: PartitionId) -> impl Iterator<Item = Result<NodePage, Error>> {
         let size = PAGE_BYTES.div_ceil(self.client().schema().row_bytes().max(1)).min(PAGE_NODES);
         let mut scan = Scan::new(self, partition, size);
+        let mut open = Vec::new();
         until_error(move || {
             if self.client().schema().timed.is_some() {
-                return scan.next_versions();
+                return scan.next_versions(&mut open);
             }
             let Some(nodes) = scan.next_nodes()? else { return Ok(None) };
             let (ids, x) = scan.reader().describe(self.epoch(), &nodes, true)?;
-            Ok(Some(NodePage { ids: ids.to_vec(), x: x.to_vec(), time: Vec::new() }))
+            Ok(Some(NodePage { ids: ids.to_vec(), x: x.to_vec(), ..NodePage::default() }))
         })
     }
 
@@ -88,13 +93,19 @@ fn until_error<T>(
     })
 }
 
+/// Nodes, each with its id, whose rows may have more than `position` versions.
+struct OpenRows {
+    nodes: Vec<(Handle, i64)>,
+    position: usize,
+}
+
 struct Scan<'a> {
     snapshot: &'a Snapshot,
     partition: PartitionId,
     page_nodes: usize,
     /// How many nodes have been scanned, unless that is all of them.
     scanned: Option<u64>,
-    /// The nodes whose lists, or versions, may go on past `position`.
+    /// The nodes whose lists may go on past `position`.
     open: Vec<Handle>,
     position: u64,
 }
@@ -126,37 +137,43 @@ impl<'a> Scan<'a> {
         Ok(Some(std::mem::take(&mut self.open)))
     }
 
-    /// Reads the same stretch of the versions of every open node, as [`Scan::next_edges`] reads lists.
-    fn next_versions(&mut self) -> Result<Option<NodePage>, Error> {
-        let Some(nodes) = self.take_open()? else { return Ok(None) };
-        let (epoch, limit) = (self.snapshot.epoch(), self.page_nodes / nodes.len().max(1));
-        // Ask for one extra version, to learn whether there are more and whether the last was
-        // replaced at its own time.
-        let versions = self.reader().versions(
-            epoch,
-            self.partition,
-            &nodes,
-            self.position,
-            limit as u32 + 1,
-        )?;
-        self.position += limit as u64;
-        let (ids, _) = self.reader().describe(epoch, &nodes, false)?;
+    /// Reads the next stretch of the versions of some of the last `open` nodes, or else of new ones.
+    ///
+    /// A server must count its way past the versions before a stretch. So each stretch is as long as
+    /// all those before it, and a page has correspondingly fewer nodes.
+    fn next_versions(&mut self, open: &mut Vec<OpenRows>) -> Result<Option<NodePage>, Error> {
+        let epoch = self.snapshot.epoch();
+        let OpenRows { nodes: mut rest, position } = match open.pop() {
+            Some(rows) => rows,
+            None => {
+                let Some(nodes) = self.next_nodes()? else { return Ok(None) };
+                let (ids, _) = self.reader().describe(epoch, &nodes, false)?;
+                OpenRows { nodes: nodes.into_iter().zip(ids.to_vec()).collect(), position: 0 }
+            }
+        };
+        // Asking for two versions at first shows that most nodes have only one.
+        let page_versions = 2 * self.page_nodes;
+        let limit = position.clamp(2, page_versions);
+        let asked = rest.split_off(rest.len().saturating_sub(page_versions / limit));
+        open.extend((!rest.is_empty()).then_some(OpenRows { nodes: rest, position }));
+        let nodes = Vec::from_iter(asked.iter().map(|&(node, _)| node));
+        let versions =
+            self.reader().versions(epoch, self.partition, &nodes, position as u64, limit as u32)?;
 
         let record_bytes = size_of::<Time>() + self.snapshot.client().schema().row_bytes();
         let mut records =
             versions.records.chunks_exact(record_bytes).filter_map(<[u8]>::split_first_chunk);
-        let mut page = NodePage::default();
-        for ((&node, &id), &count) in nodes.iter().zip(ids.iter()).zip(&versions.counts) {
-            let own: Vec<_> = records.by_ref().take(count as usize).collect();
-            for (at, &(time, row)) in own.iter().enumerate().take(limit) {
-                if own.get(at + 1).is_none_or(|next| next.0 != time) {
-                    page.ids.push(id);
-                    page.time.push(Time::from_le_bytes(*time));
-                    page.x.extend_from_slice(row);
-                }
+        let (mut page, mut nodes) = (NodePage::default(), Vec::new());
+        for (&(node, id), &count) in asked.iter().zip(&versions.counts) {
+            for (place, (time, row)) in (position..).zip(records.by_ref().take(count as usize)) {
+                page.ids.push(id);
+                page.time.push(Time::from_le_bytes(*time));
+                page.is_first.push(place == 0);
+                page.x.extend_from_slice(row);
             }
-            self.open.extend((own.len() > limit).then_some(node));
+            nodes.extend((count as usize == limit).then_some((node, id)));
         }
+        open.extend((!nodes.is_empty()).then_some(OpenRows { nodes, position: position + limit }));
         Ok(Some(page))
     }
 

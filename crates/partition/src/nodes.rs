@@ -43,7 +43,7 @@ impl Nodes {
                 let (ids, timed_ids) = &mut *read.lock();
                 match run.time {
                     [] => ids.extend_from_slice(run.ids),
-                    times => timed_ids.extend(run.ids.iter().copied().zip(times.iter().copied())),
+                    _ => timed_ids.extend((0..run.ids.len()).map(|at| RowKey::of(&run, at))),
                 }
                 progress.advance(run.ids.len() as u64);
                 Ok(())
@@ -54,19 +54,19 @@ impl Nodes {
         ids.par_sort_unstable();
         timed_ids.par_sort_unstable();
         if let Some(pair) = ids.par_windows(2).find_first(|pair| pair[0] == pair[1]) {
-            return Err(listed_twice(source, pair[0], Time::MIN));
+            return Err(listed_twice(source, RowKey::new(pair[0], Time::MIN, 1)));
         }
         if let Some(pair) = timed_ids.par_windows(2).find_first(|pair| pair[0] == pair[1]) {
-            return Err(listed_twice(source, pair[0].0, pair[0].1));
+            return Err(listed_twice(source, pair[0]));
         }
         let (mut first_times, mut versions) = (Vec::new(), Vec::new());
-        for rows in timed_ids.chunk_by(|a, b| a.0 == b.0) {
-            ids.push(rows[0].0);
-            first_times.push(rows[0].1);
+        for rows in timed_ids.chunk_by(|a, b| a.id() == b.id()) {
+            ids.push(rows[0].id());
+            first_times.push(rows[0].time());
             versions.push(rows.len() as u32);
         }
         ids.shrink_to_fit();
-        let latest_time = timed_ids.iter().fold(Time::MIN, |latest, row| latest.max(row.1));
+        let latest_time = timed_ids.iter().fold(Time::MIN, |latest, row| latest.max(row.time()));
         let digest = sums.into_iter().fold(0, u64::wrapping_add);
         Ok(Self { ids, digest, first_times, versions, latest_time })
     }
@@ -105,24 +105,50 @@ impl Nodes {
     }
 }
 
+/// What tells one row from all others and puts it in order: its id, its time and its
+/// [tie-break](NodeRun::tie_break). They are packed because an import holds one for every row.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct RowKey(u128);
+
+impl RowKey {
+    /// The id must not be negative.
+    fn new(id: i64, time: Time, tie_break: u8) -> Self {
+        let since_min = time.abs_diff(Time::MIN);
+        Self((id as u128) << 65 | u128::from(since_min) << 1 | u128::from(tie_break))
+    }
+
+    fn of(run: &NodeRun<'_>, at: usize) -> Self {
+        Self::new(run.ids[at], run.time_of(at), run.tie_break(at))
+    }
+
+    fn id(self) -> i64 {
+        (self.0 >> 65) as i64
+    }
+
+    fn time(self) -> Time {
+        Time::MIN.wrapping_add_unsigned((self.0 >> 1) as u64)
+    }
+}
+
 /// A digest of a run of nodes. The sum over all runs does not depend on the nodes' order or on how
 /// they are split.
 pub(crate) fn digest(run: &NodeRun<'_>, row_bytes: usize) -> u64 {
     let row = |at: usize| &run.x[at * row_bytes..][..row_bytes];
     let name = |at: usize| run.ids[at] as u64 ^ mix(run.time_of(at) as u64);
+    let name = |at: usize| name(at) ^ u64::from(run.tie_break(at) == 0) << 63;
     let digests = (0..run.ids.len()).map(|at| xxh3_64_with_seed(row(at), name(at)));
     digests.fold(0, u64::wrapping_add)
 }
 
 /// The error for a duplicate id. It reads the input again to find the rows, which the table of ids
 /// does not record.
-fn listed_twice(source: &dyn Source, id: i64, time: Time) -> Error {
+fn listed_twice(source: &dyn Source, key: RowKey) -> Error {
     let mut first = None;
     let mut look = |run: NodeRun<'_>| {
-        for at in (0..run.ids.len()).filter(|&at| run.ids[at] == id && run.time_of(at) == time) {
+        for at in (0..run.ids.len()).filter(|&at| RowKey::of(&run, at) == key) {
             let place = run.place.after(at);
             if let Some(first) = first.replace(place.to_string()) {
-                let problem = format!("node {id} is listed twice, first at {first}");
+                let problem = format!("node {} is listed twice, first at {first}", key.id());
                 let remedy = match run.time {
                     [] => "Keep one row for each node",
                     _ => "Keep one row for each node and time",

@@ -38,6 +38,8 @@ pub struct Options {
     pub repeats: Repeats,
     /// How times are treated, if the edges have any.
     pub time: TimeOptions,
+    /// Whether the input may have no nodes, which is otherwise taken for a mistake.
+    pub may_be_empty: bool,
     /// How nodes are given their partitions.
     pub partitioner: Partitioner,
     /// What the partitioner keeps even.
@@ -64,6 +66,7 @@ impl Default for Options {
             directed: false,
             repeats: Repeats::Keep,
             time: TimeOptions::default(),
+            may_be_empty: false,
             partitioner: Partitioner::default(),
             balanced: Balanced::All,
             batch_edges: Self::USUAL_BATCH_EDGES,

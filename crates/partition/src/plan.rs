@@ -37,7 +37,7 @@ impl<'a> Plan<'a> {
         options: &'a Options,
         progress: &dyn Progress,
     ) -> Result<Self> {
-        check_size(source, partitions)?;
+        check_size(source, partitions, options)?;
         let rules = options.time.rules(source.shape().edge_data, options.repeats)?;
         let budget = Budget::new(options, source.shape(), partitions)?;
         if let Partitioner::Given(name) = &options.partitioner {
@@ -51,6 +51,7 @@ impl<'a> Plan<'a> {
         let (nodes, graph) = sort(source, options, budget, &scratch, progress)?;
         let weights = Weights::new(&graph, options, partitions);
         let assignment = match &options.partitioner {
+            _ if nodes.ids.is_empty() => Vec::new().into(),
             Partitioner::Locality => {
                 partition(&graph, &weights, options, partitions, &scratch, progress)?
             }
@@ -129,7 +130,7 @@ impl<'a> Plan<'a> {
     }
 }
 
-fn check_size(source: &dyn Source, partitions: u32) -> Result<()> {
+fn check_size(source: &dyn Source, partitions: u32, options: &Options) -> Result<()> {
     if !(1..=Schema::MAX_PARTITIONS).contains(&partitions) {
         let problem = format!("{partitions} is not from 1 to {}", Schema::MAX_PARTITIONS);
         return Err(Error::input("--partitions", problem, "Choose a number in that range"));
@@ -139,8 +140,9 @@ fn check_size(source: &dyn Source, partitions: u32) -> Result<()> {
         let problem = format!("there are {nodes}, and an import holds {}", Handle::MAX_INDEX);
         return Err(Error::input("the nodes", problem, "Import fewer, and write the others later"));
     }
-    if nodes == 0 {
-        return Err(Error::input("the nodes", "there are no rows", "Give at least one node"));
+    if nodes == 0 && !options.may_be_empty {
+        let remedy = "Give at least one node, or ask for an empty graph with --empty";
+        return Err(Error::input("the nodes", "there are no rows", remedy));
     }
     Ok(())
 }

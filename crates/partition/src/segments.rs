@@ -26,6 +26,8 @@ use crate::{Error, Plan, Progress, Result, Step, workers};
 
 /// An id and a handle.
 const DIRECTORY_RECORD_BYTES: usize = 12;
+/// What comes before a spilled row if rows have times: its time and its tie-break.
+const VERSION_BYTES: usize = size_of::<Time>() + 1;
 
 /// One partition's files. They are deleted when the call that is given them returns.
 #[derive(Clone, Copy, Debug)]
@@ -116,7 +118,7 @@ impl<'a> Wave<'a> {
             count if schema.has_edge_data() => Records { count, bytes_each: format.bytes() },
             count => Records { count: 1, bytes_each: count * size_of::<u32>() },
         };
-        let bytes_each = row_bytes + if nodes.have_times() { size_of::<Time>() } else { 0 };
+        let bytes_each = row_bytes + if nodes.have_times() { VERSION_BYTES } else { 0 };
         let rows = move |rank| Records { count: nodes.versions(rank), bytes_each };
         let (members, buffer_bytes) = (&layout.members[..], budget.buffer_bytes);
         let mut wave = Self {
@@ -232,11 +234,14 @@ impl<'a> Wave<'a> {
                 handles.extend(ranks.iter().map(|&rank| layout.handles[rank as usize]));
                 for (at, (&id, &handle)) in run.ids.iter().zip(&*handles).enumerate() {
                     activity.note(handle, run.time_of(at));
-                    let time = run.time.get(at).map_or(&[][..], IntoBytes::as_bytes);
+                    let version_bytes = if run.time.is_empty() { 0 } else { VERSION_BYTES };
                     if let Some(record) =
-                        self.rows.begin_record(rows, handle, time.len() + row_bytes)?
+                        self.rows.begin_record(rows, handle, version_bytes + row_bytes)?
                     {
-                        record.extend_from_slice(time);
+                        if let Some(time) = run.time.get(at) {
+                            record.extend_from_slice(time.as_bytes());
+                            record.push(run.tie_break(at));
+                        }
                         record.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
                     }
                     let shard = owners.shard_of(NodeId(id));
@@ -270,9 +275,10 @@ impl<'a> Wave<'a> {
             if !nodes.have_times() {
                 return segment.push_node(id, records).map_err(&failed);
             }
-            let records = records.chunks_exact(size_of::<Time>() + self.schema.row_bytes());
+            let records = records.chunks_exact(VERSION_BYTES + self.schema.row_bytes());
             let mut versions: Vec<_> = records.flat_map(Time::read_from_prefix).collect();
-            versions.sort_unstable_by_key(|&(time, _)| time);
+            versions.sort_unstable_by_key(|&(time, rest)| (time, rest[0]));
+            let versions = versions.into_iter().map(|(time, rest)| (time, &rest[1..]));
             segment.push_node_versions(id, versions).map_err(&failed)
         })?;
         let (mut neighbors, mut data) = (Vec::new(), EdgeData::default());
@@ -299,6 +305,8 @@ impl<'a> Wave<'a> {
         })?;
         self.directories.remove(partition.index());
         directory.sort_unstable();
+        // A node is here twice if its first two rows have the same time.
+        directory.dedup();
         segment.write_directory(&directory).map_err(&failed)?;
         segment.finish().map_err(&failed)
     }

@@ -55,6 +55,9 @@ pub struct Args {
     /// Parquet with the columns id and partition, to use in place of a partitioner.
     #[arg(long, value_name = "PATH", conflicts_with = "partitioner")]
     assignment: Option<String>,
+    /// Import no records. The graph gets the columns of the files, for `shoal ingest` or writes to fill.
+    #[arg(long, conflicts_with = "generate")]
+    empty: bool,
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
@@ -160,7 +163,8 @@ impl Args {
         });
         let (string_ids, name_bytes) = (self.string_ids, self.name_bytes);
         let columns = Columns { dtype, string_ids, name_bytes, ..self.columns.columns() };
-        let tables = Tables::open_graph(self.nodes.as_deref(), &self.edges, columns)?;
+        let open = if self.empty { Tables::open_empty } else { Tables::open_graph };
+        let tables = open(self.nodes.as_deref(), &self.edges, columns)?;
         columns::report_left_out(&tables);
         if tables.shape().dim == 0 && !tables.unread_node_columns().is_empty() {
             eprintln!(
@@ -178,6 +182,7 @@ impl Args {
                 RepeatsArg::Merge => Repeats::Merge,
             },
             time: self.time.options(),
+            may_be_empty: self.empty,
             partitioner: match (&self.assignment, self.partitioner) {
                 (Some(table), _) => Partitioner::Given(table.clone()),
                 (None, PartitionerArg::Locality) => Partitioner::Locality,

@@ -4,7 +4,7 @@
 //! second hands the rows over, with later ones already on their way from memory. Kept apart, each loop is
 //! short enough that the processor has many cache misses in flight.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::read_cells;
@@ -206,20 +206,22 @@ impl Lease {
     }
 
     /// Hands over the versions of a node that reads as of `horizon` or later can return, with their times.
+    /// Only the rows of those whose places among them are `wanted` are read.
     pub fn versions(
         &self,
         slot: u32,
         horizon: i64,
+        wanted: Range<usize>,
         mut each: impl FnMut(i64, &[u8]),
     ) -> Result<(), Damage> {
         let (store, history) = (&*self.store, self.store.index.history(slot));
         let (count, mut bytes) = (history.count_at(self.epoch), vec![0; store.shape.cell_bytes]);
-        for at in 0..count {
+        let is_shown = |&at: &u32| {
+            let shows = |step: Step| step.shows(&history.get(at), &history.get(at + 1), horizon);
+            at + 1 == count || store.step.is_some_and(shows)
+        };
+        for at in (0..count).filter(is_shown).take(wanted.end).skip(wanted.start) {
             let version = history.get(at);
-            let is_shown = |step: Step| step.shows(&version, &history.get(at + 1), horizon);
-            if at + 1 < count && !store.step.is_some_and(is_shown) {
-                continue;
-            }
             let cell = match (self.checked(slot, version)?, version.location) {
                 (Some(cell), _) => cell,
                 (None, location) => {

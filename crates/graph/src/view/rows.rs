@@ -1,6 +1,6 @@
 //! Reading feature rows, now or as of a time, and telling which have changed.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use super::View;
 use crate::rows::Gathered;
@@ -113,7 +113,20 @@ impl View {
         horizon: Time,
         each: impl FnMut(Time, &[u8]),
     ) -> Result<(), ReadError> {
-        self.with_slots(&[node], |slots| Ok(self.lease.versions(slots[0], horizon, each)?))
+        self.some_row_versions(node, horizon, 0..usize::MAX, each)
+    }
+
+    /// Lends a stretch of [`View::row_versions`]. The rows outside it are not read.
+    pub fn some_row_versions(
+        &self,
+        node: Handle,
+        horizon: Time,
+        wanted: Range<usize>,
+        each: impl FnMut(Time, &[u8]),
+    ) -> Result<(), ReadError> {
+        self.with_slots(&[node], |slots| {
+            Ok(self.lease.versions(slots[0], horizon, wanted, each)?)
+        })
     }
 
     /// Appends all of [`View::rows`] at once.

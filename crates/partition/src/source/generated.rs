@@ -54,7 +54,7 @@ impl Source for Generated {
         let rows = range(chunk, self.chunk_nodes(), self.0.spec().nodes);
         let place = Place { file: "generated nodes", row: rows.start };
         let ids: Vec<i64> = self.0.node_ids(rows).collect();
-        each(NodeRun { place, ids: &ids, x: &self.0.rows(&ids), time: &[] })
+        each(NodeRun { place, ids: &ids, x: &self.0.rows(&ids), time: &[], is_first: &[] })
     }
 
     fn read_edges(
@@ -124,7 +124,7 @@ impl Source for GeneratedWithTimes {
         let (day, nodes) = &self.rewritten[later];
         let rows = self.timeline.new_rows(&self.plain.0, *day, nodes);
         let place = Place { file: "generated rows", row: 0 };
-        each(NodeRun { place, ids: &rows.ids, x: &rows.x, time: &rows.time })
+        each(NodeRun { place, ids: &rows.ids, x: &rows.x, time: &rows.time, is_first: &[] })
     }
 
     fn read_edges(

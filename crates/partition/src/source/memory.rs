@@ -63,6 +63,7 @@ impl Source for Memory {
             x: &self.x[rows.start * row_bytes..rows.end * row_bytes],
             ids: &self.ids[rows],
             time: &[],
+            is_first: &[],
         })
     }
 

@@ -20,7 +20,7 @@ pub use generated::{Generated, GeneratedWithTimes};
 pub use memory::{Memory, MemoryWithData};
 pub use names::Names;
 pub(crate) use tables::Table;
-pub use tables::{Casts, Columns, Tables, push_rounded};
+pub use tables::{Casts, Columns, FIRST_ROW, Tables, parse_timestamp, push_rounded};
 
 /// Nodes and edges to import.
 pub trait Source: Sync {
@@ -97,12 +97,19 @@ pub struct NodeRun<'a> {
     pub x: &'a [u8],
     /// The time from which each row is valid. Empty if rows have no times.
     pub time: &'a [Time],
+    /// Whether each row is marked as its node's first. It may be empty.
+    pub is_first: &'a [bool],
 }
 
 impl NodeRun<'_> {
     /// The time from which a row is valid. A row without a time is older than every edge.
     pub fn time_of(&self, at: usize) -> Time {
         self.time.get(at).copied().unwrap_or(Time::MIN)
+    }
+
+    /// Orders a node's rows that have the same time: 0 for a row that is marked as the first, else 1.
+    pub fn tie_break(&self, at: usize) -> u8 {
+        (self.is_first.get(at) != Some(&true)).into()
     }
 }
 

@@ -208,14 +208,14 @@ fn put_versions(
 ) -> Result<(), ReadError> {
     let mut total = 0;
     for &node in nodes {
-        let (count_at, before, mut numbers) = (out.len(), total, 0..);
+        let (count_at, before) = (out.len(), total);
         out.extend(0u32.to_le_bytes());
-        view.row_versions(node, view.horizon(), |time, row| {
-            if numbers.next().is_some_and(|number| wanted.contains(&number)) && total <= room {
-                total += 1;
-                out.extend(time.to_le_bytes());
-                stored.convert(row, asked, out);
-            }
+        let (from, end) = (wanted.start as usize, wanted.end as usize);
+        let wanted = from..end.min(from.saturating_add(room - total).saturating_add(1));
+        view.some_row_versions(node, view.horizon(), wanted, |time, row| {
+            total += 1;
+            out.extend(time.to_le_bytes());
+            stored.convert(row, asked, out);
         })?;
         if total > room {
             return Err(ReadError::TooLarge);

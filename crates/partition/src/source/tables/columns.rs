@@ -4,6 +4,10 @@ use shoal_types::{Dtype, TimeUnit};
 
 use super::numbers::Casts;
 
+/// A column of booleans that marks each node's first row. An export has it, because a node's second row
+/// may have the same time as its first, and the order of the input means nothing to an import.
+pub const FIRST_ROW: &str = "shoal_first_row";
+
 /// The columns to read, and how.
 #[derive(Clone, Debug)]
 pub struct Columns {

@@ -17,6 +17,7 @@ mod times;
 use std::borrow::Cow;
 
 use arrow_array::ArrayRef;
+use arrow_array::cast::AsArray;
 use arrow_schema::DataType;
 use shoal_graph::EdgeData;
 use shoal_types::{Dtype, Time, TimeUnit, mix};
@@ -26,9 +27,10 @@ use self::numbers::Numbers;
 use super::{EdgeColumns, EdgeRun, Names, NodeRun, Place, Shape, Source};
 use crate::{Error, Result};
 
-pub use columns::Columns;
+pub use columns::{Columns, FIRST_ROW};
 pub use numbers::{Casts, push_rounded};
 pub(crate) use table::Table;
+pub use times::parse_timestamp;
 
 /// About how much is decoded at a time.
 const RUN_BYTES: usize = 1 << 20;
@@ -37,12 +39,14 @@ const IMPLIED_CHUNK_NODES: usize = 1 << 16;
 
 /// A table of nodes and a table of edges.
 pub struct Tables {
-    /// Its columns are read in this order: the id, the time if rows have one, and the features.
+    /// Its columns are read in this order: the id, the time if rows have one, [`FIRST_ROW`] if it is
+    /// there, and the features.
     nodes: Table,
     /// Its columns are read in this order: both ends, the time, the id, and the attributes.
     edges: Table,
     columns: Columns,
     rows_have_times: bool,
+    marks_first_rows: bool,
     features: Numbers,
     attributes: Numbers,
     /// If no table of nodes was given, the distinct endpoints of the edges, in ascending order.
@@ -75,7 +79,7 @@ impl Tables {
     ) -> Result<Self> {
         let open = |at: Option<&str>| at.map_or_else(|| Ok(Table::default()), Table::open);
         let (mut nodes, mut edges) = (open(nodes)?, open(edges)?);
-        let mut rows_have_times = false;
+        let (mut rows_have_times, mut marks_first_rows) = (false, false);
 
         nodes.require(&columns.id, "Name the column of ids with --id")?;
         edges.require(&columns.src, "Name the columns of the edges' ends with --src and --dst")?;
@@ -85,6 +89,11 @@ impl Tables {
             rows_have_times = nodes.types_of(time).next().is_some();
             if rows_have_times {
                 nodes.require(time, "Give all of the nodes' files that column, or none")?;
+            }
+            let is_boolean = |kind: &DataType| *kind == DataType::Boolean;
+            marks_first_rows = rows_have_times && nodes.types_of(FIRST_ROW).any(is_boolean);
+            if marks_first_rows {
+                nodes.require(FIRST_ROW, "Give all of the nodes' files that column, or none")?;
             }
             columns.time_unit = columns.time_unit.or(time_unit(time, [&edges, &nodes])?);
         }
@@ -118,6 +127,7 @@ impl Tables {
             edges,
             columns,
             rows_have_times,
+            marks_first_rows,
             features,
             attributes,
             implied_nodes: Vec::new(),
@@ -128,6 +138,20 @@ impl Tables {
     /// A whole graph. Without a table of nodes, its nodes are the ends of its edges, and have no
     /// features. Finding those, or string ids, takes one more reading of a table.
     pub fn open_graph(nodes: Option<&str>, edges: &str, columns: Columns) -> Result<Self> {
+        Self::open_whole(nodes, edges, columns, false)
+    }
+
+    /// A graph that has the columns of these tables, and none of their rows.
+    pub fn open_empty(nodes: Option<&str>, edges: &str, columns: Columns) -> Result<Self> {
+        Self::open_whole(nodes, edges, columns, true)
+    }
+
+    fn open_whole(
+        nodes: Option<&str>,
+        edges: &str,
+        columns: Columns,
+        is_empty: bool,
+    ) -> Result<Self> {
         if nodes.is_none() && !columns.features.is_empty() {
             return Err(Error::input(
                 "--features",
@@ -136,6 +160,10 @@ impl Tables {
             ));
         }
         let mut tables = Self::open_any(nodes, Some(edges), columns)?;
+        if is_empty {
+            tables.nodes.clear();
+            tables.edges.clear();
+        }
         let Columns { id, src, dst, string_ids, name_bytes, .. } = &tables.columns;
         let (table, titles) = match nodes {
             Some(_) => (&tables.nodes, vec![id]),
@@ -210,6 +238,11 @@ impl Tables {
         }
     }
 
+    /// Whether the nodes are those of an export of a graph with times.
+    pub fn is_timed_export(&self) -> bool {
+        self.marks_first_rows
+    }
+
     /// The columns of the nodes that are not being read.
     pub fn unread_node_columns(&self) -> Vec<&str> {
         self.nodes.unread().collect()
@@ -282,7 +315,7 @@ impl Source for Tables {
         if let Some(ids) = self.implied_nodes.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
             let place =
                 Place { file: "the ends of the edges", row: (chunk * IMPLIED_CHUNK_NODES) as u64 };
-            return each(NodeRun { place, ids, x: &[], time: &[] });
+            return each(NodeRun { place, ids, x: &[], time: &[], is_first: &[] });
         }
         let run_rows = RUN_BYTES.div_ceil(self.shape().row_bytes() + 8);
         self.nodes.read(chunk, run_rows, |place, read| {
@@ -291,8 +324,12 @@ impl Source for Tables {
                 Some(name) => times::times(&read[1], name, self.columns.time_unit, place)?,
                 None => Vec::new(),
             };
-            let x = self.features.read(&read[1 + usize::from(self.rows_have_times)..], place)?;
-            each(NodeRun { place, ids: &ids, x: &x, time: &time })
+            let (marks, features) = read[1 + usize::from(self.rows_have_times)..]
+                .split_at(self.marks_first_rows.into());
+            let marks = marks.iter().filter_map(|column| column.as_boolean_opt()).flatten();
+            let is_first = Vec::from_iter(marks.map(|mark| mark == Some(true)));
+            let x = self.features.read(features, place)?;
+            each(NodeRun { place, ids: &ids, x: &x, time: &time, is_first: &is_first })
         })
     }
 

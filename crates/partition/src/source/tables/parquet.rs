@@ -1,12 +1,17 @@
 //! One Parquet file. Its chunks are its row groups.
 
 use std::fmt::Display;
+use std::sync::Arc;
 
-use arrow_schema::SchemaRef;
-use parquet::arrow::ProjectionMask;
+use arrow_array::cast::AsArray;
+use arrow_array::types::{TimestampMillisecondType, TimestampNanosecondType};
+use arrow_array::{RecordBatch, TimestampNanosecondArray};
+use arrow_schema::{ArrowError, DataType, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_schema};
+use parquet::basic::Type;
 
 use super::files::Reader;
 use super::format::{Batches, Format};
@@ -32,11 +37,56 @@ impl Parquet {
             footer: reader.decode(unreadable, || ArrowReaderMetadata::load(reader, options))?,
         })
     }
+
+    /// A footer that reads some of `columns` in milliseconds, and which they are: those of the type
+    /// INT96, in which Spark writes timestamps.
+    fn for_int96(&self, columns: &[usize]) -> Option<(ArrowReaderMetadata, Vec<usize>)> {
+        let stored = self.footer.parquet_schema().root_schema().get_fields();
+        let is_int96 = |&at: &usize| {
+            stored[at].is_primitive() && stored[at].get_physical_type() == Type::INT96
+        };
+        let found = Vec::from_iter(columns.iter().copied().filter(is_int96));
+        if found.is_empty() {
+            return None;
+        }
+        let mut fields = Vec::from_iter(self.schema().fields().iter().map(|it| (**it).clone()));
+        for &at in &found {
+            fields[at].set_data_type(DataType::Timestamp(TimeUnit::Millisecond, None));
+        }
+        let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
+        let footer = ArrowReaderMetadata::try_new(self.footer.metadata().clone(), options);
+        Some((footer.ok()?, found))
+    }
+}
+
+/// INT96 is decoded as nanoseconds, which wrap around silently before 1677 and after 2262. This finds
+/// such values from the same columns in `millis`, and replaces them by one that is not a valid time.
+fn mark_overflows(batch: RecordBatch, millis: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let (schema, mut columns, _) = batch.into_parts();
+    for (field, millis) in millis.schema_ref().fields().iter().zip(millis.columns()) {
+        let column = &mut columns[schema.index_of(field.name())?];
+        let pairs = column.as_primitive::<TimestampNanosecondType>().iter();
+        let pairs = pairs.zip(millis.as_primitive::<TimestampMillisecondType>().values());
+        let checked = pairs.map(|(nanos, &millis)| {
+            nanos.map(
+                |nanos| if (nanos / 1_000_000).abs_diff(millis) <= 1 { nanos } else { i64::MAX },
+            )
+        });
+        *column = Arc::new(TimestampNanosecondArray::from_iter(checked));
+    }
+    RecordBatch::try_new(schema, columns)
 }
 
 impl Format for Parquet {
     fn schema(&self) -> &SchemaRef {
         self.footer.schema()
+    }
+
+    fn declared_type(&self, column: &str) -> Option<DataType> {
+        let file = self.footer.metadata().file_metadata();
+        let schema =
+            parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata()).ok()?;
+        Some(schema.field_with_name(column).ok()?.data_type().clone())
     }
 
     fn chunk_rows(&self) -> Vec<u64> {
@@ -51,13 +101,20 @@ impl Format for Parquet {
         columns: Vec<usize>,
         rows: usize,
     ) -> Result<Batches, String> {
-        let batches =
-            ParquetRecordBatchReaderBuilder::new_with_metadata(reader, self.footer.clone())
+        let read = |footer, columns| {
+            ParquetRecordBatchReaderBuilder::new_with_metadata(reader.clone(), footer)
                 .with_projection(ProjectionMask::roots(self.footer.parquet_schema(), columns))
                 .with_row_groups(vec![chunk])
                 .with_batch_size(rows)
-                .build();
-        Ok(Box::new(batches.map_err(|cause| cause.to_string())?))
+                .build()
+                .map_err(|cause| cause.to_string())
+        };
+        let batches = read(self.footer.clone(), columns.clone())?;
+        let Some((footer, columns)) = self.for_int96(&columns) else {
+            return Ok(Box::new(batches));
+        };
+        let pairs = batches.zip(read(footer, columns)?);
+        Ok(Box::new(pairs.map(|(batch, millis)| mark_overflows(batch?, &millis?))))
     }
 
     fn damaged(&self, place: &dyn Display, cause: &str) -> Error {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow_array::ArrayRef;
+use arrow_array::{ArrayRef, FixedSizeListArray, new_null_array};
 use arrow_schema::DataType;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::Xxh3;
@@ -90,6 +90,11 @@ impl Table {
         self.columns().filter(|&name| !self.names.iter().any(|read| read == name))
     }
 
+    /// Forgets every row, and keeps the columns.
+    pub fn clear(&mut self) {
+        self.chunks.clear();
+    }
+
     pub fn chunks(&self) -> usize {
         self.chunks.len()
     }
@@ -108,13 +113,19 @@ impl Table {
     pub fn identity(&self) -> u64 {
         let mut digest = Xxh3::new();
         self.files.iter().for_each(|file| digest.update(file.file.version.as_bytes()));
+        digest.update(&self.rows().to_le_bytes());
         digest.update(self.names.join(",").as_bytes());
         digest.digest()
     }
 
-    /// The columns of the first row, or none if the table is empty.
+    /// The columns of the first row. A table without rows gives one of nulls, with lists as long as its
+    /// first file declares.
     pub fn first_row(&self) -> Result<Vec<ArrayRef>> {
-        let Some(chunk) = self.chunks.first() else { return Ok(Vec::new()) };
+        let Some(chunk) = self.chunks.first() else {
+            let declared = |name: &String| self.files.first()?.format.declared_type(name);
+            let row = self.names.iter().map(|name| nulls(declared(name)?));
+            return Ok(row.collect::<Option<_>>().unwrap_or_default());
+        };
         Ok(self.runs(chunk, 1)?.next().transpose()?.map_or_else(Vec::new, |(_, columns)| columns))
     }
 
@@ -177,6 +188,18 @@ impl Table {
             }))
         }))
     }
+}
+
+/// One row of a column, in the form in which it would be decoded.
+fn nulls(kind: DataType) -> Option<ArrayRef> {
+    let DataType::FixedSizeList(item, length) = kind else {
+        return Some(new_null_array(if kind.is_nested() { &DataType::Null } else { &kind }, 1));
+    };
+    let values = new_null_array(item.data_type(), length.try_into().ok()?);
+    let item = Arc::new((*item).clone().with_nullable(true));
+    let list =
+        FixedSizeListArray::try_new_with_length(item.clone(), length, values, None, 1).ok()?;
+    arrow_cast::cast(&list, &DataType::List(item)).ok()
 }
 
 impl TableFile {

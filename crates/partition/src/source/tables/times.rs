@@ -1,9 +1,11 @@
 //! Reads times from the column types that pyarrow, pandas and Spark write.
 
 use arrow_array::cast::AsArray;
+use arrow_array::timezone::Tz;
 use arrow_array::types::Int64Type;
 use arrow_array::{Array, ArrayRef};
 use arrow_cast::cast;
+use arrow_cast::parse::string_to_datetime;
 use arrow_schema::{DataType, TimeUnit as ArrowUnit};
 use shoal_types::{Time, TimeUnit, Timed};
 
@@ -30,6 +32,19 @@ fn nanos_per_tick(column: &DataType) -> Option<i64> {
     })
 }
 
+/// The timestamp that text such as `2025-03-01T12:00:00+09:00` stands for. Without an offset it is in
+/// UTC. The error says what is wrong with the text.
+pub fn parse_timestamp(text: &str, unit: TimeUnit) -> Result<Time, String> {
+    let utc: Tz = "+00:00".parse().expect("this is an offset");
+    let moment = string_to_datetime(&utc, text).map_err(|_| {
+        format!("{text:?} is not a time such as 2025-03-01T12:00:00Z or 2025-03-01 21:00:00+09:00")
+    })?;
+    let nanos = i128::from(moment.timestamp()) * 1_000_000_000
+        + i128::from(moment.timestamp_subsec_nanos());
+    let time = unit.at(nanos).filter(|&time| Timed::is_valid(time));
+    time.ok_or_else(|| format!("{text:?} is too far from 1970 for a graph that counts in {unit}"))
+}
+
 /// A column of times in the graph's unit, with [`Time::MIN`] for each null.
 pub(super) fn times(
     column: &ArrayRef,
@@ -50,38 +65,38 @@ pub(super) fn times(
             return Err(Error::input(place.file, problem, "Write it as int64 or as timestamps"));
         }
     };
-    let parsed = match kind {
-        DataType::Utf8 => {
-            convert(column, &DataType::Timestamp(ArrowUnit::Microsecond, None), name, place)?
-        }
-        _ => column.clone(),
-    };
-    let ticks = convert(&parsed, &DataType::Int64, name, place)?;
+    if let (Some(texts), Some(unit)) = (column.as_string_opt::<i32>(), unit) {
+        let time_at = |(at, text): (usize, Option<&str>)| {
+            let time = text.map_or(Ok(Time::MIN), |text| parse_timestamp(text, unit));
+            time.map_err(|cause| invalid(name, place.after(at), &cause))
+        };
+        return texts.iter().enumerate().map(time_at).collect();
+    }
+    let ticks = cast(column, &DataType::Int64).map_err(|cause| {
+        let problem = format!("{name} cannot be read ({cause})");
+        Error::input(place.file, problem, "Write it in a plainer type")
+    })?;
     let time_at = |(at, tick): (usize, Option<i64>)| {
         if column.is_null(at) {
             return Ok(Time::MIN);
         }
         let time = match scale {
-            Some((nanos, unit)) => tick.and_then(|tick| unit.at(i128::from(tick) * nanos)),
+            Some((nanos, unit)) => {
+                let tick = tick.filter(|&tick| Timed::is_valid(tick));
+                tick.and_then(|tick| unit.at(i128::from(tick) * nanos))
+            }
             None => tick,
         };
-        time.filter(|&time| Timed::is_valid(time)).ok_or_else(|| {
-            Error::input(
-                place.after(at),
-                format!("{name} is not a valid time"),
-                "Give an integer, a timestamp, or text such as 2025-03-01T12:00:00",
-            )
-        })
+        time.filter(|&time| Timed::is_valid(time))
+            .ok_or_else(|| invalid(name, place.after(at), "it is too far from zero, or from 1970"))
     };
     ticks.as_primitive::<Int64Type>().iter().enumerate().map(time_at).collect()
 }
 
-fn convert(column: &ArrayRef, to: &DataType, name: &str, place: Place<'_>) -> Result<ArrayRef> {
-    cast(column, to).map_err(|cause| {
-        Error::input(
-            place.file,
-            format!("{name} cannot be read ({cause})"),
-            "Write it in a plainer type",
-        )
-    })
+fn invalid(name: &str, place: Place<'_>, cause: &str) -> Error {
+    Error::input(
+        place,
+        format!("{name} is not a valid time ({cause})"),
+        "Correct it, or drop the row",
+    )
 }

@@ -3,19 +3,21 @@
 //! The tables get their names only once every file is whole and synced, so an export that was cut
 //! short cannot be mistaken for a backup.
 
-use std::fs::{self, File};
+mod sort;
+mod table;
+
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use rayon::prelude::*;
 use shoal_client::admin::Admin;
-use shoal_client::{At, Call, Client, Epoch, Error, Options, PartitionId, Snapshot};
+use shoal_client::{At, Call, Client, Epoch, Error, NodePage, Options, Snapshot, Source, Time};
 use shoal_protocol::Dialer;
 use shoal_protocol::status::halt_pin;
 
+use self::table::{Writer, sync};
 use crate::cluster::{Cluster, GraphName};
 use crate::tables;
 
@@ -166,41 +168,22 @@ fn write(snapshot: &Snapshot, out: &Path) -> Result<[u64; 2]> {
         let _ = fs::remove_dir_all(folder);
         tables::create_folder(folder)?;
     }
-    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} files, {eta} left")?;
-    let bar = ProgressBar::new(2 * u64::from(schema.partitions)).with_style(style);
+    let style = ProgressStyle::with_template("{bar:40} {percent}%, {eta} left")?;
+    let bar = ProgressBar::new(2 * Writer::steps(&schema)).with_style(style);
     let names =
         schema.names.map(|_| snapshot.client().connect_to_names(&Call::default())).transpose()?;
-    let counts = [AtomicU64::new(0), AtomicU64::new(0)];
-    let write_file = |(partition, table): (u32, usize)| {
-        let pages: Box<dyn Iterator<Item = _>> = match table {
-            0 => Box::new(
-                snapshot
-                    .nodes(PartitionId(partition))
-                    .map(|page| tables::node_page(page?, &schema)),
-            ),
-            _ => Box::new(
-                snapshot
-                    .edges(PartitionId(partition))
-                    .map(|page| tables::edge_page(page?, &schema)),
-            ),
-        };
-        let pages = pages.map(|page| match &names {
-            Some(names) => tables::with_names(&page?, names),
-            None => page,
-        });
-        let counted = pages.inspect(|page| {
-            let rows = page.as_ref().map_or(0, |page| page.num_rows() as u64);
-            counts[table].fetch_add(rows, Ordering::Relaxed);
-        });
-        sync(&tables::write_file(&folders[table], partition.into(), counted)?)?;
-        bar.inc(1);
-        anyhow::Ok(())
+    let (writer, earliest) = (Writer { schema, names, bar: &bar }, earliest_row_time(snapshot)?);
+    let not_too_early = |mut page: NodePage| {
+        page.time.iter_mut().for_each(|time| *time = earliest.max(*time));
+        page
     };
-    let files = (0..schema.partitions).flat_map(|partition| [(partition, 0), (partition, 1)]);
-    files.par_bridge().try_for_each(write_file)?;
+    let (nodes, edges) = rayon::join(
+        || writer.write(&folders[0], |it| snapshot.nodes(it).map(|page| page.map(not_too_early))),
+        || writer.write(&folders[1], |it| snapshot.edges(it)),
+    );
+    let (nodes, edges) = (nodes?, edges?);
     bar.finish_and_clear();
 
-    let [nodes, edges] = counts.map(AtomicU64::into_inner);
     let about = serde_json::json!({
         "version": 1, "epoch": snapshot.epoch(), "nodes": nodes, "edges": edges,
         "dim": schema.dim, "dtype": schema.dtype, "directed": schema.directed, "repeats": schema.repeats,
@@ -219,7 +202,13 @@ fn write(snapshot: &Snapshot, out: &Path) -> Result<[u64; 2]> {
     Ok([nodes, edges])
 }
 
-fn sync(path: &Path) -> Result<()> {
-    let synced = File::open(path).and_then(|file| file.sync_all());
-    synced.with_context(|| format!("cannot sync {}", path.display()))
+/// The time that older rows are given. In a graph that drops idle nodes it is the horizon. The edges that
+/// kept a node alive before then are gone, so an ingest of its old row would drop it before its next edge.
+/// No read can tell the difference, since none may reach below the horizon.
+fn earliest_row_time(snapshot: &Snapshot) -> Result<Time> {
+    let schema = snapshot.client().schema();
+    if !schema.drops_idle() {
+        return Ok(Time::MIN);
+    }
+    Ok(schema.horizon(Source::Snapshot(snapshot.clone()).clock(&Call::default())?))
 }

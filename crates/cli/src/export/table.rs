@@ -1,0 +1,171 @@
+//! Writes one table of an export, as a file for each partition.
+//!
+//! In a graph without times, a file holds its partition's nodes or edges. In a graph with times, the
+//! files together are in order of time, because an ingest gives a record that comes late a later time.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result};
+use arrow_array::RecordBatch;
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use shoal_client::{EdgePage, Error, Names, NodePage, PartitionId, Schema, Time};
+
+use super::sort::{BUFFER_BYTES, Sorter};
+use crate::tables;
+
+/// A page of nodes or of edges. With times, it can be turned into records to sort, and back.
+pub trait Page: Sized {
+    fn record_bytes(schema: &Schema) -> usize;
+    fn to_records(&self, schema: &Schema) -> Vec<u8>;
+    fn from_records(records: &[u8], schema: &Schema) -> Self;
+    fn into_batch(self, schema: &Schema) -> Result<RecordBatch>;
+}
+
+/// What both tables of an export are written with.
+pub struct Writer<'a> {
+    pub schema: Schema,
+    pub names: Option<Names>,
+    pub bar: &'a ProgressBar,
+}
+
+impl Writer<'_> {
+    /// How far writing one table moves the progress bar.
+    pub fn steps(schema: &Schema) -> u64 {
+        u64::from(schema.partitions) * if schema.timed.is_some() { 2 } else { 1 }
+    }
+
+    /// Writes and syncs the files of a table in `folder`, and returns how many rows they have.
+    pub fn write<P: Page, Pages: Iterator<Item = Result<P, Error>>>(
+        &self,
+        folder: &Path,
+        pages_of: impl Fn(PartitionId) -> Pages + Sync,
+    ) -> Result<u64> {
+        let (schema, rows) = (&self.schema, AtomicU64::new(0));
+        let partitions = || (0..schema.partitions).par_bridge();
+        if schema.timed.is_none() {
+            partitions().try_for_each(|number| {
+                let pages = pages_of(PartitionId(number)).map(|page| Ok(page?));
+                self.write_file(folder, number, pages, &rows)
+            })?;
+            return Ok(rows.into_inner());
+        }
+        let sorting = || format!("cannot sort the records in {}", folder.display());
+        let sorter =
+            Sorter::new(folder, P::record_bytes(schema), BUFFER_BYTES).with_context(sorting)?;
+        let added = partitions().try_for_each(|number| {
+            let pages =
+                pages_of(PartitionId(number)).map(|page| anyhow::Ok(page?.to_records(schema)));
+            sorter.add(number, pages).inspect(|()| self.bar.inc(1))
+        });
+        added.with_context(|| format!("cannot write {}", folder.display()))?;
+        let sorted = sorter.finish(schema.partitions as usize);
+        partitions().try_for_each(|number| {
+            let pages = sorted.share(number as usize).with_context(sorting)?;
+            let pages = pages.map(|records| Ok(P::from_records(&records?, schema)));
+            self.write_file(folder, number, pages, &rows)
+        })?;
+        Ok(rows.into_inner())
+    }
+
+    fn write_file(
+        &self,
+        folder: &Path,
+        number: u32,
+        pages: impl Iterator<Item = Result<impl Page>>,
+        rows: &AtomicU64,
+    ) -> Result<()> {
+        let batches = pages.map(|page| {
+            let batch = page?.into_batch(&self.schema)?;
+            rows.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
+            match &self.names {
+                Some(names) => tables::with_names(&batch, names),
+                None => Ok(batch),
+            }
+        });
+        sync(&tables::write_file(folder, number.into(), batches)?)?;
+        self.bar.inc(1);
+        Ok(())
+    }
+}
+
+pub fn sync(path: &Path) -> Result<()> {
+    let synced = File::open(path).and_then(|file| file.sync_all());
+    synced.with_context(|| format!("cannot sync {}", path.display()))
+}
+
+/// A record is a time, an id, whether the row is its node's first, and the row.
+impl Page for NodePage {
+    fn record_bytes(schema: &Schema) -> usize {
+        size_of::<Time>() + size_of::<i64>() + size_of::<bool>() + schema.row_bytes()
+    }
+
+    fn to_records(&self, schema: &Schema) -> Vec<u8> {
+        let mut records = Vec::with_capacity(self.ids.len() * Self::record_bytes(schema));
+        for (at, id) in self.ids.iter().enumerate() {
+            records.extend(self.time[at].to_le_bytes());
+            records.extend(id.to_le_bytes());
+            records.push(self.is_first[at].into());
+            records.extend_from_slice(&self.x[at * schema.row_bytes()..][..schema.row_bytes()]);
+        }
+        records
+    }
+
+    fn from_records(records: &[u8], schema: &Schema) -> Self {
+        let mut page = Self::default();
+        for mut record in records.chunks_exact(Self::record_bytes(schema)) {
+            page.time.push(take_number(&mut record));
+            page.ids.push(take_number(&mut record));
+            page.is_first.push(record[0] != 0);
+            page.x.extend_from_slice(&record[1..]);
+        }
+        page
+    }
+
+    fn into_batch(self, schema: &Schema) -> Result<RecordBatch> {
+        tables::version_page(self, schema)
+    }
+}
+
+/// A record is a time, both ends, the edge's id if it has one, and its attributes.
+impl Page for EdgePage {
+    fn record_bytes(schema: &Schema) -> usize {
+        (3 + usize::from(schema.edge_ids)) * size_of::<i64>() + schema.attr_bytes()
+    }
+
+    fn to_records(&self, schema: &Schema) -> Vec<u8> {
+        let mut records = Vec::with_capacity(self.src.len() * Self::record_bytes(schema));
+        for (at, &time) in self.time.iter().enumerate() {
+            for number in [time, self.src[at], self.dst[at]].iter().chain(self.e_id.get(at)) {
+                records.extend(number.to_le_bytes());
+            }
+            let attr_bytes = schema.attr_bytes();
+            records.extend_from_slice(&self.edge_attr[at * attr_bytes..][..attr_bytes]);
+        }
+        records
+    }
+
+    fn from_records(records: &[u8], schema: &Schema) -> Self {
+        let mut page = Self::default();
+        for mut record in records.chunks_exact(Self::record_bytes(schema)) {
+            page.time.push(take_number(&mut record));
+            page.src.push(take_number(&mut record));
+            page.dst.push(take_number(&mut record));
+            page.e_id.extend(schema.edge_ids.then(|| take_number(&mut record)));
+            page.edge_attr.extend_from_slice(record);
+        }
+        page
+    }
+
+    fn into_batch(self, schema: &Schema) -> Result<RecordBatch> {
+        tables::edge_page(self, schema)
+    }
+}
+
+fn take_number(record: &mut &[u8]) -> i64 {
+    let (number, rest) = record.split_first_chunk().expect("a record has all of its fields");
+    *record = rest;
+    i64::from_le_bytes(*number)
+}
