@@ -8,7 +8,7 @@
 
 ## Background
 
-These choices were reasoned about. Only the winners were built.
+These choices were reasoned about. Only the winners were built. The sections on times came later, from bugs that an independent audit reproduced.
 
 ## Where an ingest keeps its place
 
@@ -55,3 +55,40 @@ Progress is a count of records and their digest, so a new file that sorted befor
 wrote every edge twice. Comparing numbers in names as numbers cures `month=10`, but not Spark's random file names, a late file for an old month,
 or a nodes' folder that grows after edges were read. A bookmark for each file would cure those, but would silently write a renamed file again.
 So the digest stays the only judge, and each run also saves the order of its files, at four bytes a file, as a hint for the next.
+
+In a graph with times, the files of nodes and of edges are merged, so a new file of edges also changed the order of the old records, and was refused. The saved order now
+marks where each run's files end, and only the files of one run are merged.
+
+## What an ingest stores must not depend on its writes
+
+An ingest cuts its input wherever it happens to have caught up, and each cut changed something. A write's edges may come in any order, so a late record kept its own time
+only if it shared a write with the one that overtook it. A write's rows take effect before its edges, so with `--create-missing` a node's row after its first edge was refused
+in a backlog and taken line by line. A refused write also took its good records with it. The rule is now that a write stores what its records would, each written alone.
+
+| option | against |
+| --- | --- |
+| end a write before any row of a node that it has named | a payment followed by its accounts' new rows is the usual input, and makes every write one payment |
+| ask which nodes exist, and add the rows of zeros in the command | it races with other writers, and the zeros and the next row often have the same time, which a write may not hold |
+| let `create_missing` add zeros before a row that is later than the node's first edge | it cannot tell a row before an edge from a row after it, when both have one time |
+| **a write may say in which order its records come (`sequence`)** | one more field, and the first option is still needed until a cluster is upgraded |
+
+The command gives each record the latest time so far, and begins a write at any record that `--max-late` or `--max-jump` would refuse alone. It halves a refused write until one record is left.
+With `--drop-idle`, a node can go idle between two records of one write. A replica cannot end a node's life and begin another within one write, so the gateway refuses such a sequence, and the halving does the rest.
+
+## An export that can be ingested
+
+An export was in the order of its partitions, and an ingest gives a late record a later time, so 136,000 of 200,000 edges got a wrong one. The ingest cannot sort, since its input may be a stream that
+grows and its progress is a count. So the export sorts: runs of 32 MiB go to a scratch file, and the files are merged from them in parallel, each for its own range of times. A merge straight from the
+servers would need no disk, but one open cursor for every node.
+
+Three more things stood between an export and the same graph.
+
+- A node's first row may be replaced at its own time, as after `create_missing`, and the end of a labelled edge must still get it. The export left it out, because an import refuses two rows with one time. Taking such rows in the
+  order of the input would let every accidental duplicate through, and moving the first row a tick back would create the node too early. So a column marks the first row.
+- With `--drop-idle`, the edges that kept a node alive have left the window, so replaying its old row dropped it before its next edge. Such rows are exported with the horizon as their time.
+- An import could not make an empty graph, and old rows can be further apart than `--max-jump`. Hence `--empty`, and an ingest that moves the clock over an export's own gaps.
+
+## Many versions of a row
+
+A page asked 16,000 nodes for their next version, and the server read and checksummed all of each node's versions to find it. With 200 versions that is 200 times the work. Now the server reads only the rows that it sends, and
+each stretch of versions is as long as all before it, so counting past them adds up to about twice the versions, as long as a node has no more than a page of them.

@@ -1,11 +1,14 @@
-"""`shoal ingest` from folders that grow."""
+"""`shoal ingest` from folders that grow, and the times that it reads."""
 
+import json
 import subprocess
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
+import shoal
 from cluster import BIN, run
 
 
@@ -36,3 +39,47 @@ def test_new_files_are_ingested_once_wherever_their_names_sort(cluster, graph, n
     refused = subprocess.run(list(map(str, command)), capture_output=True, text=True)
     assert refused.returncode == 1
     assert "a second time" in refused.stderr
+
+
+def nanosecond_graph(cluster):
+    """A graph with a window of six hours, and an edge at 03:00 UTC."""
+    edges = pa.table({"src": [1], "dst": [2], "time": np.array(["2025-03-01T03"], "M8[ns]")})
+    shoal.import_graph(cluster.address, None, edges, time="time", window="6h")
+    return cluster.connect()
+
+
+def test_offsets_and_nanoseconds_in_text_are_honored(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    graph, where = nanosecond_graph(cluster), ["--cluster", cluster.address]
+    edge = {"src": 1, "dst": 2, "time": "2025-03-01T13:00:00.250000+09:00"}
+    run(BIN / "shoal", "ingest", *where, "--name", "lines", input=json.dumps(edge))
+    (tmp_path / "e.csv").write_text("src,dst,time\n1,2,2025-02-28 23:00:01.000000007-05:00\n")
+    run(BIN / "shoal", "ingest", *where, "--name", "file", "--edges", tmp_path / "e.csv")
+    printed = run(BIN / "shoal", "clock", *where, "--move-to", "2025-03-01T10:00:00.5+05:30")
+    assert "(2025-03-01T04:30:00.5" in printed
+
+    graph.write(ids=[1], x=np.zeros((1, 0), np.float32))
+    wanted = ["2025-03-01T03", "2025-03-01T04:00:00.25", "2025-03-01T04:00:01.000000007"]
+    assert graph.sample([1], [-1]).time.tolist() == np.array(wanted, "M8[ns]").view("i8").tolist()
+
+
+@pytest.mark.parametrize("year", [1440, 2610])  # In nanoseconds, both wrap around to about 2025.
+def test_a_date_that_the_unit_cannot_hold_is_refused(start_cluster, tmp_path, year):
+    cluster, date = start_cluster(1), f"{year}-03-01T00:00:00"
+    nanosecond_graph(cluster)
+    edges = pa.table({"src": [1], "dst": [2], "time": np.array([date], "M8[us]")})
+    pq.write_table(edges, tmp_path / "micros")
+    pq.write_table(edges, tmp_path / "int96", use_deprecated_int96_timestamps=True)
+    (tmp_path / "text.csv").write_text(f"src,dst,time\n1,2,{date}\n")
+    ingest = ["ingest", "--name", "feed"]
+    for words in [
+        ingest,
+        *([*ingest, "--edges", tmp_path / name] for name in ("micros", "int96", "text.csv")),
+        ["import", "--graph", "other", "--time", "time", "--edges", tmp_path / "int96"],
+        ["clock", "--force", "--move-to", date],
+    ]:
+        command = [BIN / "shoal", *words, "--cluster", cluster.address]
+        line = json.dumps({"src": 1, "dst": 2, "time": date})
+        refused = subprocess.run(command, input=line, capture_output=True, text=True)
+        assert refused.returncode == 1
+        assert "from 1970" in refused.stderr

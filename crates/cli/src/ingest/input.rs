@@ -7,7 +7,7 @@ use shoal_client::{Schema, Time};
 use shoal_import::source::{Source, Tables};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::order::{File, Table};
+use super::order::{File, Group, Table};
 
 /// How many rows are read ahead of the edges that they are merged with.
 const ROWS_AHEAD: usize = 1024;
@@ -36,11 +36,11 @@ impl Record {
     }
 }
 
-/// The records of `files`, in that order. In a graph with times, rows and the edges that follow them
+/// The records of one group after another. In a graph with times, a group's rows and edges
 /// are merged by time, since otherwise the last row would move the clock past all the edges.
 pub fn read_files(
     source: &Tables,
-    files: &[File],
+    groups: &[Group],
     schema: &Schema,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
@@ -57,13 +57,12 @@ pub fn read_files(
         shape.edge_data.attr_dim,
         schema.attr_dim,
     );
-    if schema.timed.is_none() {
-        return read_in_order(source, files, schema, each);
-    }
-    for group in files.chunk_by(|a, b| !matches!((a.table, b.table), (Table::Edges, Table::Nodes)))
-    {
-        let (nodes, edges) =
-            group.split_at(group.partition_point(|it| matches!(it.table, Table::Nodes)));
+    for Group { nodes, edges } in groups {
+        if schema.timed.is_none() {
+            read_in_order(source, nodes, schema, &mut each)?;
+            read_in_order(source, edges, schema, &mut each)?;
+            continue;
+        }
         std::thread::scope(|scope| {
             // Errors go through the same channel as rows, so that no edge after a failed row is
             // written.

@@ -5,6 +5,7 @@
 //! or restart: read the bookmark, and skip the records that it covers. A write that timed out, or
 //! one from another copy of this command, can commit only if the bookmark has not moved.
 
+mod batch;
 mod input;
 mod lines;
 mod names;
@@ -17,9 +18,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use shoal_client::{Ack, Bookmark, Call, Client, Error, Options, Schema, Write};
+use shoal_client::admin::Admin;
+use shoal_client::{Ack, Bookmark, Call, Client, Error, Options, Schema, Source, Time, Write};
 use shoal_import::source::{Columns, Tables};
+use shoal_protocol::{Dialer, version};
 
+use self::batch::Rules;
 use self::names::Registrar;
 use self::progress::{Backlog, Progress};
 use crate::cluster::{Cluster, GraphName};
@@ -91,7 +95,8 @@ pub fn run(args: Args) -> Result<()> {
     let names =
         client.schema().names.map(|_| client.connect_to_names(&Call::default())).transpose()?;
     let registrar = names.map(|names| Arc::new(Registrar { names, patience }));
-    let ingest = Ingest { client, name, patience, registrar: registrar.clone(), create_missing };
+    let mut ingest =
+        Ingest { client, name, patience, registrar: registrar.clone(), is_export: false };
     let before = ingest.progress()?;
     if count {
         println!("{}", before.records);
@@ -106,19 +111,27 @@ pub fn run(args: Args) -> Result<()> {
         (nodes, edges) => Some(ingest.open(nodes, edges, columns.columns(), before)?),
     };
 
-    let order = files.as_ref().map(|(_, files)| order::encode(files));
+    ingest.is_export = files.as_ref().is_some_and(|(source, _)| source.is_timed_export());
+    let order = files.as_ref().map(|(_, groups)| order::encode(groups));
 
     let schema = ingest.client.schema();
+    let rules = Rules {
+        timed: schema.timed,
+        create_missing,
+        has_sequences: has_sequences(&cluster.addresses, patience)?,
+        clock: None,
+        most_records: usize::MAX,
+    };
     let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(schema.row_bytes() + 64));
     let reader = std::thread::spawn(move || {
         // Sending fails only when the command has already failed and is about to exit.
         let each = |record| drop(records.send(record));
         match files {
             None => lines::read(std::io::stdin(), &schema, registrar.as_deref(), each),
-            Some((source, files)) => input::read_files(&source, &files, &schema, each),
+            Some((source, groups)) => input::read_files(&source, &groups, &schema, each),
         }
     });
-    let written = ingest.write_all(Backlog::new(arrivals, after), before, order);
+    let written = ingest.write_all(Backlog::new(arrivals, after), before, order, rules);
     // If reading the input failed, report that error rather than its consequences.
     if written.is_ok() || reader.is_finished() {
         reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
@@ -138,7 +151,8 @@ struct Ingest {
     patience: Duration,
     /// Set if the graph has string ids.
     registrar: Option<Arc<Registrar>>,
-    create_missing: bool,
+    /// Whether the input is an export of a graph with times.
+    is_export: bool,
 }
 
 impl Ingest {
@@ -149,21 +163,22 @@ impl Ingest {
         mut backlog: Backlog,
         mut progress: Progress,
         mut order: Option<Vec<u8>>,
+        mut rules: Rules,
     ) -> Result<Progress> {
         let style = ProgressStyle::with_template("{human_pos} records")?;
         let (bar, mut failing_since) = (ProgressBar::no_length().with_style(style), None);
-        let (max_jump, mut late) = (self.client.schema().timed.and_then(|it| it.max_jump), 0);
+        let mut late = 0;
         loop {
             backlog
                 .pass_over(progress)
                 .with_context(|| format!("cannot go on with {:?}", self.name))?;
             bar.set_position(progress.records);
-            let Some(batch) = backlog.next_batch(progress, max_jump) else {
+            let Some((batch, after)) = backlog.next_batch(rules) else {
                 bar.finish_and_clear();
                 if late > 0 {
                     eprintln!(
-                        "warning: {late} records were earlier than the graph's clock, and got the \
-                         clock as their time. History must be imported, or come in order of time"
+                        "warning: {late} records were earlier than the graph's clock or than a record \
+                         before them, and got that later time. History must be imported, or come in order of time"
                     );
                 }
                 return Ok(progress);
@@ -172,38 +187,60 @@ impl Ingest {
             if let Some(order) = order.take() {
                 self.save_order(&order)?;
             }
-            let error = match self.send(
-                &Write {
-                    create_missing: self.create_missing,
-                    ids_have_names: true,
-                    ..batch.write()
-                },
-                progress,
-                batch.progress,
-            ) {
+            let error = match self.send(&batch.write(), progress, after) {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
-                    (progress, failing_since) = (batch.progress, None);
+                    rules.clock = ack.clock.max(batch.latest());
+                    rules.most_records =
+                        rules.most_records.saturating_add(rules.most_records.div_ceil(4));
+                    (progress, failing_since) = (after, None);
                     continue;
                 }
                 Err(error) => error,
             };
             let found = self.progress()?;
+            let is_refused = matches!(error, Error::InvalidArgument(_) | Error::UnknownNode { .. });
             if found != progress {
-                (progress, failing_since) = (found, None);
+                (progress, failing_since, rules.clock) = (found, None, None);
+            } else if is_refused && batch.records() > 1 {
+                // Only a record that is refused alone stops the ingest, with all before it written.
+                rules.most_records = batch.records() / 2;
+            } else if is_refused && self.cross_gap(backlog.latest, batch.latest())? {
+                rules.clock = batch.latest();
             } else if !is_passing(
                 &error,
                 *failing_since.get_or_insert_with(Instant::now),
                 self.patience,
             ) {
-                let (first, last) = (progress.records + 1, batch.progress.records);
                 let error = match &self.registrar {
                     Some(registrar) => registrar.explain(error),
                     None => error.into(),
                 };
-                return Err(error).context(format!("cannot write records {first} to {last}"));
+                return Err(error).context(format!("cannot write record {}", progress.records + 1));
             }
         }
+    }
+
+    /// Moves the clock over a gap between two records of an export, if that is too long for a write.
+    /// Such a gap is real, since a graph has held both records. Returns whether it moved the clock.
+    fn cross_gap(&self, last: Option<Time>, next: Option<Time>) -> Result<bool> {
+        let max_jump = self.client.schema().timed.and_then(|timed| timed.max_jump);
+        let (true, Some(last), Some(next), Some(most)) = (self.is_export, last, next, max_jump)
+        else {
+            return Ok(false);
+        };
+        if next.saturating_sub(last) <= most {
+            return Ok(false);
+        }
+        // If the clock is elsewhere, the graph holds other records too, which the jump might harm.
+        let call = Call::default();
+        self.client.catch_up(&call)?;
+        if Source::Live(self.client.clone()).clock(&call)? != last {
+            return Ok(false);
+        }
+        let gap = || format!("cannot move the clock over the export's gap from {last} to {next}");
+        self.client.move_clock(next, &call).with_context(gap)?;
+        Ok(true)
     }
 
     fn send(&self, write: &Write, from: Progress, to: Progress) -> Result<Ack, Error> {
@@ -233,7 +270,7 @@ impl Ingest {
         edges: Option<&str>,
         columns: Columns,
         written: Progress,
-    ) -> Result<(Tables, Vec<order::File>)> {
+    ) -> Result<(Tables, Vec<order::Group>)> {
         let mut source =
             Tables::open_any(nodes, edges, for_graph(columns, &self.client.schema())?)?;
         columns::report_left_out(&source);
@@ -243,7 +280,8 @@ impl Ingest {
             }));
         }
         let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
-        Ok((source, order::arrange(files, &self.saved_order()?, written.records)))
+        let is_merged = self.client.schema().timed.is_some();
+        Ok((source, order::arrange(files, &self.saved_order()?, written.records, is_merged)))
     }
 
     fn saved_order(&self) -> Result<Vec<u8>> {
@@ -278,6 +316,18 @@ impl Ingest {
             }
         }
         Ok(())
+    }
+}
+
+/// Whether every server of the cluster takes a write that is a sequence of records.
+fn has_sequences(addresses: &str, patience: Duration) -> Result<bool> {
+    let (admin, began) = (Admin::new(addresses, &Dialer::from_environment()?)?, Instant::now());
+    let unknown = || Error::unavailable("the catalog has not said which format version it uses");
+    loop {
+        match admin.status().and_then(|status| status.format_version.ok_or_else(unknown)) {
+            Err(error) if is_passing(&error, began, patience) => {}
+            in_use => return Ok(in_use? >= version::SEQUENCES),
+        }
     }
 }
 

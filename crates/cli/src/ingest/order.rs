@@ -4,6 +4,9 @@
 //! in the same order. The names alone cannot give that order, because a new file may sort before an
 //! old one. So each run saves its order in bookmarks, and the next run puts new files last.
 //!
+//! In a graph with times, the rows and edges of the files that one run finds are merged by time. Those
+//! files stay a group of their own in later runs, or a new file would change the order of old records.
+//!
 //! The saved order is only a hint. If it is wrong, the digest of the records does not match and the
 //! ingest stops. That is why short hashes are enough, and why the pages need not change together.
 
@@ -19,6 +22,9 @@ pub const PAGE_BYTES: usize = 256;
 /// A hash of a file's table and of its path within that table's folder.
 type Tag = [u8; 4];
 
+/// Stands between two groups in the saved order. No file has this tag.
+const BETWEEN_GROUPS: Tag = [0; 4];
+
 #[derive(Clone, Copy)]
 pub enum Table {
     Nodes,
@@ -31,6 +37,26 @@ pub struct File {
     pub chunks: Range<usize>,
     records: u64,
     tag: Tag,
+}
+
+/// Files that are read together.
+#[derive(Default)]
+pub struct Group {
+    pub nodes: Vec<File>,
+    pub edges: Vec<File>,
+}
+
+impl Group {
+    fn files(&self) -> impl Iterator<Item = &File> {
+        self.nodes.iter().chain(&self.edges)
+    }
+
+    fn push(&mut self, file: File) {
+        match file.table {
+            Table::Nodes => self.nodes.push(file),
+            Table::Edges => self.edges.push(file),
+        }
+    }
 }
 
 /// The files of nodes and then the files of edges, each in the order of their names.
@@ -49,7 +75,7 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
                 table,
                 chunks: start..start + group.len(),
                 records: group.iter().map(|&(_, rows)| rows).sum(),
-                tag: (hash as u32).to_le_bytes(),
+                tag: (hash as u32).max(1).to_le_bytes(),
             });
             start += group.len();
         }
@@ -57,30 +83,43 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
     files
 }
 
-/// Moves the files that hold the first `written` records to the front, in the `saved` order.
-pub fn arrange(files: Vec<File>, saved: &[u8], written: u64) -> Vec<File> {
+/// Puts the files that hold the first `written` records first, in the `saved` order, and then all the
+/// others as one group. If a group's files are merged, its first records depend on all of them.
+pub fn arrange(files: Vec<File>, saved: &[u8], written: u64, is_merged: bool) -> Vec<Group> {
     let mut places: HashMap<Tag, Vec<usize>> = HashMap::new();
     for (place, file) in files.iter().enumerate().rev() {
         places.entry(file.tag).or_default().push(place);
     }
     let mut rest: Vec<_> = files.into_iter().map(Some).collect();
-    let (mut arranged, mut records) = (Vec::new(), 0);
+    let (mut groups, mut group, mut records) = (Vec::new(), Group::default(), 0);
     for tag in saved.as_chunks().0 {
-        if records >= written {
+        let place = places.get_mut(tag).and_then(Vec::pop);
+        // Earlier releases marked the end of a group only by going back from edges to nodes.
+        let goes_back = place
+            .and_then(|place| rest[place].as_ref())
+            .is_some_and(|file| matches!(file.table, Table::Nodes) && !group.edges.is_empty());
+        if *tag == BETWEEN_GROUPS || goes_back {
+            groups.push(std::mem::take(&mut group));
+        }
+        if records >= written && (!is_merged || group.files().next().is_none()) {
             break;
         }
-        if let Some(file) = places.get_mut(tag).and_then(|places| rest[places.pop()?].take()) {
+        if let Some(file) = place.and_then(|place| rest[place].take()) {
             records += file.records;
-            arranged.push(file);
+            group.push(file);
         }
     }
-    arranged.extend(rest.into_iter().flatten());
-    arranged
+    let mut new = Group::default();
+    rest.into_iter().flatten().for_each(|file| new.push(file));
+    groups.extend([group, new]);
+    groups.retain(|group| group.files().next().is_some());
+    groups
 }
 
-/// The order of `files`, as it is saved.
-pub fn encode(files: &[File]) -> Vec<u8> {
-    files.iter().flat_map(|file| file.tag).collect()
+/// The order of the files, as it is saved.
+pub fn encode(groups: &[Group]) -> Vec<u8> {
+    let tags = |group: &Group| Vec::from_iter(group.files().flat_map(|file| file.tag));
+    Vec::from_iter(groups.iter().map(tags)).join(&BETWEEN_GROUPS[..])
 }
 
 /// The name of the bookmark that holds one page of the order of the ingest called `name`.

@@ -1,16 +1,14 @@
 //! Which records are in the graph, and which come next.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::{Entry, HashMap};
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result, ensure};
-use shoal_client::{Time, Write};
+use shoal_client::Time;
 
+use super::batch::{Batch, Rules};
 use super::input::Record;
 
-/// No further record joins a write of this size.
-const WRITE_BYTES: usize = 1 << 20;
 const VERSION: u8 = 2;
 
 /// How many records of an input have been written, and their digest. This is what the bookmark
@@ -49,35 +47,8 @@ pub struct Backlog {
     /// False while `passed` counts records that were missing from the input, so that its digest is
     /// wrong.
     is_checked: bool,
-    /// The latest time among them.
-    latest: Option<Time>,
-}
-
-/// The next records, as one write.
-#[derive(Default)]
-pub struct Batch {
-    src: Vec<i64>,
-    dst: Vec<i64>,
-    ids: Vec<i64>,
-    x: Vec<u8>,
-    time: Vec<Time>,
-    edge_attr: Vec<u8>,
-    e_id: Vec<i64>,
-    row_time: Vec<Time>,
-    /// The progress once this batch is committed.
-    pub progress: Progress,
-}
-
-impl Batch {
-    pub fn write(&self) -> Write<'_> {
-        let Self { src, dst, ids, x, time, edge_attr, e_id, row_time, .. } = self;
-        Write { src, dst, ids, x, time, edge_attr, e_id, row_time, ..Write::default() }
-    }
-
-    /// How many of its records are earlier than `clock`.
-    pub fn count_late(&self, clock: Time) -> usize {
-        self.time.iter().chain(&self.row_time).filter(|&&time| time < clock).count()
-    }
+    /// The latest time among the records that have been passed.
+    pub latest: Option<Time>,
 }
 
 impl Backlog {
@@ -111,59 +82,21 @@ impl Backlog {
         Ok(())
     }
 
-    /// Waits for a record, and takes those that are at hand. `None` at the end of the input.
-    ///
-    /// A batch ends early rather than move the clock by more than `max_jump`, or lose a row's version.
-    pub fn next_batch(&mut self, progress: Progress, max_jump: Option<i64>) -> Option<Batch> {
+    /// Waits for a record, and takes those at hand that one write can hold. It also gives the progress
+    /// once they are written. `None` at the end of the input.
+    pub fn next_batch(&mut self, rules: Rules) -> Option<(Batch, Progress)> {
         if self.held.is_empty() {
             self.held.push_back(self.arrivals.recv().ok()?);
         }
-        let (mut batch, mut rows) = (Batch { progress, ..Batch::default() }, HashMap::new());
-        let mut latest = self.latest;
-        let reach = self.latest.zip(max_jump).map(|(latest, jump)| latest.saturating_add(jump));
+        let (mut batch, mut progress) = (Batch::new(rules), self.passed);
         for place in 0.. {
             if place == self.held.len() {
                 self.held.extend(self.arrivals.try_recv());
             }
-            let bytes = size_of::<i64>() * (2 * batch.src.len() + batch.ids.len())
-                + batch.x.len()
-                + batch.edge_attr.len();
-            let Some(record) = self.held.get(place).filter(|_| bytes < WRITE_BYTES) else { break };
-            // The first record with a time is written alone, so that later batches know the graph's
-            // clock.
-            let is_too_far = max_jump.is_some() && record.time() > reach;
-            // Either all of a write's rows have times or none do.
-            let is_first_time = latest.is_none() && record.time().is_some();
-            if place > 0 && (is_too_far || is_first_time) {
-                break;
-            }
-            match record {
-                Record::Edge { src, dst, time, attr, e_id } => {
-                    batch.src.push(*src);
-                    batch.dst.push(*dst);
-                    batch.time.extend(time);
-                    batch.edge_attr.extend_from_slice(attr);
-                    batch.e_id.extend(e_id);
-                }
-                // A row without a time of its own gets the time of the records before it.
-                Record::Row { id, x, time } => match (rows.entry(*id), time.or(latest)) {
-                    (Entry::Vacant(at), time) => {
-                        at.insert(batch.x.len());
-                        batch.ids.push(*id);
-                        batch.x.extend_from_slice(x);
-                        batch.row_time.extend(time);
-                    }
-                    // A write may hold only one row for a node. Keep the later one, since no epoch
-                    // could show the earlier.
-                    (Entry::Occupied(at), None) => {
-                        batch.x[*at.get()..][..x.len()].copy_from_slice(x)
-                    }
-                    (Entry::Occupied(_), Some(_)) => break,
-                },
-            }
-            latest = latest.max(record.time());
-            batch.progress.add(record);
+            let Some(record) = self.held.get(place).filter(|it| batch.takes(it)) else { break };
+            batch.push(record);
+            progress.add(record);
         }
-        Some(batch)
+        Some((batch, progress))
     }
 }

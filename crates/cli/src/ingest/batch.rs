@@ -1,0 +1,149 @@
+//! Gathers records into one write, which stores the same as writing each of them alone would.
+//!
+//! So what an ingest stores does not depend on how fast its input arrives. A record that is written
+//! alone gets the latest of its own time and the clock, which the records before it have moved. Within
+//! a batch it is therefore given the latest time so far, and the catalog applies the clock. A record
+//! that the catalog would refuse if it came alone begins a batch, so that it is refused all the same.
+
+use std::collections::HashSet;
+
+use shoal_client::{Time, Timed, Write};
+
+use super::input::Record;
+
+/// No further record joins a write of this size.
+const WRITE_BYTES: usize = 1 << 20;
+
+/// What decides how many records one write can hold.
+#[derive(Clone, Copy)]
+pub struct Rules {
+    pub timed: Option<Timed>,
+    pub create_missing: bool,
+    /// False for a cluster of an older version, which cannot be told the order of a write's records.
+    pub has_sequences: bool,
+    /// The graph's clock after the last write, once that is known.
+    pub clock: Option<Time>,
+    /// The most records in a write. It falls when a write is refused, until the cause is found.
+    pub most_records: usize,
+}
+
+/// Some consecutive records, as one write.
+pub struct Batch {
+    rules: Rules,
+    src: Vec<i64>,
+    dst: Vec<i64>,
+    ids: Vec<i64>,
+    x: Vec<u8>,
+    time: Vec<Time>,
+    edge_attr: Vec<u8>,
+    e_id: Vec<i64>,
+    row_time: Vec<Time>,
+    edges_before: Vec<u32>,
+    /// For each record that has a time of its own, that time and the one that it was given.
+    times: Vec<(Time, Time)>,
+    /// Without sequences, the nodes whose next row must wait for another write.
+    closed: HashSet<i64>,
+}
+
+impl Batch {
+    pub fn new(rules: Rules) -> Self {
+        let (src, dst, ids, x, time, edge_attr, e_id, row_time) = Default::default();
+        let (edges_before, times, closed) = Default::default();
+        Self {
+            rules,
+            src,
+            dst,
+            ids,
+            x,
+            time,
+            edge_attr,
+            e_id,
+            row_time,
+            edges_before,
+            times,
+            closed,
+        }
+    }
+
+    pub fn records(&self) -> usize {
+        self.src.len() + self.ids.len()
+    }
+
+    /// The latest time of any of its records.
+    pub fn latest(&self) -> Option<Time> {
+        self.times.last().map(|&(_, given)| given)
+    }
+
+    /// Whether the record can be the next one of this write. The first record always can.
+    pub fn takes(&self, record: &Record) -> bool {
+        let bytes = size_of::<i64>() * (2 * self.src.len() + self.ids.len())
+            + self.x.len()
+            + self.edge_attr.len();
+        self.records() == 0
+            || (self.records() < self.rules.most_records
+                && bytes < WRITE_BYTES
+                && record.time().is_none_or(|time| self.takes_time(time))
+                && !matches!(record, Record::Row { id, .. } if self.closed.contains(id)))
+    }
+
+    fn takes_time(&self, time: Time) -> bool {
+        // Either all of a write's rows have times or none do, so rows that are to get the clock's time
+        // are written before the first record that has its own.
+        let (Some(latest), Some(clock), Some(timed)) =
+            (self.latest(), self.rules.clock, self.rules.timed)
+        else {
+            return false;
+        };
+        Timed::is_valid(time)
+            && timed.max_jump.is_none_or(|most| time.saturating_sub(clock) <= most)
+            && timed.max_late.is_none_or(|most| latest.max(clock).saturating_sub(time) <= most)
+    }
+
+    pub fn push(&mut self, record: &Record) {
+        let given = self.latest().max(record.time());
+        self.times.extend(record.time().zip(given));
+        let Rules { has_sequences, create_missing, timed, .. } = self.rules;
+        match record {
+            Record::Edge { src, dst, attr, e_id, .. } => {
+                self.src.push(*src);
+                self.dst.push(*dst);
+                self.time.extend(given);
+                self.edge_attr.extend_from_slice(attr);
+                self.e_id.extend(e_id);
+                if !has_sequences && create_missing && timed.is_some() {
+                    self.closed.extend([src, dst]);
+                }
+            }
+            Record::Row { id, x, .. } => {
+                self.ids.push(*id);
+                self.x.extend_from_slice(x);
+                self.row_time.extend(given);
+                self.edges_before.push(self.src.len() as u32);
+                self.closed.extend((!has_sequences).then_some(id));
+            }
+        }
+    }
+
+    pub fn write(&self) -> Write<'_> {
+        let Self { rules, src, dst, ids, x, time, edge_attr, e_id, row_time, .. } = self;
+        Write {
+            src,
+            dst,
+            ids,
+            x,
+            time,
+            edge_attr,
+            e_id,
+            row_time,
+            edges_before: rules.has_sequences.then_some(&self.edges_before),
+            create_missing: rules.create_missing,
+            ids_have_names: true,
+            ..Write::default()
+        }
+    }
+
+    /// How many of its records got a later time than their own, if it was written at `clock`.
+    pub fn count_late(&self, clock: Time) -> usize {
+        self.times.iter().filter(|&&(own, given)| own < given.max(clock)).count()
+    }
+}
