@@ -9,6 +9,7 @@ This package needs only NumPy. `shoal.torch` adds what PyTorch Geometric expects
 from ._native import __version__
 from .cluster import LocalCluster, local
 from .errors import (
+    ClampWarning,
     EpochExpired,
     Error,
     InvalidArgument,
@@ -30,6 +31,7 @@ from .results import Ack, Batch, LoaderBatch, Rows
 __all__ = [
     "Ack",
     "Batch",
+    "ClampWarning",
     "EpochExpired",
     "Error",
     "Graph",

@@ -23,8 +23,13 @@ MAX_INT32 = 2**31 - 1
 # A year, which stands for "no limit" and still fits any clock.
 MAX_SECONDS = 365 * 86_400.0
 
-# NumPy has no bfloat16, so those rows are handed over as their bits.
-NUMPY_DTYPES = {"float32": np.float32, "float16": np.float16, "bfloat16": np.uint16}
+# NumPy has no bfloat16 or 8-bit floats, so those rows are handed over as their bits.
+NUMPY_DTYPES = {
+    "float32": np.float32,
+    "float16": np.float16,
+    "bfloat16": np.uint16,
+    "float8_e4m3fn": np.uint8,
+}
 
 
 def array(name: str, value: Any) -> NDArray[Any]:
@@ -125,7 +130,7 @@ def dtype(value: Any, stored: str) -> str:
         return stored
     name = str(getattr(value, "__name__", value)).removeprefix("torch.")
     if name not in NUMPY_DTYPES:
-        raise InvalidArgument(f"dtype must be 'float32', 'float16' or 'bfloat16', not {value!r}")
+        raise InvalidArgument(f"dtype must be one of {', '.join(NUMPY_DTYPES)}, not {value!r}")
     return name
 
 

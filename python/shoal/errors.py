@@ -88,6 +88,10 @@ class LagWarning(UserWarning):
     """A result may lack writes that were acknowledged more than five seconds ago."""
 
 
+class ClampWarning(UserWarning):
+    """A loader's 8-bit rows reached ±448, so larger features may have been clamped to that."""
+
+
 class LateWarning(UserWarning):
     """A write was committed, but some of its times were well before the clock and were replaced."""
 

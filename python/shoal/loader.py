@@ -21,7 +21,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import _checks, _dealing, _native, _seeds, _times
 from ._checks import Ids
 from ._times import Times
-from .errors import InvalidArgument, RetryWarning, Unavailable, UnknownNode, warn
+from .errors import ClampWarning, InvalidArgument, RetryWarning, Unavailable, UnknownNode, warn
 from .graph import Graph, Snapshot, live_graph
 from .results import LoaderBatch
 
@@ -75,7 +75,8 @@ class Loader:
             network. "community" also takes each batch from one community of its partition.
         prefetch: How many batches to fetch ahead, each on a thread. No more are ever held.
         features: False leaves `x` out.
-        dtype: `"bfloat16"` or `"float16"` has the servers round `x` to that type.
+        dtype: `"bfloat16"`, `"float16"` or `"float8_e4m3fn"` has the servers round `x` to that
+            type. The first 8-bit value that reaches ±448 gives a `ClampWarning`.
         timeout: Seconds that fetching a batch may take, in place of the connection's.
         retry_for: Seconds for which a batch that fails with `Unavailable` is tried again, with a
             `RetryWarning`, before the error is raised.
@@ -126,6 +127,7 @@ class Loader:
         self.locality = locality if isinstance(locality, str) else bool(locality)
         self.prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
         self._dtype = _checks.dtype(dtype, graph.dtype)
+        self._has_warned_of_clamping = False
         self._timeout = _checks.seconds("timeout", timeout)
         self._sampling = {
             "fanouts": self.fanouts,
@@ -280,6 +282,10 @@ class Loader:
             self._ask(fetcher, request)
         self._min_epoch = max(self._min_epoch, fields["epoch"])
         self.skipped += request.skipped
+        if fetcher.has_reached_limit() and not self._has_warned_of_clamping:
+            self._has_warned_of_clamping = True
+            problem = "some features reach ±448, and 8-bit rows clamp larger ones to that"
+            warn(ClampWarning(f'{problem}: scale the features, or use dtype="bfloat16"'))
         return fields, request
 
     def _keep_known(self, request: Request) -> Ids:

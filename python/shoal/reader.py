@@ -65,7 +65,8 @@ class Reader:
             disjoint: Gives each seed a subgraph of its own even without times.
             features: False leaves `x` out.
             dtype: `"bfloat16"` or `"float16"` has the servers round `x` to that type, which halves
-                the bytes on the network and in the cache. By default rows come as they are stored.
+                the bytes on the network and in the cache. `"float8_e4m3fn"` halves them again, and
+                clamps to ±448. By default rows come as they are stored.
             sampler: The name of the draw, which never changes its meaning. See `docs/draw.md`.
             timeout: Seconds, in place of the connection's.
         """

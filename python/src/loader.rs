@@ -64,6 +64,10 @@ impl Loader {
         self.inner().ask(call::ids(seeds), times.map(call::ids), seed).map_err(exception)
     }
 
+    fn has_reached_limit(&mut self) -> bool {
+        self.inner().has_reached_limit()
+    }
+
     fn take<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
         results::batch(py, interruptibly(py, |interrupted| self.inner().take(interrupted))?)
     }

@@ -1,5 +1,7 @@
 """Rows in another type than the one that they are stored in."""
 
+import warnings
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -10,6 +12,12 @@ import shoal.torch
 from reference import write_parquet
 
 TYPES = {"float32": np.float32, "float16": np.float16, "bfloat16": ml_dtypes.bfloat16}
+FLOAT8 = "float8_e4m3fn"
+
+
+def in_8_bits(x):
+    """The bits that PyTorch gives."""
+    return torch.as_tensor(x).float().clamp(-448, 448).to(torch.float8_e4m3fn).view(torch.uint8)
 
 
 @pytest.mark.parametrize("same_host", [True, False])
@@ -26,6 +34,8 @@ def test_rows_are_rounded_alike_in_place_over_sockets_and_from_the_cache(
             batch = graph.sample(ids, [], dtype=name)
             with np.errstate(over="ignore"):
                 assert batch.x.tobytes() == x.astype(dtype).tobytes(), (turn, name)
+        batch = graph.sample(ids, [], dtype=FLOAT8)
+        np.testing.assert_array_equal(batch.x, in_8_bits(x).numpy(), strict=True)
         x[turn::7] += 1
         graph.write(ids=ids[turn::7], x=x[turn::7])
     assert same_host or batch.stats["rows_from_cache"] > 0
@@ -44,3 +54,59 @@ def test_snapshots_and_loaders_take_a_dtype(graph, reference):
 
 def test_16_bit_rows_can_be_widened(bfloat16_graph):
     assert bfloat16_graph.features([1], dtype="float32").x.tolist() == [[4, 5, 6]]
+
+
+@pytest.mark.parametrize("stored", [torch.float32, torch.float16, torch.bfloat16])
+def test_every_kind_of_value_is_narrowed_as_pytorch_does(start_cluster, tmp_path, stored):
+    """Every 16-bit value. For float32, every upper half, with lower halves on and beside ties."""
+    bits = np.arange(2**16, dtype=np.uint16)
+    if stored == torch.float32:
+        lower = np.array([0, 1, 0xFFF, 0x1000, 0x1001, 0x3000, 0x7FFF, 0x8000, 0x8001, 0xFFFF])
+        bits = (bits[:, None].astype(np.uint32) << 16 | lower.astype(np.uint32)).ravel()
+    x = torch.from_numpy(bits.reshape(-1, 256)).view(stored)
+    ids, as_written = np.arange(len(x)), x.view(torch.uint16) if stored == torch.bfloat16 else x
+    graph = (
+        start_cluster(1).load(write_parquet(tmp_path, ids, as_written.numpy(), [0], [1])).connect()
+    )
+
+    got, expected = torch.from_numpy(graph.features(ids, dtype=FLOAT8).x), in_8_bits(x)
+    assert torch.equal(got[~x.isnan()], expected[~x.isnan()])
+    assert (got[x.isnan()] & 0x7F == 0x7F).all()
+    for dtype in (torch.float32, torch.float16, torch.bfloat16):
+        got, expected = (
+            torch.from_numpy(graph.features(ids, dtype=dtype).x).view(dtype),
+            x.to(dtype),
+        )
+        assert torch.equal(got.isnan(), x.isnan())
+        assert torch.equal(*(it[~x.isnan()].view(torch.uint8) for it in (got, expected)))
+
+
+def test_a_loader_gives_the_true_8_bit_type_and_warns_once_at_its_limit(graph, new_ids):
+    ids, x = new_ids(8), np.full((8, graph.dim), 420, np.float32)
+    graph.write(ids=ids, x=x)
+    labels = np.arange(8, dtype=np.uint8)
+    loader = shoal.torch.NeighborLoader(graph, [], ids, labels=labels, dtype=torch.float8_e4m3fn)
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always", shoal.ClampWarning)
+        for data in loader:
+            assert (data.x.dtype, data.y.dtype) == (torch.float8_e4m3fn, torch.uint8)
+            assert data.x.float().unique().tolist() == [416]
+        assert not caught
+        x[5:, -1] = -1e9
+        graph.write(ids=ids, x=x)
+        assert [data.x.float().min() for data in [*loader, *loader]][-1] == -448
+    assert [warning.category for warning in caught] == [shoal.ClampWarning]
+
+
+@pytest.mark.parametrize("same_host", [True, False])
+def test_rows_as_of_a_time_are_narrowed_too(start_cluster, same_host):
+    ids, times = np.arange(3000).repeat(2), np.tile([1, 5], 3000)
+    x = np.random.default_rng(0).standard_cauchy((len(ids), 100)).astype(np.float32)
+    nodes, edges = {"id": ids, "x": x, "t": times}, {"src": [0], "dst": [1], "t": [9]}
+    cluster = start_cluster(2)
+    shoal.import_graph(cluster.address, nodes=nodes, edges=edges, time="t")
+    graph = cluster.connect(same_host=same_host)
+    for _ in range(3):
+        batch = graph.sample(ids, [], input_time=times, dtype=FLOAT8)
+        np.testing.assert_array_equal(batch.x, in_8_bits(x).numpy(), strict=True)
+        assert np.array_equal(graph.features(ids, input_time=times, dtype=FLOAT8).x, batch.x)

@@ -64,10 +64,10 @@ impl Batch {
         // Only merchants are popular, so do not assume that a cache does better on an even larger
         // graph.
         let exponent = between(curves.hit_exponent, along.min(1.0));
-        let cached = (load.cache_bytes / (graph.nodes * graph.row_bytes)).min(1.0);
+        let cached = (load.cache_bytes / (graph.nodes * load.row_bytes)).min(1.0);
         let cache_hits = load.cache_hits.unwrap_or(cached.powf(exponent));
 
-        let row_bytes = nodes * (1.0 - cache_hits) * (graph.row_bytes + ROW_OVERHEAD_BYTES);
+        let row_bytes = nodes * (1.0 - cache_hits) * (load.row_bytes + ROW_OVERHEAD_BYTES);
         let all_bytes = row_bytes + edges * (EDGE_BYTES + graph.edge_data_bytes);
         let at_home = if load.home_seeds { HOME_SHARE } else { 0.0 };
         let remote = (1.0 - scenario.share_held()) * (1.0 - at_home);

@@ -49,7 +49,7 @@ impl Memory {
         let replicas_bytes = held(graph.nodes, graph.edges);
         let needed_bytes = SPARE * replicas_bytes;
         let batches = BATCHES_HELD * f64::from(trainers.count.div_ceil(servers.count));
-        let beside = load.cache_bytes + batches * batch.nodes * graph.row_bytes;
+        let beside = load.cache_bytes + batches * batch.nodes * load.row_bytes;
         let trainers_bytes = if scenario.beside_servers { beside } else { 0.0 };
         let limit_bytes = scenario.server_memory_bytes - trainers_bytes;
 

@@ -26,7 +26,7 @@ pub struct Graph {
     pub nodes: f64,
     /// How many edges it has.
     pub edges: f64,
-    /// The width of a row.
+    /// The width of a stored row.
     pub row_bytes: f64,
     /// The width of an edge's time, attributes and id together.
     pub edge_data_bytes: f64,
@@ -43,6 +43,8 @@ pub struct Graph {
 pub struct Load {
     /// New edges a second.
     pub edges_per_s: f64,
+    /// The width of a row in the type that trainers ask for.
+    pub row_bytes: f64,
     /// The cache that a trainer reads, its own or its host's.
     pub cache_bytes: f64,
     /// Whether each trainer's seeds come from one partition.

@@ -67,7 +67,7 @@ impl Speed {
         let server_s = network_s
             + batch.edges * DRAW_S
             + batch.rows_fetched() * (FIND_ROW_S + graph.row_bytes * SERVER_BYTE_S);
-        let trainer_s = network_s + batch.nodes * (NODE_S + graph.row_bytes * TRAINER_BYTE_S);
+        let trainer_s = network_s + batch.nodes * (NODE_S + load.row_bytes * TRAINER_BYTE_S);
         let write_calls_per_s = if load.edges_per_s > 0.0 { WRITE_CALLS_PER_S } else { 0.0 };
         let write_cores = load.edges_per_s * scenario.share_held() * WRITTEN_EDGE_S
             + write_calls_per_s * network.call_s;

@@ -4,6 +4,7 @@ use bytesize::ByteSize;
 use clap::value_parser;
 use indicatif::DecimalBytes;
 use shoal_capacity::{Estimate, Graph, Load, Machines, Memory, Network, Resource, Scenario};
+use shoal_types::Dtype;
 
 use crate::text::labelled;
 
@@ -20,7 +21,7 @@ pub struct Args {
     /// The number of features for each node.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     dim: u32,
-    /// Features are float16 or bfloat16.
+    /// Features are stored as float16 or bfloat16.
     #[arg(long)]
     half: bool,
     /// Edges have times.
@@ -50,6 +51,9 @@ pub struct Args {
     /// share.
     #[arg(long, value_name = "SIZE", default_value = "256MiB", help_heading = "Load")]
     cache: ByteSize,
+    /// The type in which trainers ask for their rows, such as float8_e4m3fn [default: as stored].
+    #[arg(long, value_name = "TYPE", help_heading = "Load")]
+    dtype: Option<Dtype>,
     /// Each trainer's seeds come from one partition, as with `locality=True`.
     #[arg(long, help_heading = "Load")]
     home_seeds: bool,
@@ -118,6 +122,9 @@ impl Args {
             },
             load: Load {
                 edges_per_s: self.edges_per_second.into(),
+                row_bytes: self
+                    .dtype
+                    .map_or(row_bytes, |it| f64::from(self.dim) * it.bytes() as f64),
                 cache_bytes: self.cache.as_u64() as f64,
                 home_seeds: self.home_seeds,
                 batch_nodes: self.batch_nodes,

@@ -111,6 +111,7 @@ fn lists(rows: &[u8], count: usize, dim: u32, dtype: Dtype) -> Result<ArrayRef> 
         }
         // Parquet has no such type, so it gets the bits.
         Dtype::Bfloat16 => Arc::new(UInt16Array::from_iter_values(narrow())),
+        Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
     };
     let item = Arc::new(Field::new_list_field(features.data_type().clone(), true));
     Ok(Arc::new(FixedSizeListArray::try_new_with_length(

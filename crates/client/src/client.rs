@@ -55,10 +55,15 @@ impl Client {
 
     /// The same client, reading its rows as `dtype`. So do its snapshots and loaders.
     ///
-    /// The servers [convert](Dtype::convert) them, so 16-bit rows take half of the network and of the cache.
+    /// The servers [convert](Dtype::convert) them, so narrower rows take less of the network and of the cache.
     #[must_use]
     pub fn with_dtype(&self, dtype: Dtype) -> Self {
         Self { dtype, ..self.clone() }
+    }
+
+    /// The type that this client reads its rows in.
+    pub fn dtype(&self) -> Dtype {
+        self.dtype
     }
 
     /// The shape of the graph.

@@ -38,9 +38,14 @@ impl From<Malformed> for io::Error {
 /// [`MAGIC`], the oldest and newest version that the reader supports, the length of the token in one
 /// byte, and the token.
 pub fn greeting(token: Option<&Token>) -> Vec<u8> {
+    greeting_that_needs(0, token)
+}
+
+/// A [`greeting`] that servers refuse, with their reason, unless they support `version` or a later one.
+pub fn greeting_that_needs(version: u8, token: Option<&Token>) -> Vec<u8> {
     let token = token.map_or("", Token::reveal).as_bytes();
     let Versions { oldest, newest } = Versions::own();
-    [&MAGIC[..], &[oldest, newest, token.len() as u8], token].concat()
+    [&MAGIC[..], &[oldest.max(version), newest, token.len() as u8], token].concat()
 }
 
 /// Appends a frame to `out`, with whatever `body` appends as its body. If `body` fails, `out` is

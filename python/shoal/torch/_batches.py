@@ -19,7 +19,8 @@ def to_data(batch: Batch) -> Data:
     fields = {}
     for field in dataclasses.fields(batch):
         value = getattr(batch, field.name)
-        fields[field.name] = rows_tensor(value) if isinstance(value, np.ndarray) else value
+        as_tensor = rows_tensor if field.name == "x" else torch.from_numpy
+        fields[field.name] = as_tensor(value) if isinstance(value, np.ndarray) else value
     return Data(**fields, num_nodes=len(batch.n_id))
 
 

@@ -13,6 +13,8 @@ def rows_tensor(x: NDArray[Any]) -> torch.Tensor:
     """Rows in their true type, sharing `x`'s memory."""
     if x.dtype == np.uint16:
         return torch.from_numpy(x.view(np.int16)).view(torch.bfloat16)
+    if x.dtype == np.uint8:
+        return torch.from_numpy(x).view(torch.float8_e4m3fn)
     return torch.from_numpy(x)
 
 

@@ -1,4 +1,4 @@
-//! Rows as a client gets them when it asks for 16-bit floats.
+//! Rows as a client gets them when it asks for 16-bit or 8-bit floats.
 //!
 //! This works from the definition of a float, with arithmetic, where the service works on bits.
 
@@ -6,13 +6,19 @@ use shoal_types::Dtype;
 
 /// Float32 values as `dtype`: each is rounded to the nearest value, and a tie to the even one.
 pub fn rounded(x: Vec<u8>, dtype: Dtype) -> Vec<u8> {
-    let fraction_bits = match dtype {
-        Dtype::Float32 => return x,
-        Dtype::Float16 => 10,
-        Dtype::Bfloat16 => 7,
-    };
     let values = x.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes));
-    values.flat_map(|value| nearest(value, fraction_bits).to_le_bytes()).collect()
+    match dtype {
+        Dtype::Float32 => x,
+        Dtype::Float16 => values.flat_map(|value| nearest(value, 10).to_le_bytes()).collect(),
+        Dtype::Bfloat16 => values.flat_map(|value| nearest(value, 7).to_le_bytes()).collect(),
+        Dtype::Float8 => values.map(nearest_in_8_bits).collect(),
+    }
+}
+
+/// The bits of the nearest `float8_e4m3fn` to the value, once it is clamped to ±448.
+fn nearest_in_8_bits(value: f32) -> u8 {
+    let sign = u8::from(value.is_sign_negative()) << 7;
+    sign | if value.is_nan() { 0x7f } else { number(value.abs().min(448.0), 3, -6) as u8 }
 }
 
 /// The bits of the nearest 16-bit float that has this many bits after its binary point.
@@ -23,15 +29,19 @@ fn nearest(value: f32, fraction_bits: i32) -> u16 {
         let payload = (value.to_bits() >> (23 - fraction_bits)) as u16 % one;
         return sign | infinity | (one / 2) | payload;
     }
-    let size = f64::from(value.abs());
-    // Subnormal values have the same spacing as those with the smallest exponent.
     let least = 2 - (1 << (14 - fraction_bits));
+    sign | number(value.abs(), fraction_bits, least).min(infinity.into()) as u16
+}
+
+/// The place of the float nearest to `size`, among those whose exponents begin at `least`.
+fn number(size: f32, fraction_bits: i32, least: i32) -> f64 {
+    let (size, one) = (f64::from(size), 1 << fraction_bits);
+    // Subnormal values have the same spacing as those with the smallest exponent.
     let exponent = ((size.to_bits() >> 52) as i32 - 1023).clamp(least, 128);
     let spacing = f64::from_bits(((exponent - fraction_bits + 1023) as u64) << 52);
     let steps = (size / spacing).round_ties_even();
     // Floats are numbered in order of size, and there are `one` of them for each exponent.
-    let number = f64::from(exponent - least) * f64::from(one) + steps;
-    sign | number.min(infinity.into()) as u16
+    f64::from(exponent - least) * f64::from(one) + steps
 }
 
 #[cfg(test)]
@@ -40,7 +50,7 @@ mod tests {
 
     fn converted(from: Dtype, x: &[u8], to: Dtype) -> Vec<u8> {
         let mut out = Vec::new();
-        x.chunks(from.bytes() * 77).for_each(|row| from.convert(row, to, &mut out));
+        x.chunks(from.bytes() * 77).for_each(|row| from.convert_onto(row, to, &mut out));
         out
     }
 
@@ -51,6 +61,9 @@ mod tests {
         assert_eq!(values.map(half), [0x3c00, 0xc000, 0x7bff, 0x7c00, 1, 0, 0x6800, 0x6802]);
         let values = [1.0, 257.0, 259.0, f32::MAX, f32::NEG_INFINITY, f32::NAN];
         assert_eq!(values.map(|x| nearest(x, 7)), [0x3f80, 0x4380, 0x4382, 0x7f80, 0xff80, 0x7fc0]);
+        let values =
+            [1.0, 17.0, 19.0, 448.0, f32::NEG_INFINITY, 2f32.powi(-9), 2f32.powi(-10), f32::NAN];
+        assert_eq!(values.map(nearest_in_8_bits), [0x38, 0x58, 0x5a, 0x7e, 0xfe, 1, 0, 0x7f]);
     }
 
     /// Every upper half, with lower halves on and beside each place where rounding changes.
@@ -72,6 +85,7 @@ mod tests {
         {
             let wide = converted(stored, &x, Dtype::Float32);
             assert!(rounded(wide.clone(), stored) == x);
+            assert!(rounded(wide.clone(), Dtype::Float8) == converted(stored, &x, Dtype::Float8));
             assert!(rounded(wide, other) == converted(stored, &x, other));
         }
     }

@@ -119,6 +119,8 @@ struct Shared {
     recipe: Recipe,
     choices: Mutex<Choices>,
     stopped: AtomicBool,
+    dtype: Dtype,
+    reached_limit: AtomicBool,
 }
 
 struct Order {
@@ -146,10 +148,10 @@ impl Loader {
             Source::Live(client) => (client, Source::Live(client.detached()), client.seen()),
             Source::Snapshot(snapshot) => (snapshot.client(), source.clone(), snapshot.epoch()),
         };
-        let (choices, stopped) = Default::default();
+        let ((choices, stopped, reached_limit), dtype) = (Default::default(), origin.dtype());
         Self {
             origin: origin.clone(),
-            shared: Arc::new(Shared { source, recipe, choices, stopped }),
+            shared: Arc::new(Shared { source, recipe, choices, stopped, dtype, reached_limit }),
             busy: VecDeque::new(),
             idle: Vec::new(),
             asked: 0,
@@ -164,6 +166,11 @@ impl Loader {
             client.advance_to(epoch);
             self.min_epoch = self.min_epoch.max(epoch);
         }
+    }
+
+    /// Whether any batch so far had 8-bit values at their limit, to which larger ones are clamped.
+    pub fn has_reached_limit(&self) -> bool {
+        self.shared.reached_limit.load(Ordering::Relaxed)
     }
 
     /// Starts to fetch a batch, as of its seeds' times if there are any.
@@ -225,6 +232,7 @@ impl Loader {
                     Some(result) => result,
                 }?;
                 batch.stats.refetches = 1;
+                self.shared.look_for_limit(&batch);
             }
         }
         self.advance_to(batch.epoch);
@@ -256,6 +264,13 @@ impl Shared {
         )
     }
 
+    fn look_for_limit(&self, batch: &Batch) {
+        let is_known = self.reached_limit.load(Ordering::Relaxed);
+        if !is_known && batch.x.as_ref().is_some_and(|x| self.dtype.reaches_limit(x)) {
+            self.reached_limit.store(true, Ordering::Relaxed);
+        }
+    }
+
     fn request<'a>(
         &'a self,
         order: &'a Order,
@@ -273,7 +288,8 @@ impl Worker {
         let ((orders, inbox), (outbox, results)) = (sync_channel(1), sync_channel(1));
         let work = move || {
             inbox.iter().try_for_each(|order| {
-                let result = shared.fetch_ahead(&order);
+                let result =
+                    shared.fetch_ahead(&order).inspect(|batch| shared.look_for_limit(batch));
                 outbox.send((order, result)).ok()
             })
         };

@@ -29,6 +29,8 @@ pub struct Link {
     tls: Option<Box<TlsStream<Unsignalled>>>,
     /// Whether this is a Unix socket to a server on the same host.
     local: bool,
+    /// The format version that the greeting demanded of the server, or 0.
+    needs: u8,
     /// A file to send beside the next bytes.
     file: Option<OwnedFd>,
     outbox: Vec<u8>,
@@ -75,6 +77,7 @@ impl Link {
             socket: Arc::new(socket),
             tls: None,
             local,
+            needs: 0,
             file: None,
             outbox,
             sent: 0,
@@ -82,6 +85,20 @@ impl Link {
             opened: Instant::now(),
             inbox: Inbox::new(MAX_REPLY_BYTES),
         }
+    }
+
+    /// Makes a new link's greeting demand a server that supports `version`.
+    pub fn needing(self, version: u8, dialer: &Dialer) -> Self {
+        Self {
+            outbox: frames::greeting_that_needs(version, dialer.token()),
+            needs: version,
+            ..self
+        }
+    }
+
+    /// Whether a server that accepts this link supports `version`.
+    pub fn ensures(&self, version: u8) -> bool {
+        self.needs >= version
     }
 
     pub fn is_local(&self) -> bool {

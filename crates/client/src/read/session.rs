@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{MAX_REPLY_BYTES, Reply, Report, Request, Work};
+use shoal_protocol::version::FLOAT8_ROWS;
 use shoal_protocol::{ClusterMap, Error, ServerId};
 pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Lag, Limits, Location, Next, Read, Wanted};
@@ -190,7 +191,8 @@ impl<'a> Session<'a> {
     }
 
     fn send(&mut self, call: &mut Call, task: &Task, asks: &[Ask]) -> io::Result<()> {
-        let link = call.lease.open(&self.map, &self.cluster.dialer)?;
+        let version = if self.schema.dtype == Dtype::Float8 { FLOAT8_ROWS } else { 0 };
+        let link = call.lease.open_needing(version, &self.map, &self.cluster.dialer)?;
         let with_nodes = || asks.iter().filter(|ask| !ask.nodes.is_empty());
         if task.in_place.is_some_and(|(file, _)| with_nodes().count() > 0 && link.attach(file)) {
             call.work = Work::RowsInPlace;

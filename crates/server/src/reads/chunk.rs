@@ -137,7 +137,7 @@ impl Answer {
             }
             Work::Rows => rows.for_each(nodes.len(), |id, row| {
                 out.extend_from_slice(&id.0.to_le_bytes());
-                schema.dtype.convert(row, dtype, out);
+                schema.dtype.convert_onto(row, dtype, out);
             })?,
             Work::RowsInPlace => {
                 let Some((array, row_bytes)) = array else { return Ok(()) };
@@ -149,7 +149,7 @@ impl Answer {
                         matrix.put(places[at] as usize, row);
                     } else {
                         converted.clear();
-                        schema.dtype.convert(row, dtype, converted);
+                        schema.dtype.convert_onto(row, dtype, converted);
                         matrix.put(places[at] as usize, converted);
                     }
                     at += 1;
@@ -215,7 +215,7 @@ fn put_versions(
         view.some_row_versions(node, view.horizon(), wanted, |time, row| {
             total += 1;
             out.extend(time.to_le_bytes());
-            stored.convert(row, asked, out);
+            stored.convert_onto(row, asked, out);
         })?;
         if total > room {
             return Err(ReadError::TooLarge);

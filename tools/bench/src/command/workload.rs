@@ -67,7 +67,7 @@ pub struct Workload {
     /// Use sockets even to a server on the same host.
     #[arg(long)]
     sockets_only: bool,
-    /// Have trainers ask for their rows as float16 or bfloat16.
+    /// Have trainers ask for their rows as float16, bfloat16 or float8_e4m3fn.
     #[arg(long, default_value = "float32")]
     dtype: shoal_types::Dtype,
     /// Never send a slow call to a second replica.

@@ -167,6 +167,7 @@ pub fn push_rounded(value: f64, dtype: Dtype, bytes: &mut Vec<u8>) -> f64 {
             bytes.extend(bf16::from_f64(value).to_le_bytes());
             bf16::from_f64(value).to_f64()
         }
+        Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
     }
 }
 

@@ -1,0 +1,134 @@
+//! Converts rows 32 values at a time, with no branch that depends on a value.
+//!
+//! A block is widened to four registers of float32, and then narrowed. AVX2 packs the two halves of
+//! a register separately, so each narrowing ends by putting the values back in order.
+
+use std::arch::x86_64::*;
+
+use zerocopy::transmute;
+
+use super::Dtype;
+
+const BLOCK: usize = 32;
+
+/// The bits of a block of float32s.
+type Wide = [__m256i; 4];
+
+#[inline]
+#[allow(unsafe_code)]
+pub fn convert(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8]) {
+    // SAFETY: This module is compiled only for processors that have AVX2 and F16C.
+    unsafe { convert_from(stored, row, target, out) }
+}
+
+#[target_feature(enable = "avx2,f16c")]
+fn convert_from(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8]) {
+    let eighths = |block: [u8; 2 * BLOCK]| -> [__m128i; 4] { transmute!(block) };
+    match stored {
+        Dtype::Float32 => convert_to(row, target, out, |block: [u8; 4 * BLOCK]| transmute!(block)),
+        Dtype::Float16 => convert_to(row, target, out, |block| {
+            each(eighths(block), |it| _mm256_castps_si256(_mm256_cvtph_ps(it)))
+        }),
+        Dtype::Bfloat16 => convert_to(row, target, out, |block| {
+            each(eighths(block), |it| _mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(it)))
+        }),
+        Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
+    }
+}
+
+#[inline]
+#[target_feature(enable = "avx2,f16c")]
+fn convert_to<const IN: usize>(
+    row: &[u8],
+    target: Dtype,
+    out: &mut [u8],
+    widen: impl Fn([u8; IN]) -> Wide,
+) {
+    match target {
+        Dtype::Float32 => by_blocks(row, out, |it| -> [u8; 4 * BLOCK] { transmute!(widen(it)) }),
+        Dtype::Float16 => by_blocks(row, out, |it| float16(widen(it))),
+        Dtype::Bfloat16 => by_blocks(row, out, |it| bfloat16(widen(it))),
+        Dtype::Float8 => by_blocks(row, out, |it| float8(widen(it))),
+    }
+}
+
+/// Converts a row of any width. Its last block may overlap the one before, and a short row is padded.
+#[inline(always)]
+fn by_blocks<const IN: usize, const OUT: usize>(
+    row: &[u8],
+    out: &mut [u8],
+    convert: impl Fn([u8; IN]) -> [u8; OUT],
+) {
+    let (blocks, rest) = row.as_chunks();
+    for (block, out) in blocks.iter().zip(out.as_chunks_mut().0) {
+        *out = convert(*block);
+    }
+    if rest.is_empty() {
+        return;
+    }
+    if let (Some(block), Some(out)) = (row.last_chunk(), out.last_chunk_mut()) {
+        *out = convert(*block);
+    } else {
+        let mut padded = [0; IN];
+        padded[..row.len()].copy_from_slice(row);
+        out.copy_from_slice(&convert(padded)[..out.len()]);
+    }
+}
+
+/// As `array::map`, which the compiler does not always inline.
+#[inline(always)]
+fn each<T, U>([a, b, c, d]: [T; 4], convert: impl Fn(T) -> U) -> [U; 4] {
+    [convert(a), convert(b), convert(c), convert(d)]
+}
+
+#[inline]
+#[target_feature(enable = "avx2,f16c")]
+fn float16(values: Wide) -> [u8; 2 * BLOCK] {
+    transmute!(each(values, |it| _mm256_cvtps_ph::<_MM_FROUND_TO_NEAREST_INT>(
+        _mm256_castsi256_ps(it)
+    )))
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn bfloat16(values: Wide) -> [u8; 2 * BLOCK] {
+    let all = |bits| _mm256_set1_epi32(bits);
+    let [a, b, c, d] = each(values, |bits| {
+        let odd = _mm256_and_si256(_mm256_srli_epi32::<16>(bits), all(1));
+        let rounded = _mm256_add_epi32(_mm256_add_epi32(bits, all(0x7fff)), odd);
+        let (value, quiet) = (_mm256_castsi256_ps(bits), _mm256_or_si256(bits, all(1 << 22)));
+        let is_nan = _mm256_castps_si256(_mm256_cmp_ps::<_CMP_UNORD_Q>(value, value));
+        _mm256_srli_epi32::<16>(_mm256_blendv_epi8(rounded, quiet, is_nan))
+    });
+    let pack = |a, b| _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi32(a, b));
+    transmute!([pack(a, b), pack(c, d)])
+}
+
+/// Rounds by adding a power of two, as `portable::float8_bits` explains.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn float8(values: Wide) -> [u8; BLOCK] {
+    const LEAST_EXPONENT: i32 = 127 - 6;
+    // The power's lowest bits are preset to a negative number that takes the bias off its exponent.
+    const RAISE: i32 = (20 << 23) | ((-8 * (LEAST_EXPONENT + 20)) & 0xffff);
+    let (all, float) = (|bits| _mm256_set1_epi32(bits), |bits| _mm256_castsi256_ps(bits));
+    let [a, b, c, d] = each(values, |bits| {
+        // A NaN passes the first limit, and the second makes it 480, which rounds to a NaN's bits.
+        let size =
+            _mm256_min_ps(_mm256_set1_ps(448.0), float(_mm256_and_si256(bits, all(i32::MAX))));
+        let size = _mm256_min_epi32(_mm256_castps_si256(size), all(480_f32.to_bits() as i32));
+        let power = _mm256_and_si256(size, all(0xff << 23));
+        let power =
+            _mm256_add_epi32(_mm256_max_epi32(power, all(LEAST_EXPONENT << 23)), all(RAISE));
+        let sum = _mm256_castps_si256(_mm256_add_ps(float(size), float(power)));
+        // The upper half is 128 times the exponent, so this is 16 times (8 * exponent + spaces).
+        _mm256_madd_epi16(sum, all(1 << 16 | 16))
+    });
+    let pack = |a, b| _mm256_srli_epi16::<4>(_mm256_packs_epi32(a, b));
+    let magnitudes = _mm256_packs_epi16(pack(a, b), pack(c, d));
+    // Packing saturates, so it keeps each value's sign.
+    let [a, b, c, d] = values;
+    let signs = _mm256_packs_epi16(_mm256_packs_epi32(a, b), _mm256_packs_epi32(c, d));
+    let bytes = _mm256_or_si256(magnitudes, _mm256_and_si256(signs, _mm256_set1_epi8(i8::MIN)));
+    transmute!(_mm256_permutevar8x32_epi32(bytes, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7)))
+}

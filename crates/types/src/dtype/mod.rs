@@ -1,0 +1,157 @@
+//! The type of a feature, and converting rows from one type to another.
+//!
+//! `portable` defines each conversion, one value at a time. `avx2` gives the same bytes 32 values at
+//! a time, in builds for processors that have it.
+
+#[cfg(all(target_arch = "x86_64", target_feature = "avx2", target_feature = "f16c"))]
+mod avx2;
+#[cfg_attr(all(target_feature = "avx2", target_feature = "f16c"), allow(dead_code))]
+mod portable;
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+#[cfg(all(target_arch = "x86_64", target_feature = "avx2", target_feature = "f16c"))]
+use self::avx2 as kernel;
+#[cfg(not(all(target_arch = "x86_64", target_feature = "avx2", target_feature = "f16c")))]
+use self::portable as kernel;
+
+/// The bits of 448, the largest 8-bit float. The only larger magnitude is NaN's.
+const FLOAT8_LIMIT: u8 = 0x7e;
+
+/// The type of one feature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Dtype {
+    /// IEEE single precision.
+    Float32,
+    /// IEEE half precision.
+    Float16,
+    /// The upper half of a float32.
+    Bfloat16,
+    /// PyTorch's `float8_e4m3fn`: four bits of exponent, three of fraction, and no infinity. Rows
+    /// can be read as this type, but are never stored in it.
+    #[serde(rename = "float8_e4m3fn")]
+    Float8,
+}
+
+impl Dtype {
+    /// Every type, in the order of their numbers.
+    pub const ALL: [Self; 4] = [Self::Float32, Self::Float16, Self::Bfloat16, Self::Float8];
+
+    /// The width of one feature.
+    pub fn bytes(self) -> usize {
+        match self {
+            Self::Float32 => 4,
+            Self::Float16 | Self::Bfloat16 => 2,
+            Self::Float8 => 1,
+        }
+    }
+
+    /// Whether a graph's rows can be stored as this type.
+    pub fn can_be_stored(self) -> bool {
+        self != Self::Float8
+    }
+
+    /// Fills `out` with the values of `row`, which are of this stored type, as `target`.
+    ///
+    /// Each is rounded to the nearest value, and a tie to the even one. A value that is too large
+    /// becomes infinite in 16 bits, and ±448 in 8. A NaN stays one, with its sign and as much of its
+    /// payload as fits.
+    ///
+    /// # Panics
+    ///
+    /// If `out` does not hold as many values as `row`.
+    #[inline]
+    pub fn convert(self, row: &[u8], target: Self, out: &mut [u8]) {
+        assert_eq!(row.len() * target.bytes(), out.len() * self.bytes());
+        if self == target {
+            out.copy_from_slice(row)
+        } else {
+            kernel::convert(self, row, target, out)
+        }
+    }
+
+    /// As [`convert`](Self::convert), but appends the values to `out`.
+    #[inline]
+    pub fn convert_onto(self, row: &[u8], target: Self, out: &mut Vec<u8>) {
+        if self == target {
+            return out.extend_from_slice(row);
+        }
+        let start = out.len();
+        out.resize(start + (row.len() >> self.bytes().ilog2()) * target.bytes(), 0);
+        self.convert(row, target, &mut out[start..]);
+    }
+
+    /// Whether any of these values is at the limit to which [`convert`](Self::convert) clamps.
+    pub fn reaches_limit(self, values: &[u8]) -> bool {
+        // The inner loop has no early exit, so that the compiler vectorizes it.
+        let has_limit =
+            |page: &[u8]| page.iter().fold(false, |has, bits| has | (bits & 0x7f == FLOAT8_LIMIT));
+        self == Self::Float8 && values.chunks(4096).any(has_limit)
+    }
+}
+
+impl fmt::Display for Dtype {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Float32 => "float32",
+            Self::Float16 => "float16",
+            Self::Bfloat16 => "bfloat16",
+            Self::Float8 => "float8_e4m3fn",
+        })
+    }
+}
+
+impl FromStr for Dtype {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let found = Self::ALL.into_iter().find(|dtype| dtype.to_string() == name);
+        found.ok_or_else(|| {
+            format!("{name:?} is not a dtype: use float32, float16, bfloat16 or float8_e4m3fn")
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mix;
+
+    fn pairs() -> impl Iterator<Item = (Dtype, Dtype)> {
+        let stored = Dtype::ALL.into_iter().filter(|it| it.can_be_stored());
+        stored.flat_map(|from| Dtype::ALL.map(|to| (from, to))).filter(|(from, to)| from != to)
+    }
+
+    fn assert_kernels_agree(from: Dtype, row: &[u8], to: Dtype) {
+        let bytes = row.len() / from.bytes() * to.bytes();
+        let (mut got, mut expected) = (vec![0xaa; bytes], vec![0x55; bytes]);
+        from.convert(row, to, &mut got);
+        portable::convert(from, row, to, &mut expected);
+        assert!(got == expected, "{bytes} bytes of {to} from {from}");
+    }
+
+    #[test]
+    fn the_kernels_agree_at_every_width_and_on_every_16_bit_value() {
+        let random: Vec<u8> = (0..100).flat_map(|at| mix(at).to_le_bytes()).collect();
+        let every: Vec<u8> = (0..=u16::MAX).flat_map(u16::to_le_bytes).collect();
+        for (from, to) in pairs() {
+            (0..130)
+                .for_each(|dim| assert_kernels_agree(from, &random[1..][..dim * from.bytes()], to));
+            assert_kernels_agree(from, &every, to);
+        }
+    }
+
+    #[test]
+    #[ignore = "takes a minute in a release build"]
+    fn the_kernels_agree_on_every_float32() {
+        for upper in 0..=0xffff_u32 {
+            let row: Vec<u8> =
+                (0..=0xffff).flat_map(|low| (upper << 16 | low).to_le_bytes()).collect();
+            Dtype::ALL[1..].iter().for_each(|&to| assert_kernels_agree(Dtype::Float32, &row, to));
+        }
+    }
+}

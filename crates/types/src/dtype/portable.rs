@@ -1,0 +1,45 @@
+//! Converts rows one value at a time, on any processor. Every stored type widens to float32 exactly.
+
+use half::{bf16, f16};
+
+use super::{Dtype, FLOAT8_LIMIT};
+
+pub fn convert(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8]) {
+    let narrow = || row.as_chunks().0.iter().copied();
+    match stored {
+        Dtype::Float32 => {
+            put(row.as_chunks().0.iter().copied().map(f32::from_le_bytes), target, out)
+        }
+        Dtype::Float16 => put(narrow().map(|it| f16::from_le_bytes(it).to_f32()), target, out),
+        Dtype::Bfloat16 => {
+            put(narrow().map(|[low, high]| f32::from_le_bytes([0, 0, low, high])), target, out)
+        }
+        Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
+    }
+}
+
+fn put(values: impl Iterator<Item = f32>, target: Dtype, out: &mut [u8]) {
+    match target {
+        Dtype::Float32 => fill(out, values.map(f32::to_le_bytes)),
+        Dtype::Float16 => fill(out, values.map(|it| f16::from_f32(it).to_le_bytes())),
+        Dtype::Bfloat16 => fill(out, values.map(|it| bf16::from_f32(it).to_le_bytes())),
+        Dtype::Float8 => fill(out, values.map(|it| [float8_bits(it)])),
+    }
+}
+
+fn fill<const BYTES: usize>(out: &mut [u8], values: impl Iterator<Item = [u8; BYTES]>) {
+    out.as_chunks_mut().0.iter_mut().zip(values).for_each(|(out, value)| *out = value);
+}
+
+/// Lets the processor's own addition do the rounding. Near a power of two that is 2^20 times the
+/// value's, float32s are spaced as 8-bit floats are near the value. So after adding that power, the
+/// sum's lowest bits count those spaces: 8 to 16 of them, or fewer for a subnormal result.
+fn float8_bits(value: f32) -> u8 {
+    const LEAST_EXPONENT: u32 = 127 - 6;
+    let size = value.abs().min(448.0);
+    let exponent = (size.to_bits() >> 23).max(LEAST_EXPONENT);
+    let spaces = (size + f32::from_bits((exponent + 20) << 23)).to_bits() & 0xff;
+    let magnitude = (8 * (exponent - LEAST_EXPONENT) + spaces) as u8;
+    u8::from(value.is_sign_negative()) << 7
+        | if value.is_nan() { FLOAT8_LIMIT + 1 } else { magnitude }
+}
