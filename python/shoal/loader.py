@@ -18,7 +18,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _checks, _dealing, _native, _seeds, _times
+from . import _checks, _dealing, _native, _prefetch, _seeds, _times
 from ._checks import Ids
 from ._times import Times
 from .errors import ClampWarning, InvalidArgument, RetryWarning, Unavailable, UnknownNode, warn
@@ -73,7 +73,8 @@ class Loader:
             same number: a rank that would be one short repeats another's seed (see `padding`).
         locality: True gives each rank the seeds of few partitions, so that fewer rows cross the
             network. "community" also takes each batch from one community of its partition.
-        prefetch: How many batches to fetch ahead, each on a thread. No more are ever held.
+        prefetch: How many batches to fetch ahead, each on a thread. No more are ever held. By
+            default from 2 to 8: as many as the trainer needs, and as fit its cores and 4 GiB.
         features: False leaves `x` out.
         dtype: `"bfloat16"`, `"float16"` or `"float8_e4m3fn"` has the servers round `x` to that
             type. The first 8-bit value that reaches ±448 gives a `ClampWarning`.
@@ -102,7 +103,7 @@ class Loader:
         rank: int = 0,
         world_size: int = 1,
         locality: bool | Literal["community"] = False,
-        prefetch: int = 2,
+        prefetch: int | None = None,
         features: bool = True,
         dtype: Any = None,
         timeout: float | None = None,
@@ -125,7 +126,9 @@ class Loader:
         if not isinstance(locality, bool | np.bool_) and locality != "community":
             raise InvalidArgument(f'locality must be True, False or "community", not {locality!r}')
         self.locality = locality if isinstance(locality, str) else bool(locality)
-        self.prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
+        if prefetch is not None:
+            prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
+        self._depth = _prefetch.Depth(prefetch)
         self._dtype = _checks.dtype(dtype, graph.dtype)
         self._has_warned_of_clamping = False
         self._timeout = _checks.seconds("timeout", timeout)
@@ -156,6 +159,11 @@ class Loader:
         self._min_epoch = 0  # The newest epoch handed over.
         self._next = (0, 0)  # The pass, and the batch in it, at which the next loop starts.
         self._place = self._next  # The first batch that the latest loop has not handed over.
+
+    @property
+    def prefetch(self) -> int:
+        """How many batches are fetched ahead at present."""
+        return self._depth.batches
 
     def __len__(self) -> int:
         """The number of batches in a pass. It is the same on all ranks that share the seeds."""
@@ -345,6 +353,7 @@ class _Pass(Iterator[LoaderBatch]):
     """One loop over a loader. After an error, `next` tries the same batch again."""
 
     _fetcher: _native.Loader | None
+    _has_taken: bool
 
     def __init__(self, loader: Loader) -> None:
         self._loader, self._has_begun = loader, False
@@ -393,7 +402,13 @@ class _Pass(Iterator[LoaderBatch]):
         fetcher = self._fetcher if self._fetcher and self._pid == os.getpid() else self._start()
         is_last = (self._handed + 1) * loader.batch_size >= len(self._share.positions)
         try:
-            fields, request = loader._take(fetcher, self._requests.popleft())
+            (request, asked_at), began = self._requests.popleft(), time.monotonic()
+            fields, request = loader._take(fetcher, request)
+            # A trainer must wait for the first batch, however many are fetched ahead.
+            waited = time.monotonic() - began if self._has_taken else 0.0
+            size = sum(array.nbytes for array in fields.values() if isinstance(array, np.ndarray))
+            loader._depth.observe(waited, began - asked_at, size)
+            self._has_taken = True
             self._ask(fetcher)
             return loader._assemble(fields, request, self._share.padding if is_last else 0)
         except BaseException:
@@ -414,20 +429,20 @@ class _Pass(Iterator[LoaderBatch]):
 
     def _start(self) -> _native.Loader:
         fetcher = self._loader._new_fetcher()
-        self._requests: deque[Request] = deque()
-        self._asked, self._pid = self._handed, os.getpid()
-        for _ in range(self._loader.prefetch):
-            self._ask(fetcher)
+        self._requests: deque[tuple[Request, float]] = deque()  # Each with when it was asked for.
+        self._asked, self._pid, self._has_taken = self._handed, os.getpid(), False
+        self._ask(fetcher)
         self._fetcher = fetcher
         return fetcher
 
     def _ask(self, fetcher: _native.Loader) -> None:
         loader, size = self._loader, self._loader.batch_size
-        if self._asked < self._length:
+        while self._asked < self._length and len(self._requests) < loader.prefetch:
             seed = _dealing.derive(self._seed, self._number, loader.rank, self._asked)
             positions = self._share.positions[self._asked * size : (self._asked + 1) * size]
-            self._requests.append(loader._request(positions, seed))
-            loader._ask(fetcher, self._requests[-1])
+            request = loader._request(positions, seed)
+            self._requests.append((request, time.monotonic()))
+            loader._ask(fetcher, request)
             self._asked += 1
 
     def _record(self, place: tuple[int, int]) -> None:

@@ -31,6 +31,18 @@ mod native {
         humantime::parse_duration(text).ok().map(|duration| duration.as_nanos())
     }
 
+    /// The cores that this process may use, within its affinity and its control groups.
+    #[pyfunction]
+    fn cores() -> usize {
+        std::thread::available_parallelism().map_or(1, std::num::NonZero::get)
+    }
+
+    /// The memory that this process may use, within its control groups.
+    #[pyfunction]
+    fn memory_bytes() -> u64 {
+        shoal_memory::memory_bytes()
+    }
+
     #[pymodule_init]
     fn init(module: &Bound<PyModule>) -> PyResult<()> {
         module.add("__version__", env!("CARGO_PKG_VERSION"))

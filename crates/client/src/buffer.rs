@@ -7,13 +7,19 @@
 //! A paused server on this host keeps an array out of use, just when batches are late already.
 //! Making another can take ten times as long as a batch, so the pool keeps one spare, made in the
 //! background.
+//!
+//! How many idle mappings are worth keeping depends on how many batches the program holds at a time.
+//! The pool learns that: whenever it has to make a mapping like one that it has freed, it keeps one
+//! more from then on. The extra ones go again after they have been idle for a while.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
 
 use shoal_memory::{Array, HUGE_PAGE_BYTES, Matrix, Region};
 use shoal_protocol::Error;
@@ -25,8 +31,12 @@ use crate::process::{Pid, lock};
 /// Smaller arrays come from the allocator.
 const MAPPED_BYTES: usize = 256 << 10;
 
-/// The most idle mappings that a pool keeps: those of a few batches.
-const MAX_IDLE: usize = 24;
+/// The idle mappings that a pool keeps in any case: those of a few batches.
+const KEPT_IDLE: usize = 24;
+/// A mapping beyond those is freed once it has been idle for this long.
+const LONGEST_IDLE: Duration = Duration::from_secs(60);
+/// How many freed mappings a pool remembers: those of a loader's most batches.
+const REMEMBERED: usize = 512;
 
 /// What an array can hold: plain numbers, aligned to eight bytes at most.
 pub trait Element: FromBytes + IntoBytes + Immutable + Copy {}
@@ -67,8 +77,13 @@ impl Mapped {
         self.stragglers.retain_mut(|straggler| !straggler.has_finished());
         self.stragglers.is_empty()
             && self.array.file().is_some() == shared
-            && (bytes..=2 * roomy(bytes)).contains(&self.array.bytes().len())
+            && fits(bytes, self.array.bytes().len())
     }
+}
+
+/// Whether a mapping can hold an array without much waste.
+fn fits(array_bytes: usize, mapping_bytes: usize) -> bool {
+    (array_bytes..=2 * roomy(array_bytes)).contains(&mapping_bytes)
 }
 
 /// The size of a new mapping. The next batch will be about as large as this one.
@@ -78,9 +93,52 @@ fn roomy(bytes: usize) -> usize {
 
 #[derive(Default)]
 pub(crate) struct Pool {
-    /// The idle mappings, with the one that has been idle longest first.
-    idle: Mutex<Vec<Mapped>>,
+    idle: Mutex<Idle>,
     is_making_spare: AtomicBool,
+}
+
+#[derive(Default)]
+struct Idle {
+    /// Each with the time when it was given back, the earliest first.
+    mappings: VecDeque<(Mapped, Instant)>,
+    /// How many more than [`KEPT_IDLE`] have proved to be needed.
+    extra: usize,
+    /// The sizes of the last mappings that were freed for lack of room.
+    freed: VecDeque<usize>,
+}
+
+impl Idle {
+    /// The most recently used mapping that suits, since it is the likeliest to be in a CPU's cache.
+    fn take(&mut self, bytes: usize, shared: bool) -> Option<Mapped> {
+        if let Some(at) = self.position(bytes, shared) {
+            return self.mappings.remove(at).map(|(mapped, _)| mapped);
+        }
+        if let Some(at) = self.freed.iter().position(|&freed| fits(bytes, freed)) {
+            self.freed.remove(at);
+            self.extra += 1;
+        }
+        None
+    }
+
+    fn position(&mut self, bytes: usize, shared: bool) -> Option<usize> {
+        self.mappings.iter_mut().rposition(|(mapped, _)| mapped.suits(bytes, shared))
+    }
+
+    /// Keeps a mapping, and returns one that there is no longer any reason to keep.
+    fn put(&mut self, mapped: Mapped, now: Instant) -> Option<Mapped> {
+        self.mappings.push_back((mapped, now));
+        let is_full = self.mappings.len() > KEPT_IDLE + self.extra;
+        let is_unused = self.mappings.len() > KEPT_IDLE && now - self.mappings[0].1 > LONGEST_IDLE;
+        if is_unused {
+            self.extra = self.extra.saturating_sub(1);
+        } else if is_full {
+            self.freed.truncate(REMEMBERED - 1);
+            self.freed.push_front(self.mappings[0].0.array.bytes().len());
+        } else {
+            return None;
+        }
+        self.mappings.pop_front().map(|(mapped, _)| mapped)
+    }
 }
 
 impl Pool {
@@ -103,11 +161,9 @@ impl Pool {
 
     fn array(self: &Arc<Self>, bytes: usize, shared: bool) -> std::io::Result<Array> {
         let mut idle = lock(&self.idle);
-        let suitable = idle.iter_mut().rposition(|mapped| mapped.suits(bytes, shared));
-        let used = suitable.map(|at| idle.remove(at).array);
+        let used = idle.take(bytes, shared).map(|mapped| mapped.array);
         // A program that reads only once never gets here with a used array, and needs no spare.
-        let lacks_spare =
-            shared && used.is_some() && !idle.iter_mut().any(|mapped| mapped.suits(bytes, true));
+        let lacks_spare = shared && used.is_some() && idle.position(bytes, true).is_none();
         drop(idle);
         if lacks_spare {
             self.make_spare(bytes);
@@ -136,10 +192,7 @@ impl Pool {
     }
 
     fn give_back(&self, mapped: Mapped) {
-        let mut idle = lock(&self.idle);
-        idle.push(mapped);
-        let _unmapped_after_unlocking = (idle.len() > MAX_IDLE).then(|| idle.remove(0));
-        drop(idle);
+        let _unmapped_after_unlocking = lock(&self.idle).put(mapped, Instant::now());
     }
 }
 
@@ -233,7 +286,29 @@ mod tests {
             while pool.is_making_spare.load(Relaxed) {
                 std::thread::yield_now();
             }
-            assert_eq!(lock(&pool.idle).len(), round.min(1));
+            assert_eq!(lock(&pool.idle).mappings.len(), round.min(1));
         }
+    }
+
+    /// Holds `count` arrays at once, and says how many of them were new.
+    fn burst(pool: &Arc<Pool>, count: usize) -> usize {
+        let take = |_| pool.take::<u8>(MAPPED_BYTES, Writers::Client).unwrap();
+        let mut arrays: Vec<_> = (0..count).map(take).collect();
+        arrays.iter_mut().map(|array| usize::from(std::mem::replace(&mut array[0], 1) == 0)).sum()
+    }
+
+    #[test]
+    fn a_pool_learns_how_many_arrays_to_keep_and_frees_them_once_they_are_unused() {
+        let (pool, many) = (Arc::<Pool>::default(), 3 * KEPT_IDLE);
+        assert_eq!(burst(&pool, many), many);
+        assert_eq!(lock(&pool.idle).mappings.len(), KEPT_IDLE, "one burst is not yet a habit");
+        assert_eq!([many; 3].map(|count| burst(&pool, count)), [many - KEPT_IDLE, 0, 0]);
+
+        let (mut idle, later) = (lock(&pool.idle), Instant::now() + 2 * LONGEST_IDLE);
+        for _ in 0..many {
+            let mapped = idle.take(MAPPED_BYTES, false).unwrap();
+            idle.put(mapped, later);
+        }
+        assert_eq!((idle.mappings.len(), idle.extra), (KEPT_IDLE, 0));
     }
 }

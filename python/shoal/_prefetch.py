@@ -1,0 +1,47 @@
+"""How many batches a loader fetches ahead, when its user has not said.
+
+Each batch in flight keeps about one core busy, holds its memory, and grows older while it waits. So
+a loader begins with two, and adds one whenever the trainer had to wait, as far as this process's
+share of the cores and of the memory allows. It gives one up when batches grow old in the queue.
+"""
+
+import os
+
+from . import _native
+
+LEAST, MOST = 2, 8
+MAX_BYTES = 4 << 30
+# The batches that all of a host's trainers fetch ahead take at most this part of its memory.
+MEMORY_SHARE = 1 / 8
+# Taking a batch that is ready is much quicker than this.
+WAIT_SECONDS = 0.001
+# Well under the lag that gives a `LagWarning`.
+STALE_SECONDS = 1.0
+
+
+class Depth:
+    """The number of batches to fetch ahead: `fixed`, or else one that follows the trainer."""
+
+    def __init__(self, fixed: int | None) -> None:
+        self.batches = fixed or LEAST
+        self._is_fixed = fixed is not None
+        ranks = _local_ranks()
+        self._cores = _native.cores() // ranks
+        self._bytes = min(MAX_BYTES, int(_native.memory_bytes() * MEMORY_SHARE) // ranks)
+
+    def observe(self, waited: float, queued: float, batch_bytes: int) -> None:
+        """Learns from a batch that was asked for `queued` seconds ago, and waited for `waited`."""
+        if self._is_fixed:
+            return
+        if waited >= WAIT_SECONDS:
+            self.batches += 1
+        elif queued > STALE_SECONDS:
+            self.batches -= 1
+        fit = self._bytes // max(batch_bytes, 1)
+        self.batches = max(LEAST, min(self.batches, MOST, self._cores, fit))
+
+
+def _local_ranks() -> int:
+    """How many trainers share this host, as `torchrun` says."""
+    ranks = os.environ.get("LOCAL_WORLD_SIZE", "")
+    return max(int(ranks), 1) if ranks.isdecimal() else 1
