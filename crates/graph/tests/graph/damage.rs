@@ -144,14 +144,16 @@ fn compaction_never_makes_damage_look_sound() {
     let (mut refusals, mut replacements) = (HashSet::new(), HashSet::new());
     for file in &with_every_file().replica.checkpoint().manifest().files {
         let kind = file.name.split('.').next().unwrap().to_owned();
-        for eighth in 0..8 {
+        for (eighth, expires) in (0..8).flat_map(|eighth| [(eighth, false), (eighth, true)]) {
             let mut pair = with_every_file();
             let (bit, place) =
                 (9 + eighth * (file.bytes - 1), format!("{} at {eighth}/8", file.name));
             flip(&pair.dir.path().join(&file.name), bit.min(file.bytes * 8 - 1));
             pair.write(2, 9, 300);
-            // With the old epochs gone, the files of versions are sparse enough to be rewritten.
-            pair.replica.retain(pair.replica.applied(), &[]);
+            if expires {
+                // With the old epochs gone, the files of versions are sparse enough to be rewritten.
+                pair.replica.retain(pair.replica.applied(), &[]);
+            }
             match pair.replica.compact_fully(&mut |_| ()) {
                 Ok(()) => {}
                 Err(StoreError::Damaged(_)) => drop(refusals.insert(kind.clone())),

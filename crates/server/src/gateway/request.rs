@@ -11,7 +11,7 @@ use shoal_types::{NodeId, Schema, Time};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
-use super::row_order::RowOrder;
+use super::row_order::{RowOrder, check_sequence_times};
 use super::times::Times;
 
 /// A write that is well formed.
@@ -50,6 +50,9 @@ impl Name {
 
 impl Write {
     pub fn check(mut request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
+        if schema.timed.is_some() {
+            check_sequence_times(&request)?;
+        }
         let times = Times::take(&mut request, schema)?;
         let WriteRequest {
             key,

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use shoal_protocol::Error;
-use shoal_protocol::proto::Sequence;
+use shoal_protocol::proto::{Sequence, WriteRequest};
 use shoal_types::{NodeId, Time};
 
 pub(crate) struct RowOrder {
@@ -61,10 +61,36 @@ impl RowOrder {
         self.sorted.iter().map(|&(_, place)| place)
     }
 
+    /// Whether a node that was missing before the write is still missing when its row at `place` has its
+    /// turn. In a sequence, an earlier record may have created it.
+    pub fn finds_no_node(&self, id: NodeId, place: usize) -> bool {
+        self.edges_before.is_none() || self.first_of(id) == Some(place)
+    }
+
     /// The place of the row that can create a node: its oldest, unless one of its edges comes before that.
     pub fn first_of(&self, id: NodeId) -> Option<usize> {
         oldest(&self.sorted, id).filter(|_| !self.edge_is_first.contains(&id))
     }
+}
+
+/// Refuses a sequence for a graph with times, if its times fall or its rows have no place among the
+/// times of its edges.
+pub fn check_sequence_times(request: &WriteRequest) -> Result<(), Error> {
+    let WriteRequest { ids, time, row_time, sequence: Some(sequence), .. } = request else {
+        return Ok(());
+    };
+    let fits_among_edges = |(&before, row): (&u32, &Time)| {
+        let (earlier, later) = time.split_at(time.len().min(before as usize));
+        earlier.last().is_none_or(|edge| edge <= row) && later.first().is_none_or(|it| row <= it)
+    };
+    let is_in_order = time.is_sorted()
+        && row_time.is_sorted()
+        && sequence.edges_before.iter().zip(row_time).all(fits_among_edges);
+    if (row_time.len() == ids.len() || time.is_empty()) && is_in_order {
+        return Ok(());
+    }
+    let problem = "the times of a sequence must not fall, and one with edges needs row_time";
+    Err(Error::InvalidArgument(problem.into()))
 }
 
 fn oldest(sorted: &[(NodeId, usize)], id: NodeId) -> Option<usize> {

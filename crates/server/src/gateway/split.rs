@@ -130,7 +130,7 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], settles: bool, p
     for place in write.row_order.places() {
         let (id, node) = (write.ids()[write.rows()][place], handles[write.rows()][place]);
         let is_unborn = node.unborn_place().is_some();
-        if write.keeps_rows && !is_unborn {
+        if write.keeps_rows && !(is_unborn && write.row_order.finds_no_node(id, place)) {
             continue;
         }
         let time = write.times.rows.get(place).copied();

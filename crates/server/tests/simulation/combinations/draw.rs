@@ -148,11 +148,13 @@ impl Dice {
         }
         // Where nodes go idle, a gateway that is behind may refuse a sequence that the model takes.
         let has_all_times = graph.schema.timed.is_none() || write.row_time.len() == write.ids.len();
-        if graph.schema.drops_idle() || !has_all_times || self.chance(30) {
+        if graph.schema.drops_idle() || self.chance(if has_all_times { 30 } else { 90 }) {
             return write;
         }
-        write.time.sort_unstable();
-        write.row_time.sort_unstable();
+        if self.chance(90) {
+            write.time.sort_unstable();
+            write.row_time.sort_unstable();
+        }
         let mut edges_before = Vec::from_iter((0..write.ids.len()).map(|at| {
             let Some(time) = write.row_time.get(at) else {
                 return self.below(write.src.len() + 1) as u32;

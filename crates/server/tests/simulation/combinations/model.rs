@@ -75,7 +75,6 @@ impl Graph {
 
         for at in Self::rows_in_order(write)? {
             let id = write.ids[at];
-            let is_new = !self.nodes.contains_key(&id);
             let before = write.sequence.as_ref().map_or(0, |it| it.edges_before[at] as usize);
             let follows_edge =
                 (0..before).any(|edge| write.src[edge] == id || write.dst[edge] == id);
@@ -91,7 +90,9 @@ impl Graph {
             if first_edge.is_some_and(|edge| edge < time) {
                 return Err("an edge is earlier than the first row of its end");
             }
-            if is_new || !write.keep_rows {
+            // Each record of a sequence finds the nodes that the records before it have created.
+            let earlier = if write.sequence.is_some() { &next } else { self };
+            if !(write.keep_rows && earlier.nodes.contains_key(&id)) {
                 next.add_row(id, time, write.x[at * width..][..width].to_vec());
             }
         }
@@ -227,6 +228,16 @@ impl Graph {
 
     fn check_times(&self, write: &WriteRequest) -> Result<(), &'static str> {
         let Some(timed) = self.schema.timed else { return Ok(()) };
+        if let Some(sequence) = &write.sequence {
+            let mut times = write.time.clone();
+            for (&before, &time) in sequence.edges_before.iter().zip(&write.row_time).rev() {
+                times.insert(before as usize, time);
+            }
+            let lacks_times = !write.src.is_empty() && write.row_time.len() < write.ids.len();
+            if lacks_times || !times.is_sorted() {
+                return Err("the records of a sequence lack times, or are out of order");
+            }
+        }
         for &time in write.time.iter().chain(&write.row_time) {
             if time == Time::MIN || time == Time::MAX {
                 return Err("a time is not valid");
