@@ -7,6 +7,10 @@
 //! measures a class well. A row starts with its class's rate. After that its own hits and misses
 //! adjust the estimate.
 //!
+//! A written node's row number says only when it was created, so its class gives just the mean rate
+//! of such nodes. The popular ones among them get in by being missed several times in a row, and stay
+//! by their hits.
+//!
 //! When the seeds move to another part of the graph, the partitions' shares of recent reads stop
 //! matching the long-term counts. The counts are then replaced at once, so the old rows are
 //! evicted.
@@ -88,14 +92,10 @@ impl Score {
     }
 
     /// The score of a row of this class that has been missed `sightings` times recently. Two misses
-    /// are mostly chance.
+    /// are mostly chance. Each further one counts as a read in every period.
     #[inline]
     pub fn given_sightings(self, sightings: u16) -> Self {
-        match sightings {
-            0 | 1 => self,
-            2 => Self((self.0 + self.0 / 2).min(Self::MAX)),
-            _ => Self((2 * self.0).clamp(3 * Self::ONE_READ, Self::MAX)),
-        }
+        Self((self.0 + sightings.saturating_sub(2) * Self::ONE_READ).min(Self::MAX))
     }
 
     /// The new score after a period in which the row had `hits` hits.

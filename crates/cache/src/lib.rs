@@ -34,7 +34,7 @@ use self::set::{Entry, SET_WORDS, Set, WAYS};
 pub use self::versions::{Version, VersionCache};
 
 /// Part of a shared cache's name, so that releases which lay it out differently keep apart.
-const LAYOUT_VERSION: u64 = 4;
+const LAYOUT_VERSION: u64 = 5;
 /// How many nodes ahead sets and rows are prefetched.
 const AHEAD: usize = 12;
 /// A reader this many epochs behind a cached row is on a snapshot, and may put its own in its place.
@@ -219,7 +219,7 @@ impl Cache {
                     }
                 }
                 None => {
-                    let sightings = set.count_miss(tag);
+                    let sightings = set.count_miss(tag, place);
                     let score = forecast.of(self.row_of(node)).given_sightings(sightings);
                     if set.victim(score).is_some() {
                         visit.wanted.push(Wanted { node, place, score });

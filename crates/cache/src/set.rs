@@ -3,10 +3,11 @@
 //! Words 0 to 3 hold an [`Entry`] for each way. Word 4 is the version, which is odd while a writer
 //! has locked the set. Word 5 is the newest epoch of any invalidation of a node that maps to this
 //! set, cached or not. Word 6 holds each way's score and its hits in this period. Word 7 holds four
-//! nodes that were missed recently.
+//! nodes that were missed recently, which the set *watches* for further misses.
 //!
 //! The last two words only steer eviction, so races in updating them do no harm.
 
+use std::hint::select_unpredictable;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
@@ -25,6 +26,13 @@ const MISSED: usize = 7;
 /// Each way's counter holds its hits in this many low bits, and its score above them.
 const HIT_BITS: u32 = 6;
 const MAX_HITS: u16 = (1 << HIT_BITS) - 1;
+
+/// Each node that was missed has its number of sightings in this many low bits, and part of its tag
+/// above them.
+const SIGHTING_BITS: u32 = 3;
+const MAX_SIGHTINGS: u16 = (1 << SIGHTING_BITS) - 1;
+/// A set begins to watch the node of one miss in this many.
+const WATCHED_ONE_IN: u32 = 3;
 
 /// What a way holds: 24 bits of tag, 39 bits of epoch, and whether it is open. Zero means empty.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -142,14 +150,21 @@ impl Set<'_> {
         }
     }
 
-    /// Remembers a miss, and says how often this node has been missed recently, up to three times.
+    /// Notes a miss, and says how often this node has been missed since the set began to watch it.
+    ///
+    /// Most misses are of rows that will not be read again soon. If each began a watch, one batch could
+    /// push every earlier node out of the list. So only some do, chosen by a hash of `chance`.
     #[inline]
-    pub fn count_miss(self, tag: u32) -> u16 {
-        let mark = (tag as u16).wrapping_add(1) << 2;
+    pub fn count_miss(self, tag: u32, chance: u32) -> u16 {
+        let mark = (tag as u16).wrapping_add(1) << SIGHTING_BITS;
         let missed = self.0[MISSED].load(Relaxed);
-        let earlier = self.lanes(MISSED).into_iter().find(|&lane| lane & !3 == mark);
-        let sightings = earlier.map_or(1, |lane| ((lane & 3) + 1).min(3));
-        self.0[MISSED].store(missed << u16::BITS | u64::from(mark | sightings), Relaxed);
+        let earlier = self.lanes(MISSED).into_iter().find(|&lane| lane & !MAX_SIGHTINGS == mark);
+        let sightings = earlier.map_or(1, |lane| ((lane & MAX_SIGHTINGS) + 1).min(MAX_SIGHTINGS));
+        let is_chosen =
+            (chance ^ missed as u32).wrapping_mul(0x9e37_79b9) < u32::MAX / WATCHED_ONE_IN;
+        let watched = missed << u16::BITS | u64::from(mark | sightings);
+        let next = select_unpredictable(is_chosen | earlier.is_some(), watched, missed);
+        self.0[MISSED].store(next, Relaxed);
         sightings
     }
 
