@@ -37,6 +37,12 @@ class Names:
             )
         return ids
 
+    def hints(self, name: str, value: Any, timeout: float | None) -> Any:
+        """Placement hints, with any strings converted to ids. An unknown string is no hint."""
+        if not self.exist or (strings := _strings(name, value)) is None:
+            return value
+        return self.ids(name, strings, timeout, lenient=True)
+
     def ids_to_create(self, name: str, value: Any, timeout: float | None) -> Ids:
         """Ids that a write may create. New strings get ids, and an integer must have a string."""
         if self.exist and (strings := _strings(name, value)) is not None:

@@ -55,7 +55,7 @@ class Client:
     def seen(self) -> int: ...
     def write(
         self,
-        edges: tuple[bytes, bytes],
+        edges: tuple[bytes, bytes, bytes, bytes],
         rows: tuple[bytes, bytes, bytes],
         columns: tuple[bytes, bytes, bytes, bytes],
         key_and_create_missing: tuple[str | None, bool],

@@ -139,6 +139,8 @@ class Graph(Reader):
         row_time: Any = None,
         create_missing: bool = False,
         near: ArrayLike | None = None,
+        src_near: ArrayLike | None = None,
+        dst_near: ArrayLike | None = None,
         key: str | None = None,
         timeout: float | None = None,
     ) -> Ack:
@@ -156,6 +158,8 @@ class Graph(Reader):
             near: For each of `ids`, an existing node that it will mostly share neighbors with, or
                 -1. A new node is stored beside it, which makes batches faster and never changes
                 them. Without it, a new node is stored beside its neighbors in this write.
+            src_near, dst_near: The same for each of `src` and of `dst`, to place the nodes that
+                `create_missing` makes.
             key: Names the write, so that sending it again applies it once. After Ctrl-C the
                 outcome is not known, and only a write that was given a key can be sent again.
             timeout: Seconds, in place of the connection's.
@@ -176,6 +180,11 @@ class Graph(Reader):
         def times(name: str, value: Any, count: int) -> bytes:
             return _times.times(name, value, count, self.time_unit, round_up=True).tobytes()
 
+        def hints(name: str, value: Any, count: int) -> bytes:
+            if value is None:
+                return b""
+            return _times.int64s(name, self._names.hints(name, value, timeout), count).tobytes()
+
         columns = (
             b"" if time is None else times("time", time, len(src)),
             b"" if edge_attr is None else _times.edge_attr(edge_attr, len(src), self.edge_dim),
@@ -184,11 +193,16 @@ class Graph(Reader):
         )
         key = None if key is None else _checks.text("key", key)
         ack, is_very_late = self._client.write(
-            (src.tobytes(), dst.tobytes()),
+            (
+                src.tobytes(),
+                dst.tobytes(),
+                hints("src_near", src_near, len(src)),
+                hints("dst_near", dst_near, len(dst)),
+            ),
             (
                 ids.tobytes(),
                 b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype),
-                b"" if near is None else _times.int64s("near", near, len(ids)).tobytes(),
+                hints("near", near, len(ids)),
             ),
             columns,
             (key, create_missing),

@@ -110,7 +110,7 @@ impl Client {
     fn write(
         &self,
         py: Python,
-        edges: (&[u8], &[u8]),
+        edges: (&[u8], &[u8], &[u8], &[u8]),
         rows: (&[u8], &[u8], &[u8]),
         columns: (&[u8], &[u8], &[u8], &[u8]),
         key_and_create_missing: (Option<&str>, bool),
@@ -120,6 +120,7 @@ impl Client {
         let [time, e_id, row_time] = &[time, e_id, row_time].map(call::ids);
         let ack = call(py, timeout, |call| {
             let [src, dst, ids, near] = &[edges.0, edges.1, rows.0, rows.2].map(call::ids);
+            let [src_near, dst_near] = &[edges.2, edges.3].map(call::ids);
             let (key, create_missing) = key_and_create_missing;
             self.0.write(
                 &Write {
@@ -133,6 +134,8 @@ impl Client {
                     row_time,
                     create_missing,
                     near,
+                    src_near,
+                    dst_near,
                     keep_rows: false,
                     edges_before: None,
                     // The Python package has already checked this.

@@ -83,3 +83,44 @@ def test_a_date_that_the_unit_cannot_hold_is_refused(start_cluster, tmp_path, ye
         refused = subprocess.run(command, input=line, capture_output=True, text=True)
         assert refused.returncode == 1
         assert "from 1970" in refused.stderr
+
+
+@pytest.mark.parametrize("node", [int, "n{}".format])
+def test_new_nodes_live_beside_their_hints(start_cluster, tmp_path, node):
+    """No new node has an old neighbor, so only its hint can put it in the right partition."""
+    cluster, old = start_cluster(1), [node(number) for number in range(24)]
+    nodes, edges = {"id": old, "x": [0.5] * 24}, {"src": old, "dst": old}
+    graph = shoal.import_graph(cluster.address, nodes, edges, partitions=8, partitioner="hash")
+    ingest = [BIN / "shoal", "ingest", "--cluster", cluster.address, "--create-missing", "--name"]
+    # The last node of each kind has no hint.
+    near, src_near, dst_near = hints = [[*old[start::3], None] for start in range(3)]
+
+    def from_python(ids, src, dst):
+        none = -1 if node is int else ""
+        near, src_near, dst_near = ([*some[:-1], none] for some in hints)
+        rows = {"ids": ids, "x": np.ones((9, 1), np.float32), "near": near}
+        graph.write(
+            src=src, dst=dst, src_near=src_near, dst_near=dst_near, create_missing=True, **rows
+        )
+
+    def from_lines(ids, src, dst):
+        lines = [{"id": ids[at], "x": [1], "near": near[at]} for at in range(9)]
+        ends = {"src": src, "dst": dst, "src_near": src_near, "dst_near": dst_near}
+        lines += pa.table(ends).to_pylist()
+        run(*ingest, "lines", input="\n".join(map(json.dumps, lines)))
+
+    def from_files(ids, src, dst):
+        add_file(tmp_path / "nodes", id=ids, branch=near, x=np.ones(9, np.float32))
+        add_file(tmp_path / "edges", a=src_near, src=src, dst=dst, b=dst_near)
+        files = ["--nodes", tmp_path / "nodes", "--edges", tmp_path / "edges"]
+        run(*ingest, "files", *files, "--near", "branch", "--src-near", "a", "--dst-near", "b")
+
+    for number, write in enumerate([from_python, from_lines, from_files], start=1):
+        new = [[node(100 * number + 10 * kind + at) for at in range(9)] for kind in range(3)]
+        write(*new)
+        graph.write(src=old[:1], dst=old[:1])
+        for nodes, beside in zip(new, hints, strict=True):
+            assert graph.owner(nodes).tolist()[:-1] == graph.owner(beside[:-1]).tolist()
+        assert graph.features(new[0] + new[1]).x.ravel().tolist() == [1] * 9 + [0] * 9
+    with pytest.raises(shoal.InvalidArgument, match="dst_near"):
+        graph.write(src=old, dst=old, dst_near=old[:1])

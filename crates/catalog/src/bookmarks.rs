@@ -31,6 +31,10 @@ impl Bookmarks {
         self.0.get(name).map_or(&[], Vec::as_slice)
     }
 
+    pub fn all(&self) -> BTreeMap<String, Vec<u8>> {
+        self.0.clone()
+    }
+
     pub fn apply(&mut self, BookmarkMove { name, from, to }: &BookmarkMove) -> Result<(), Refusal> {
         if self.get(name) != from {
             return Err(Refusal::Bookmark(format!(

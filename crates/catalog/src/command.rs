@@ -3,6 +3,7 @@
 //! A proposal can be lost, delayed or sent twice, so every command is safe to repeat: a repeat either
 //! gives the same answer or is refused and changes nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -205,6 +206,8 @@ pub enum Command {
         /// As [`Listing::looked`].
         looked: Epoch,
     },
+    /// Changes nothing. Gives [`Outcome::Bookmarks`]. From format version 9.
+    ListBookmarks,
 }
 
 impl Command {
@@ -309,6 +312,8 @@ pub enum Outcome {
     Bookmark(Vec<u8>),
     /// The claim holds, with these homes in place of the ones that it asked for.
     Homes(Homes),
+    /// Every bookmark, as the writes up to this epoch left it.
+    Bookmarks(Epoch, BTreeMap<String, Vec<u8>>),
 }
 
 /// Why a command changed nothing.

@@ -1,11 +1,11 @@
 //! Writes.
 
 use std::cell::Cell;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Instant;
 
 use bytes::Bytes;
-use shoal_protocol::limits::GATEWAY_HEADER;
+use shoal_protocol::limits::{GATEWAY_HEADER, MAX_MESSAGE_BYTES};
 use shoal_protocol::{Error, ServerId, proto};
 use shoal_types::{Epoch, Position, Time, Timed};
 
@@ -47,6 +47,10 @@ pub struct Write<'a> {
     /// goes in the same partition as the existing node named here. A negative or unknown hint is
     /// ignored.
     pub near: &'a [i64],
+    /// Optional hints as in `near`, one for each of `src`, which place the nodes that `create_missing` makes.
+    pub src_near: &'a [i64],
+    /// The same for each of `dst`.
+    pub dst_near: &'a [i64],
     /// Leaves the row of each of `ids` that exists already as it is.
     pub keep_rows: bool,
     /// Promises that every node that this may create has been [registered](crate::Names::register).
@@ -114,6 +118,18 @@ impl Client {
             .map(|reply| reply.value.into())
     }
 
+    /// Every bookmark, and the epoch that holds exactly the writes that have moved them. It holds every
+    /// write that was acknowledged before this call.
+    pub fn bookmarks(&self, call: &Call) -> Result<(Epoch, BTreeMap<String, Vec<u8>>), Error> {
+        let request = proto::ListBookmarksRequest {};
+        let reply = self.cluster.ask(self.deadline(call), request, async |graph, request| {
+            graph.max_decoding_message_size(MAX_MESSAGE_BYTES).list_bookmarks(request).await
+        })?;
+        self.advance_to(Epoch(reply.epoch));
+        let bookmarks = reply.bookmarks.into_iter().map(|(name, value)| (name, value.into()));
+        Ok((Epoch(reply.epoch), bookmarks.collect()))
+    }
+
     /// Moves the graph's clock forward to `to`, and says where it is. It needs an operator's rights.
     pub fn move_clock(&self, to: Time, call: &Call) -> Result<Time, Error> {
         let request = proto::MoveClockRequest { to };
@@ -152,6 +168,8 @@ impl Client {
             row_time: write.row_time.to_vec(),
             create_missing: write.create_missing,
             near: write.near.to_vec(),
+            src_near: write.src_near.to_vec(),
+            dst_near: write.dst_near.to_vec(),
             keep_rows: write.keep_rows,
             ids_have_names: write.ids_have_names,
             sequence: write.edges_before.map(|it| proto::Sequence { edges_before: it.to_vec() }),

@@ -29,7 +29,8 @@ impl crate::proto::WriteRequest {
     pub fn checked_size(&self) -> Result<usize, crate::Error> {
         let numbers =
             [&self.src, &self.dst, &self.ids, &self.time, &self.e_id, &self.row_time, &self.near];
-        let bytes = numbers.iter().map(|column| size_of_val(&column[..])).sum::<usize>()
+        let numbers = numbers.into_iter().chain([&self.src_near, &self.dst_near]);
+        let bytes = numbers.map(|column| size_of_val(&column[..])).sum::<usize>()
             + self.sequence.as_ref().map_or(0, |it| size_of_val(&it.edges_before[..]))
             + self.x.len()
             + self.edge_attr.len();

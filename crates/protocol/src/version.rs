@@ -29,6 +29,8 @@ pub const SEQUENCES: u8 = 9;
 /// A server that supports this version can send 8-bit rows. Nothing of them is stored, so it need not
 /// wait for the cluster to use the version.
 pub const FLOAT8_ROWS: u8 = 9;
+/// From this version on, the catalog lists a graph's bookmarks.
+pub const LISTED_BOOKMARKS: u8 = 9;
 
 /// With this variable, as in `8-9`, a debug build poses as another release, for tests of upgrades.
 const POSE_AS: &str = "SHOAL_POSE_AS_VERSIONS";

@@ -136,6 +136,11 @@ impl Catalog {
                 Ok(self.recall(*key, *contents)?.map_or(Outcome::Done, Outcome::Committed))
             }
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
+            // This entry's writes are committed later, so they are in neither the epoch nor the bookmarks.
+            Command::ListBookmarks => {
+                self.require_graph()?;
+                Ok(Outcome::Bookmarks(self.state.newest(), self.bookmarks.all()))
+            }
             Command::Announce { write, piece, ids } => {
                 self.register.announce(*write, *piece, ids);
                 Ok(Outcome::Done)

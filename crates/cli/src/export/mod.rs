@@ -6,6 +6,7 @@
 mod sort;
 mod table;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -24,7 +25,11 @@ use crate::tables;
 /// Where the tables are until they are complete.
 const UNFINISHED: &str = "unfinished";
 const TABLES: [&str; 2] = ["nodes", "edges"];
+const DESCRIPTION: &str = "export.json";
 const INTERRUPTED: i32 = 130;
+
+/// The value of each bookmark at the exported epoch, in hexadecimal, by its name.
+type Bookmarks = BTreeMap<String, String>;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +41,7 @@ pub struct Args {
     /// `export.json`.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// The epoch to export [default: the newest].
+    /// The epoch to export [default: the newest, with its bookmarks].
     #[arg(long, value_name = "N")]
     epoch: Option<u64>,
     /// How many files to write at once. Each loads the cluster about as much as one trainer.
@@ -58,11 +63,8 @@ pub fn run(args: Args) -> Result<()> {
         ..Options::default()
     };
     let client = Client::connect(&args.cluster.addresses, options)?;
-    if let Err(error) = args.epoch.map_or_else(|| client.catch_up(&briefly()), |_| Ok(())) {
-        eprintln!("warning: the export may lack the last writes: {error}");
-    }
-    let snapshot = match args.epoch {
-        Some(epoch) => client.snapshot(At::Epoch(Epoch(epoch)), &Call::default())?,
+    let (snapshot, bookmarks) = match args.epoch {
+        Some(epoch) => (client.snapshot(At::Epoch(Epoch(epoch)), &Call::default())?, None),
         None => newest_whole(&client, &args)?,
     };
     fs::create_dir_all(&args.out).with_context(|| format!("cannot make {}", args.out.display()))?;
@@ -75,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
         std::process::exit(INTERRUPTED);
     })?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.get()).build()?;
-    let written = pool.install(|| write(&snapshot, &out));
+    let written = pool.install(|| write(&snapshot, bookmarks.as_ref(), &out));
     let [nodes, edges] = written.inspect_err(|_| pin.release_if_new())?;
     pin.release();
 
@@ -85,26 +87,45 @@ pub fn run(args: Args) -> Result<()> {
         if schema.timed.is_some() { "versions of nodes" } else { "nodes" },
         snapshot.epoch()
     );
+    let bookmarks = bookmarks.filter(|all| !all.is_empty());
+    let bookmarks =
+        bookmarks.map(|_| format!(" --bookmarks {}", args.out.join(DESCRIPTION).display()));
     println!(
-        "shoal import --cluster ADDRS --nodes {} --edges {}{}",
+        "shoal import --cluster ADDRS --nodes {} --edges {}{}{}",
         nodes_at.display(),
         edges_at.display(),
         tables::import_flags(&schema),
+        bookmarks.unwrap_or_default(),
     );
     Ok(())
 }
 
 /// The newest epoch, unless a partition's replicas have halted before it. Then it is their last.
-fn newest_whole(client: &Client, args: &Args) -> Result<Snapshot> {
+/// The catalog knows only the newest epoch's bookmarks.
+fn newest_whole(client: &Client, args: &Args) -> Result<(Snapshot, Option<Bookmarks>)> {
+    let caught_up = client.catch_up(&briefly());
+    if let Err(error) = &caught_up {
+        eprintln!("warning: the export may lack the last writes: {error}");
+    }
     let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
     let status = admin.status_of(args.graph.given.as_deref());
     let Some(epoch) = status.ok().and_then(|status| status.halted_at()) else {
-        return Ok(client.snapshot(At::Newest, &Call::default())?);
+        let (at, bookmarks) = match caught_up.and_then(|()| client.bookmarks(&briefly())) {
+            Ok((epoch, all)) => {
+                let all = all.into_iter().map(|(name, value)| (name, hex::encode(value)));
+                (At::Epoch(epoch), Some(all.collect()))
+            }
+            Err(error) => {
+                eprintln!("note: the export will not record the graph's bookmarks: {error}");
+                (At::Newest, None)
+            }
+        };
+        return Ok((client.snapshot(at, &Call::default())?, bookmarks));
     };
     eprintln!(
         "warning: a partition has halted, so the export lacks every write after epoch {epoch}"
     );
-    Ok(client.snapshot(At::Pin(&halt_pin(epoch)), &Call::default())?)
+    Ok((client.snapshot(At::Pin(&halt_pin(epoch)), &Call::default())?, None))
 }
 
 /// A short deadline for calls to the catalog. An export can go on if they fail.
@@ -161,7 +182,7 @@ impl Pin {
 }
 
 /// Writes the tables and their description, and returns how many rows each has.
-fn write(snapshot: &Snapshot, out: &Path) -> Result<[u64; 2]> {
+fn write(snapshot: &Snapshot, bookmarks: Option<&Bookmarks>, out: &Path) -> Result<[u64; 2]> {
     let (schema, unfinished) = (snapshot.client().schema(), out.join(UNFINISHED));
     let folders = TABLES.map(|table| unfinished.join(table));
     for folder in &folders {
@@ -188,8 +209,9 @@ fn write(snapshot: &Snapshot, out: &Path) -> Result<[u64; 2]> {
         "version": 1, "epoch": snapshot.epoch(), "nodes": nodes, "edges": edges,
         "dim": schema.dim, "dtype": schema.dtype, "directed": schema.directed, "repeats": schema.repeats,
         "time": schema.timed, "edge_dim": schema.attr_dim, "edge_ids": schema.edge_ids,
+        "bookmarks": bookmarks,
     });
-    let description = out.join("export.json");
+    let description = out.join(DESCRIPTION);
     fs::write(&description, format!("{about:#}\n"))?;
     sync(&description)?;
     for (folder, table) in folders.iter().zip(TABLES) {

@@ -1,6 +1,7 @@
 //! `shoal import`: loads a graph from Parquet or CSV files, or straight from a generator.
 
 mod bars;
+mod bookmarks;
 mod settle;
 mod summary;
 mod time;
@@ -16,6 +17,7 @@ use shoal_import::{Options, Share};
 use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
+use self::bookmarks::Bookmarks;
 use crate::cluster::{Cluster, GraphName};
 use crate::columns;
 use crate::generator::WithTimes;
@@ -58,6 +60,10 @@ pub struct Args {
     /// Import no records. The graph gets the columns of the files, for `shoal ingest` or writes to fill.
     #[arg(long, conflicts_with = "generate")]
     empty: bool,
+    /// The export.json of the export that is imported. The graph gets its bookmarks, so that each
+    /// ingest goes on with the first record that the export lacks. With --empty it is ignored.
+    #[arg(long, value_name = "FILE", conflicts_with = "generate")]
+    bookmarks: Option<PathBuf>,
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
@@ -210,6 +216,8 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let bookmarks =
+        args.bookmarks.as_deref().filter(|_| !args.empty).map(Bookmarks::read).transpose()?;
     let bars = bars::Bars::new();
     let (source, options) = (args.source()?, args.options());
     let options = Options { dialer: shoal_protocol::Dialer::from_environment()?, ..options };
@@ -217,6 +225,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         shoal_import::import_with_progress(&args.cluster.addresses, &*source, &options, &bars);
     if imported.as_ref().is_ok_and(|imported| imported.committed) {
         settle::wait(&args.cluster.addresses, &options.graph)?;
+        if let Some(bookmarks) = bookmarks {
+            bookmarks.set(&args.cluster.addresses, &options.graph, options.patience)?;
+        }
     }
     let timing = bars.finish();
     let imported = imported.inspect_err(|error| {

@@ -9,7 +9,7 @@ use std::collections::HashSet;
 
 use shoal_client::{Time, Timed, Write};
 
-use super::input::Record;
+use super::input::{NO_HINT, Record};
 
 /// No further record joins a write of this size.
 const WRITE_BYTES: usize = 1 << 20;
@@ -39,6 +39,8 @@ pub struct Batch {
     e_id: Vec<i64>,
     row_time: Vec<Time>,
     edges_before: Vec<u32>,
+    /// The placement hints for `src`, `dst` and `ids`.
+    near: [Vec<i64>; 3],
     /// For each record that has a time of its own, that time and the one that it was given.
     times: Vec<(Time, Time)>,
     /// Without sequences, the nodes whose next row must wait for another write.
@@ -48,7 +50,7 @@ pub struct Batch {
 impl Batch {
     pub fn new(rules: Rules) -> Self {
         let (src, dst, ids, x, time, edge_attr, e_id, row_time) = Default::default();
-        let (edges_before, times, closed) = Default::default();
+        let (edges_before, near, times, closed) = Default::default();
         Self {
             rules,
             src,
@@ -60,6 +62,7 @@ impl Batch {
             e_id,
             row_time,
             edges_before,
+            near,
             times,
             closed,
         }
@@ -104,7 +107,8 @@ impl Batch {
         self.times.extend(record.time().zip(given));
         let Rules { has_sequences, create_missing, timed, .. } = self.rules;
         match record {
-            Record::Edge { src, dst, attr, e_id, .. } => {
+            Record::Edge { src, dst, attr, e_id, near, .. } => {
+                self.near.iter_mut().zip(near).for_each(|(hints, &hint)| hints.push(hint));
                 self.src.push(*src);
                 self.dst.push(*dst);
                 self.time.extend(given);
@@ -114,7 +118,8 @@ impl Batch {
                     self.closed.extend([src, dst]);
                 }
             }
-            Record::Row { id, x, .. } => {
+            Record::Row { id, x, near, .. } => {
+                self.near[2].push(*near);
                 self.ids.push(*id);
                 self.x.extend_from_slice(x);
                 self.row_time.extend(given);
@@ -126,7 +131,13 @@ impl Batch {
 
     pub fn write(&self) -> Write<'_> {
         let Self { rules, src, dst, ids, x, time, edge_attr, e_id, row_time, .. } = self;
+        let is_given = |hints: &[i64]| hints.iter().any(|&hint| hint != NO_HINT);
+        let [src_near, dst_near, near] =
+            self.near.each_ref().map(|hints| if is_given(hints) { &hints[..] } else { &[] });
         Write {
+            near,
+            src_near,
+            dst_near,
             src,
             dst,
             ids,

@@ -12,19 +12,36 @@ use super::order::{File, Group, Table};
 /// How many rows are read ahead of the edges that they are merged with.
 const ROWS_AHEAD: usize = 1024;
 
+/// The placement hint of a node that has none.
+pub const NO_HINT: i64 = -1;
+
+/// An edge or a row. `near` has a placement hint for each node that it names.
 pub enum Record {
-    Edge { src: i64, dst: i64, time: Option<Time>, attr: Box<[u8]>, e_id: Option<i64> },
-    Row { id: i64, x: Box<[u8]>, time: Option<Time> },
+    Edge {
+        src: i64,
+        dst: i64,
+        time: Option<Time>,
+        attr: Box<[u8]>,
+        e_id: Option<i64>,
+        near: [i64; 2],
+    },
+    Row {
+        id: i64,
+        x: Box<[u8]>,
+        time: Option<Time>,
+        near: i64,
+    },
 }
 
 impl Record {
-    /// Extends `before`, the digest of all earlier records, with this record.
+    /// Extends `before`, the digest of all earlier records, with this record. Hints are left out,
+    /// since they change nothing that a read returns.
     pub fn chain(&self, before: u64) -> u64 {
         let (numbers, bytes) = match self {
-            Self::Edge { src, dst, time, attr, e_id } => {
+            Self::Edge { src, dst, time, attr, e_id, .. } => {
                 ([Some(*src), Some(*dst), *time, *e_id], attr)
             }
-            Self::Row { id, x, time } => ([Some(*id), *time, None, None], x),
+            Self::Row { id, x, time, .. } => ([Some(*id), *time, None, None], x),
         };
         let add = |digest, number: i64| xxh3_64_with_seed(&number.to_le_bytes(), digest);
         xxh3_64_with_seed(bytes, numbers.into_iter().flatten().fold(before, add))
@@ -94,6 +111,7 @@ fn read_in_order(
     schema: &Schema,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
+    let hint = |hints: &[i64], at: usize| hints.get(at).copied().unwrap_or(NO_HINT);
     for file in files {
         for chunk in file.chunks.clone() {
             match file.table {
@@ -101,7 +119,7 @@ fn read_in_order(
                     for (at, &id) in run.ids.iter().enumerate() {
                         let x = &run.x[at * schema.row_bytes()..][..schema.row_bytes()];
                         let time = Some(run.time_of(at)).filter(|&time| time != Time::MIN);
-                        each(Record::Row { id, x: x.into(), time });
+                        each(Record::Row { id, x: x.into(), time, near: hint(run.near, at) });
                     }
                     Ok(())
                 }),
@@ -112,7 +130,8 @@ fn read_in_order(
                             .into();
                         let (time, e_id) =
                             (run.data.times.get(at).copied(), run.data.ids.get(at).copied());
-                        each(Record::Edge { src, dst, time, attr, e_id });
+                        let near = run.near.map(|hints| hint(hints, at));
+                        each(Record::Edge { src, dst, time, attr, e_id, near });
                     }
                     Ok(())
                 }),

@@ -8,7 +8,7 @@ use serde_json::Value;
 use shoal_client::{Dtype, Schema};
 use shoal_import::source::push_rounded;
 
-use super::input::Record;
+use super::input::{NO_HINT, Record};
 use super::names::Registrar;
 use crate::clock::parse_time;
 
@@ -27,6 +27,9 @@ struct Line {
     time: Option<Value>,
     edge_attr: Option<Value>,
     e_id: Option<Value>,
+    near: Option<Value>,
+    src_near: Option<Value>,
+    dst_near: Option<Value>,
 }
 
 /// Reads one JSON object from each line. Unknown fields and blank lines are skipped.
@@ -54,11 +57,17 @@ pub fn read(
                 continue;
             }
             let ids = registrar.ids(&Vec::from_iter(names.iter().map(String::as_str)))?;
-            let replace = |place: &mut i64| *place = ids[*place as usize];
+            let replace = |place: &mut i64| {
+                if *place != NO_HINT {
+                    *place = ids[*place as usize];
+                }
+            };
             for record in &mut records {
                 match record {
-                    Record::Edge { src, dst, .. } => [src, dst].into_iter().for_each(replace),
-                    Record::Row { id, .. } => replace(id),
+                    Record::Edge { src, dst, near, .. } => {
+                        [src, dst].into_iter().chain(near).for_each(replace)
+                    }
+                    Record::Row { id, near, .. } => [id, near].into_iter().for_each(replace),
                 }
             }
             names.clear();
@@ -92,7 +101,16 @@ fn parse(line: &str, schema: &Schema, names: &mut Vec<String>) -> Result<Record>
         _ => integer(field, Some(&value)),
     };
     match line {
-        Line { src: Some(src), dst: Some(dst), x: None, edge_attr, e_id, .. } => {
+        Line {
+            src: Some(src),
+            dst: Some(dst),
+            x: None,
+            edge_attr,
+            e_id,
+            src_near,
+            dst_near,
+            ..
+        } => {
             ensure!(time.is_some() || schema.timed.is_none(), "the edge has no \"time\"");
             let values = match edge_attr.filter(|_| schema.attr_dim > 0) {
                 Some(Value::Number(one)) => Vec::from_iter(one.as_f64()),
@@ -103,11 +121,17 @@ fn parse(line: &str, schema: &Schema, names: &mut Vec<String>) -> Result<Record>
             };
             let attr = floats("edge_attr", values, schema.attr_dim, Dtype::Float32)?;
             let e_id = schema.edge_ids.then(|| integer("e_id", e_id.as_ref())).transpose()?;
-            Ok(Record::Edge { src: node("src", src)?, dst: node("dst", dst)?, time, attr, e_id })
+            let (src, dst) = (node("src", src)?, node("dst", dst)?);
+            let mut hint =
+                |field, value: Option<_>| value.map_or(Ok(NO_HINT), |it| node(field, it));
+            let near = [hint("src_near", src_near)?, hint("dst_near", dst_near)?];
+            Ok(Record::Edge { src, dst, time, attr, e_id, near })
         }
-        Line { id: Some(id), x: Some(values), src: None, dst: None, .. } => {
+        Line { id: Some(id), x: Some(values), src: None, dst: None, near, .. } => {
             let x = floats("x", values, schema.dim, schema.dtype)?;
-            Ok(Record::Row { id: node("id", id)?, x, time })
+            let id = node("id", id)?;
+            let near = near.map_or(Ok(NO_HINT), |it| node("near", it))?;
+            Ok(Record::Row { id, x, time, near })
         }
         _ => bail!("it is neither an edge nor a row: {FORMS}"),
     }

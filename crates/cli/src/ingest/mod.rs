@@ -39,7 +39,8 @@ const RETRY: Duration = Duration::from_millis(200);
   {"id": 17, "x": [0.5, 1.0]}     creates a node, or replaces its row
   {"src": 17, "dst": 42}          adds an edge
 If the graph has them, an edge also needs "time", "edge_attr" and "e_id", and a row may have "time".
-Those are also the default names of the columns."#
+Those are also the default names of the columns. A row may have "near", and an edge "src_near" and
+"dst_near", which name an existing node to store a new one beside."#
 )]
 pub struct Args {
     #[command(flatten)]
@@ -73,6 +74,15 @@ pub struct Args {
     create_missing: bool,
     #[command(flatten)]
     columns: columns::Args,
+    /// The nodes' column that names an existing node to store each new node beside. It may have nulls.
+    #[arg(long, value_name = "COLUMN", requires = "nodes", help_heading = "Columns")]
+    near: Option<String>,
+    /// The edges' column that does the same for the node that each edge starts at.
+    #[arg(long, value_name = "COLUMN", requires = "edges", help_heading = "Columns")]
+    src_near: Option<String>,
+    /// The edges' column that does the same for the node that each edge ends at.
+    #[arg(long, value_name = "COLUMN", requires = "edges", help_heading = "Columns")]
+    dst_near: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -88,7 +98,11 @@ pub fn run(args: Args) -> Result<()> {
         patience,
         create_missing,
         columns,
+        near,
+        src_near,
+        dst_near,
     } = args;
+    let columns = Columns { near, ends_near: [src_near, dst_near], ..columns.columns() };
     let client =
         Client::connect(&cluster.addresses, Options { graph: graph.name(), ..Options::default() })?;
     let patience = patience.into();
@@ -108,7 +122,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let files = match (nodes.as_deref(), edges.as_deref()) {
         (None, None) => None,
-        (nodes, edges) => Some(ingest.open(nodes, edges, columns.columns(), before)?),
+        (nodes, edges) => Some(ingest.open(nodes, edges, columns, before)?),
     };
 
     ingest.is_export = files.as_ref().is_some_and(|(source, _)| source.is_timed_export());

@@ -54,7 +54,14 @@ impl Source for Generated {
         let rows = range(chunk, self.chunk_nodes(), self.0.spec().nodes);
         let place = Place { file: "generated nodes", row: rows.start };
         let ids: Vec<i64> = self.0.node_ids(rows).collect();
-        each(NodeRun { place, ids: &ids, x: &self.0.rows(&ids), time: &[], is_first: &[] })
+        each(NodeRun {
+            place,
+            ids: &ids,
+            x: &self.0.rows(&ids),
+            time: &[],
+            is_first: &[],
+            near: &[],
+        })
     }
 
     fn read_edges(
@@ -65,7 +72,7 @@ impl Source for Generated {
         let rows = range(chunk, CHUNK_EDGES, self.0.spec().edges);
         let place = Place { file: "generated edges", row: rows.start };
         let (src, dst): (Vec<i64>, Vec<i64>) = self.0.edge_ids(rows).unzip();
-        each(EdgeRun { place, src: &src, dst: &dst, data: &EdgeData::default() })
+        each(EdgeRun { place, src: &src, dst: &dst, data: &EdgeData::default(), near: [&[]; 2] })
     }
 }
 
@@ -124,7 +131,14 @@ impl Source for GeneratedWithTimes {
         let (day, nodes) = &self.rewritten[later];
         let rows = self.timeline.new_rows(&self.plain.0, *day, nodes);
         let place = Place { file: "generated rows", row: 0 };
-        each(NodeRun { place, ids: &rows.ids, x: &rows.x, time: &rows.time, is_first: &[] })
+        each(NodeRun {
+            place,
+            ids: &rows.ids,
+            x: &rows.x,
+            time: &rows.time,
+            is_first: &[],
+            near: &[],
+        })
     }
 
     fn read_edges(

@@ -64,6 +64,7 @@ impl Source for Memory {
             ids: &self.ids[rows],
             time: &[],
             is_first: &[],
+            near: &[],
         })
     }
 
@@ -83,6 +84,7 @@ impl Source for Memory {
             src: &self.src[rows.clone()],
             dst: &self.dst[rows],
             data: &EdgeData::default(),
+            near: [&[]; 2],
         })
     }
 }

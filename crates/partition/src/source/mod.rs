@@ -99,6 +99,8 @@ pub struct NodeRun<'a> {
     pub time: &'a [Time],
     /// Whether each row is marked as its node's first. It may be empty.
     pub is_first: &'a [bool],
+    /// For each, the node that it should be stored beside, or -1. It may be empty.
+    pub near: &'a [i64],
 }
 
 impl NodeRun<'_> {
@@ -124,6 +126,8 @@ pub struct EdgeRun<'a> {
     pub dst: &'a [i64],
     /// Their times, attributes and ids.
     pub data: &'a EdgeData,
+    /// As [`NodeRun::near`], for `src` and for `dst`.
+    pub near: [&'a [i64]; 2],
 }
 
 /// A row of the input, as an error names it.

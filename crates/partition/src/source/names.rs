@@ -114,7 +114,7 @@ impl Source for Names {
             self.table.push_row(name, &mut x);
         }
         let place = Place { file: "the string ids", row: (chunk * CHUNK_NAMES) as u64 };
-        each(NodeRun { place, ids: &ids, x: &x, time: &[], is_first: &[] })
+        each(NodeRun { place, ids: &ids, x: &x, time: &[], is_first: &[], near: &[] })
     }
 
     fn read_edges(&self, _: usize, _: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>) -> Result<()> {

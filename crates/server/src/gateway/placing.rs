@@ -102,7 +102,7 @@ pub(super) fn place(
     let mean = total / sizes.len() as u64;
     let most = mean + mean / SLACK_SHARE + SLACK_NODES;
 
-    let hint = |node: usize| hints.get(node).copied().flatten();
+    let hint = |node: usize| hints.get(&created[node]).copied();
     // Nodes that have a hint or an old neighbor go first, so that those which have only new ones can follow them.
     let mut order = Vec::from_iter(0..created.len());
     order.sort_by_key(|&node| {

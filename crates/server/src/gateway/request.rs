@@ -26,9 +26,9 @@ pub(crate) struct Write {
     pub times: Times,
     /// Whether an end of an edge that does not exist is created, with a row of zeros.
     pub creates_missing: bool,
-    /// The writer's placement hints: for each row, a node whose partition a new node should share.
-    /// It may be empty.
-    pub near: Vec<NodeId>,
+    /// The writer's placement hints for the edges' `src`, for their `dst` and for the rows. Each list is
+    /// empty, or names for each of those a node whose partition it should share if it is new.
+    near: [Vec<i64>; 3],
     /// Whether only the nodes that it creates get their rows.
     pub keeps_rows: bool,
     pub ids_have_names: bool,
@@ -63,6 +63,8 @@ impl Write {
             bookmark,
             create_missing: creates_missing,
             near,
+            src_near,
+            dst_near,
             keep_rows: keeps_rows,
             ids_have_names,
             sequence,
@@ -87,14 +89,16 @@ impl Write {
                 schema.dtype
             ));
         }
-        if !near.is_empty() && near.len() != rows.len() {
-            return invalid(format!(
-                "near has {} values for {} ids: give each one, or -1",
-                near.len(),
-                rows.len()
-            ));
+        for (name, hints, ids) in
+            [("src_near", &src_near, &src), ("dst_near", &dst_near, &dst), ("near", &near, &rows)]
+        {
+            if !hints.is_empty() && hints.len() != ids.len() {
+                let (hints, ids) = (hints.len(), ids.len());
+                return invalid(format!(
+                    "{name} has {hints} values for {ids} ids: give each one, or -1"
+                ));
+            }
         }
-        let near = near.into_iter().map(NodeId).collect();
         let ids: Vec<NodeId> =
             [&src, &dst, &rows].into_iter().flatten().map(|&id| NodeId(id)).collect();
         if let Some(id) = ids.iter().find(|id| id.0 < 0) {
@@ -110,7 +114,7 @@ impl Write {
             x,
             times,
             creates_missing,
-            near,
+            near: [src_near, dst_near, near],
             keeps_rows,
             ids_have_names,
         })
@@ -131,6 +135,16 @@ impl Write {
 
     pub fn rows(&self) -> Range<usize> {
         2 * self.edges..self.ids.len()
+    }
+
+    /// Each placement hint, after the place in [`Write::ids`] of the node that it is for. Those of the rows
+    /// come first, and then those of the edges, in their order.
+    pub fn hints(&self) -> impl Iterator<Item = (usize, NodeId)> {
+        let [src, dst, rows] = &self.near;
+        let of_edge = |edge| [(edge, src.get(edge)), (self.edges + edge, dst.get(edge))];
+        let of_edges = (0..src.len().max(dst.len())).flat_map(of_edge);
+        let all = self.rows().zip(rows.iter().map(Some)).chain(of_edges);
+        all.filter_map(|(place, hint)| Some((place, NodeId(*hint.filter(|&&id| id >= 0)?))))
     }
 
     /// Says which nodes it creates with rows of its own, which bears on the times of those rows.

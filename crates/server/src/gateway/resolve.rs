@@ -34,9 +34,8 @@ pub(super) struct Resolved {
     pub looked: Epoch,
     /// Every other node has had a row or an edge at this time or later.
     pub active_since: Time,
-    /// The partition that the writer's hint names, for each of the first nodes in `created`. It may
-    /// be empty.
-    pub hints: Vec<Option<PartitionId>>,
+    /// The partition that the writer's hint names, for each node in `created` that has one.
+    pub hints: BTreeMap<NodeId, PartitionId>,
 }
 
 impl Gateway {
@@ -105,10 +104,12 @@ impl Gateway {
         looked = first_look.unwrap_or(looked);
         let created =
             write.rows().filter(|&place| found[place].is_none() && write.is_first_row(place));
-        let near = created.clone().filter_map(|place| write.near.get(place - write.rows().start));
-        let near: Vec<NodeId> = near.copied().collect();
+        let mut near = BTreeMap::new();
+        for (place, hint) in write.hints().filter(|&(place, _)| found[place].is_none()) {
+            near.entry(ids[place]).or_insert(hint);
+        }
         Ok(Resolved {
-            hints: self.partitions_of(schema, &near, deadline).await,
+            hints: self.follow_hints(schema, &near, deadline).await,
             zero_rows: missing.len(),
             created: created.map(|place| ids[place]).chain(missing).collect(),
             looked,
@@ -118,16 +119,19 @@ impl Gateway {
         })
     }
 
-    /// The partition of each node, as far as the directory says soon. No write fails for the sake of a hint.
-    async fn partitions_of(
+    /// Replaces each node's hint by that hint's partition, as far as the directory says soon. No write
+    /// fails for the sake of a hint.
+    async fn follow_hints(
         &self,
         schema: &Schema,
-        ids: &[NodeId],
+        near: &BTreeMap<NodeId, NodeId>,
         deadline: Instant,
-    ) -> Vec<Option<PartitionId>> {
+    ) -> BTreeMap<NodeId, PartitionId> {
+        let ids = &Vec::from_iter(near.values().copied());
         let soon = Instant::now() + deadline.saturating_duration_since(Instant::now()) / HINT_SHARE;
         let answers = self.directory.locate(schema, ids, Epoch(0), soon).await.unwrap_or_default();
-        answers.into_iter().map(|answer| Some(schema.owners().of(answer.ok()?.handle))).collect()
+        let found = near.keys().zip(answers).filter_map(|(&id, answer)| Some((id, answer.ok()?)));
+        found.map(|(id, hint)| (id, schema.owners().of(hint.handle))).collect()
     }
 
     /// The error for ids that the newest epoch does not hold.

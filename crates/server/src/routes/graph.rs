@@ -7,10 +7,11 @@ use shoal_protocol::history::Mark;
 use shoal_protocol::limits::{DEFAULT_GRAPH, GATEWAY_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
-    DescribeReply, DescribeRequest, MoveClockReply, MoveClockRequest, PinReply, PinRequest,
-    ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, UnpinReply, UnpinRequest,
-    WriteReply, WriteRequest,
+    DescribeReply, DescribeRequest, ListBookmarksReply, ListBookmarksRequest, MoveClockReply,
+    MoveClockRequest, PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply,
+    ResolveRequest, UnpinReply, UnpinRequest, WriteReply, WriteRequest,
 };
+use shoal_protocol::version::LISTED_BOOKMARKS;
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Repeats};
 use tokio::time::{Instant, timeout};
@@ -54,6 +55,28 @@ impl Graph for Server {
                 Ok(Response::new(ReadBookmarkReply { value: value.into() }))
             }
             other => unreachable!("a bookmark was answered with {other:?}"),
+        }
+    }
+
+    async fn list_bookmarks(
+        &self,
+        request: Request<ListBookmarksRequest>,
+    ) -> Result<Response<ListBookmarksReply>, Status> {
+        let deadline = deadline(&request);
+        let catalog =
+            self.proposer.for_graph(self.meant_graph(request.metadata(), deadline).await?);
+        if !catalog.newest_state(deadline).await?.layout.uses(LISTED_BOOKMARKS) {
+            let problem = format!(
+                "listing bookmarks needs format version {LISTED_BOOKMARKS}: run `shoal upgrade`"
+            );
+            return Err(Error::InvalidArgument(problem).into());
+        }
+        match catalog.propose(Command::ListBookmarks, deadline).await.map_err(Error::from)? {
+            Outcome::Bookmarks(epoch, all) => {
+                let bookmarks = all.into_iter().map(|(name, value)| (name, value.into())).collect();
+                Ok(Response::new(ListBookmarksReply { epoch: epoch.0, bookmarks }))
+            }
+            other => unreachable!("a list of bookmarks was answered with {other:?}"),
         }
     }
 

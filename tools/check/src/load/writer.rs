@@ -137,6 +137,8 @@ impl<'a> Writer<'a> {
             client.write(
                 &shoal_client::Write {
                     near: &[],
+                    src_near: &[],
+                    dst_near: &[],
                     src,
                     dst,
                     ids,

@@ -35,6 +35,10 @@ pub struct Columns {
     pub edge_attr: Vec<String>,
     /// The edges' ids.
     pub edge_id: Option<String>,
+    /// The nodes' placement hints, which only an ingest reads.
+    pub near: Option<String>,
+    /// The same for the start and the end of each edge.
+    pub ends_near: [Option<String>; 2],
     /// How features and attributes may be changed.
     pub casts: Casts,
 }
@@ -53,6 +57,8 @@ impl Default for Columns {
             time_unit: None,
             edge_attr: Vec::new(),
             edge_id: None,
+            near: None,
+            ends_near: [None, None],
             casts: Casts::default(),
         }
     }

@@ -25,15 +25,7 @@ pub(super) fn integers<'a>(
     if let Some(ids) = column.as_primitive_opt::<Int64Type>() {
         return Ok(Cow::Borrowed(ids.values()));
     }
-    let kind = column.data_type();
-    let widened = arrow_cast::cast(column, &DataType::Int64).ok().filter(|_| kind.is_integer());
-    let widened = widened.ok_or_else(|| {
-        Error::input(
-            place.file,
-            format!("the column {name} is of type {kind}"),
-            "Write it as int64",
-        )
-    })?;
+    let widened = widen(column, name, place)?;
     match first_null(&widened) {
         None => Ok(Cow::Owned(widened.as_primitive::<Int64Type>().values().to_vec())),
         Some(at) => Err(Error::input(
@@ -44,18 +36,55 @@ pub(super) fn integers<'a>(
     }
 }
 
-/// A column of strings. Integers count as their digits, since a CSV file does not tell them apart.
-pub(super) fn strings(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<StringArray> {
-    refuse_nulls(column, name, place)?;
+/// A column of integers, with -1 for each that is missing or too large.
+pub(super) fn integers_or_none(
+    column: &ArrayRef,
+    name: &str,
+    place: Place<'_>,
+) -> Result<Vec<i64>> {
+    if column.logical_null_count() == column.len() {
+        return Ok(vec![-1; column.len()]);
+    }
+    let widened = widen(column, name, place)?;
+    Ok(widened.as_primitive::<Int64Type>().iter().map(|id| id.unwrap_or(-1)).collect())
+}
+
+/// A column of integers as int64, with a null for each that does not fit.
+fn widen(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<ArrayRef> {
     let kind = column.data_type();
-    let cast = arrow_cast::cast(column, &DataType::Utf8).ok();
-    let cast = cast.filter(|_| kind.is_integer() || *kind == DataType::Utf8).ok_or_else(|| {
+    let widened = arrow_cast::cast(column, &DataType::Int64).ok().filter(|_| kind.is_integer());
+    widened.ok_or_else(|| {
         Error::input(
             place.file,
             format!("the column {name} is of type {kind}"),
-            "Write it as strings",
+            "Write it as int64",
         )
-    })?;
+    })
+}
+
+/// A column of strings. Integers count as their digits, since a CSV file does not tell them apart.
+pub(super) fn strings(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<StringArray> {
+    refuse_nulls(column, name, place)?;
+    strings_or_nulls(column, name, place)
+}
+
+/// As [`strings`], where a value may be missing.
+pub(super) fn strings_or_nulls(
+    column: &ArrayRef,
+    name: &str,
+    place: Place<'_>,
+) -> Result<StringArray> {
+    let kind = column.data_type();
+    let cast = arrow_cast::cast(column, &DataType::Utf8).ok();
+    let cast = cast
+        .filter(|_| kind.is_integer() || matches!(kind, DataType::Utf8 | DataType::Null))
+        .ok_or_else(|| {
+            Error::input(
+                place.file,
+                format!("the column {name} is of type {kind}"),
+                "Write it as strings",
+            )
+        })?;
     Ok(cast.as_string().clone())
 }
 

@@ -15,9 +15,10 @@ mod table;
 mod times;
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
-use arrow_array::ArrayRef;
 use arrow_array::cast::AsArray;
+use arrow_array::{ArrayRef, StringArray};
 use arrow_schema::DataType;
 use shoal_graph::EdgeData;
 use shoal_types::{Dtype, Time, TimeUnit, mix};
@@ -40,9 +41,9 @@ const IMPLIED_CHUNK_NODES: usize = 1 << 16;
 /// A table of nodes and a table of edges.
 pub struct Tables {
     /// Its columns are read in this order: the id, the time if rows have one, [`FIRST_ROW`] if it is
-    /// there, and the features.
+    /// there, the hints, and the features.
     nodes: Table,
-    /// Its columns are read in this order: both ends, the time, the id, and the attributes.
+    /// Its columns are read in this order: both ends, the time, the id, the hints, and the attributes.
     edges: Table,
     columns: Columns,
     rows_have_times: bool,
@@ -99,6 +100,12 @@ impl Tables {
         }
         if let Some(edge_id) = &columns.edge_id {
             edges.require(edge_id, "Check the name given to --edge-id")?;
+        }
+        if let Some(near) = &columns.near {
+            nodes.require(near, "Check the name given to --near")?;
+        }
+        for near in columns.ends_near.iter().flatten() {
+            edges.require(near, "Check the names given to --src-near and --dst-near")?;
         }
         if columns.features.is_empty() && nodes.types_of("x").next().is_some() {
             columns.features.push("x".into());
@@ -238,6 +245,25 @@ impl Tables {
         }
     }
 
+    /// The placement hints in the next of `columns`, if the input has a column `title` of them.
+    fn hints(
+        &self,
+        title: Option<&String>,
+        columns: &mut std::slice::Iter<ArrayRef>,
+        place: Place<'_>,
+    ) -> Result<Vec<i64>> {
+        let Some((title, column)) = title.into_iter().zip(columns).next() else {
+            return Ok(Vec::new());
+        };
+        if matches!(self.naming, Naming::Integers) {
+            return ids::integers_or_none(column, title, place);
+        }
+        let names = ids::strings_or_nulls(column, title, place)?;
+        let given: ArrayRef = Arc::new(StringArray::from_iter_values(names.iter().flatten()));
+        let mut ids = self.ids(&given, title, place)?.into_owned().into_iter();
+        Ok(names.iter().map(|name| name.and_then(|_| ids.next()).unwrap_or(-1)).collect())
+    }
+
     /// Whether the nodes are those of an export of a graph with times.
     pub fn is_timed_export(&self) -> bool {
         self.marks_first_rows
@@ -315,7 +341,7 @@ impl Source for Tables {
         if let Some(ids) = self.implied_nodes.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
             let place =
                 Place { file: "the ends of the edges", row: (chunk * IMPLIED_CHUNK_NODES) as u64 };
-            return each(NodeRun { place, ids, x: &[], time: &[], is_first: &[] });
+            return each(NodeRun { place, ids, x: &[], time: &[], is_first: &[], near: &[] });
         }
         let run_rows = RUN_BYTES.div_ceil(self.shape().row_bytes() + 8);
         self.nodes.read(chunk, run_rows, |place, read| {
@@ -324,12 +350,14 @@ impl Source for Tables {
                 Some(name) => times::times(&read[1], name, self.columns.time_unit, place)?,
                 None => Vec::new(),
             };
-            let (marks, features) = read[1 + usize::from(self.rows_have_times)..]
+            let (marks, rest) = read[1 + usize::from(self.rows_have_times)..]
                 .split_at(self.marks_first_rows.into());
             let marks = marks.iter().filter_map(|column| column.as_boolean_opt()).flatten();
             let is_first = Vec::from_iter(marks.map(|mark| mark == Some(true)));
-            let x = self.features.read(features, place)?;
-            each(NodeRun { place, ids: &ids, x: &x, time: &time, is_first: &is_first })
+            let mut rest = rest.iter();
+            let near = &self.hints(self.columns.near.as_ref(), &mut rest, place)?;
+            let x = self.features.read(rest.as_slice(), place)?;
+            each(NodeRun { place, ids: &ids, x: &x, time: &time, is_first: &is_first, near })
         })
     }
 
@@ -352,8 +380,11 @@ impl Source for Tables {
             for (name, edge_ids) in self.columns.edge_id.iter().zip(&mut rest) {
                 data.ids = ids::integers(edge_ids, name, place)?.into_owned();
             }
+            let [src_near, dst_near] = &self.columns.ends_near;
+            let src_near = &self.hints(src_near.as_ref(), &mut rest, place)?;
+            let dst_near = &self.hints(dst_near.as_ref(), &mut rest, place)?;
             data.attrs = self.attributes.read(rest.as_slice(), place)?.into();
-            each(EdgeRun { place, src: &src, dst: &dst, data: &data })
+            each(EdgeRun { place, src: &src, dst: &dst, data: &data, near: [src_near, dst_near] })
         })
     }
 }

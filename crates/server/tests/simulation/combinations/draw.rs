@@ -131,7 +131,12 @@ impl Dice {
             keep_rows: self.chance(30),
             ids_have_names: self.chance(70),
             sequence: None,
+            ..WriteRequest::default()
         };
+        if has_hints {
+            (write.src_near, write.dst_near) =
+                (write.dst.clone(), write.src.iter().map(|id| id - 1).collect());
+        }
         if self.chance(4) {
             self.spoil(&mut write);
         }

@@ -222,6 +222,7 @@ impl Graph {
             && write.edge_attr.len() == edges * schema.attr_bytes()
             && [0, count_if(schema.timed.is_some(), rows)].contains(&write.row_time.len())
             && [0, rows].contains(&write.near.len())
+            && [&write.src_near, &write.dst_near].iter().all(|it| [0, edges].contains(&it.len()))
             && [&write.src, &write.dst, &write.ids].into_iter().flatten().all(|&id| id >= 0);
         if fits { Ok(()) } else { Err("its columns do not fit the graph") }
     }
