@@ -1,0 +1,278 @@
+//! A graph with a window that turns over again and again, while servers are killed and wiped: do memory,
+//! disk and the wait for a batch stay level, and does an epoch that was pinned at the start replay at the end?
+//!
+//! The graph is M. Its window holds as many edges as the import has, and that many are written in each
+//! turnover. The load, and the checking of every batch, are `shoal bench`'s.
+//!
+//! `soak run` starts all eight servers here. With `--servers` and `--here` it starts one, with an eighth of
+//! the trainers and writers, and the same command must be run on the other seven machines. The machines
+//! exchange no messages of their own: they count time from the first write, which each can see.
+
+mod server;
+mod summary;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use shoal_client::admin::Admin;
+use shoal_client::{At, Call, Client, Epoch, Options, Sample};
+use shoal_local::{Port, spawn_owned};
+use shoal_workload::{Graph, Shape, Spec, Timeline};
+
+use crate::server::Server;
+
+const SERVERS: usize = 8;
+const SAMPLES_A_TURNOVER: u32 = 20;
+const REPLAYED_BATCHES: u64 = 3;
+/// How long a machine waits for the others to start, to import, or to come back.
+const PATIENCE: Duration = Duration::from_secs(900);
+/// After the load, the machines take their last steps this far apart, so that they take them together.
+const LAST_STEPS: Duration = Duration::from_secs(20);
+
+#[derive(Parser)]
+enum Soak {
+    /// Make the run, or one machine's part of it.
+    Run(Run),
+    /// Write turnovers.csv and judge it. OUT must have every machine's usage, and `shoal bench report`'s files.
+    Summarize {
+        out: PathBuf,
+        #[arg(long, default_value = "100s")]
+        turnover: humantime::Duration,
+    },
+}
+
+#[derive(clap::Args)]
+struct Run {
+    /// The `shoal` program.
+    shoal: PathBuf,
+    /// The folder for the servers' data and for the logs.
+    data: PathBuf,
+    /// The folder for the results.
+    out: PathBuf,
+    #[arg(long, default_value = "1h")]
+    duration: humantime::Duration,
+    #[arg(long, default_value = "100s")]
+    turnover: humantime::Duration,
+    /// A server is killed after this many turnovers, and every second time its disk is wiped too.
+    #[arg(long, default_value_t = 4)]
+    turnovers_a_fault: u32,
+    /// Divide M by this.
+    #[arg(long, default_value_t = 1)]
+    divisor: u64,
+    /// The trainers beside each server.
+    #[arg(long, default_value_t = 2)]
+    trainers: usize,
+    /// The eight servers' addresses, on separate machines.
+    #[arg(long, value_delimiter = ',', requires_all = ["here", "conductor"])]
+    servers: Vec<String>,
+    /// Which of them is on this machine, from 0.
+    #[arg(long, requires = "servers")]
+    here: Option<usize>,
+    /// A further address on the first server's machine.
+    #[arg(long)]
+    conductor: Option<String>,
+    /// More arguments for `shoal bench conductor`.
+    #[arg(last = true)]
+    more: Vec<String>,
+}
+
+fn main() -> Result<()> {
+    match Soak::parse() {
+        Soak::Run(run) => run.perform(),
+        Soak::Summarize { out, turnover } => summary::summarize(&out, *turnover),
+    }
+}
+
+impl Run {
+    fn perform(mut self) -> Result<()> {
+        let ports = Port::reserve(SERVERS + 1)?;
+        if self.here.is_none() {
+            self.servers = ports.iter().map(Port::address).collect();
+            self.conductor = self.servers.pop();
+        }
+        ensure!(self.servers.len() == SERVERS, "give {SERVERS} addresses");
+        fs::create_dir_all(&self.out)?;
+        fs::create_dir_all(&self.data)?;
+        let own = (0..SERVERS).filter(|&id| self.here.is_none_or(|here| here == id));
+        let start = |id| Server::start(&self.shoal, &self.data, &self.servers, id, *self.turnover / 5);
+        let mut servers = own.map(start).collect::<Result<Vec<_>>>()?;
+
+        let (address, graph) = (self.servers.join(","), Graph::new(self.spec())?);
+        if self.leads() {
+            self.import(&address)?;
+        }
+        let before = patiently(|| pinned_bytes(&address, &graph))?;
+        let mut roles = self.start_load(&address, servers.len())?;
+        let began = first_write(&address)?;
+        self.watch(&address, &mut servers, began)?;
+        let mut ran = true;
+        for role in &mut roles {
+            ran &= role.wait()?.success();
+        }
+
+        let step = |number| sleep((*self.duration + LAST_STEPS * number).saturating_sub(began.elapsed()));
+        let same_at_the_end = pinned_bytes(&address, &graph)? == before;
+        step(1);
+        servers.iter_mut().try_for_each(Server::kill)?;
+        sleep(LAST_STEPS / 4);
+        servers.iter_mut().try_for_each(Server::restart)?;
+        let same_after_restart = patiently(|| pinned_bytes(&address, &graph))? == before;
+        let replay = format!(
+            "{REPLAYED_BATCHES} batches ({} bytes) at the epoch pinned at the start\n\
+             the same bytes at the end: {same_at_the_end}\n\
+             the same bytes after killing and restarting every server: {same_after_restart}\n",
+            before.len()
+        );
+        fs::write(self.out.join("replay.txt"), &replay)?;
+        // The other machines may still be reading from this one's server.
+        sleep(LAST_STEPS);
+        drop(servers);
+        ensure!(same_at_the_end && same_after_restart, "{replay}");
+        ensure!(ran, "the benchmark failed: its logs are in {}", self.data.display());
+        if self.here.is_some() {
+            return Ok(());
+        }
+        let checked = self.bench("report").arg("--out").arg(&self.out).status()?;
+        summary::summarize(&self.out, *self.turnover)?;
+        ensure!(checked.success(), "the run is flawed: its logs are in {}", self.data.display());
+        Ok(fs::remove_dir_all(&self.data)?)
+    }
+
+    /// Whether this machine imports the graph and conducts the load.
+    fn leads(&self) -> bool {
+        self.here.is_none_or(|here| here == 0)
+    }
+
+    fn spec(&self) -> Spec {
+        let (nodes, edges) = (5_000_000 / self.divisor, 100_000_000 / self.divisor);
+        Spec { shape: Shape::Payments, nodes, edges, dim: 64, seed: 0 }
+    }
+
+    fn import(&self, address: &str) -> Result<()> {
+        let admin = Admin::new(address, &Default::default())?;
+        patiently(|| Ok(ensure!(admin.status()?.healthy, "the cluster is not healthy")))?;
+        let (Spec { nodes, edges, .. }, times) = (self.spec(), Timeline::TIMES_ALONE);
+        let import = format!(
+            "import --cluster {address} --generate payments --nodes {nodes} --edges {edges} --with-times=edges --row-step={} --window={} --drop-idle",
+            times.day,
+            times.span()
+        );
+        let status = Command::new(&self.shoal).args(import.split(' ')).status()?;
+        ensure!(status.success(), "the import failed");
+        connect(address)?.snapshot(At::Newest, &Call::default())?.pin("soak", &Call::default())?;
+        Ok(())
+    }
+
+    /// Starts the trainers and the writer that belong beside each of this machine's `servers`.
+    fn start_load(&self, address: &str, servers: usize) -> Result<Vec<Child>> {
+        let (Spec { nodes, edges, .. }, mut roles) = (self.spec(), Vec::new());
+        let conductor = self.conductor.as_deref().unwrap_or_default();
+        if self.leads() {
+            let mut command = self.bench(&format!(
+                "conductor --listen {conductor} --cluster {address} --size M --nodes {nodes} --edges {edges} --window {edges} --drop-idle \
+                 --edges-per-second {} --trainers {} --writers {SERVERS} --duration {}s --warm-up 1s --timeout 30s --label bench",
+                (edges as f64 / self.turnover.as_secs_f64()) as u64,
+                self.trainers * SERVERS,
+                self.duration.as_secs(),
+            ));
+            command.args(&self.more);
+            roles.push(spawn_owned(command)?);
+        }
+        for (role, count) in [("trainer", servers * self.trainers), ("writer", servers)] {
+            for _ in 0..count {
+                roles.push(spawn_owned(self.bench(&format!("{role} --join {conductor}")))?);
+            }
+        }
+        Ok(roles)
+    }
+
+    fn bench(&self, words: &str) -> Command {
+        let mut command = Command::new(&self.shoal);
+        command.arg("bench").args(words.split(' ')).arg("--logs").arg(self.data.join("logs"));
+        command
+    }
+
+    /// Records what this machine's servers use, and harms each when its turn comes.
+    fn watch(&self, address: &str, servers: &mut [Server], began: Instant) -> Result<()> {
+        let name = self.here.map_or("usage.csv".to_owned(), |here| format!("usage-{here}.csv"));
+        let mut csv = File::create(self.out.join(name))?;
+        writeln!(csv, "{}", summary::USAGE_COLUMNS)?;
+        let admin = Admin::new(address, &Default::default())?;
+        let between = SAMPLES_A_TURNOVER * self.turnovers_a_fault;
+        let due = (1..).map(|sample| (sample, *self.turnover * sample / SAMPLES_A_TURNOVER));
+        for (sample, due) in due.take_while(|(_, due)| *due <= *self.duration) {
+            sleep(due.saturating_sub(began.elapsed()));
+            let status = admin.status().ok();
+            let healthy = status.as_ref().is_some_and(|status| status.healthy);
+            for server in &mut *servers {
+                let (id, usage) = (server.id, server.usage()?);
+                let reported = status.iter().flat_map(|status| &status.servers);
+                let reported = reported.filter(|it| it.address == self.servers[id]);
+                let reported: u64 = reported.map(|it| it.memory_bytes).sum();
+                let number = sample / between;
+                let is_victim = sample.is_multiple_of(between)
+                    && number as usize % SERVERS == id
+                    && due < *self.duration;
+                let fault = if is_victim { server.harm(number.is_multiple_of(2))? } else { "" };
+                writeln!(csv, "{},{id},{usage},{reported},{healthy},{fault}", due.as_secs_f64())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Waits for the first write to be committed, and gives that moment.
+fn first_write(address: &str) -> Result<Instant> {
+    let client = connect(address)?;
+    patiently(|| {
+        let newest = client.snapshot(At::Newest, &Call::default())?.epoch();
+        ensure!(newest > Epoch::IMPORT, "nothing has been written");
+        Ok(Instant::now())
+    })
+}
+
+/// Tries something until it works, for as long as the other machines may need.
+fn patiently<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if began.elapsed() < PATIENCE => sleep(Duration::from_millis(200)),
+            outcome => return outcome,
+        }
+    }
+}
+
+fn connect(address: &str) -> Result<Client> {
+    Ok(Client::connect(
+        address,
+        Options { timeout: Duration::from_secs(60), ..Options::default() },
+    )?)
+}
+
+/// Every byte of some batches at the pinned epoch, through a client that has nothing cached.
+fn pinned_bytes(address: &str, graph: &Graph) -> Result<Vec<u8>> {
+    let snapshot = connect(address)?.snapshot(At::Pin("soak"), &Call::default())?;
+    let mut seeds: Vec<_> = graph.edge_ids(1024..2048).map(|(payer, _)| payer).collect();
+    seeds.sort_unstable();
+    seeds.dedup();
+    let mut bytes = Vec::new();
+    for seed in 0..REPLAYED_BATCHES {
+        let sample = Sample {
+            seeds: &seeds,
+            fanouts: &[15, 10, 5],
+            seed,
+            features: true,
+            ..Sample::default()
+        };
+        let batch = snapshot.sample(&sample, &Call::default())?;
+        bytes.extend(batch.n_id.iter().chain(&*batch.edge_index).flat_map(|n| n.to_le_bytes()));
+        bytes.extend_from_slice(batch.x.as_deref().unwrap_or_default());
+    }
+    Ok(bytes)
+}
