@@ -1,11 +1,11 @@
 //! A queue that is cheap to copy, so that each state can have its own and readers need no lock.
 //!
 //! It is made of a few shared, immutable runs. A push merges runs of similar size until they are a
-//! mebibyte long. Items that were pushed together stay in one run.
+//! quarter of a mebibyte long. Items that were pushed together stay in one run.
 
 use std::sync::Arc;
 
-const RUN_BYTES: usize = 1 << 20;
+const RUN_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Default)]
 pub(crate) struct Pile<T> {
@@ -18,6 +18,11 @@ pub(crate) struct Pile<T> {
 impl<T: Copy> Pile<T> {
     pub fn len(&self) -> usize {
         self.pushed - self.skipped
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> u64 {
+        self.runs.iter().map(|(_, run)| size_of_val(&run[..]) as u64).sum()
     }
 
     pub fn push(&mut self, items: &[T]) {

@@ -36,6 +36,19 @@ struct Piece {
     earlier: HashMap<NodeId, Vec<Entry>, RandomState>,
 }
 
+impl Piece {
+    /// An estimate, which takes each id in `earlier` to have one life there.
+    fn bytes(&self) -> usize {
+        table_bytes(&self.latest) + table_bytes(&self.earlier) + self.earlier.len() * Life::BYTES
+    }
+}
+
+/// A table has a power of two of places, each with a byte of its own, and fills up to seven eighths of them.
+fn table_bytes<V>(table: &HashMap<NodeId, V, RandomState>) -> usize {
+    let places = if table.capacity() == 0 { 0 } else { table.capacity().next_power_of_two() };
+    places * (size_of::<(NodeId, V)>() + 1)
+}
+
 pub(crate) struct Directory {
     imported: ImportedDirectory,
     pieces: Box<[RwLock<Piece>]>,
@@ -68,7 +81,8 @@ impl Directory {
     pub fn insert(&self, Life { id, handle, born, active }: Life) {
         let mut piece = self.piece(id).write();
         if let Some(earlier) = piece.latest.insert(id, Entry { handle, born, active }) {
-            piece.earlier.entry(id).or_default().push(earlier);
+            // Few ids have more than one earlier life, so the list gets no room to spare.
+            piece.earlier.entry(id).or_insert_with(|| Vec::with_capacity(1)).push(earlier);
         }
     }
 
@@ -87,9 +101,9 @@ impl Directory {
             !entries.is_empty()
         });
         latest.retain(|&id, entry| needed(&entry.of(id)) || earlier.contains_key(&id));
-        if latest.len() < latest.capacity() / 4 {
-            latest.shrink_to_fit();
-        }
+        // Removed entries leave marks, and a table that is full of marks doubles although it holds no more.
+        latest.shrink_to(latest.len() + latest.len() / 8);
+        earlier.shrink_to(earlier.len() + earlier.len() / 8);
     }
 
     /// The lives in one piece. Those of one id are oldest first.
@@ -102,8 +116,8 @@ impl Directory {
 
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
-        let entries: usize = self.pieces.iter().map(|piece| piece.read().latest.capacity()).sum();
-        (self.imported.0.bytes().len() + entries * (Life::BYTES + 1) * 8 / 7) as u64
+        let written: usize = self.pieces.iter().map(|piece| piece.read().bytes()).sum();
+        (self.imported.0.bytes().len() + written) as u64
     }
 
     fn piece(&self, id: NodeId) -> &RwLock<Piece> {

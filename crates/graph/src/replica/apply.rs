@@ -15,8 +15,10 @@ use crate::rows::{NewRow, RowStore};
 use crate::state::State;
 use crate::{ApplyError, BrokenInvariant, Epoch, Handle, Part, Repeats, Schema, StoreError, Time};
 
-/// How many row updates are remembered for [`View::changed_since`](crate::View::changed_since).
-const RECENT_ROWS: usize = 1 << 18;
+/// [`View::changed_since`](crate::View::changed_since) remembers one row update for each node of the
+/// partition, within these bounds. A cache that has missed more than that has little left to keep.
+const LEAST_RECENT_ROWS: usize = 1 << 14;
+const MOST_RECENT_ROWS: usize = 1 << 18;
 
 impl Replica {
     /// Applies an epoch that leaves the clock where it was. See [`Replica::apply_at`].
@@ -82,7 +84,8 @@ impl Replica {
             (state.applied, state.nodes, state.totals) = (epoch, nodes, totals);
             state.unsaved_bytes += unsaved_bytes;
             state.recent.push(&recent);
-            if let Some(last_forgotten) = state.recent.len().checked_sub(RECENT_ROWS + 1) {
+            let kept = (slot_count as usize).clamp(LEAST_RECENT_ROWS, MOST_RECENT_ROWS);
+            if let Some(last_forgotten) = state.recent.len().checked_sub(kept + 1) {
                 state.recent_since = state.recent.from(last_forgotten)[0].1;
                 state.recent.skip(last_forgotten + 1);
             }

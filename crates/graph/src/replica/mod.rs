@@ -211,6 +211,7 @@ impl Replica {
             + state.tail_bytes
             + state.nodes.bytes()
             + state.unsaved_bytes
+            + state.recent.bytes()
             + self.rows.memory().index_bytes
     }
 

@@ -138,7 +138,8 @@ impl View {
     /// epoch.
     ///
     /// Returns false and appends nothing if there are more than `limit`, or if they are no longer
-    /// known. A replica knows the last quarter of a million since it was opened.
+    /// known. Of the updates since it was opened, a replica knows the last quarter of a million, or
+    /// fewer if its partition is small.
     pub fn changed_since(
         &self,
         since: Epoch,

@@ -170,14 +170,17 @@ fn a_row_rewritten_in_every_epoch_is_found_at_each() {
 
 #[test]
 fn news_of_changed_rows_is_whole_or_refused() {
-    let mut pair = Pair::new(schema(0, Repeats::Keep), &[0; 50], 7);
-    (0..6).for_each(|_| drop(pair.write(0, 60_000, 0)));
-    pair.replica.compact_fully(&mut |_| ()).unwrap();
-    let (view, mut changed) = (pair.replica.view(Epoch(6)).unwrap(), Vec::new());
-    assert!(!view.changed_since(Epoch(2), usize::MAX, &mut changed));
-    assert!(!view.changed_since(Epoch(3), 179_999, &mut changed));
-    assert!(view.changed_since(Epoch(3), 180_000, &mut changed));
-    assert!(changed == pair.model.writings(Epoch(3), Epoch(6)));
+    // A small partition remembers less than a large one.
+    for (nodes, rows) in [(50, 3_750), (300_000, 60_000)] {
+        let mut pair = Pair::new(schema(0, Repeats::Keep), &vec![0; nodes], 7);
+        (0..6).for_each(|_| drop(pair.write(0, rows, 0)));
+        pair.replica.compact_fully(&mut |_| ()).unwrap();
+        let (view, mut changed) = (pair.replica.view(Epoch(6)).unwrap(), Vec::new());
+        assert!(!view.changed_since(Epoch(2), usize::MAX, &mut changed));
+        assert!(!view.changed_since(Epoch(3), 3 * rows - 1, &mut changed));
+        assert!(view.changed_since(Epoch(3), 3 * rows, &mut changed));
+        assert!(changed == pair.model.writings(Epoch(3), Epoch(6)));
+    }
 }
 
 #[test]
