@@ -81,7 +81,8 @@ impl Replicas {
         self.headroom.measure_disk(Gauge { free, reserve: reserve(space, replica_bytes) });
     }
 
-    /// Drops the parts that were abandoned, or whose epochs the catalog has cut from the log.
+    /// Drops the parts that were abandoned, or whose epochs the catalog has cut from the log. It cuts an
+    /// epoch only once the replicas have it in their checkpoints.
     ///
     /// With `early`, it also drops those that this server has in a checkpoint. They were being kept for
     /// a peer that is behind, which will now copy the checkpoint instead.
@@ -98,7 +99,7 @@ impl Replicas {
             .collect();
         let job = move || {
             drop(ended);
-            let cut = recent.iter().take_while(|record| early && record.epoch <= state.log.base());
+            let cut = recent.iter().take_while(|record| record.epoch <= state.log.base());
             let epochs: HashMap<WriteId, Epoch> = (cut.chain(state.log.after(Epoch(0))))
                 .flat_map(|record| record.writes.iter().map(|write| (write.write, record.epoch)))
                 .collect();
