@@ -79,7 +79,7 @@ impl Server {
             resident: memory("VmRSS:"),
             private: memory("RssAnon:"),
             disk: disk(&self.data),
-            parts: disk(&self.data.join("parts")),
+            parts: parts(&self.data),
         })
     }
 }
@@ -109,4 +109,12 @@ fn disk(path: &Path) -> u64 {
         Ok(entries) => entries.flatten().map(|entry| disk(&entry.path())).sum(),
         Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
     }
+}
+
+/// The bytes in every folder called `parts` under `path`.
+fn parts(path: &Path) -> u64 {
+    if path.ends_with("parts") {
+        return disk(path);
+    }
+    fs::read_dir(path).into_iter().flatten().flatten().map(|entry| parts(&entry.path())).sum()
 }
