@@ -95,9 +95,10 @@ pub struct ServerStatus {
     pub cores_busy: f64,
     /// The read calls that it answered each second, over the same interval.
     pub reads_per_s: f64,
-    /// What its replicas need in memory, to answer without reading the disk.
+    /// The memory that it needs to answer without reading the disk: all that its process holds, as the
+    /// kernel counts it, and any feature rows for which it has no room.
     pub memory_bytes: u64,
-    /// What its replicas may use. Beyond that they are read from disk, more slowly.
+    /// What it may use. Beyond that, feature rows are read from disk, more slowly.
     pub memory_limit_bytes: u64,
     /// What its replicas hold on disk.
     pub disk_bytes: u64,

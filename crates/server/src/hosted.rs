@@ -98,6 +98,10 @@ impl Graphs {
         (!self.hosted.borrow().is_empty()).then_some(&self.budget.headroom)
     }
 
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
     async fn run(self: Arc<Self>, mut tasks: Tasks) {
         loop {
             let version = self.mirror.state().layout.version;

@@ -92,7 +92,6 @@ fn include(status: &mut ClusterStatus, name: &str, other: ClusterStatus) {
     status.healthy &= other.healthy;
     for (server, other) in status.servers.iter_mut().zip(other.servers) {
         server.replicas += other.replicas;
-        server.memory_bytes += other.memory_bytes;
         server.disk_bytes += other.disk_bytes;
         server.lag = server.lag.max(other.lag);
     }

@@ -7,7 +7,7 @@ use shoal_replication::{Role, Waiting};
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, sleep};
 
-use crate::monitoring::Vitals;
+use crate::monitoring::{Vitals, resident_bytes};
 use crate::replicas;
 use crate::server::Server;
 
@@ -23,6 +23,10 @@ pub(crate) struct Report {
     /// Only from the leader: each member's address, and whether it votes and keeps up.
     pub seats: Option<Vec<(String, bool)>>,
     pub replicas: Vec<ReplicaReport>,
+    /// All that the process holds, and the rows that it would hold too if it had room. It travels
+    /// beside the report, since format version 8 has no place for it.
+    #[serde(skip)]
+    pub memory_bytes: u64,
     pub memory_limit_bytes: u64,
     pub free_bytes: u64,
     /// Writes are refused once no more than this is free.
@@ -68,11 +72,14 @@ impl Server {
             self.serving.get().map(|serving| serving.headroom()).unwrap_or_default();
         let mut vitals = self.vitals.lock().clone();
         vitals.write_trouble = vitals.write_trouble.or(shortage);
+        let (resident, _) = resident_bytes().unwrap_or_default();
+        let rows_on_disk = self.serving.get().map_or(0, |it| it.graphs.budget().lacking_bytes());
         Report {
             started: self.serving.get().is_some(),
             waiting,
             seats: (status.role == Role::Leader).then(|| seats.collect()),
             replicas: self.serving.get().map(|serving| serving.replicas()).unwrap_or_default(),
+            memory_bytes: resident + rows_on_disk,
             memory_limit_bytes: replicas::memory_limit_bytes(),
             free_bytes: self.folder.free_bytes(),
             reserve_bytes,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use shoal_catalog::{Layout, Placement, Standing, State};
 use shoal_protocol::ServerId;
@@ -11,6 +12,7 @@ use shoal_protocol::status::{
     CatalogStatus, ClusterStatus, PartitionStatus, ReplicaState, ReplicaStatus, ServerState,
     ServerStatus,
 };
+use shoal_protocol::version::WHOLE_MEMORY;
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, timeout};
 
@@ -58,13 +60,12 @@ impl Server {
             let founders = self.peers.charter().map_or(&seats.members, |charter| &charter.founders);
             servers = (0..).map(ServerId).zip(founders.iter().cloned()).collect();
         }
-        let request = Request::Report(chosen.map(|id| (id, state.newest())));
+        let wanted = chosen.map(|id| (id, state.newest()));
         // A server that has yet to learn of a restore is not healthy, however well it feels.
         let past = Past::encode(&self.mirror.state(), majority);
         let reports = servers.iter().map(|(&id, address)| {
-            let report = self.peers.ask_within::<Report>(past.clone(), address, &request);
-            let report = timeout(PATIENCE, report);
-            async move { Some((id, report.await.ok()?.ok()?)) }
+            let report = timeout(PATIENCE, self.ask_for_report(past.clone(), address, wanted));
+            async move { Some((id, report.await.ok()??)) }
         });
         let full_reports = Arc::new(join_all(reports).await.into_iter().flatten().collect());
         let (leader, members) = (seats.leader.filter(|_| majority), seats.members);
@@ -81,6 +82,23 @@ impl Server {
             graphs,
         };
         all.of_graph(all.state.clone())
+    }
+
+    async fn ask_for_report(
+        &self,
+        past: Bytes,
+        address: &str,
+        wanted: Option<(GraphId, Epoch)>,
+    ) -> Option<Report> {
+        let (report, memory_bytes) = if self.mirror.state().layout.uses(WHOLE_MEMORY) {
+            self.peers.ask_within(past, address, &Request::ReportWithMemory(wanted)).await.ok()?
+        } else {
+            let report: Report =
+                self.peers.ask_within(past, address, &Request::Report(wanted)).await.ok()?;
+            let of_replicas = report.replicas.iter().map(|replica| replica.memory_bytes).sum();
+            (report, of_replicas)
+        };
+        Some(Report { memory_bytes, ..report })
     }
 }
 
@@ -198,7 +216,7 @@ impl Survey {
             format_versions: self.state.layout.servers.get(&id).and_then(|it| it.versions),
             cores_busy: report.map_or(0.0, |report| report.vitals.cores_busy),
             reads_per_s: report.map_or(0.0, |report| report.vitals.reads_per_s),
-            memory_bytes: sum(|replica| replica.memory_bytes),
+            memory_bytes: report.map_or(0, |report| report.memory_bytes),
             memory_limit_bytes: report.map_or(0, |report| report.memory_limit_bytes),
             disk_bytes: sum(|replica| replica.disk_bytes),
             free_bytes: report.map_or(0, |report| report.free_bytes),

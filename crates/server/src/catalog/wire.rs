@@ -38,6 +38,8 @@ pub(crate) enum Request {
     Reach(u64),
     /// Any server answers with `Option<(u64, u64)>`: the term and index at which its Raft log ends.
     LogEnd,
+    /// As `Report`, but the answer is `(Report, u64)`, with the report's `memory_bytes`.
+    ReportWithMemory(Option<(GraphId, Epoch)>),
 }
 
 /// Who a server is.

@@ -10,4 +10,4 @@ mod page;
 mod vitals;
 
 pub(crate) use meters::METERS;
-pub(crate) use vitals::Vitals;
+pub(crate) use vitals::{Vitals, resident_bytes};

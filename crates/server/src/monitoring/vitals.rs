@@ -71,8 +71,7 @@ impl Server {
             if now != held {
                 (memory, disk, held) = (Forecast::default(), Forecast::default(), now);
             }
-            let needed = report.replicas.iter().map(|replica| replica.memory_bytes).sum();
-            memory.record(report.memory_limit_bytes.saturating_sub(needed));
+            memory.record(report.memory_limit_bytes.saturating_sub(report.memory_bytes));
             disk.record(report.free_bytes.saturating_sub(report.reserve_bytes));
             let days_left = DaysLeft { memory: memory.days_left(), disk: disk.days_left() };
             self.vitals.lock().days_left = days_left;
@@ -113,7 +112,7 @@ pub(super) fn cpu_time() -> Duration {
 }
 
 /// What this process has in memory, and how much of that is not mapped files. Only Linux tells.
-pub(super) fn resident_bytes() -> Option<(u64, u64)> {
+pub(crate) fn resident_bytes() -> Option<(u64, u64)> {
     let counts = std::fs::read_to_string("/proc/self/statm").ok()?;
     let bytes = |pages: &str| Some(pages.parse::<u64>().ok()? * rustix::param::page_size() as u64);
     let mut sizes = counts.split(' ').skip(1).map(bytes);

@@ -93,6 +93,12 @@ impl Budget {
         self.unsaved_bytes.load(Relaxed)
     }
 
+    /// The rows that reads of recent epochs may need, and that are not in memory.
+    pub(crate) fn lacking_bytes(&self) -> u64 {
+        let rows = self.replicas().into_iter().map(|replica| replica.row_memory());
+        rows.map(|rows| rows.wanted_bytes.saturating_sub(rows.used_bytes)).sum()
+    }
+
     /// The replicas of all graphs.
     pub(super) fn replicas(&self) -> Vec<Arc<Replica>> {
         let mut replicas = Vec::new();

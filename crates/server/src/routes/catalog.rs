@@ -49,6 +49,10 @@ impl Catalog for Server {
             }
             Request::LogEnd => wire::encode(&self.log_end()),
             Request::Report(epoch) => wire::encode(&self.report_at(epoch).await),
+            Request::ReportWithMemory(epoch) => {
+                let report = self.report_at(epoch).await;
+                wire::encode(&(&report, report.memory_bytes))
+            }
         };
         Ok(Response::new(self.peers.seal(reply)))
     }
