@@ -24,20 +24,6 @@ impl Memory {
         let total_bytes = total_bytes(&limits);
         Self { total_bytes, available_bytes: available_bytes(total_bytes, &limits) }
     }
-
-    /// Gives freed memory back to the kernel, now and from now on. It is for a process that is short of
-    /// memory, since large allocations become slower.
-    ///
-    /// By default glibc keeps freed buffers of up to 32 MiB for reuse, in a separate heap for each thread.
-    pub fn release_freed() {
-        #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        // SAFETY: these calls take the allocator's own locks, and touch only memory that is free.
-        unsafe {
-            libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
-            libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
-            libc::malloc_trim(0);
-        }
-    }
 }
 
 fn available_bytes(total_bytes: u64, limits: &[Limit]) -> Option<u64> {

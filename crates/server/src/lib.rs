@@ -14,9 +14,10 @@
 //! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
 //! | who is let in | [`keys`], `routes`, `caller` |
 //! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring` |
-//! | the data folder, the settings, and who gets the cores | `folder`, `ballast`, `config`, `priority` |
+//! | the data folder, the settings, the cores and the heap | `folder`, `ballast`, `config`, `priority`, `allocator` |
 
 mod admin;
+mod allocator;
 mod ballast;
 mod caller;
 mod catalog;
@@ -39,6 +40,7 @@ mod routes;
 mod server;
 mod serving;
 
+pub use allocator::Allocator;
 pub use config::Config;
 pub use error::StartError;
 pub use priority::be_prompt;

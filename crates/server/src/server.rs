@@ -41,6 +41,7 @@ pub(crate) struct Server {
 
 /// Runs a server until `stop` comes or the server is removed from its cluster.
 pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(), StartError> {
+    crate::allocator::start_background_threads();
     let address = config.address()?;
     let no_port = |cause| StartError::Listen { address: config.listen.clone(), cause };
     let port = listener::bind(&config.listen).await.map_err(no_port)?;

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Replicas;
 use super::headroom::{Gauge, Headroom};
+use crate::allocator;
 
 const TICK: Duration = Duration::from_millis(500);
 /// How long a replaced epoch's rows stay in memory. Few reads are of an older epoch, unless it is
@@ -112,7 +113,7 @@ impl Budget {
         let Some(available_bytes) = memory.available_bytes else { return replicas };
         let reserve = reserve_bytes(memory);
         if available_bytes < 2 * reserve {
-            Memory::release_freed();
+            allocator::release_freed();
         }
         let unsaved = reserve / 4 / replicas.len().max(1) as u64;
         self.unsaved_bytes.store(unsaved.clamp(UNSAVED_BYTES.start, UNSAVED_BYTES.end), Relaxed);

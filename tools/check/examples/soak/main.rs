@@ -100,7 +100,8 @@ impl Run {
         fs::create_dir_all(&self.out)?;
         fs::create_dir_all(&self.data)?;
         let own = (0..SERVERS).filter(|&id| self.here.is_none_or(|here| here == id));
-        let start = |id| Server::start(&self.shoal, &self.data, &self.servers, id, *self.turnover / 5);
+        let start =
+            |id| Server::start(&self.shoal, &self.data, &self.servers, id, *self.turnover / 5);
         let mut servers = own.map(start).collect::<Result<Vec<_>>>()?;
 
         let (address, graph) = (self.servers.join(","), Graph::new(self.spec())?);
@@ -116,7 +117,8 @@ impl Run {
             ran &= role.wait()?.success();
         }
 
-        let step = |number| sleep((*self.duration + LAST_STEPS * number).saturating_sub(began.elapsed()));
+        let step =
+            |number| sleep((*self.duration + LAST_STEPS * number).saturating_sub(began.elapsed()));
         let same_at_the_end = pinned_bytes(&address, &graph)? == before;
         step(1);
         servers.iter_mut().try_for_each(Server::kill)?;

@@ -70,7 +70,11 @@ impl Server {
     /// Fails if the server has stopped by itself.
     pub fn usage(&mut self) -> Result<Usage> {
         if let Some(status) = self.process.try_wait()? {
-            bail!("server {} stopped ({status}): see the log beside {}", self.id, self.data.display());
+            bail!(
+                "server {} stopped ({status}): see the log beside {}",
+                self.id,
+                self.data.display()
+            );
         }
         let status = fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
         let kibibytes = |name| status.split_once(name)?.1.split_whitespace().next()?.parse().ok();

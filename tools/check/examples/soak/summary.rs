@@ -71,7 +71,8 @@ pub fn summarize(out: &Path, turnover: Duration) -> Result<()> {
         ("status over the kernel", all().map(|it| it.status / it.memory).collect(), Some(1.0)),
     ] {
         let mean = values.iter().sum::<f64>() / values.len() as f64;
-        let [least, most] = [f64::min, f64::max].map(|pick| values.iter().copied().fold(f64::NAN, pick));
+        let [least, most] =
+            [f64::min, f64::max].map(|pick| values.iter().copied().fold(f64::NAN, pick));
         let [below, above] = [least, most].map(|value| value / aim.unwrap_or(mean) - 1.0);
         let is_level = mean.is_finite() && -below <= LIMIT && above <= LIMIT;
         passed &= is_level;
@@ -122,7 +123,8 @@ fn add_usage(turnovers: &mut [Turnover], samples: &[Sample], seconds: f64) {
         let index = (together[0].seconds / seconds).ceil() as usize - 1;
         let Some(turnover) = turnovers.get_mut(index) else { break };
         for Sample { sizes, .. } in together {
-            let [memory, _, disk, parts, status] = sizes.map(|it| it / f64::from(SAMPLES_A_TURNOVER));
+            let [memory, _, disk, parts, status] =
+                sizes.map(|it| it / f64::from(SAMPLES_A_TURNOVER));
             turnover.memory += memory;
             turnover.disk += disk;
             turnover.parts += parts;
@@ -143,7 +145,9 @@ fn add_usage(turnovers: &mut [Turnover], samples: &[Sample], seconds: f64) {
 fn add_batches(turnovers: &mut [Turnover], timeline: &str, seconds: f64) -> Result<()> {
     let mut lines = Vec::new();
     for line in timeline.lines().skip(1) {
-        let [what, _, due, done, outcome, ..] = Vec::from_iter(line.split(','))[..] else { continue };
+        let [what, _, due, done, outcome, ..] = Vec::from_iter(line.split(','))[..] else {
+            continue;
+        };
         lines.push((what == "write", due.parse::<f64>()?, done.parse::<f64>()?, outcome == "ok"));
     }
     let began = lines.iter().map(|&(_, due, ..)| due).fold(f64::INFINITY, f64::min);

@@ -1,0 +1,48 @@
+//! The memory allocator, and when it gives freed memory back to the kernel.
+//!
+//! A server frees most of its buffers on another thread than the one that made them. glibc keeps such
+//! memory for good, in a heap for each thread. jemalloc gives back what has been unused for ten seconds.
+#![allow(unsafe_code)]
+
+use std::ffi::CString;
+use std::ptr::null_mut;
+
+/// The allocator that a program which runs a server should make its global one.
+pub use tikv_jemallocator::Jemalloc as Allocator;
+
+/// Starts the threads that give unused memory back. Without them, the memory that a thread has freed
+/// stays until that thread allocates again.
+pub(crate) fn start_background_threads() {
+    set("background_thread", true);
+}
+
+/// Gives freed memory back at once, now and from now on. It is for a process that is short of memory,
+/// since allocations become slower.
+pub(crate) fn release_freed() {
+    // This is for the arenas that have yet to be made. The loop is for the others.
+    if get::<isize>("arenas.dirty_decay_ms") == Some(0) || !set("arenas.dirty_decay_ms", 0_isize) {
+        return;
+    }
+    for arena in 0..get::<u32>("arenas.narenas").unwrap_or(0) {
+        set(&format!("arena.{arena}.dirty_decay_ms"), 0_isize);
+    }
+}
+
+/// Reads one of jemalloc's numeric settings.
+fn get<T: zerocopy::FromBytes>(name: &str) -> Option<T> {
+    let (name, mut value, mut size) = (CString::new(name).ok()?, T::new_zeroed(), size_of::<T>());
+    let place = (&raw mut value).cast();
+    // SAFETY: jemalloc writes at most `size` bytes, and any bytes are a valid `T`.
+    let error =
+        unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), place, &raw mut size, null_mut(), 0) };
+    (error == 0).then_some(value)
+}
+
+/// Changes one of jemalloc's settings, and returns whether it could.
+fn set<T: Copy>(name: &str, mut value: T) -> bool {
+    let Ok(name) = CString::new(name) else { return false };
+    let (place, size) = ((&raw mut value).cast(), size_of::<T>());
+    // SAFETY: jemalloc reads `size` bytes, and refuses a size that is not the setting's. None of the
+    // settings in this module is a pointer.
+    unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), place, size) == 0 }
+}
