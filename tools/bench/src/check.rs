@@ -5,6 +5,7 @@
 //! of several can take a [`Share`] of the batches, and leave its verdicts among the logs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -30,6 +31,12 @@ pub struct Share {
 impl Share {
     /// Every batch.
     pub const ALL: Self = Self { count: 1, index: 0 };
+
+    /// Its part of `total` items.
+    fn of(self, total: usize) -> Range<usize> {
+        let start = |index: u32| total * index as usize / self.count as usize;
+        start(self.index)..start(self.index + 1)
+    }
 }
 
 impl FromStr for Share {
@@ -137,7 +144,8 @@ fn acknowledged(runs: &[&mut Run]) -> Result<Vec<Written>> {
     Ok(writes)
 }
 
-/// A share of the batches of the run with this `index`.
+/// A share of the batches of the run with this `index`. They are of consecutive epochs, so that with a
+/// window the oracle is built only for those.
 fn cases_of(run: &Run, index: usize, share: Share, graph: &Graph) -> Result<Vec<Case>> {
     let mut seeds = BTreeMap::new();
     for (&rank, trainer) in &run.trainers {
@@ -155,5 +163,7 @@ fn cases_of(run: &Run, index: usize, share: Share, graph: &Graph) -> Result<Vec<
             held,
         })
     });
-    Ok(cases.skip(share.index as usize).step_by(share.count as usize).collect())
+    let mut cases: Vec<_> = cases.collect();
+    cases.sort_by_key(|case| (case.held.epoch, case.rank, case.number));
+    Ok(cases.drain(share.of(cases.len())).collect())
 }

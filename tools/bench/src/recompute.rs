@@ -113,6 +113,10 @@ fn recompute_timed(
                 None => Ok(history.apply(written.ack.epoch, &write)?),
             }
         })?;
+        if due.is_empty() {
+            history.forget_before(last_epoch);
+            continue;
+        }
         let oracle = timed::Oracle::new(history);
         wrong.extend(compare(graph, due, bar, |seeds, held| {
             let times = timed.input_times(held.seed, seeds.len(), held.clock);
