@@ -27,11 +27,13 @@ impl Replica {
     }
 
     /// Gives back the memory of rows that were replaced by the epoch `in_use`, and of the least read rows
-    /// if the limit is near. Most reads should be of that epoch or a later one. Call it about twice a second.
+    /// if the limit is near, and in time the memory of a past peak. Most reads should be of that epoch or a
+    /// later one. Call it about twice a second.
     pub fn evict(&self, in_use: Epoch) {
         let wanted = self.wanted.load();
         self.rows.expire(&wanted);
         self.rows.evict(in_use, &wanted);
+        self.rows.pack();
     }
 
     /// Whether [`Replica::warm`] has rows to load, and room for them.

@@ -13,10 +13,11 @@
 //! | `version` | which version answers a read, by epoch and by time |
 //! | `index` | from a node's slot to its versions |
 //! | `file`, `import` | the format on disk, and writing an import |
-//! | `store` | opening, appending, and the state that the next four share |
+//! | `store` | opening, appending, and the state that the next five share |
 //! | `lease` | reading a frame, and when its memory can be reused |
 //! | `gather` | finding many rows at once, and fetching those that are on disk |
 //! | `residency` | which rows are in memory: warming, eviction and scrubbing |
+//! | `packing` | giving back the memory of a past peak |
 //! | `compaction` | checkpoints, dropping expired versions, and rewriting sparse files |
 
 mod compaction;
@@ -25,6 +26,7 @@ mod gather;
 mod import;
 mod index;
 mod lease;
+mod packing;
 mod residency;
 mod store;
 mod version;

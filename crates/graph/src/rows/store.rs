@@ -64,6 +64,8 @@ pub(crate) struct RowStore {
     pub(super) heat_to_stay: AtomicU8,
     /// The blocks that have not been loaded since the store was opened.
     pub(super) cold: Mutex<VecDeque<ColdBlock>>,
+    /// Taken before `ledger`.
+    pub(super) packing: Mutex<Packing>,
     pub(super) ledger: Mutex<Ledger>,
 }
 
@@ -97,6 +99,16 @@ pub(super) struct Ledger {
     pub last_pruning: Pruning,
     /// The slot at which eviction goes on.
     pub hand: u32,
+}
+
+/// How many frames have been needed lately, and how far [packing](super::packing) has come.
+#[derive(Default)]
+pub(super) struct Packing {
+    pub calls: u32,
+    /// The most frames in use, in the last period and in this one.
+    pub peaks: [u32; 2],
+    /// The slot at which packing goes on, if it has begun.
+    pub next_slot: Option<u32>,
 }
 
 pub(super) struct FileUse {
@@ -163,6 +175,7 @@ impl RowStore {
             heat: Words::default(),
             heat_to_stay: AtomicU8::new(0),
             cold: Mutex::default(),
+            packing: Mutex::default(),
             ledger: Mutex::new(ledger),
         };
         let mut ledger = store.ledger.lock();

@@ -59,6 +59,38 @@ fn replaced_rows_leave_memory_unless_a_pin_reads_them() {
 }
 
 #[test]
+fn the_memory_of_a_past_peak_is_given_back_while_readers_go_on() {
+    const ROW_BYTES: u64 = 1024;
+    let mut pair = Pair::new(schema(512, Repeats::Keep), &[0; 2000], 2);
+    pair.replica.warm(u64::MAX).unwrap();
+    // A backlog: every row is replaced five times, so the rows that last are in the highest frames.
+    for _ in 0..5 {
+        let rows = pair.random.bytes(2000 * ROW_BYTES as usize);
+        pair.apply(&Part { nodes: pair.model.handles.clone(), rows, ..Part::default() });
+    }
+    pair.replica.retain(Epoch(6), &[]);
+    pair.replica.compact(&mut |_| ()).unwrap();
+    pair.replica.evict(Epoch(6));
+    assert_eq!(pair.replica.row_memory().used_bytes, 6 * 2000 * ROW_BYTES);
+
+    destroy_row_files(&pair.replica);
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _done = SetOnDrop(&done);
+        scope.spawn(|| {
+            while !done.load(SeqCst) {
+                pair.check(Epoch(6));
+            }
+        });
+        (0..150).for_each(|_| pair.replica.evict(Epoch(6)));
+    });
+    pair.replica.evict(Epoch(6));
+    assert_eq!(pair.replica.row_memory().used_bytes, 2000 * ROW_BYTES);
+    pair.check(Epoch(6));
+    pair.replica.scrub_memory(&mut |_| ()).unwrap();
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn a_file_that_was_never_loaded_is_closed_when_it_is_rewritten() {
     let mut pair = Pair::new(schema(16, Repeats::Keep), &[0; 10], 7);
