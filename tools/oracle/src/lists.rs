@@ -93,6 +93,15 @@ impl Lists {
         spans
     }
 
+    /// Prefetches for a loop over lists. `node` gives the one that the loop will reach so many turns later.
+    #[inline]
+    pub(crate) fn prefetch(&self, node: impl Fn(usize) -> Option<u32>) {
+        node(AHEAD).inspect(|&node| prefetch_index(&self.bounds, node as usize));
+        if let Some(list) = node(AHEAD / 2).map(|node| self.of(node)) {
+            (0..4).for_each(|quarter| prefetch_index(list, list.len() * quarter / 4));
+        }
+    }
+
     /// One node's list.
     #[inline]
     pub(crate) fn of(&self, node: u32) -> &[u32] {

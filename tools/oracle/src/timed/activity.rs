@@ -3,6 +3,9 @@
 //! A dropped node has no edge in the window, so its list is the same whether or not it was dropped. What
 //! shows is its row: an edge to it gives it a row of zeros.
 
+use std::iter::repeat;
+
+use prefetch_index::prefetch_index;
 use rustc_hash::FxHashMap;
 
 use super::{History, Refused, Write};
@@ -28,9 +31,13 @@ impl Activity {
 
     /// Whether the node exists after all the writes so far.
     pub fn exists(&self, history: &History, id: i64) -> bool {
+        self.is_active(history, history.number(id))
+    }
+
+    fn is_active(&self, history: &History, node: Option<u32>) -> bool {
         let horizon =
             history.rules.window.map_or(i64::MIN, |it| history.clock().saturating_sub(it));
-        history.number(id).is_some_and(|node| self.latest[node as usize] >= horizon)
+        node.is_some_and(|node| self.latest[node as usize] >= horizon)
     }
 
     /// Adds a write that has `create_missing` set and leaves the times of its rows to the service.
@@ -42,8 +49,12 @@ impl Activity {
     ) -> Result<(), Refused> {
         let arrival = history.clock();
         let mut first_edges = FxHashMap::default();
-        for (&id, &time) in ends(write).filter(|(id, _)| !self.exists(history, **id)) {
-            first_edges.entry(id).and_modify(|first| *first = time.min(*first)).or_insert(time);
+        let known = Vec::from_iter(ends(write).map(|(&id, _)| history.number(id)));
+        known.iter().flatten().for_each(|&node| prefetch_index(&self.latest, node as usize));
+        for ((&id, &time), &node) in ends(write).zip(&known) {
+            if !self.is_active(history, node) {
+                first_edges.entry(id).and_modify(|first| *first = time.min(*first)).or_insert(time);
+            }
         }
         let last_edge = write.time.iter().copied().max().unwrap_or(arrival);
         let given = write.ids.iter().map(|&id| (id, first_edges.remove(&id).unwrap_or(last_edge)));
@@ -54,8 +65,10 @@ impl Activity {
         history.apply(epoch, &Write { ids: &ids, x: &x, row_time: &row_time, ..*write })?;
 
         self.latest.resize(history.ids.len(), i64::MIN);
-        for (&id, &time) in ends(write).chain(ids.iter().zip(&row_time)) {
-            let node = history.number(id).ok_or(Refused::UnknownNode(id))? as usize;
+        let touched = ends(write).chain(ids.iter().zip(&row_time));
+        for ((&id, &time), node) in touched.zip(known.into_iter().chain(repeat(None))) {
+            let node =
+                node.or_else(|| history.number(id)).ok_or(Refused::UnknownNode(id))? as usize;
             self.latest[node] = self.latest[node].max(time).max(arrival);
         }
         Ok(())

@@ -145,7 +145,7 @@ impl History {
 
     /// The latest time committed so far: what the next write's acknowledgement must report.
     pub fn clock(&self) -> i64 {
-        self.at(u64::MAX).clock
+        self.extents.last().map_or(i64::MIN, |last| last.clock)
     }
 
     /// Adds the write with the next position. One that has an edge to nowhere changes nothing.

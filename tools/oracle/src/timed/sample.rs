@@ -140,9 +140,10 @@ impl Oracle {
         let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![nodes.len()], Vec::new());
         let (mut frontier, mut drawn) = (0..nodes.len(), Vec::new());
         for &fanout in request.fanouts {
-            let edges_before = edges.len();
+            let (edges_before, mut picks) = (edges.len(), Vec::new());
             for drawer in frontier.clone() {
                 let (subgraph, node) = nodes[drawer];
+                self.entries.prefetch(|ahead| Some(nodes.get(drawer + ahead)?.1));
                 let time = time_of(subgraph);
                 let list = self.list(
                     extent,
@@ -159,28 +160,36 @@ impl Oracle {
                 if request.last {
                     drawn = (degree - drawn.len() as u64..degree).collect();
                 }
-                for entry in drawn.iter().map(|&position| list[position as usize] as usize) {
-                    let neighbor = (subgraph, history.ends[entry / 2][entry % 2]);
-                    neighbors.push(*places.entry(neighbor).or_insert_with(|| {
-                        nodes.push(neighbor);
-                        nodes.len() as i64 - 1
-                    }));
-                    drawers.push(drawer as i64);
-                    edges.push(entry / 2);
-                }
+                picks.extend(drawn.iter().map(|&position| (drawer, &list[position as usize])));
             }
+            // Each look-up has a loop of its own, so that many of them wait for memory at once.
+            let entries = Vec::from_iter(picks.iter().map(|&(_, &entry)| entry as usize));
+            let ends = Vec::from_iter(entries.iter().map(|it| history.ends[it / 2][it % 2]));
+            for ((drawer, _), end) in picks.into_iter().zip(ends) {
+                let neighbor = (nodes[drawer].0, end);
+                neighbors.push(*places.entry(neighbor).or_insert_with(|| {
+                    nodes.push(neighbor);
+                    nodes.len() as i64 - 1
+                }));
+                drawers.push(drawer as i64);
+            }
+            edges.extend(entries.iter().map(|entry| entry / 2));
             frontier = frontier.end..nodes.len();
             num_sampled_nodes.push(frontier.len());
             num_sampled_edges.push(edges.len() - edges_before);
         }
 
-        let row = |&(subgraph, node): &(usize, u32)| self.row(extent, node, time_of(subgraph));
+        let version = |(at, &(subgraph, node)): (usize, &(usize, u32))| {
+            self.versions.prefetch(|ahead| Some(nodes.get(at + ahead)?.1));
+            self.version(extent, node, time_of(subgraph))
+        };
+        let versions = Vec::from_iter(nodes.iter().enumerate().map(version));
         let column = |of: &[i64]| edges.iter().filter_map(|&edge| of.get(edge).copied()).collect();
         Ok(Batch {
             plain: crate::Batch {
                 n_id: nodes.iter().map(|&(_, node)| history.ids[node as usize]).collect(),
                 edge_index: [neighbors, drawers].concat(),
-                rows: nodes.iter().map(row).collect(),
+                rows: versions.iter().map(|&it| history.versions[it as usize].row).collect(),
                 num_sampled_nodes,
                 num_sampled_edges,
             },
@@ -199,7 +208,10 @@ impl Oracle {
             return list;
         }
         let time = |entry: &u32| self.history.time[*entry as usize / 2];
-        let list = &list[..list.partition_point(|entry| time(entry) <= latest)];
+        let list = match latest {
+            i64::MAX => list,
+            _ => &list[..list.partition_point(|entry| time(entry) <= latest)],
+        };
         &list[list.partition_point(|entry| time(entry) < earliest)..]
     }
 
@@ -208,13 +220,15 @@ impl Oracle {
         &versions[..versions.partition_point(|&version| version < extent.versions)]
     }
 
-    /// A node's last row at or before the start of the step that holds `time`, or else its first.
-    fn row(&self, extent: Extent, node: u32, time: Option<i64>) -> RowHash {
+    /// A node's last version at or before the start of the step that holds `time`, or else its first.
+    fn version(&self, extent: Extent, node: u32, time: Option<i64>) -> u32 {
         let step = self.history.rules.row_step;
-        let start = time.map_or(i64::MAX, |time| time.saturating_sub(time.rem_euclid(step)));
         let (versions, all) = (self.versions_of(extent, node), &self.history.versions);
-        let known = versions.partition_point(|&version| all[version as usize].time <= start);
-        all[versions[known.saturating_sub(1)] as usize].row
+        let known = time.map_or(versions.len(), |time| {
+            let start = time.saturating_sub(time.rem_euclid(step));
+            versions.partition_point(|&version| all[version as usize].time <= start)
+        });
+        versions[known.saturating_sub(1)]
     }
 
     /// The node with this id, if it had been created by that epoch and that time.
