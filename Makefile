@@ -77,10 +77,9 @@ audit: build .venv/.test ## Run the independent audit, which needs root for its 
 planted: ## Plant ten bugs, one at a time, and demand that `shoal check` catches each
 	tools/check/planted/run
 
-SOAK ?= 1h 100s 1 --phases throughput
 soak: ## Turn M's window over for an hour, under faults. Needs 32 cores, 70 GB of memory and 80 GB under target/
 	cargo build --release --package shoal-cli --package shoal-check --bins --example soak
-	target/release/examples/soak target/release/shoal target/soak benchmarks/window $(SOAK)
+	target/release/examples/soak run target/release/shoal target/soak target/soak-results $(SOAK)
 
 model-check: ## Explore larger models of a member's return and of store-then-commit than `test` does
 	cargo test --package shoal-replication --test return_model -- --ignored --nocapture

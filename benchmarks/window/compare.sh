@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # One run of the main job, on a graph that is plain and young, has a window, or has had twice its edges written.
 # Usage: compare.sh SHOAL young|window|aged SEED [NODES EDGES]
+# If REPORTS names a folder, the run's report is left there. COMMIT is for the report.
 set -euo pipefail
 shoal=$1 case=$2 edges=${5:-20000000}
 graph=(--nodes "${4:-1000000}" --edges "$edges" --seed "$3")
 dir=$(mktemp -d)
 trap '"$shoal" down --dir "$dir/cluster" >/dev/null 2>&1; rm -rf "$dir"' EXIT
-job=(bench --size M "${graph[@]}" --phases throughput --warm-up 5s --duration 15s --dir "$dir" --out "$dir/report.json")
+job=(bench --size M "${graph[@]}" --label "$case" ${COMMIT:+--commit "$COMMIT"} --phases throughput --warm-up 5s --duration 15s --dir "$dir" --out "$dir/report.json")
 case $case in
   young) "$shoal" "${job[@]}" ;;
   window) "$shoal" "${job[@]}" --window "$edges" ;;
@@ -19,4 +20,5 @@ case $case in
     "$shoal" "${job[@]}" "${cluster[@]}" --logs "$dir/logs"
     ;;
 esac >"$dir/log" 2>&1 || { tail -5 "$dir/log"; exit 1; }
+[ -z "${REPORTS:-}" ] || cp "$dir/report.json" "$REPORTS/$case-$3.json"
 echo "$case:" "$(grep -E 'wait  |a batch|writes  |checked' "$dir/log" | tail -5 | tr -s ' \n' ' ')"

@@ -3,7 +3,9 @@
 mod common;
 
 use common::*;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use shoal_check::MemoryLimit;
+use shoal_client::admin::Admin;
 use shoal_client::{Client, Options, Write};
 use shoal_import::source::Memory;
 use shoal_local::{Cluster, Plan};
@@ -54,4 +56,31 @@ fn a_server_catches_up_with_three_times_its_memory_and_serves_more_rows_than_fit
         assert!(*client.features(&ids(write), &CALL).unwrap().x == rows(write));
     }
     assert!(limit.lift() <= LIMIT_BYTES);
+}
+
+#[test]
+fn status_counts_the_whole_process_and_the_rows_that_do_not_fit() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(Plan::new(SHOAL, dir.path(), 1)).unwrap();
+    let (ids, x) = ((0..24).flat_map(ids).collect(), (0..24).flat_map(rows).collect());
+    let source = Memory { ids, x, dim: WIDE, dtype: Dtype::Float32, src: vec![0], dst: vec![1] };
+    shoal_import::import(cluster.address(), &source, &Default::default()).unwrap();
+    let admin = Admin::new(cluster.address(), &Default::default()).unwrap();
+    let reported = || admin.status().unwrap().servers[0].memory_bytes;
+    let pid = cluster.pid(0).unwrap();
+    let resident = || {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let kibibytes = status.split_once("VmRSS:").unwrap().1.split_whitespace().next();
+        kibibytes.unwrap().parse::<u64>().unwrap() << 10
+    };
+    eventually("status agrees with the kernel", || {
+        let resident = resident();
+        resident > 96 << 20 && reported().abs_diff(resident) < resident / 50
+    });
+
+    let (process, limit) = (Pid::from_raw(pid as i32), getrlimit(Resource::Rss));
+    prlimit(process, Resource::Rss, Rlimit { current: Some(64 << 20), ..limit }).unwrap();
+    eventually("the rows have left memory, and still count", || {
+        reported() > resident() + (64 << 20)
+    });
 }

@@ -171,6 +171,25 @@ fn a_commit_that_comes_after_its_parts_were_dropped_is_refused() {
 }
 
 #[test]
+fn a_part_is_kept_until_every_replica_has_it_in_a_checkpoint_and_no_longer() {
+    for all_are_up in [true, false] {
+        scenario(3, 1, async |world| {
+            if !all_are_up {
+                world.kill(C);
+            }
+            world.write_some(A).await;
+            world.write_some(A).await;
+            // By now the writes are checkpointed and their file is closed, but the fence has not passed them.
+            sleep(50 * SECOND).await;
+            for id in [A, B] {
+                assert_eq!(world.machines[id].drive.lock().part_files().is_empty(), all_are_up);
+            }
+            world.heal().await;
+        });
+    }
+}
+
+#[test]
 fn no_part_is_dropped_by_a_servers_own_clock() {
     scenario(3, 1, async |world| {
         let hours_pass = async || {

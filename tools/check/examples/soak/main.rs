@@ -178,7 +178,7 @@ impl Run {
         if self.leads() {
             let mut command = self.bench(&format!(
                 "conductor --listen {conductor} --cluster {address} --size M --nodes {nodes} --edges {edges} --window {edges} --drop-idle \
-                 --edges-per-second {} --trainers {} --writers {SERVERS} --duration {}s --warm-up 1s --timeout 30s --label bench",
+                 --edges-per-second {} --trainers {} --writers {SERVERS} --duration {}s --phases throughput --warm-up 1s --timeout 30s --label bench",
                 (edges as f64 / self.turnover.as_secs_f64()) as u64,
                 self.trainers * SERVERS,
                 self.duration.as_secs(),
