@@ -18,7 +18,7 @@ use std::process::{Child, Command};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use shoal_client::admin::Admin;
 use shoal_client::{At, Call, Client, Epoch, Options, Sample};
@@ -158,7 +158,7 @@ impl Run {
 
     fn import(&self, address: &str) -> Result<()> {
         let admin = Admin::new(address, &Default::default())?;
-        patiently(|| Ok(ensure!(admin.status()?.healthy, "the cluster is not healthy")))?;
+        patiently(|| admin.status()?.healthy.then_some(()).context("the cluster is not healthy"))?;
         let (Spec { nodes, edges, .. }, times) = (self.spec(), Timeline::TIMES_ALONE);
         let import = format!(
             "import --cluster {address} --generate payments --nodes {nodes} --edges {edges} --with-times=edges --row-step={} --window={} --drop-idle",

@@ -56,6 +56,8 @@ pub struct Oracle {
     entries: Lists,
     /// The numbers of each node's row versions, ascending.
     versions: Lists,
+    /// Whether the edges are numbered in order of time, as those of a generated graph are.
+    is_in_time_order: bool,
 }
 
 impl Oracle {
@@ -91,7 +93,7 @@ impl Oracle {
             },
             |version| version,
         );
-        Self { history, entries, versions }
+        Self { is_in_time_order: history.time.is_sorted(), history, entries, versions }
     }
 
     /// The history again, so that more writes can be added to it.
@@ -129,6 +131,10 @@ impl Oracle {
             return Err(Refused::TimeExpired);
         }
 
+        // Comparing an edge's number spares the cache miss of looking up its time.
+        let expired =
+            self.is_in_time_order.then(|| history.time.partition_point(|&it| it < horizon) as u32);
+
         // A node of the batch is a subgraph and a node of the graph.
         let mut nodes = Vec::new();
         for (at, &id) in request.seeds.iter().enumerate() {
@@ -145,12 +151,11 @@ impl Oracle {
                 let (subgraph, node) = nodes[drawer];
                 self.entries.prefetch(|ahead| Some(nodes.get(drawer + ahead)?.1));
                 let time = time_of(subgraph);
-                let list = self.list(
-                    extent,
-                    node,
-                    time.map_or(horizon, earliest),
-                    time.unwrap_or(i64::MAX),
-                );
+                let list = match (time, expired) {
+                    (Some(time), _) => self.list(extent, node, earliest(time), time),
+                    (None, Some(expired)) => self.entries_of(extent, node, expired),
+                    (None, None) => self.list(extent, node, horizon, i64::MAX),
+                };
                 let seed = match is_disjoint {
                     true => subgraph_seed(request.seed, request.seeds[subgraph], time),
                     false => request.seed,
@@ -202,17 +207,20 @@ impl Oracle {
 
     /// A node's entries at an epoch whose times are from `earliest` to `latest`.
     fn list(&self, extent: Extent, node: u32, earliest: i64, latest: i64) -> &[u32] {
-        let list = self.entries.of(node);
-        let list = &list[..list.partition_point(|entry| entry / 2 < extent.edges)];
+        let list = self.entries_of(extent, node, 0);
         if self.history.time.is_empty() {
             return list;
         }
         let time = |entry: &u32| self.history.time[*entry as usize / 2];
-        let list = match latest {
-            i64::MAX => list,
-            _ => &list[..list.partition_point(|entry| time(entry) <= latest)],
-        };
+        let list = &list[..list.partition_point(|entry| time(entry) <= latest)];
         &list[list.partition_point(|entry| time(entry) < earliest)..]
+    }
+
+    /// A node's entries at an epoch, without those of the first `expired` edges.
+    fn entries_of(&self, extent: Extent, node: u32, expired: u32) -> &[u32] {
+        let list = self.entries.of(node);
+        let list = &list[..list.partition_point(|entry| entry / 2 < extent.edges)];
+        &list[list.partition_point(|entry| entry / 2 < expired)..]
     }
 
     fn versions_of(&self, extent: Extent, node: u32) -> &[u32] {
