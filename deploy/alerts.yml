@@ -95,7 +95,7 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: "The replicas of {{ $labels.instance }} will outgrow its memory in {{ $value | humanize }} days"
+          summary: "{{ $labels.instance }} will outgrow its memory in {{ $value | humanize }} days"
           action: Add memory or servers. Reads slow down once they do.
 
       - alert: ShoalServerNotReady
