@@ -2,7 +2,7 @@
 # The timed variant of M beside the plain job and PyG, on cores 0 to 15: run.sh SEED OUT
 #
 # The cases take turns, three times over, and every batch of Shoal's is checked afterwards. The reports go
-# to the folder OUT, and a line for each run is printed. PYTHON must have PyG, pyg-lib and pyarrow.
+# to the folder OUT, and a line for each run is printed. PYTHON must have PyG, pyg-lib, pyarrow and shoal.
 set -eu
 seed=$1 out=$2 here=$(dirname "$0")
 shoal=${SHOAL:-target/release/shoal} size=${SIZE:-M} port=${PORT:-12000} python=${PYTHON:-python3}
@@ -30,14 +30,14 @@ bench() {
 }
 
 "$shoal" generate payments "${graph[@]}" --with-times all --out "$dir/files" >&2
-"$python" "$here/pyg.py" prepare "$dir/files" &
+"$python" "$here/../peers/arrays.py" "$dir/files" &
 cluster 0 payments
 cluster 1 payments "${times[@]}"
 wait $!
 for round in 1 2 3; do
     bench 0 "plain-$round" --duration 10s
     bench 1 "timed-$round" --duration 10s --timed
-    on_16_cores "$python" "$here/pyg.py" measure "$dir/files" >"$out/pyg-$round.txt"
+    on_16_cores "$python" "$here/../peers/pyg.py" "$dir/files" timed >"$out/pyg-$round.txt"
 done
 bench 1 timed-sockets --duration 6s --timed --sockets-only
 bench 0 plain-sockets --duration 6s --sockets-only

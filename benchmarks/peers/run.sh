@@ -1,0 +1,31 @@
+#!/bin/bash
+# Other systems on M, on cores 0 to 15: run.sh FOLDER STEP...
+#
+# `prepare` makes the graph in FOLDER, and `partition` then makes DistDGL's parts. The steps pyg, pyg-timed, graphbolt, distdgl
+# and distdgl-home each print a line as in runs.csv, with ROUND as its round. Run `make build .venv/.test .venv/.torch` first.
+# PyG needs pyg-lib, and DGL_PYTHON must have requirements-dgl.txt.
+set -eu
+folder=$1 here=$(dirname "$0") nodes=${NODES:-5000000}
+python=$here/../../.venv/bin/python
+# The peers are faster if glibc uses huge pages and keeps the memory that they free.
+tuned() {
+    GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=4000000000:glibc.malloc.arena_max=1 \
+        OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 taskset -c "${CORES:-0-15}" "$@" | grep '^"'
+}
+export DGLBACKEND=pytorch
+for step in "${@:2}"; do
+    case $step in
+    prepare)
+        "${python%/*}/shoal" generate payments --nodes "$nodes" --edges $((20 * nodes)) --seed "${SEED:-71}" --with-times all --out "$folder" >&2
+        "$python" "$here/arrays.py" "$folder"
+        rm -r "$folder/nodes" "$folder/edges"
+        ;;
+    partition) "$DGL_PYTHON" "$here/distdgl.py" "$folder" partition >&2 ;;
+    pyg) tuned "$python" "$here/pyg.py" "$folder" plain ;;
+    pyg-timed) tuned "$python" "$here/pyg.py" "$folder" timed ;;
+    graphbolt) tuned "$DGL_PYTHON" "$here/graphbolt.py" "$folder" ;;
+    distdgl) tuned "$DGL_PYTHON" "$here/distdgl.py" "$folder" shuffled ;;
+    distdgl-home) tuned "$DGL_PYTHON" "$here/distdgl.py" "$folder" home ;;
+    *) echo "there is no step $step" >&2 && exit 2 ;;
+    esac
+done
