@@ -50,9 +50,10 @@ in the history, at the commit that its entry names.
 | [gpu](gpu.md) | Batches arrive in pinned memory, and go to a GPU on a side stream. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |
 | [time](time.md) | A late edge gets the time at which it arrived, so the past never changes, and each version of a row is fetched once. |
-| [loader](loader.md) | How a loader fetches ahead and never goes back. |
+| [loader](loader.md) | How a loader fetches ahead, how far, and how it never goes back. |
 | [read-kernels](read-kernels.md), [read-path](read-path.md) | The inner loops, and where a batch's CPU goes. |
 | [bytes](bytes.md) | Where a batch's bytes go, and why few more can be saved. |
+| [narrow-rows](narrow-rows.md) | The servers convert rows to 16 or 8 bits as they gather them. |
 | [halos](halos.md), [shared-randomness](shared-randomness.md) | Two ways to save bytes that were built, measured and removed. |
 | [full-size](full-size.md) | What showed only with 64 servers and 200 trainers. |
 

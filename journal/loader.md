@@ -47,6 +47,23 @@ wait for each batch, which is what a loader is there to prevent. So such a batch
 `LagWarning`, and only one over the user's own `max_lag` is fetched again: failing there would blame the
 cluster for the loader's queue.
 
+## How far ahead
+
+A fixed depth of two cost a trainer a third of its batches: it made 80 a second, and 115 with four. Each batch in flight keeps about one core busy.
+
+- *A larger fixed depth.* Eight batches of 256 floats are 3 GB, for each of a host's trainers. And with a step of one second, every batch would be eight
+  seconds old, and give a `LagWarning`.
+- *As deep as the cores and the memory allow.* That mends the first fault, but not the second. The size of a batch is also unknown until one has come.
+- *Begin with two, and add one for each wait, within the cores and the memory.* This is what we do. A slow trainer never waits, so it stays at two.
+  The depth falls again when batches have been in the queue for over a second, so that the waits of a fault are not remembered for ever.
+
+Ranks that are each bound to cores of their own get too small a share, since it is divided by `LOCAL_WORLD_SIZE` again. They can pass `prefetch`.
+
+At a depth of eight, a quarter of the trainer's CPU went into zeroing new arrays. The pool kept 24 idle mappings, a batch has four, and batches
+finish in bursts. So it freed mappings that it then had to make again. A higher limit would keep that memory in every program that once held many batches.
+A limit that the loader sets would not help threads that call `sample`. So the pool raises its own limit by one each time that it has to make a mapping like one that it freed.
+[The counts](../benchmarks/training/new-arrays.txt) fall to nearly none by the third pass at any depth, where they stayed at 6 to 54 in 100 batches.
+
 ## What is in Rust and what in Python
 
 Rust has the threads, one for each batch in flight, so memory is bounded by `prefetch` and a lost majority

@@ -84,7 +84,7 @@ def main():
         choices=["community"],
         help="deal seeds out by partition, or by community too",
     )
-    parser.add_argument("--dtype", help="have Shoal round the features: bfloat16 or float16")
+    parser.add_argument("--dtype", help="have Shoal round the features, as to bfloat16")
     parser.add_argument("--no-neighbors", action="store_true", help="the same model, blind")
     args = parser.parse_args()
 

@@ -68,7 +68,7 @@ def main():
     source.add_argument("--pyg", action="store_true", help="needs pyg-lib or torch-sparse")
     parser.add_argument("--seeds", type=int, default=1, help="how many runs, each on its own split")
     parser.add_argument("--passes", type=int, default=40)
-    parser.add_argument("--dtype", help="have Shoal round the features: bfloat16 or float16")
+    parser.add_argument("--dtype", help="have Shoal round the features, as to bfloat16")
     args = parser.parse_args()
     options = {"dtype": args.dtype} if args.dtype else {}
 

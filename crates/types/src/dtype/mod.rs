@@ -146,7 +146,7 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "takes a minute in a release build"]
+    #[ignore = "needs a release build"]
     fn the_kernels_agree_on_every_float32() {
         for upper in 0..=0xffff_u32 {
             let row: Vec<u8> =
