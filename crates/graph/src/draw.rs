@@ -4,11 +4,11 @@
 //! `docs/draw.md` states it for other implementations, with test vectors.
 
 use std::collections::HashSet;
-use std::hint::select_unpredictable;
 
 use foldhash::fast::RandomState;
 
 use shoal_types::{Fanout, NodeId, mix};
+use wide::u32x16;
 
 /// The name by which users ask for this draw.
 pub const NAME: &str = "floyd-mix-1";
@@ -27,8 +27,7 @@ pub fn positions(seed: u64, id: NodeId, degree: u64, fanout: Fanout, out: &mut V
 }
 
 /// Draws as many positions as `out` holds, which is no more than the degree.
-#[inline(always)]
-pub(crate) fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
+fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
     let first_last = degree - out.len() as u64;
     if first_last == 0 {
         return out.iter_mut().zip(0..).for_each(|(place, position)| *place = position);
@@ -39,32 +38,78 @@ pub(crate) fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
         ((u128::from(mix(state)) * u128::from(last + 1)) >> 64) as u64
     };
     // Floyd's algorithm: a position drawn twice is replaced by the one that has just come in range.
-    if out.len() <= SCAN_LIMIT {
-        // Two 64-bit sets record the low six bits of the positions taken, and the next six. For a
-        // short list they are exact, which avoids an unpredictable branch on whether a position
-        // repeats. For a longer one they rule out nearly every repeat.
-        let bits = |position: u64| (1_u64 << (position % 64), 1_u64 << (position / 64 % 64));
-        let (mut low, mut high) = (0, 0);
-        for at in 0..out.len() {
-            let last = first_last + at as u64;
-            let pick = up_to(last);
-            let mut repeats = (low & bits(pick).0 != 0) & (high & bits(pick).1 != 0);
-            if u64::from(repeats) * degree > 64 {
-                repeats = is_among(pick, &out[..at]);
-            }
-            out[at] = select_unpredictable(repeats, last, pick);
-            (low, high) = (low | bits(out[at]).0, high | bits(out[at]).1);
-        }
-    } else {
-        let mut taken = HashSet::with_capacity_and_hasher(out.len(), RandomState::default());
-        for (place, last) in out.iter_mut().zip(first_last..) {
-            *place = Some(up_to(last)).filter(|pick| !taken.contains(pick)).unwrap_or(last);
-            taken.insert(*place);
-        }
+    let (scans, mut taken) =
+        (out.len() <= SCAN_LIMIT, HashSet::with_hasher(RandomState::default()));
+    for (at, last) in (0..out.len()).zip(first_last..) {
+        let pick = up_to(last);
+        let repeats = if scans { out[..at].contains(&pick) } else { taken.contains(&pick) };
+        out[at] = if repeats { last } else { pick };
+        taken.extend((!scans).then_some(out[at]));
     }
 }
 
-#[cold]
-fn is_among(position: u64, taken: &[u64]) -> bool {
-    taken.contains(&position)
+/// How many lists [`fill_side_by_side`] draws from at once.
+pub(crate) const LANES: usize = 16;
+
+/// Makes the same draws as [`fill`] from [`LANES`] lists at once, which the compiler does in vector registers.
+///
+/// Each list has a seed, an id and a degree. `out[i][list]` becomes its `i`th position, if it has that many.
+/// The time grows with the square of the fanout, which is the length of `out`.
+#[inline(never)]
+pub(crate) fn fill_side_by_side(
+    seeds: &[u64; LANES],
+    ids: &[u64; LANES],
+    degrees: &[u32; LANES],
+    out: &mut [[u32; LANES]],
+) {
+    let fanout = out.len() as u32;
+    let (mut states, mut lasts) = ([0; LANES], [0; LANES]);
+    for lane in 0..LANES {
+        states[lane] = mix(mix(seeds[lane].wrapping_add(GOLDEN)) ^ ids[lane]);
+        lasts[lane] = degrees[lane].saturating_sub(fanout);
+    }
+    // A list that is no longer than the fanout is taken in order, as if every pick were a repeat.
+    let is_whole = u32x16::new(lasts).simd_eq(u32x16::splat(0));
+    for at in 0..out.len() {
+        let mut picks = [0; LANES];
+        for lane in 0..LANES {
+            states[lane] = states[lane].wrapping_add(GOLDEN);
+            // This is the upper half of a product of 128 bits, made from two of 64.
+            let (random, range) = (mix(states[lane]), u64::from(lasts[lane] + 1));
+            let low = (random & u64::from(u32::MAX)) * range;
+            picks[lane] = (((random >> 32) * range + (low >> 32)) >> 32) as u32;
+        }
+        let (picks, mut repeats) = (u32x16::new(picks), is_whole);
+        for taken in &out[..at] {
+            repeats |= picks.simd_eq(u32x16::new(*taken));
+        }
+        out[at] = repeats.select(u32x16::new(lasts), picks).to_array();
+        lasts = lasts.map(|last| last + 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn side_by_side_the_draws_are_the_same(
+            seeds: [u64; LANES],
+            ids: [u64; LANES],
+            degrees in prop::array::uniform16(prop_oneof![0..70u32, any::<u32>(), Just(u32::MAX)]),
+            fanout in 0..40usize,
+        ) {
+            let mut together = vec![[0; LANES]; fanout];
+            fill_side_by_side(&seeds, &ids, &degrees, &mut together);
+            for lane in 0..LANES {
+                let (id, mut alone) = (NodeId(ids[lane] as i64), Vec::new());
+                positions(seeds[lane], id, degrees[lane].into(), Fanout(fanout as u32), &mut alone);
+                let drawn = together.iter().take(alone.len()).map(|it| u64::from(it[lane]));
+                prop_assert_eq!(Vec::from_iter(drawn), alone);
+            }
+        }
+    }
 }

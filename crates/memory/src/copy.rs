@@ -72,6 +72,24 @@ pub fn prefetch(_address: *const u8) {
     }
 }
 
+/// Reads a byte and discards it, which waits for its line.
+///
+/// # Safety
+/// The byte must be readable. Other threads may write to it meanwhile, in any way.
+#[inline(always)]
+pub unsafe fn touch(_address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: the caller's promise. The value is not used.
+    unsafe {
+        std::arch::asm!(
+            "movzx {byte:e}, byte ptr [{address}]",
+            address = in(reg) _address,
+            byte = lateout(reg) _,
+            options(nostack, readonly, preserves_flags),
+        );
+    }
+}
+
 /// Makes all of this thread's streamed writes visible before whatever it does next.
 #[inline(always)]
 pub fn fence() {

@@ -4,7 +4,8 @@
 //!   [`Destination`] and copies rows straight into their places.
 //! - A [`Segment`] holds a cache that all of a host's trainers use.
 //! - A [`Matrix`] copies rows in and out of either, while other processes may be doing the same.
-//! - [`fetch_ahead`] keeps a loop over a long array from waiting for memory.
+//! - [`fetch_ahead`] keeps a loop over a long array from waiting for memory, and [`prefetch_all`]
+//!   does the same for scattered accesses.
 //! - [`Memory`] says how much memory this process may use, within its control groups.
 //!
 //! This works on Linux only. The system frees the memory when its last user exits, even by a crash.
@@ -16,6 +17,7 @@ mod copy;
 mod limits;
 mod mapping;
 mod matrix;
+mod prefetcher;
 mod segment;
 
 pub use ahead::{fetch_ahead, fetched_ahead};
@@ -23,4 +25,5 @@ pub use array::{Array, Destination, Region};
 pub use limits::{Memory, memory_bytes};
 pub use mapping::HUGE_PAGE_BYTES;
 pub use matrix::Matrix;
+pub use prefetcher::{Prefetcher, prefetch_all};
 pub use segment::Segment;

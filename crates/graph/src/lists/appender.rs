@@ -9,10 +9,11 @@ use foldhash::fast::RandomState;
 use super::tails::{Filled, Tails};
 use super::{Lists, LiveStripe};
 use crate::disk::log::Record;
+use crate::machine::prefetch_all;
 use crate::{Epoch, Handle, Repeats, Schema, mix};
 
-/// How many entries ahead an append prefetches.
-const AHEAD: usize = 16;
+/// How many entries are prefetched for together.
+const APPENDED_TOGETHER: usize = 256;
 
 /// How many lists are searched for a repeat side by side.
 const SEARCHES: usize = 32;
@@ -125,21 +126,17 @@ impl Appender {
         let slots = record.lists.iter().copied().enumerate();
         let entries: Vec<_> = slots.filter(|&(_, slot)| self.lacks(slot, record.epoch)).collect();
         let lists = &*self.lists;
-        let tails = |at: usize| entries.get(at).map(|&(_, slot)| lists.find(slot));
-        (0..2 * AHEAD).filter_map(tails).for_each(|(live, node)| live.tails.prefetch(node));
-        for (at, &(index, slot)) in entries.iter().enumerate() {
-            if let Some((live, node)) = tails(at + 2 * AHEAD) {
-                live.tails.prefetch(node);
+        for group in entries.chunks(APPENDED_TOGETHER) {
+            let tails = || group.iter().map(|&(_, slot)| lists.find(slot));
+            prefetch_all(tails(), |(live, node), fetch| fetch.add(Some(live.tails.record(node))));
+            prefetch_all(tails(), |(live, node), fetch| fetch.add(live.tails.of(node).last_word()));
+            for (&(index, slot), (live, node)) in group.iter().zip(tails()) {
+                live.tails.push(
+                    &mut self.written[lists.index_of(slot)].filled,
+                    (node, record.epoch, record.neighbors[index]),
+                    (&record.edges, index, &self.schema),
+                );
             }
-            if let Some((live, node)) = tails(at + AHEAD) {
-                live.tails.of(node).prefetch_end();
-            }
-            let (live, node) = lists.find(slot);
-            live.tails.push(
-                &mut self.written[lists.index_of(slot)].filled,
-                (node, record.epoch, record.neighbors[index]),
-                (&record.edges, index, &self.schema),
-            );
         }
     }
 

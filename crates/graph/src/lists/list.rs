@@ -3,8 +3,9 @@
 use super::LiveStripe;
 use super::search::Search;
 use super::stripe::Stripe;
-use super::tails::Tail;
-use crate::{Epoch, Handle, Time};
+use super::tails::{Tail, TailRecord};
+use crate::machine::Prefetcher;
+use crate::{EdgeData, Epoch, Handle, Schema, Time};
 
 /// If a list has at most this many entries in the stripe, a search will probably continue into its
 /// tail.
@@ -22,58 +23,121 @@ pub(crate) struct List<'a> {
     pub len: u64,
 }
 
+/// Where the records of one node's list are. They have not been read.
+pub(crate) struct Place<'a> {
+    live: &'a LiveStripe,
+    node: u32,
+    bounds: &'a [[u8; 8]; 2],
+    record: &'a TailRecord,
+}
+
 impl LiveStripe {
-    /// Prefetches the first things that [`LiveStripe::list`] reads.
+    /// The place of the stripe's `node`th slot.
     #[inline(always)]
-    pub fn prefetch(&self, node: u32, epoch: Epoch) {
-        self.stripe.prefetch_positions(node);
-        if epoch < self.stripe.epoch() {
-            self.stripe.past.prefetch(node);
-        }
-        self.tails.prefetch(node);
-    }
-
-    /// Prefetches the rest, once those have arrived.
-    #[inline(always)]
-    pub fn prefetch_more(&self, node: u32, epoch: Epoch) {
-        if epoch < self.stripe.epoch() {
-            self.stripe.past.prefetch_words(node);
-        } else {
-            self.tails.of(node).prefetch_index(epoch);
-        }
-    }
-
-    /// Prefetches where a search of the list's times begins, once its records have arrived.
-    #[inline(always)]
-    pub fn prefetch_first_time(&self, node: u32) {
-        let positions = self.stripe.positions(node);
-        self.stripe.prefetch_time(positions.start);
-        if positions.end - positions.start <= SHORT_ENTRIES {
-            self.tails.of(node).prefetch_start();
+    pub fn place(&self, node: u32) -> Place<'_> {
+        Place {
+            live: self,
+            node,
+            bounds: self.stripe.bounds(node),
+            record: self.tails.record(node),
         }
     }
 
     /// The list of the stripe's `node`th slot, at an epoch that can be read.
     #[inline(always)]
     pub fn list(&self, node: u32, epoch: Epoch) -> List<'_> {
-        let (stripe, tail) = (&*self.stripe, self.tails.of(node));
-        let positions = stripe.positions(node);
-        let (start, mut in_stripe) = (positions.start, positions.end - positions.start);
-        let len = if epoch < stripe.epoch() {
-            in_stripe = stripe.past.of(node).degree_at(epoch, &stripe.layout.kept, in_stripe);
-            in_stripe
-        } else {
-            in_stripe + tail.count_at(epoch)
-        };
-        List { stripe, tail, start, in_stripe, len }
+        self.place(node).at(epoch)
+    }
+}
+
+impl<'a> Place<'a> {
+    /// The list with all that has been written to it.
+    #[inline(always)]
+    pub fn newest(&self) -> List<'a> {
+        let (stripe, tail) = (&*self.live.stripe, self.live.tails.with(self.record));
+        let [start, end] = self.bounds.map(u64::from_le_bytes);
+        List { stripe, tail, start, in_stripe: end - start, len: end - start + tail.count() }
+    }
+
+    /// The list at an epoch that can be read.
+    #[inline(always)]
+    pub fn at(&self, epoch: Epoch) -> List<'a> {
+        let list @ List { stripe, tail, in_stripe, .. } = self.newest();
+        if epoch >= stripe.epoch() {
+            return List { len: in_stripe + tail.count_at(epoch), ..list };
+        }
+        let len = stripe.past.of(self.node).degree_at(epoch, &stripe.layout.kept, in_stripe);
+        List { in_stripe: len, len, ..list }
+    }
+
+    /// Asks for what [`Place::newest`] reads.
+    #[inline(always)]
+    pub fn prefetch(&self, fetch: &mut Prefetcher<'_, 'a>) {
+        fetch.add(Some(&self.bounds[0]));
+        fetch.add(Some(&self.bounds[1]));
+        fetch.add(Some(self.record));
+    }
+
+    /// Asks for the first of the two further things that [`Place::at`] reads if the list has grown.
+    #[inline(always)]
+    pub fn prefetch_growth_index(&self, epoch: Epoch, fetch: &mut Prefetcher<'_, 'a>) {
+        match epoch < self.live.stripe.epoch() {
+            true => self.live.stripe.past.prefetch(self.node, fetch),
+            false => fetch.add(self.newest().tail.spine_word()),
+        }
+    }
+
+    /// Asks for the second, once the first has arrived.
+    #[inline(always)]
+    pub fn prefetch_growth(&self, epoch: Epoch, fetch: &mut Prefetcher<'_, 'a>) {
+        match epoch < self.live.stripe.epoch() {
+            true => self.live.stripe.past.prefetch_words(self.node, fetch),
+            false => fetch.add(self.newest().tail.last_word()),
+        }
     }
 }
 
 impl<'a> List<'a> {
+    /// Whether it may hold entries that are later than an epoch.
+    #[inline(always)]
+    pub fn may_have_grown(&self, epoch: Epoch) -> bool {
+        (epoch < self.stripe.epoch()) | self.tail.has_grown(epoch)
+    }
+
+    #[inline(always)]
     pub fn neighbor(&self, position: u64) -> Handle {
         match position.checked_sub(self.in_stripe) {
             None => self.stripe.neighbor(self.start + position),
             Some(in_tail) => self.tail.tails.neighbor(self.tail.address(in_tail)),
+        }
+    }
+
+    /// Appends an entry's time, attributes and id.
+    #[inline(always)]
+    pub fn edge(&self, position: u64, schema: &Schema, out: &mut EdgeData) {
+        match position.checked_sub(self.in_stripe) {
+            None => self.stripe.edge(self.start + position, schema, out),
+            Some(in_tail) => self.tail.tails.edge(self.tail.address(in_tail), schema, out),
+        }
+    }
+
+    /// Asks for what [`List::edge`] reads, which for an entry in the tail includes its neighbor.
+    #[inline(always)]
+    pub fn prefetch_entry(&self, position: u64, fetch: &mut Prefetcher<'_, 'a>) {
+        match position.checked_sub(self.in_stripe) {
+            None => self.stripe.prefetch_edge(self.start + position, fetch),
+            Some(in_tail) => fetch.add(self.tail.entry_word(in_tail)),
+        }
+    }
+
+    /// Asks for the first time, where every search begins, and for the last if one is `likely_late`.
+    #[inline(always)]
+    pub fn prefetch_ends(&self, likely_late: bool, fetch: &mut Prefetcher<'_, 'a>) {
+        let times = self.times_in_stripe();
+        fetch.add(times.first());
+        fetch.add(times.last().filter(|_| likely_late));
+        if self.in_stripe <= SHORT_ENTRIES {
+            fetch.add(self.tail.entry_word(0));
         }
     }
 

@@ -12,6 +12,7 @@ use super::list::List;
 use super::stripe::NARROW_BYTES;
 use super::writer::{ListsWriter, Plan};
 use crate::disk::folder::FileSet;
+use crate::machine::prefetch;
 use crate::nodes::life::Readable;
 use crate::{EdgeData, Epoch, Handle, Repeats, StoreError};
 
@@ -102,7 +103,7 @@ impl<'a> Merge<'a> {
     ) -> Result<(), StoreError> {
         let first = old.stripe.layout.first;
         for node in 0..end - first {
-            old.tails.of(node + AHEAD).prefetch_start();
+            old.tails.of(node + AHEAD).entry_word(0).inspect(|&first| prefetch(first));
             writer.begin_list(|| merger.next_files())?;
             let list = old.list(node, self.epoch);
             self.write_list(old, node, &list, writer, merger)?;

@@ -27,6 +27,7 @@ pub(crate) mod writer;
 use std::ops::Range;
 use std::sync::Arc;
 
+use self::list::Place;
 use self::stripe::Stripe;
 use self::tails::Tails;
 
@@ -85,6 +86,13 @@ impl Lists {
     pub fn find(&self, slot: u32) -> (&LiveStripe, u32) {
         let live = &self.stripes[self.index_of(slot)];
         (live, slot - live.stripe.layout.first)
+    }
+
+    /// Where the records of a slot's list are.
+    #[inline(always)]
+    pub fn place(&self, slot: u32) -> Place<'_> {
+        let (live, node) = self.find(slot);
+        live.place(node)
     }
 
     /// The memory that the stripes take, without their tails.

@@ -12,6 +12,7 @@ use crate::Epoch;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
 use crate::disk::loaded::Loaded;
 use crate::error::StoreError;
+use crate::machine::Prefetcher;
 use crate::retention::Retention;
 
 const MARK_WORDS: usize = 3;
@@ -46,17 +47,17 @@ impl Past {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, node: u32) {
-        self.starts.prefetch(node as usize * 8);
+    pub fn prefetch<'a>(&'a self, node: u32, fetch: &mut Prefetcher<'_, 'a>) {
+        fetch.add(self.starts.numbers::<8>().get(node as usize));
     }
 
     /// Prefetches both ends of a node's words: pins are at one, and the newest epochs at the other.
     #[inline]
-    pub fn prefetch_words(&self, node: u32) {
+    pub fn prefetch_words<'a>(&'a self, node: u32, fetch: &mut Prefetcher<'_, 'a>) {
         let ends = self.starts.numbers().get(node as usize..node as usize + 2).unwrap_or_default();
         for (end, back) in ends.iter().zip([0, 1]) {
             let word = u64::from_le_bytes(*end).wrapping_sub(back) as usize;
-            self.words.prefetch(word.wrapping_mul(size_of::<Word>()));
+            fetch.add(self.words.bytes().get(word.wrapping_mul(size_of::<Word>())));
         }
     }
 

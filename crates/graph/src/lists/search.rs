@@ -1,12 +1,12 @@
 //! Finding a time among the ascending times of a list, one cache line at a step.
 //!
-//! Each step prefetches the line for the next, so a caller that takes the steps of many searches in turn
-//! has their cache misses overlap. A step guesses the place from the times on either side, which takes
+//! A search says which line its next step reads, so a caller that takes the steps of many searches in turn
+//! can fetch those lines together. A step guesses the place from the times on either side, which takes
 //! three or four steps at any degree if the times are spread evenly. In case they are not, every second
 //! step after the first few halves the range, so no search takes more than O(log degree) steps.
 
 use crate::Time;
-use crate::machine::{LINE_BYTES, prefetch};
+use crate::machine::LINE_BYTES;
 
 const LINE_TIMES: usize = LINE_BYTES / size_of::<Time>();
 
@@ -25,7 +25,7 @@ pub(crate) struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    /// Reads the first of the times. It reads the last too, unless the first line has the answer.
+    /// Reads the line of the first time. Unless that has the answer, the first step reads the last.
     #[inline(always)]
     pub fn new(times: &'a [[u8; 8]], time: Time) -> Self {
         let mut search = Self { times, time, low: 0, high: times.len(), probe: 0, steps: 0 };
@@ -34,7 +34,6 @@ impl<'a> Search<'a> {
         }
         if search.low < search.high {
             search.probe = search.high - 1;
-            prefetch(&times[search.probe]);
         }
         search
     }
@@ -43,6 +42,18 @@ impl<'a> Search<'a> {
     #[inline(always)]
     pub fn found(&self) -> u64 {
         self.low as u64
+    }
+
+    /// Whether a step is left.
+    #[inline(always)]
+    pub fn is_open(&self) -> bool {
+        self.low < self.high
+    }
+
+    /// The time whose line the next step reads.
+    #[inline(always)]
+    pub fn next_probe(&self) -> Option<&'a [u8; 8]> {
+        self.times.get(self.probe)
     }
 
     /// Takes a step, if there is one, and says whether another is left.
@@ -64,7 +75,6 @@ impl<'a> Search<'a> {
         };
         let guess = ((self.high - self.low) as f64 * share) as usize;
         self.probe = self.low.saturating_add(guess).min(self.high - 1);
-        prefetch(&self.times[self.probe]);
         true
     }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::past::Past;
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
 use crate::disk::loaded::Loaded;
+use crate::machine::Prefetcher;
 use crate::nodes::life::Readable;
 use crate::retention::Retention;
 use crate::{Damage, EdgeData, Epoch, Handle, Repeats, Schema, StoreError, Time};
@@ -54,6 +55,27 @@ pub(crate) struct Stripe {
     members: Loaded,
     mask: u64,
     data_bytes: usize,
+}
+
+/// The eight bytes that begin with an entry's neighbor, and which of their bits are the neighbor's.
+#[derive(Clone, Copy)]
+pub(crate) struct Word<'a> {
+    bytes: &'a [u8; 8],
+    mask: u64,
+}
+
+impl Word<'_> {
+    pub const NONE: Self = Self { bytes: &[0; 8], mask: 0 };
+
+    #[inline(always)]
+    pub fn address(&self) -> *const u8 {
+        self.bytes.as_ptr()
+    }
+
+    #[inline(always)]
+    pub fn neighbor(&self) -> Handle {
+        Handle(u64::from_le_bytes(*self.bytes) & self.mask)
+    }
 }
 
 /// The width of an entry's id and attributes together.
@@ -156,10 +178,15 @@ impl Stripe {
     /// Where the list of the stripe's `node`th slot is. A node that was created later has none.
     #[inline(always)]
     pub fn positions(&self, node: u32) -> Range<u64> {
-        match self.starts.numbers().get(node as usize..node as usize + 2) {
-            Some(&[start, end]) => u64::from_le_bytes(start)..u64::from_le_bytes(end),
-            _ => 0..0,
-        }
+        let [start, end] = self.bounds(node).map(u64::from_le_bytes);
+        start..end
+    }
+
+    /// The place that holds both ends of [`Stripe::positions`]. This does not read it.
+    #[inline(always)]
+    pub fn bounds(&self, node: u32) -> &[[u8; 8]; 2] {
+        let from = self.starts.numbers().get(node as usize..).unwrap_or_default();
+        from.first_chunk().unwrap_or(&[[0; 8]; 2])
     }
 
     #[inline(always)]
@@ -172,14 +199,15 @@ impl Stripe {
         Handle(self.neighbors.word_at(self.offset(position)) & self.mask)
     }
 
-    /// A function from a position (up to the number of entries) to the eight bytes that begin with
-    /// its neighbor, and the mask of the neighbor's bits.
+    /// A function from a position, up to the number of entries, to where its neighbor is.
     #[inline(always)]
-    pub fn neighbor_words<'a>(&'a self) -> impl Fn(u64) -> (&'a [u8; 8], u64) {
+    pub fn neighbor_words<'a>(&'a self) -> impl Fn(u64) -> Word<'a> {
         let (bytes, width, mask) =
             (self.neighbors.padded(), usize::from(self.layout.width), self.mask);
+        let last = bytes.len().checked_sub(size_of::<u64>()).expect("it is padded");
         move |position| {
-            (bytes[position as usize * width..].first_chunk().expect("it is padded"), mask)
+            let bytes = bytes[last.min(position as usize * width)..].first_chunk();
+            Word { bytes: bytes.expect("it is padded"), mask }
         }
     }
 
@@ -190,15 +218,11 @@ impl Stripe {
         self.times.numbers().get(positions).unwrap_or_default()
     }
 
+    /// Asks for what [`Stripe::edge`] reads.
     #[inline(always)]
-    pub fn prefetch_time(&self, position: u64) {
-        self.times.prefetch((position as usize).wrapping_mul(size_of::<Time>()));
-    }
-
-    #[inline(always)]
-    pub fn prefetch_edge(&self, position: u64) {
-        self.prefetch_time(position);
-        self.data.prefetch(position as usize * self.data_bytes);
+    pub fn prefetch_edge<'a>(&'a self, position: u64, fetch: &mut Prefetcher<'_, 'a>) {
+        fetch.add(self.times.numbers::<8>().get(position as usize));
+        fetch.add(self.data.bytes().get(position as usize * self.data_bytes));
     }
 
     /// Appends an entry's time, attributes and id.
@@ -212,7 +236,8 @@ impl Stripe {
             out.ids.push(i64::from_le_bytes(*id));
             data = attrs;
         }
-        out.attrs.extend_from_slice(data);
+        // Attributes are a few floats, for which a call to copy them would cost more than the copy.
+        data.as_chunks::<4>().0.iter().for_each(|float| out.attrs.extend_from_slice(float));
     }
 
     pub(super) fn data(&self, positions: Range<u64>) -> &[u8] {

@@ -35,7 +35,9 @@ pub(crate) const MOST_EPOCHS: u64 = 1 << (u64::BITS - STAMP_SHIFT);
 /// Tails with no more entries than this have room for any epoch's, however these fall into blocks.
 pub(crate) const MOST_ENTRIES: u64 = 1 << 30;
 
-static NO_RECORD: [AtomicU64; RECORD_WORDS] = [const { AtomicU64::new(0) }; RECORD_WORDS];
+pub(crate) type TailRecord = [AtomicU64; RECORD_WORDS];
+
+static NO_RECORD: TailRecord = [const { AtomicU64::new(0) }; RECORD_WORDS];
 
 pub(crate) struct Tails {
     /// For each of the stripe's slots: the stamp and count, then six places of 32 bits, the last the spine's.
@@ -93,22 +95,22 @@ impl Tails {
         epoch.0.saturating_sub(self.origin.load(Acquire))
     }
 
+    /// Where the record of the stripe's `node`th slot is. This does not read it.
     #[inline(always)]
-    pub fn prefetch(&self, node: u32) {
-        self.records.prefetch(u64::from(node) * RECORD_WORDS as u64);
+    pub fn record(&self, node: u32) -> &TailRecord {
+        self.records.group(node.into()).unwrap_or(&NO_RECORD)
     }
 
     /// The tail of the stripe's `node`th slot, as it is now.
     #[inline(always)]
     pub fn of(&self, node: u32) -> Tail<'_> {
-        let record = self.records.group(node.into()).unwrap_or(&NO_RECORD);
-        Tail { tails: self, record, head: record[0].load(Acquire) }
+        self.with(self.record(node))
     }
 
-    /// Prefetches the entry at an address that [`Tail::address`] gave.
+    /// The tail that has this record, as it is now.
     #[inline(always)]
-    pub fn prefetch_entry(&self, address: u64) {
-        self.entries.prefetch(address);
+    pub fn with<'a>(&'a self, record: &'a TailRecord) -> Tail<'a> {
+        Tail { tails: self, record, head: record[0].load(Acquire) }
     }
 
     #[inline(always)]
@@ -194,21 +196,26 @@ impl Tails {
 #[derive(Clone, Copy)]
 pub(crate) struct Tail<'a> {
     pub tails: &'a Tails,
-    record: &'a [AtomicU64; RECORD_WORDS],
+    record: &'a TailRecord,
     head: u64,
 }
 
-impl Tail<'_> {
+impl<'a> Tail<'a> {
     #[inline(always)]
-    fn count(&self) -> u64 {
+    pub fn count(&self) -> u64 {
         self.head & BELOW_STAMP
     }
 
     /// How many of the entries existed at `epoch`.
     #[inline(always)]
     pub fn count_at(&self, epoch: Epoch) -> u64 {
-        let stamp = self.tails.stamp(epoch);
-        if self.head >> STAMP_SHIFT <= stamp { self.count() } else { self.search(stamp) }
+        if self.has_grown(epoch) { self.search(self.tails.stamp(epoch)) } else { self.count() }
+    }
+
+    /// Whether it has an entry of a later epoch.
+    #[inline(always)]
+    pub fn has_grown(&self, epoch: Epoch) -> bool {
+        self.head >> STAMP_SHIFT > self.tails.stamp(epoch)
     }
 
     /// Where the entry at a position below the count is.
@@ -222,30 +229,22 @@ impl Tail<'_> {
         (place * UNIT + offset) * self.tails.entry_words
     }
 
-    /// Prefetches what [`Tail::count_at`] and [`Tail::address`] will need beyond the record.
+    /// The first word of the spine, if the tail is long enough to have one. This does not read it.
     #[inline(always)]
-    pub fn prefetch_index(&self, epoch: Epoch) {
-        if self.count() > INLINE_ENTRIES {
-            self.tails.spines.prefetch(self.spine());
-        } else if self.head >> STAMP_SHIFT > self.tails.stamp(epoch) {
-            self.prefetch_end();
-        }
+    pub fn spine_word(&self) -> Option<&'a AtomicU64> {
+        self.tails.spines.word(self.spine()).filter(|_| self.count() > INLINE_ENTRIES)
     }
 
-    /// Prefetches the last entry, beside which the next one most likely goes.
+    /// The first word of the entry at a position, if there is one. This does not read it.
     #[inline(always)]
-    pub fn prefetch_end(&self) {
-        if let Some(last) = self.count().checked_sub(1) {
-            self.tails.prefetch_entry(self.address(last));
-        }
+    pub fn entry_word(&self, position: u64) -> Option<&'a AtomicU64> {
+        (position < self.count()).then(|| self.tails.entries.word(self.address(position)))?
     }
 
-    /// Prefetches the first entry, if there is one.
+    /// The first word of the last entry, beside which the next one most likely goes.
     #[inline(always)]
-    pub fn prefetch_start(&self) {
-        if self.count() > 0 {
-            self.tails.prefetch_entry(self.address(0));
-        }
+    pub fn last_word(&self) -> Option<&'a AtomicU64> {
+        self.entry_word(self.count().wrapping_sub(1))
     }
 
     #[inline(always)]

@@ -49,6 +49,12 @@ impl Words {
         }
     }
 
+    /// Where a word is, unless it was never written. This does not read it.
+    #[inline(always)]
+    pub fn word(&self, index: u64) -> Option<&AtomicU64> {
+        self.group(index).map(|[word]| word)
+    }
+
     /// Has the kernel supply the memory for the first `count` words now, a huge page at a time.
     pub fn reserve(&self, count: u64) {
         (0..count).step_by(FIRST_WORDS as usize).for_each(|index| self.set(index, self.get(index)));

@@ -5,6 +5,7 @@
 //! never used again, so there a hash table leads from a row to its slot. Readers take no lock.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use super::life::Life;
 use crate::machine::Words;
@@ -33,6 +34,13 @@ impl Slots {
     #[inline(always)]
     pub fn id(&self, slot: u32) -> NodeId {
         NodeId(self.ids.get(slot.into()) as i64)
+    }
+
+    /// Where a slot's id is. This does not read it.
+    #[inline(always)]
+    pub fn id_word(&self, slot: u32) -> &AtomicU64 {
+        static NO_ID: AtomicU64 = AtomicU64::new(0);
+        self.ids.word(slot.into()).unwrap_or(&NO_ID)
     }
 
     pub(super) fn set_id(&self, slot: u32, id: NodeId) {

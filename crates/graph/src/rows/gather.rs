@@ -1,8 +1,11 @@
 //! Finding many rows at once, and lending them to a reader.
 //!
-//! It takes two passes. The first finds where each row lies, and reads those that are only on disk. The
-//! second hands the rows over, with later ones already on their way from memory. Kept apart, each loop is
-//! short enough that the processor has many cache misses in flight.
+//! A row costs two cache misses in a chain: its node's head in the index, and then the row itself. Usually the
+//! head leads straight to a row in memory. One loop then does everything, at three distances: it prefetches the
+//! head of a node far ahead, follows the head of a nearer one and prefetches that row, and lends the present row.
+//!
+//! Rows as of a time need a search, and rows that are only on disk are best read together. Those are all found
+//! first, and the same loop then only prefetches and lends them.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,23 +15,27 @@ use super::index::History;
 use super::lease::Lease;
 use super::store::RowStore;
 use super::version::{Location, Stamp, Step, Version};
-use crate::machine::{LINE_BYTES, prefetch};
+use crate::machine::{Frame, LINE_BYTES, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError};
 
-/// How many nodes are prefetched for together. Misses in the TLB are then served side by side.
-const GROUP: usize = 8;
-/// How many nodes, or rows, lie between a prefetch and its use.
-const AHEAD: usize = 16;
+/// How many nodes lie between the prefetch of a head and its use.
+const HEADS_AHEAD: usize = 32;
+/// How many bytes of rows, and at most how many rows, lie between the prefetch of a row and its use.
+const BYTES_AHEAD: usize = 4 << 10;
+const ROWS_AHEAD: usize = 32;
+/// How many nodes go through each step of a search together.
+const BLOCK: usize = 128;
 /// Only this much of a row is prefetched. The processor sees the pattern and fetches the rest.
 const PREFETCH_BYTES: usize = 1024;
 /// The most rows that are found at a time, and the most bytes that they may take if all come from disk.
 const MAX_ROWS: usize = 4096;
 const MAX_BYTES: usize = 4 << 20;
 
-/// Rows that have been found, in the order in which they were asked for.
+/// The rows of some slots, in the order in which they were asked for.
 #[derive(Default)]
 pub(crate) struct Gathered<'a> {
-    /// A row that is missing here is the next one in `fetched`.
+    slots: Vec<u32>,
+    /// The rows that have been found so far. One that is missing here is the next one in `fetched`.
     found: Vec<(NodeId, Option<&'a [u8]>)>,
     /// How many have been handed over.
     next: usize,
@@ -47,52 +54,45 @@ struct Miss {
 }
 
 impl<'a> Gathered<'a> {
-    /// How many rows have not been handed over.
-    pub fn left(&self) -> usize {
-        self.found.len() - self.next
+    /// How many slots it was given.
+    pub fn len(&self) -> usize {
+        self.slots.len()
     }
 
-    /// Forgets its rows, and finds those of these slots: the newest, or those as of a time for each.
-    pub fn find(
+    /// How many rows have not been handed over.
+    pub fn left(&self) -> usize {
+        self.slots.len() - self.next
+    }
+
+    /// Forgets its rows, and begins on those of these slots: the newest, or those as of a time for each.
+    pub fn begin(
         &mut self,
         lease: &'a Lease,
         slots: &[u32],
         as_of: Option<&[i64]>,
     ) -> Result<(), ReadError> {
-        self.reset(slots.len());
-        let found = match as_of {
-            None => self.find_newest(lease, slots),
-            Some(times) => lease.search_as_of(
-                slots,
-                |at| times[at],
-                |at, history, place| self.put(lease, at, slots[at], history.get(place)),
-            ),
-        };
-        if let Err(error) = found.and_then(|()| Ok(self.fetch(lease, slots)?)) {
-            self.reset(0);
-            return Err(error);
-        }
-        self.found.iter().take(AHEAD).for_each(|(_, row)| prefetch_row(*row));
-        Ok(())
+        self.reset(slots);
+        let store = &*lease.store;
+        store.count_reads(slots);
+        slots.iter().take(HEADS_AHEAD).for_each(|&slot| store.index.prefetch_head(slot));
+        let is_hard = as_of.is_some() || store.is_crowded.load(Relaxed);
+        let found = if is_hard { self.find_rest(lease, as_of) } else { Ok(()) };
+        found
+            .and_then(|()| (0..lease.rows_ahead()).try_for_each(|at| self.approach(lease, at)))
+            .inspect_err(|_| self.reset(&[]))
     }
 
     /// Hands over the next `count` rows, which must be left.
     #[inline(always)]
-    pub fn for_each(&mut self, count: usize, each: &mut impl FnMut(NodeId, &[u8])) {
-        let cell_bytes = self.fetched.len().checked_div(self.misses.len()).unwrap_or(0);
+    pub fn for_each(
+        &mut self,
+        lease: &'a Lease,
+        count: usize,
+        each: &mut impl FnMut(NodeId, &[u8]),
+    ) -> Result<(), ReadError> {
+        let (ahead, cell_bytes) = (lease.rows_ahead(), lease.store.shape.cell_bytes);
         for at in self.next..self.next + count {
-            let later = self.found.get(at + AHEAD..).unwrap_or_default().iter();
-            if at.is_multiple_of(AHEAD) {
-                // The first line of each, so that their misses in the TLB are served side by side.
-                later
-                    .clone()
-                    .take(AHEAD)
-                    .flat_map(|it| it.1)
-                    .for_each(|row| prefetch(row.as_ptr()));
-            }
-            if at.is_multiple_of(2) {
-                later.take(2).for_each(|(_, row)| prefetch_row(*row));
-            }
+            self.approach(lease, at + ahead)?;
             let (id, row) = self.found[at];
             let row = row.unwrap_or_else(|| {
                 self.next_fetched += cell_bytes;
@@ -101,58 +101,62 @@ impl<'a> Gathered<'a> {
             each(id, row);
         }
         self.next += count;
+        Ok(())
     }
 
-    fn reset(&mut self, count: usize) {
+    fn reset(&mut self, slots: &[u32]) {
+        slots.clone_into(&mut self.slots);
         self.found.clear();
-        self.found.resize(count, (NodeId(0), None));
+        self.found.reserve(slots.len());
         self.misses.clear();
         (self.next, self.next_fetched) = (0, 0);
     }
 
-    /// Most rows are found in their heads. The others are set aside, and looked up together.
-    #[inline(never)]
-    fn find_newest(&mut self, lease: &'a Lease, slots: &[u32]) -> Result<(), ReadError> {
-        let (index, mut others) = (&lease.store.index, Vec::new());
-        slots.iter().take(2 * AHEAD).for_each(|&slot| index.prefetch_head(slot));
-        for (at, (&slot, found)) in slots.iter().zip(&mut self.found).enumerate() {
-            if at.is_multiple_of(GROUP) {
-                let later = slots.get(at + 2 * AHEAD..).unwrap_or_default().iter().take(GROUP);
-                later.for_each(|&slot| index.prefetch_head(slot));
-            }
-            match index.newest_at(slot, lease.epoch) {
-                Some((id, frame)) => *found = (id, Some(lease.row(frame))),
-                None => others.push(at),
-            }
+    /// Finds the row at a place, if that has not been done, and prefetches it.
+    #[inline(always)]
+    fn approach(&mut self, lease: &'a Lease, at: usize) -> Result<(), ReadError> {
+        let (index, Some(&slot)) = (&lease.store.index, self.slots.get(at)) else { return Ok(()) };
+        if let Some(&(_, row)) = self.found.get(at) {
+            row.inspect(|row| prefetch_row(row));
+            return Ok(());
         }
-        lease.search(
-            others.len(),
-            |other| slots[others[other]],
-            |other, history| {
-                let at = others[other];
-                let last =
-                    history.count_at(lease.epoch).checked_sub(1).ok_or(ReadError::Unknown(at))?;
-                self.put(lease, at, slots[at], history.get(last));
-                Ok(())
-            },
-        )
+        index.prefetch_head(*self.slots.get(at + HEADS_AHEAD).unwrap_or(&slot));
+        let found = index.newest_at(slot, lease.epoch).or_else(|| lease.older_in_memory(slot));
+        let Some((id, frame)) = found else { return self.find_rest(lease, None) };
+        prefetch_row(lease.row(frame));
+        self.found.push((id, Some(lease.row(frame))));
+        Ok(())
     }
 
-    #[inline(always)]
-    fn put(&mut self, lease: &'a Lease, at: usize, slot: u32, version: Version) {
-        match version.frame {
-            Some(frame) => self.found[at] = (lease.store.index.id(slot), Some(lease.row(frame))),
+    /// Finds all the rows that have not been found yet, and reads those that are only on disk.
+    #[inline(never)]
+    fn find_rest(&mut self, lease: &'a Lease, as_of: Option<&[i64]>) -> Result<(), ReadError> {
+        let Self { slots, found, misses, .. } = self;
+        let first = found.len();
+        let mut put = |slot: u32, version: Version| match version.frame {
+            Some(frame) => found.push((lease.store.index.id(slot), Some(lease.row(frame)))),
             None => {
                 let location = version.location.expect("a row leaves memory only once it is saved");
-                self.misses.push(Miss { at, slot, stamp: version.stamp, location });
+                misses.push(Miss { at: found.len(), slot, stamp: version.stamp, location });
+                found.push((NodeId(0), None));
             }
-        }
+        };
+        let slots = &slots[first..];
+        let time = as_of.map(|times| move |at: usize| times[first + at]);
+        let searched = lease.search(slots, time, |at, history, place| {
+            put(slots[at], history.get(place));
+        });
+        let fetched =
+            searched.map_err(|error| error.after(first)).and_then(|()| Ok(self.fetch(lease)?));
+        fetched.inspect_err(|_| {
+            self.found.truncate(first);
+            self.misses.clear();
+        })
     }
 
     /// Reads the misses from disk.
-    fn fetch(&mut self, lease: &Lease, slots: &[u32]) -> Result<(), Damage> {
+    fn fetch(&mut self, lease: &Lease) -> Result<(), Damage> {
         let store = &*lease.store;
-        store.count_reads(slots);
         if self.misses.is_empty() {
             return Ok(());
         }
@@ -175,19 +179,29 @@ impl<'a> Gathered<'a> {
 }
 
 #[inline(always)]
-fn prefetch_row(row: Option<&[u8]>) {
-    let Some(row) = row else { return };
+fn prefetch_row(row: &[u8]) {
     let (start, bytes) = (row.as_ptr(), row.len().min(PREFETCH_BYTES));
-    let skew = start.addr() % LINE_BYTES;
-    for offset in (0..skew + bytes).step_by(LINE_BYTES) {
+    for offset in (0..start.addr() % LINE_BYTES + bytes).step_by(LINE_BYTES) {
         prefetch(start.wrapping_add(offset));
     }
 }
 
 impl Lease {
-    /// How many rows to give to [`Gathered::find`] at a time.
+    /// How many rows to give to [`Gathered::begin`] at a time.
     pub fn rows_at_a_time(&self) -> usize {
         (MAX_BYTES / self.store.shape.cell_bytes).clamp(1, MAX_ROWS)
+    }
+
+    fn rows_ahead(&self) -> usize {
+        (BYTES_AHEAD / self.store.shape.cell_bytes.min(PREFETCH_BYTES)).min(ROWS_AHEAD)
+    }
+
+    /// A node's id and row, if it has been rewritten since the epoch and the earlier row is in memory.
+    #[cold]
+    fn older_in_memory(&self, slot: u32) -> Option<(NodeId, Frame)> {
+        let history = self.store.index.history(slot);
+        let frame = history.get(history.count_at(self.epoch).checked_sub(1)?).frame?;
+        Some((self.store.index.id(slot), frame))
     }
 
     /// Appends, for each slot, the range of times that have the same row as its time in `as_of`.
@@ -197,7 +211,7 @@ impl Lease {
         as_of: impl Fn(usize) -> i64,
         ranges: &mut Vec<RangeInclusive<i64>>,
     ) -> Result<(), ReadError> {
-        self.search_as_of(slots, as_of, |_, history, place| {
+        self.search(slots, Some(as_of), |_, history, place| {
             let next = (place + 1 < history.len()).then(|| history.get(place + 1));
             let next = next.filter(|next| next.stamp.epoch() <= self.epoch);
             let range = self.store.step.map(|step| step.range(&history.get(place), next.as_ref()));
@@ -238,70 +252,38 @@ impl Lease {
     }
 
     /// Calls `each` with every slot's history in turn, and the place in it of the version that answers for
-    /// its time. A node that was created after that time gets its first version.
+    /// its time, or else of the newest. A node that was created after that time gets its first version.
     ///
-    /// A block of slots goes through three passes, each of which prefetches what the next one reads. Only
-    /// the times are searched, since the version found is seldom newer than the epoch.
-    #[inline(always)]
-    fn search_as_of(
-        &self,
-        slots: &[u32],
-        time: impl Fn(usize) -> i64,
-        mut each: impl FnMut(usize, History, u32),
-    ) -> Result<(), ReadError> {
-        const BLOCK: usize = 64;
-        let (index, mut found) = (&self.store.index, Vec::with_capacity(BLOCK));
-        for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
-            found.extend(
-                block
-                    .iter()
-                    .map(|&slot| (index.history(slot), 0))
-                    .inspect(|it| it.0.prefetch_times()),
-            );
-            for (at, (history, place)) in (first..).zip(&mut found) {
-                if let Some(&later) = slots.get(at + BLOCK) {
-                    index.prefetch_head(later);
-                    index.prefetch_history(later);
-                }
-                let shown = self
-                    .store
-                    .step
-                    .map_or(history.len(), |step| history.count_until(step.floor(time(at))));
-                *place = shown.saturating_sub(1);
-                history.prefetch_version(*place);
-            }
-            for (at, (history, mut place)) in (first..).zip(found.drain(..)) {
-                if history.len() == 0 || history.get(place).stamp.epoch() > self.epoch {
-                    place = history
-                        .count_at(self.epoch)
-                        .checked_sub(1)
-                        .ok_or(ReadError::Unknown(at))?;
-                }
-                each(at, history, place);
-            }
-        }
-        Ok(())
-    }
-
-    /// Calls `each` with the history of `count` slots in turn, having prefetched it in two steps.
+    /// Only the times are searched at first, since the version found is seldom newer than the epoch.
     #[inline(always)]
     fn search(
         &self,
-        count: usize,
-        slot: impl Fn(usize) -> u32,
-        mut each: impl FnMut(usize, History) -> Result<(), ReadError>,
+        slots: &[u32],
+        time: Option<impl Fn(usize) -> i64>,
+        mut each: impl FnMut(usize, History, u32),
     ) -> Result<(), ReadError> {
-        let index = &self.store.index;
-        let group = |first: usize| first.min(count)..(first + GROUP).min(count);
-        let far = |at| {
-            index.prefetch_head(slot(at));
-            index.prefetch_history(slot(at));
-        };
-        (0..count.min(2 * AHEAD)).for_each(far);
-        for first in (0..count).step_by(GROUP) {
-            group(first + 2 * AHEAD).for_each(far);
-            group(first + AHEAD).for_each(|at| index.history(slot(at)).prefetch());
-            group(first).try_for_each(|at| each(at, index.history(slot(at))))?;
+        let (index, mut found) = (&self.store.index, Vec::with_capacity(BLOCK));
+        let as_of = self.store.step.zip(time);
+        for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
+            prefetch_all(block, |&slot, fetch| index.prefetch_node(slot, fetch));
+            found.extend(block.iter().map(|&slot| index.history(slot)).map(|it| (it, it.len())));
+            if let Some((step, time)) = &as_of {
+                prefetch_all(&found, |(history, _), fetch| history.prefetch_times(fetch));
+                for (at, (history, shown)) in (first..).zip(&mut found) {
+                    *shown = history.count_until(step.floor(time(at)));
+                }
+            }
+            prefetch_all(&found, |(it, shown), fetch| {
+                it.prefetch_version(shown.max(&1) - 1, fetch)
+            });
+            for (at, (history, shown)) in (first..).zip(found.drain(..)) {
+                let mut place = shown.saturating_sub(1);
+                if history.len() == 0 || history.get(place).stamp.epoch() > self.epoch {
+                    let count = history.count_at(self.epoch);
+                    place = count.checked_sub(1).ok_or(ReadError::Unknown(at))?;
+                }
+                each(at, history, place);
+            }
         }
         Ok(())
     }

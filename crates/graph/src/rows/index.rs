@@ -12,7 +12,7 @@ use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::Acquire;
 
 use super::version::{Stamp, Version};
-use crate::machine::{Frame, Words};
+use crate::machine::{Frame, Prefetcher, Words};
 use crate::{Epoch, NodeId};
 
 /// A head has room for epochs below this. A row that is written later is found through its history.
@@ -97,7 +97,7 @@ fn frame_of(word: u64) -> Option<Frame> {
     NonZeroU32::new(word as u32 & Frame::MAX).map(Frame)
 }
 
-impl History<'_> {
+impl<'a> History<'a> {
     #[inline(always)]
     pub fn len(&self) -> u32 {
         self.array.length.max((self.slot < self.index.imported).into())
@@ -164,19 +164,21 @@ impl History<'_> {
         self.index.records.prefetch(2 * last);
     }
 
-    /// Starts to fetch the times that [`History::count_until`] reads first.
+    /// Asks for the times that [`History::count_until`] reads first.
     #[inline(always)]
-    pub fn prefetch_times(&self) {
+    pub fn prefetch_times(&self, fetch: &mut Prefetcher<'_, 'a>) {
         let Array { start, length } = self.array;
-        for quarter in 0..4 {
-            self.index.times.prefetch(start + u64::from(length) * (2 * quarter + 1) / 8);
+        for sixth in [1, 3, 5] {
+            let time = self.index.times.word(start + u64::from(length) * sixth / 6);
+            fetch.add(time.filter(|_| length > 0));
         }
     }
 
-    /// Starts to fetch the version at a place.
+    /// Asks for the version at a place.
     #[inline(always)]
-    pub fn prefetch_version(&self, at: u32) {
-        self.index.records.prefetch(2 * self.array.record(at));
+    pub fn prefetch_version(&self, at: u32, fetch: &mut Prefetcher<'_, 'a>) {
+        let record = self.index.records.word(2 * self.array.record(at));
+        fetch.add(record.filter(|_| self.array.length > 0));
     }
 }
 
@@ -214,6 +216,13 @@ impl Index {
     #[inline(always)]
     pub fn prefetch_history(&self, slot: u32) {
         self.arrays.prefetch(slot.into());
+    }
+
+    /// Asks for what [`Index::history`] reads.
+    #[inline(always)]
+    pub fn prefetch_node<'a>(&'a self, slot: u32, fetch: &mut Prefetcher<'_, 'a>) {
+        fetch.add(self.heads.word(2 * u64::from(slot)));
+        fetch.add(self.arrays.word(slot.into()));
     }
 
     /// A node's id and its newest row, if that is in memory and was written by `epoch`.

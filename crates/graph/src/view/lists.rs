@@ -1,18 +1,17 @@
 //! Drawing from neighbor lists.
 //!
-//! A draw is over a range of a list: all of it, the part in the graph's window, or the part between two
-//! times. The chain of cache misses is the node's records, side by side; then the searches for the ends of
-//! the range, if it is not the whole list; then the entries drawn.
+//! Nodes are taken a block at a time, and each block goes through three stages. [`Spans`] finds the part of
+//! each list that may be drawn from. The positions are then drawn, which needs no memory. Last, [`Picks`]
+//! reads the entries at those positions.
 
-use std::ops::Range;
+use super::View;
+use super::picks::Picks;
+use super::spans::{BLOCK, Span, Spans};
+use crate::draw::{self, LANES};
+use crate::{EdgeData, Fanout, Handle, ReadError, Time};
 
-use super::picks::{CAPACITY, Picks};
-use super::{View, prefetching};
-use crate::lists::list::List;
-use crate::{EdgeData, Fanout, Handle, ReadError, Time, draw};
-
-/// How many lists are searched side by side.
-const SEARCHED_TOGETHER: usize = 32;
+/// Up to this fanout, lists are drawn from side by side.
+const SMALL_FANOUT: usize = 64;
 
 /// How to draw from the lists of some nodes.
 #[derive(Clone, Copy, Debug)]
@@ -73,45 +72,35 @@ impl View {
         let Subgraphs { seeds, until, window, last } = subgraphs.unwrap_or(none);
         assert!(subgraphs.is_none() || seeds.len() == nodes.len());
         assert!(until.is_empty() || until.len() == nodes.len());
-        let (mut picks, mut room) = (Picks::new(&self.state.schema, neighbors, edges), limit);
-        let (mut drawn, slots) = ([0; CAPACITY], &*self.state.nodes.slots);
-        counts.reserve(nodes.len());
-        self.for_each_range(
-            nodes,
-            until,
-            window,
-            #[inline(always)]
-            |at, slot, list, range| {
-                let degree = range.end - range.start;
-                let count = degree.min(fanout.0.into()) as usize;
-                room = room.checked_sub(count).ok_or(ReadError::TooLarge)?;
-                counts.push(count as u32);
-                let seed = seeds.get(at).copied().unwrap_or(seed);
-                if count > CAPACITY {
-                    if last || count as u64 == degree {
-                        picks.extend(list, range.end - count as u64..range.end);
-                    } else {
-                        let mut positions = Vec::new();
-                        draw::positions(seed, slots.id(slot), degree, fanout, &mut positions);
-                        picks.extend(list, positions.iter().map(|position| range.start + position));
-                    }
+        let expected = nodes.len().saturating_mul(fanout.0 as usize);
+        let mut picks = Picks::new(&self.state.schema, expected, neighbors, edges);
+        let (mut spans, mut room) = (Spans::new(self, until, window)?, limit);
+        self.with_slots(nodes, |slots| {
+            for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
+                let (block, start) = (spans.find(first, slots), counts.len());
+                counts.extend(block.iter().map(|span| span.len.min(fanout.0.into()) as u32));
+                let counts = &counts[start..];
+                let total = counts.iter().map(|&count| count as usize).sum();
+                room = room.checked_sub(total).ok_or(ReadError::TooLarge)?;
+                if last {
+                    pick_last(block, counts, &mut picks);
                 } else {
-                    // Sampling as many entries as the range has takes them all, in order.
-                    let among = if last { count as u64 } else { degree };
-                    draw::fill(seed, slots.id(slot), among, &mut drawn[..count]);
-                    picks.add(list, range.end - among, &drawn[..count]);
+                    let seed_of = |at| seeds.get(first + at).copied().unwrap_or(seed);
+                    pick_uniformly(block, counts, seed_of, &mut picks);
                 }
-                Ok(())
-            },
-        )?;
-        picks.finish();
-        Ok(())
+                picks.read(block);
+            }
+            Ok(())
+        })
     }
 
     /// The number of entries in each node's list.
     pub fn degrees(&self, nodes: &[Handle], degrees: &mut Vec<u64>) -> Result<(), ReadError> {
-        self.for_each_range(nodes, &[], None, |_, _, _, range| {
-            degrees.push(range.end - range.start);
+        let mut spans = Spans::new(self, &[], None)?;
+        self.with_slots(nodes, |slots| {
+            for slots in slots.chunks(BLOCK) {
+                degrees.extend(spans.find(0, slots).iter().map(|span| span.len));
+            }
             Ok(())
         })
     }
@@ -136,75 +125,65 @@ impl View {
         neighbors: &mut Vec<Handle>,
         edges: Option<&mut EdgeData>,
     ) -> Result<u64, ReadError> {
-        let (mut picks, mut degree) = (Picks::new(&self.state.schema, neighbors, edges), 0);
-        self.for_each_range(&[node], &[], None, |_, _, list, range| {
-            degree = range.end - range.start;
-            picks.extend(list, (range.start.saturating_add(from)..range.end).take(limit));
+        let (mut spans, mut degree) = (Spans::new(self, &[], None)?, 0);
+        self.with_slots(&[node], |slots| {
+            let block = spans.find(0, slots);
+            degree = block[0].len;
+            let count = degree.saturating_sub(from).min(limit as u64) as usize;
+            let mut picks = Picks::new(&self.state.schema, count, neighbors, edges);
+            picks.add(block, 0, count, |at| block[0].first + from + at as u64);
+            picks.read(block);
             Ok(())
         })?;
-        picks.finish();
         Ok(degree)
     }
+}
 
-    /// Calls `each` with every node's place, slot and list, and the range of the list that is in the
-    /// graph's window and within the node's bounds on time.
-    #[inline(always)]
-    fn for_each_range<'a>(
-        &'a self,
-        nodes: &[Handle],
-        until: &[Time],
-        window: Option<i64>,
-        mut each: impl FnMut(usize, u32, &List<'a>, Range<u64>) -> Result<(), ReadError>,
-    ) -> Result<(), ReadError> {
-        let (lists, epoch, horizon) = (&*self.state.lists, self.when.epoch, self.when.horizon);
-        let until = if self.state.schema.timed.is_some() { until } else { &[] };
-        let since = |until: Time| window.map_or(Time::MIN, |window| until.saturating_sub(window));
-        if until.iter().any(|&until| since(until) < horizon) {
-            return Err(ReadError::TimeExpired);
+/// Picks the last entries of each span, as many as `counts` says.
+fn pick_last<'a>(block: &[Span<'a>], counts: &[u32], picks: &mut Picks<'a>) {
+    for (at, (span, &count)) in block.iter().zip(counts).enumerate() {
+        let first = span.first + span.len - u64::from(count);
+        picks.add(block, at, count as usize, |pick| first + pick as u64);
+    }
+}
+
+/// Picks a uniform sample of each span, of the size that `counts` says.
+#[inline(never)]
+fn pick_uniformly<'a>(
+    block: &[Span<'a>],
+    counts: &[u32],
+    seed_of: impl Fn(usize) -> u64,
+    picks: &mut Picks<'a>,
+) {
+    let (mut side_by_side, mut alone) = ([[0; LANES]; SMALL_FANOUT], Vec::new());
+    for (first, group) in (0..).step_by(LANES).zip(block.chunks(LANES)) {
+        let counts = &counts[first..][..group.len()];
+        let (mut seeds, mut ids, mut degrees) = ([0; LANES], [0; LANES], [0; LANES]);
+        let (mut fanout, mut longest) = (0, 0);
+        for (lane, (span, &count)) in group.iter().zip(counts).enumerate() {
+            (seeds[lane], ids[lane]) = (seed_of(first + lane), span.id.0 as u64);
+            (fanout, longest) = (fanout.max(count as usize), longest.max(span.len));
+            degrees[lane] = span.len as u32;
         }
-        let searches = horizon > Time::MIN || !until.is_empty();
-        let far = |slot: u32| {
-            let (live, node) = lists.find(slot);
-            live.prefetch(node, epoch);
-            self.state.nodes.slots.prefetch_id(slot);
-        };
-        let near = |slot: u32| {
-            let (live, node) = lists.find(slot);
-            live.prefetch_more(node, epoch);
-            if searches {
-                live.prefetch_first_time(node);
+        let spans = group.iter().zip(counts).enumerate();
+        if fanout <= SMALL_FANOUT && longest <= u32::MAX.into() {
+            draw::fill_side_by_side(&seeds, &ids, &degrees, &mut side_by_side[..fanout]);
+            for (lane, (span, &count)) in spans {
+                let position = |pick: usize| side_by_side[pick % SMALL_FANOUT][lane % LANES];
+                picks.add(block, first + lane, count as usize, |pick| {
+                    span.first + u64::from(position(pick))
+                });
             }
-        };
-        let bounds = |at: usize| match until.get(at) {
-            Some(&until) => (since(until), until.checked_add(1)),
-            None => (horizon, None),
-        };
-        let (mut group, mut done) = (Vec::new(), 0);
-        self.with_slots(nodes, |all| {
-            prefetching(all, far, near, |slots| {
-                for &slot in slots {
-                    let (live, node) = lists.find(slot);
-                    let list = live.list(node, epoch);
-                    if searches {
-                        let (since, before) = bounds(done);
-                        group.push((list, list.search(since), before.map(|it| list.search(it))));
-                    } else {
-                        each(done, slot, &list, 0..list.len)?;
-                    }
-                    done += 1;
-                }
-                if group.len() < SEARCHED_TOGETHER && done < all.len() {
-                    return Ok(());
-                }
-                while group.iter_mut().fold(false, |goes_on, (_, start, end)| {
-                    goes_on | start.step() | end.as_mut().is_some_and(|end| end.step())
-                }) {}
-                for (at, (list, start, end)) in (done - group.len()..).zip(group.drain(..)) {
-                    let end = end.map_or(list.len, |end| list.finish(&end));
-                    each(at, all[at], &list, list.finish(&start).min(end)..end)?;
-                }
-                Ok(())
-            })
-        })
+            continue;
+        }
+        for (lane, (span, &count)) in spans {
+            if u64::from(count) == span.len {
+                picks.add(block, first + lane, count as usize, |pick| span.first + pick as u64);
+            } else {
+                alone.clear();
+                draw::positions(seeds[lane], span.id, span.len, Fanout(count), &mut alone);
+                picks.add(block, first + lane, alone.len(), |pick| span.first + alone[pick]);
+            }
+        }
     }
 }

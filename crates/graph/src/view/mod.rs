@@ -1,9 +1,8 @@
 //! Reads a partition at one epoch.
 //!
 //! A read names thousands of nodes at random, and each costs a chain of two or three dependent
-//! cache misses. So while a loop works on one node, it prefetches each link of the chain for nodes
-//! further ahead. Prefetches are issued a few dozen at a time: a TLB miss stalls the processor, so
-//! several should miss together, but a longer burst overflows its queue and is dropped.
+//! cache misses. So it follows one link of the chain at a time, for hundreds of nodes together, in loops that
+//! are short enough for the processor to overlap their misses.
 //!
 //! Reads take no lock, and keep their scratch space from call to call. Handles come from the
 //! network, so each is checked.
@@ -11,22 +10,21 @@
 mod lists;
 mod picks;
 mod rows;
+mod spans;
 
 use std::cell::Cell;
 use std::sync::Arc;
 
 pub use self::lists::{Draw, Subgraphs};
 pub use self::rows::Rows;
+use crate::machine::prefetch_all;
 use crate::nodes::When;
 use crate::rows::Lease;
 use crate::state::State;
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
 
-/// How many nodes are prefetched for together.
-const GROUP: usize = 8;
-
-/// The distance, in nodes, between the prefetches for two links of a chain.
-const AHEAD: usize = 2 * GROUP;
+/// How many ids ahead the directory is prefetched.
+const AHEAD: usize = 16;
 
 /// A thread keeps room for this many slots between calls.
 const KEPT_SLOTS: usize = 1 << 16;
@@ -115,11 +113,13 @@ impl View {
     /// The id of each node.
     pub fn ids(&self, nodes: &[Handle], ids: &mut Vec<NodeId>) -> Result<(), ReadError> {
         let table = &*self.state.nodes.slots;
-        let work = |slots: &[u32]| {
-            ids.extend(slots.iter().map(|&slot| table.id(slot)));
+        self.with_slots(nodes, |slots| {
+            for slots in slots.chunks(spans::BLOCK) {
+                prefetch_all(slots, |&slot, fetch| fetch.add(Some(table.id_word(slot))));
+                ids.extend(slots.iter().map(|&slot| table.id(slot)));
+            }
             Ok(())
-        };
-        self.with_slots(nodes, |slots| prefetching(slots, |it| table.prefetch_id(it), |_| (), work))
+        })
     }
 
     /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no more.
@@ -144,29 +144,4 @@ impl View {
         SLOTS.set(slots);
         result
     }
-}
-
-/// Calls `work` for each group of items, having called `far` for each of them well before, and `near`
-/// halfway between.
-#[inline(always)]
-fn prefetching<T: Copy>(
-    items: &[T],
-    far: impl Fn(T),
-    near: impl Fn(T),
-    mut work: impl FnMut(&[T]) -> Result<(), ReadError>,
-) -> Result<(), ReadError> {
-    let group = |first: usize| &items[first.min(items.len())..(first + GROUP).min(items.len())];
-    for &item in items.iter().take(2 * AHEAD) {
-        far(item);
-    }
-    for first in (0..items.len()).step_by(GROUP) {
-        for &item in group(first + 2 * AHEAD) {
-            far(item);
-        }
-        for &item in group(first + AHEAD) {
-            near(item);
-        }
-        work(group(first))?;
-    }
-    Ok(())
 }

@@ -1,131 +1,118 @@
-//! Positions in lists, gathered so that their entries can be prefetched and read together.
+//! Reading the entries that were picked from a block of lists.
+//!
+//! Whether an entry lies in its stripe or in its tail is as random as the draw, so picking does not branch on
+//! that. Every pick first gets a word of the stripe, and those that lie in tails are corrected afterwards.
 
-use crate::lists::list::List;
-use crate::lists::stripe::Stripe;
-use crate::lists::tails::Tails;
-use crate::machine::prefetch;
+use super::spans::Span;
+use crate::lists::stripe::Word;
+use crate::machine::{prefetch, prefetch_all};
 use crate::{EdgeData, Handle, Schema};
 
-/// How many positions are gathered: few enough that their lines stay in the first-level cache.
-pub(super) const CAPACITY: usize = 256;
+/// The most picks that wait to be read. Their lines stay in the core's own cache.
+const CAPACITY: usize = 2048;
+/// How many picks lie between the prefetch of a neighbor and its use.
+const AHEAD: usize = 64;
 
-/// How many entries are prefetched together.
-const BURST: usize = 30;
-
-/// Where a neighbor lies in a stripe, and which of the bits there are its own.
-type Word<'a> = (&'a [u8; 8], u64);
-const NO_WORD: Word = (&[0; 8], 0);
+/// A pick's place among those that wait, the span that it is from, and its position in that span's list.
+#[derive(Clone, Copy, Default)]
+struct Pick {
+    place: u16,
+    span: u16,
+    position: u64,
+}
 
 pub(super) struct Picks<'a> {
     schema: &'a Schema,
     neighbors: &'a mut Vec<Handle>,
     edges: Option<&'a mut EdgeData>,
-    /// The first `count` are the picks, in order of output. One that is in a tail has no word.
-    words: [Word<'a>; 2 * CAPACITY + BURST],
+    /// The first `count` say where each pick's neighbor is, unless that is in a tail.
+    words: Vec<Word<'a>>,
     count: usize,
-    /// How many of them have been prefetched.
-    asked: usize,
-    /// For each pick that is in a tail, its place among the picks and its address.
-    in_tails: Vec<(usize, &'a Tails, u64)>,
-    /// If there are `edges`, the stripe and the position of each of the other picks.
-    in_stripes: Vec<(&'a Stripe, u64)>,
+    /// The first `noted_count` are the picks that need more: those in tails, or all if there are `edges`.
+    noted: Vec<Pick>,
+    noted_count: usize,
 }
 
 impl<'a> Picks<'a> {
+    /// `expected` is about how many entries will be picked in all.
     pub fn new(
         schema: &'a Schema,
+        expected: usize,
         neighbors: &'a mut Vec<Handle>,
         edges: Option<&'a mut EdgeData>,
     ) -> Self {
-        let edges = edges.filter(|_| schema.has_edge_data());
-        let (words, in_tails, in_stripes) =
-            ([NO_WORD; 2 * CAPACITY + BURST], Vec::new(), Vec::new());
-        Self { schema, neighbors, edges, words, count: 0, asked: 0, in_tails, in_stripes }
+        let (edges, room) = (edges.filter(|_| schema.has_edge_data()), expected.clamp(1, CAPACITY));
+        let (words, noted) = (vec![Word::NONE; room], vec![Pick::default(); room]);
+        Self { schema, neighbors, edges, words, count: 0, noted, noted_count: 0 }
     }
 
-    /// Adds up to [`CAPACITY`] positions of a list, which are counted from its entry `first`.
+    /// Picks `count` entries of the list of `block[span]`. The `i`th is at `position(i)`.
     #[inline(always)]
-    pub fn add(&mut self, list: &List<'a>, first: u64, positions: &[u64]) {
-        let (word_at, mut any_in_tail) = (list.stripe.neighbor_words(), false);
-        for (word, position) in
-            self.words[self.count..][..positions.len()].iter_mut().zip(positions)
-        {
-            // Whether a pick is in the tail is as random as the draw, so this does not branch on it.
-            any_in_tail |= first + position >= list.in_stripe;
-            *word = word_at(list.start + (first + position).min(list.in_stripe));
+    pub fn add(
+        &mut self,
+        block: &[Span<'a>],
+        span: usize,
+        count: usize,
+        position: impl Fn(usize) -> u64,
+    ) {
+        let mut done = 0;
+        while self.count + count - done > self.words.len() {
+            let fit = self.words.len() - self.count;
+            self.add_fitting(&block[span], span, fit, |at| position(done + at));
+            self.read(block);
+            done += fit;
         }
-        if any_in_tail || self.edges.is_some() {
-            self.note_places(list, first, positions);
-        }
-        self.count += positions.len();
-        if self.count >= self.asked + BURST {
-            self.ask();
-        }
+        self.add_fitting(&block[span], span, count - done, |at| position(done + at));
     }
 
-    /// Adds any number of positions of a list.
-    pub fn extend(&mut self, list: &List<'a>, mut positions: impl Iterator<Item = u64>) {
-        let mut some = [0; BURST];
-        loop {
-            let count = some.iter_mut().zip(&mut positions).map(|(to, from)| *to = from).count();
-            self.add(list, 0, &some[..count]);
-            if count < BURST {
-                return;
-            }
+    #[inline(always)]
+    fn add_fitting(
+        &mut self,
+        Span { list, .. }: &Span<'a>,
+        span: usize,
+        count: usize,
+        position: impl Fn(usize) -> u64,
+    ) {
+        let (word_at, start, in_stripe) =
+            (list.stripe.neighbor_words(), list.start, list.in_stripe);
+        let noted_from = if self.edges.is_some() { 0 } else { in_stripe };
+        let (noted, mut more) = (&mut self.noted[self.noted_count..][..count], 0);
+        for (at, word) in self.words[self.count..][..count].iter_mut().enumerate() {
+            let position = position(at);
+            *word = word_at(start + position.min(in_stripe));
+            noted[more] = Pick { place: (self.count + at) as u16, span: span as u16, position };
+            more += usize::from(position >= noted_from);
         }
+        self.count += count;
+        self.noted_count += more;
     }
 
-    /// Appends the entries at all the positions that were added.
-    pub fn finish(mut self) {
-        self.ask();
-        self.read();
-    }
-
-    /// Finds and prefetches what is not a neighbor in the stripe, for the picks that are being added.
+    /// Appends the entries that have been picked from this block.
     #[inline(never)]
-    fn note_places(&mut self, list: &List<'a>, first: u64, positions: &[u64]) {
-        for (at, position) in (self.count..).zip(positions) {
-            if let Some(in_tail) = (first + position).checked_sub(list.in_stripe) {
-                let address = list.tail.address(in_tail);
-                list.tail.tails.prefetch_entry(address);
-                self.in_tails.push((at, list.tail.tails, address));
-                self.words[at] = NO_WORD;
-            } else if self.edges.is_some() {
-                list.stripe.prefetch_edge(list.start + first + position);
-                self.in_stripes.push((list.stripe, list.start + first + position));
-            }
-        }
-    }
+    pub fn read(&mut self, block: &[Span]) {
+        let words = &self.words[..std::mem::take(&mut self.count)];
+        let (start, (first, later)) =
+            (self.neighbors.len(), words.split_at(words.len().min(AHEAD)));
+        first.iter().for_each(|word| prefetch(word.address()));
+        self.neighbors.extend(words.iter().zip(later).map(|(word, later)| {
+            prefetch(later.address());
+            word.neighbor()
+        }));
+        self.neighbors.extend(words[later.len()..].iter().map(Word::neighbor));
 
-    /// Prefetches the entries that have not been yet, and reads them all if they are enough.
-    #[inline(never)]
-    fn ask(&mut self) {
-        self.words[self.asked..self.count].iter().for_each(|word| prefetch(word.0));
-        self.asked = self.count;
-        if self.count >= CAPACITY {
-            self.read();
-        }
-    }
-
-    fn read(&mut self) {
-        let (start, words) = (self.neighbors.len(), &self.words[..self.count]);
-        self.neighbors
-            .extend(words.iter().map(|&(word, mask)| Handle(u64::from_le_bytes(*word) & mask)));
-        for &(at, tails, address) in &self.in_tails {
-            self.neighbors[start + at] = tails.neighbor(address);
-        }
-        if let Some(edges) = &mut self.edges {
-            let (mut in_tails, mut in_stripes) =
-                (self.in_tails.iter().peekable(), self.in_stripes.drain(..));
-            for at in 0..self.count {
-                if let Some((_, tails, address)) = in_tails.next_if(|pick| pick.0 == at) {
-                    tails.edge(*address, self.schema, edges);
-                } else if let Some((stripe, position)) = in_stripes.next() {
-                    stripe.edge(position, self.schema, edges);
+        let (neighbors, schema) = (&mut self.neighbors[start..], self.schema);
+        let list_of = |pick: &Pick| &block[usize::from(pick.span)].list;
+        for noted in self.noted[..std::mem::take(&mut self.noted_count)].chunks(CAPACITY / 4) {
+            prefetch_all(noted, |pick, fetch| list_of(pick).prefetch_entry(pick.position, fetch));
+            for pick in noted {
+                let list = list_of(pick);
+                if pick.position >= list.in_stripe {
+                    neighbors[usize::from(pick.place)] = list.neighbor(pick.position);
+                }
+                if let Some(edges) = &mut self.edges {
+                    list.edge(pick.position, schema, edges);
                 }
             }
         }
-        self.in_tails.clear();
-        (self.count, self.asked) = (0, 0);
     }
 }

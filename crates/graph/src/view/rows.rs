@@ -34,7 +34,9 @@ impl Rows<'_> {
                 self.find_more()?;
             }
             let count = left.min(self.gathered.left());
-            self.gathered.for_each(count, &mut each);
+            let first = self.found - self.gathered.len();
+            let lent = self.gathered.for_each(&self.view.lease, count, &mut each);
+            lent.map_err(|error| error.after(first))?;
             left -= count;
         }
         Ok(())
@@ -53,7 +55,7 @@ impl Rows<'_> {
         let (view, first) = (self.view, self.found);
         let end = self.nodes.len().min(first + view.lease.rows_at_a_time());
         let as_of = self.as_of.map(|times| &times[first..end]);
-        let find = |slots: &[u32]| self.gathered.find(&view.lease, slots, as_of);
+        let find = |slots: &[u32]| self.gathered.begin(&view.lease, slots, as_of);
         view.with_slots(&self.nodes[first..end], find).map_err(|error| error.after(first))?;
         self.found = end;
         Ok(())

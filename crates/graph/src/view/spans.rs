@@ -1,0 +1,153 @@
+//! Finding the part of each list that a read may see, for a block of nodes at a time.
+//!
+//! That is the list as it was at the view's epoch, cut down to the graph's window or to the time between two
+//! bounds. Each step runs over the whole block, so that the cache misses of all its nodes overlap.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Acquire;
+
+use super::View;
+use crate::lists::list::{List, Place};
+use crate::lists::search::Search;
+use crate::machine::prefetch_all;
+use crate::{NodeId, ReadError, Time};
+
+/// The most nodes in a block.
+pub(super) const BLOCK: usize = 256;
+
+/// A run of one node's entries.
+pub(super) struct Span<'a> {
+    pub list: List<'a>,
+    pub id: NodeId,
+    /// The position in the list at which it begins.
+    pub first: u64,
+    pub len: u64,
+}
+
+/// Finds the spans of one request.
+pub(super) struct Spans<'a> {
+    view: &'a View,
+    /// For each node of the request, the latest time that an entry may have. Empty if there is no bound.
+    until: &'a [Time],
+    /// How much earlier than that time an entry may be.
+    window: Option<i64>,
+    /// Where each node's list and id are.
+    places: Vec<(Place<'a>, &'a AtomicU64)>,
+    found: Vec<Span<'a>>,
+    /// The searches for the start of each span, and then those for the end of each.
+    searches: Vec<Search<'a>>,
+}
+
+impl<'a> Spans<'a> {
+    /// Fails if the bounds reach below the horizon. A graph without times ignores them.
+    pub fn new(view: &'a View, until: &'a [Time], window: Option<i64>) -> Result<Self, ReadError> {
+        let until = if view.state.schema.timed.is_some() { until } else { &[] };
+        let (places, found, searches) = Default::default();
+        let spans = Self { view, until, window, places, found, searches };
+        let has_expired = until.iter().any(|&until| spans.since(until) < view.when.horizon);
+        if has_expired { Err(ReadError::TimeExpired) } else { Ok(spans) }
+    }
+
+    /// The spans of up to [`BLOCK`] slots, which begin at the request's node number `first`.
+    pub fn find(&mut self, first: usize, slots: &[u32]) -> &[Span<'a>] {
+        self.find_lists(slots);
+        if self.view.when.horizon > Time::MIN || !self.until.is_empty() {
+            self.cut_to_times(first);
+        }
+        &self.found
+    }
+
+    #[inline(never)]
+    fn find_lists(&mut self, slots: &[u32]) {
+        let (state, epoch) = (&*self.view.state, self.view.when.epoch);
+        let Self { places, found, .. } = self;
+        places.clear();
+        places
+            .extend(slots.iter().map(|&it| (state.lists.place(it), state.nodes.slots.id_word(it))));
+        prefetch_all(&*places, |(place, id), fetch| {
+            place.prefetch(fetch);
+            fetch.add(Some(*id));
+        });
+
+        // Most lists have not grown since the epoch. The others are set aside, and searched together.
+        let mut grown = Subset::<BLOCK>::default();
+        found.clear();
+        found.extend(places.iter().enumerate().map(|(at, (place, id))| {
+            let list = place.newest();
+            grown.add_if(list.may_have_grown(epoch), at);
+            Span { list, id: NodeId(id.load(Acquire) as i64), first: 0, len: list.len }
+        }));
+        prefetch_all(grown.iter(), |at, fetch| places[at].0.prefetch_growth_index(epoch, fetch));
+        prefetch_all(grown.iter(), |at, fetch| places[at].0.prefetch_growth(epoch, fetch));
+        for at in grown.iter() {
+            let list = places[at].0.at(epoch);
+            (found[at].list, found[at].len) = (list, list.len);
+        }
+    }
+
+    /// Cuts each span down to the entries within its bounds on time.
+    #[inline(never)]
+    fn cut_to_times(&mut self, first: usize) {
+        let (count, horizon) = (self.found.len(), self.view.when.horizon);
+        let until = self.until.get(first..first + count).unwrap_or_default();
+        prefetch_all(&self.found, |span, fetch| span.list.prefetch_ends(!until.is_empty(), fetch));
+        self.searches.clear();
+        for (at, span) in self.found.iter().enumerate() {
+            let since = until.get(at).map_or(horizon, |&until| self.since(until));
+            self.searches.push(span.list.search(since));
+        }
+        // No entry has the greatest time, so it does no harm that the sum saturates.
+        let ends = self.found.iter().zip(until);
+        self.searches.extend(ends.map(|(span, until)| span.list.search(until.saturating_add(1))));
+
+        let mut open = Subset::<{ 2 * BLOCK }>::default();
+        self.searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.is_open(), at));
+        while open.len > 0 {
+            prefetch_all(open.iter(), |at, fetch| fetch.add(self.searches[at].next_probe()));
+            open.retain(|at| self.searches[at].step());
+        }
+        let (starts, ends) = self.searches.split_at(count);
+        for (at, (span, start)) in self.found.iter_mut().zip(starts).enumerate() {
+            let end = ends.get(at).map_or(span.len, |end| span.list.finish(end));
+            span.first = span.list.finish(start).min(end);
+            span.len = end - span.first;
+        }
+    }
+
+    fn since(&self, until: Time) -> Time {
+        self.window.map_or(Time::MIN, |window| until.saturating_sub(window))
+    }
+}
+
+/// Some of the numbers below `N`. It is built without branches, since which are in it is as good as random.
+struct Subset<const N: usize> {
+    members: [u16; N],
+    len: usize,
+}
+
+impl<const N: usize> Default for Subset<N> {
+    fn default() -> Self {
+        Self { members: [0; N], len: 0 }
+    }
+}
+
+impl<const N: usize> Subset<N> {
+    /// Each number may be offered once.
+    #[inline(always)]
+    fn add_if(&mut self, wanted: bool, number: usize) {
+        self.members[self.len] = number as u16;
+        self.len += usize::from(wanted);
+    }
+
+    #[inline(always)]
+    fn retain(&mut self, mut keep: impl FnMut(usize) -> bool) {
+        for at in 0..std::mem::take(&mut self.len) {
+            let number = self.members[at].into();
+            self.add_if(keep(number), number);
+        }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = usize> {
+        self.members[..self.len].iter().map(|&number| number.into())
+    }
+}
