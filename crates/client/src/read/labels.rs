@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use prefetch_index::prefetch_index;
 use shoal_memory::fetch_ahead;
 use shoal_protocol::Error;
+use shoal_protocol::limits::MAX_BATCH_NODES;
 use shoal_types::Handle;
 use wide::u32x8;
 
@@ -24,9 +25,12 @@ const MAX_LOAD: usize = 6;
 /// Once a batch has reached the last one's size divided by this, it is assumed to be as large.
 const LIKE_THE_LAST: usize = 8;
 
-/// A bucket's keys, filled from the front, and then their labels. A key is an index plus one, and
-/// zero means empty.
+/// A bucket's ways, filled from the front. A handle plus one has 40 bits. Each way holds the lower 32 of them
+/// in the first array, and the upper 8 above the node's label in the second. Zero in both means empty.
 type Bucket = [[u32; WAYS]; 2];
+const LABEL_BITS: u32 = 2 * u32::BITS - Handle::BITS;
+const LABEL_MASK: u32 = (1 << LABEL_BITS) - 1;
+const _: () = assert!(MAX_BATCH_NODES <= 1 << LABEL_BITS);
 
 /// The nodes of a batch so far, and a hash table from each handle to its position among them.
 #[derive(Default)]
@@ -34,8 +38,9 @@ pub struct Labels {
     /// The first `count` are the batch's. The rest is room.
     nodes: Vec<Handle>,
     count: usize,
-    imported: Option<Buffer<Bucket>>,
-    written: HashMap<Handle, u32>,
+    table: Option<Buffer<Bucket>>,
+    /// The handles that the table has no room for, which stand in for seeds that are unknown.
+    others: HashMap<Handle, u32>,
     /// The room that this batch has asked for, and that the last one did.
     reserved: usize,
     last_reserved: usize,
@@ -44,8 +49,8 @@ pub struct Labels {
 impl Labels {
     pub fn clear(&mut self) {
         self.last_reserved = std::mem::take(&mut self.reserved);
-        (self.count, self.imported) = (0, None);
-        self.written.clear();
+        (self.count, self.table) = (0, None);
+        self.others.clear();
     }
 
     pub fn nodes(&self) -> &[Handle] {
@@ -59,71 +64,100 @@ impl Labels {
         if self.nodes.len() < room {
             self.nodes.resize(room, Handle::default());
         }
-        if self.imported.as_ref().is_some_and(|table| room <= MAX_LOAD * table.len()) {
+        if self.table.as_ref().is_some_and(|table| room <= MAX_LOAD * table.len()) {
             return Ok(());
         }
         // Growing means putting every node in again.
         if LIKE_THE_LAST * room >= self.last_reserved {
             room = room.max(self.last_reserved + self.last_reserved / 16);
         }
-        let table = self.imported.insert(pool.take(room.div_ceil(MAX_LOAD), Writers::Client)?);
+        let table = self.table.insert(pool.take(room.div_ceil(MAX_LOAD), Writers::Client)?);
         let table = &mut **table;
         table.fill(Bucket::default());
-        for (at, node) in self.nodes[..self.count].iter().enumerate() {
+        for (at, &node) in self.nodes[..self.count].iter().enumerate() {
             prefetch(table, self.nodes.get(at + AHEAD));
-            if let Some(index) = node.index() {
-                find_or_put(table, index, at as u32);
+            if node < Handle::MAX {
+                find_or_put(table, node, at as u32);
             }
         }
         Ok(())
     }
 
-    /// Appends the label of each of `nodes`, giving the next one to each that has none.
+    /// Appends the label of each of `nodes`, giving the next one to each that has none. The labels
+    /// mean nothing once there are more than [`MAX_BATCH_NODES`] nodes.
     pub fn label(&mut self, nodes: &[Handle], labels: &mut Vec<u32>) {
-        let table = &mut **self.imported.as_mut().expect("room was reserved");
+        let table = &mut **self.table.as_mut().expect("room was reserved");
         let (known, mut count, start) = (&mut self.nodes[..], self.count, labels.len());
         nodes.iter().take(AHEAD).for_each(|node| prefetch(table, Some(node)));
         labels.resize(start + nodes.len(), 0);
         for (at, (&node, label)) in nodes.iter().zip(&mut labels[start..]).enumerate() {
             prefetch(table, nodes.get(at + AHEAD));
             fetch_ahead(known, count);
-            *label = match node.index() {
-                Some(index) => find_or_put(table, index, count as u32),
-                None => *self.written.entry(node).or_insert(count as u32),
+            let is_new;
+            (*label, is_new) = if node < Handle::MAX {
+                find_or_put(table, node, count as u32)
+            } else {
+                let label = *self.others.entry(node).or_insert(count as u32);
+                (label, label == count as u32)
             };
             known[count] = node;
-            count += usize::from(*label == count as u32);
+            count += usize::from(is_new);
         }
         self.count = count;
     }
 }
 
 #[inline(always)]
-fn home(table: &[Bucket], index: u32) -> usize {
-    let hash = u64::from(index).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+fn home(table: &[Bucket], node: Handle) -> usize {
+    let hash = node.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
     ((hash * table.len() as u64) >> 32) as usize
 }
 
 #[inline(always)]
 fn prefetch(table: &[Bucket], node: Option<&Handle>) {
-    if let Some(node) = node {
-        prefetch_index(table, home(table, node.0 as u32));
+    if let Some(&node) = node {
+        prefetch_index(table, home(table, node));
     }
 }
 
+/// The node's label, and whether it has only now been given `new_label`.
 #[inline(always)]
-fn find_or_put(table: &mut [Bucket], index: u32, new_label: u32) -> u32 {
-    let (key, mut at) = (index + 1, home(table, index));
+fn find_or_put(table: &mut [Bucket], node: Handle, new_label: u32) -> (u32, bool) {
+    let (key, mut at) = (node.0 + 1, home(table, node));
+    let (low, high) = (key as u32, ((key >> u32::BITS) as u32) << LABEL_BITS);
     loop {
-        let [keys, labels] = &mut table[at];
-        let held = u32x8::new(*keys);
-        let fits = (held.simd_eq(u32x8::splat(key)) | held.simd_eq(u32x8::splat(0))).to_bitmask();
-        if fits != 0 {
-            let way = fits.trailing_zeros() as usize % WAYS;
-            labels[way] = select_unpredictable(keys[way] == 0, new_label, labels[way]);
-            keys[way] = key;
-            return labels[way];
+        let [lows, labels] = &mut table[at];
+        let (held_low, held_high) =
+            (u32x8::new(*lows), u32x8::new(*labels) & u32x8::splat(!LABEL_MASK));
+        let is_empty = (held_low | held_high).simd_eq(u32x8::splat(0)).to_bitmask();
+        let differences = (held_low ^ u32x8::splat(low)) | (held_high ^ u32x8::splat(high));
+        let is_held = differences.simd_eq(u32x8::splat(0)).to_bitmask();
+        if is_empty | is_held != 0 {
+            let way = (is_empty | is_held).trailing_zeros() as usize % WAYS;
+            let word = select_unpredictable(is_held == 0, high | new_label, labels[way]);
+            (lows[way], labels[way]) = (low, word);
+            return (word & LABEL_MASK, is_held == 0);
         }
-        at = (at + 1) % table.len();
+        at = if at + 1 == table.len() { 0 } else { at + 1 };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn handles_that_differ_only_in_their_upper_bits_are_different_nodes() -> Result<(), Error> {
+        let lows = [0, 1, u32::MAX - 1, u32::MAX].map(u64::from);
+        let wide = (0..256).flat_map(|high| lows.map(|low| Handle(high << 32 | low)));
+        let nodes = Vec::from_iter(wide.chain([Handle(u64::MAX)]));
+        let (mut labels, mut given) = (Labels::default(), Vec::new());
+        for _ in 0..2 {
+            labels.reserve(nodes.len(), &Arc::default())?;
+            labels.label(&nodes, &mut given);
+        }
+        assert_eq!(labels.nodes(), nodes);
+        assert_eq!(given, Vec::from_iter(0..nodes.len() as u32).repeat(2));
+        Ok(())
     }
 }

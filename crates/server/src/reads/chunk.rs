@@ -135,6 +135,7 @@ impl Answer {
                 view.ids(nodes, ids)?;
                 out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
             }
+            Work::Rows if schema.dtype == dtype => rows.append(nodes.len(), out)?,
             Work::Rows => rows.for_each(nodes.len(), |id, row| {
                 out.extend_from_slice(&id.0.to_le_bytes());
                 schema.dtype.convert_onto(row, dtype, out);
@@ -142,18 +143,21 @@ impl Answer {
             Work::RowsInPlace => {
                 let Some((array, row_bytes)) = array else { return Ok(()) };
                 let (matrix, mut at) = (array.matrix(row_bytes), 0);
-                rows.for_each(nodes.len(), |id, row| {
+                let mut put = |id: NodeId, row: &[u8]| {
                     fetch_ahead(places, at);
                     out.extend_from_slice(&id.0.to_le_bytes());
-                    if schema.dtype == dtype {
-                        matrix.put(places[at] as usize, row);
-                    } else {
-                        converted.clear();
-                        schema.dtype.convert_onto(row, dtype, converted);
-                        matrix.put(places[at] as usize, converted);
-                    }
+                    matrix.put(places[at] as usize, row);
                     at += 1;
-                })?;
+                };
+                if schema.dtype == dtype {
+                    rows.for_each(nodes.len(), put)?;
+                } else {
+                    converted.resize(row_bytes, 0);
+                    rows.for_each(nodes.len(), |id, row| {
+                        schema.dtype.convert(row, dtype, converted);
+                        put(id, converted);
+                    })?;
+                }
             }
             Work::Scan { from, limit } => {
                 view.scan(from, (limit as usize).min(max_edges + 1), handles)?;
