@@ -17,9 +17,6 @@ impl Catalog {
             Some(graph) if graph.manifests.is_some() => return Err(Refusal::AlreadyImported),
             _ => {}
         }
-        if !schema.dtype.can_be_stored() {
-            return invalid(format!("rows can be read as {}, but not stored so", schema.dtype));
-        }
         if !(1..=Schema::MAX_PARTITIONS).contains(&schema.partitions) {
             return invalid(format!("a graph has from 1 to {} partitions", Schema::MAX_PARTITIONS));
         }

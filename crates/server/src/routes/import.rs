@@ -46,6 +46,11 @@ impl Import for Server {
         let BeginImportRequest { name, schema, fingerprint } = request.into_inner();
         let schema: Schema = postcard::from_bytes(&schema)
             .map_err(|error| Error::InvalidArgument(format!("the schema is malformed: {error}")))?;
+        // This must not reach the catalog's log, where an older server could not decode it.
+        if !schema.dtype.can_be_stored() {
+            let problem = format!("rows can be read as {}, but not stored so", schema.dtype);
+            return Err(Error::InvalidArgument(problem).into());
+        }
         let schema = Box::new(Schema { graph: GraphId(rand::random()), ..schema });
         let begun = self.proposer.order(Order::BeginImport { name, schema, fingerprint }, deadline);
         let Outcome::Placed(graph) = begun.await.map_err(Error::from)? else {
