@@ -22,7 +22,9 @@ We had expected about 1.7 from first neighbors. Three first edges in ten lead ou
 may say where a node belongs. A bank knows an account's branch. In the test the hint is an old node of the same region, which is the best case.
 
 The other ways are to move a node once it has more edges, or to import afresh and swap. Moving changes a handle that lies in lists all over the cluster, at every retained epoch. A fresh import reaches the best cut, but needs room for two graphs,
-and the writes since the export must be sent to both. It stays the remedy for users who have no hints.
+and the writes since the export must be sent to both. It stays [the remedy](renewal.md) for users who have no hints.
+
+A node that `create_missing` makes has no row to carry a hint, so each end of an edge may have one. A list of pairs would be shorter, but a record in a stream knows only its own edge, and a column is what a table has. An older server ignores the new fields, which is harmless.
 
 ## Who gives out the rows
 
@@ -38,7 +40,7 @@ That was format version 8. Refusing such writes starved the large ones, and [the
 
 A reader finds its seeds before it has chosen its epoch. That was safe while a handle followed from an id. Now the first look-up returns only nodes that exist at every epoch the reader might choose, and the rest take a second round. Imported seeds never do.
 
-Handles have 40 bits. A stripe uses five bytes an entry once it names one that passes 32. Between processes and in the client's table of labels such a handle still takes a slower path, as all written nodes did before. We have not measured that.
+Handles have 40 bits. A stripe uses five bytes an entry once it names one that passes 32. Between processes such a handle takes eight bytes more, which [adds about 9%](../benchmarks/window#handles-of-more-than-32-bits) to the bytes of a batch with rows of 64 floats.
 
 ## Dropping idle nodes
 

@@ -63,11 +63,26 @@ still be attached. Trainers find it by its size and a name in its first word.
 
 ## Nodes that writes created
 
-At first they were never cached, since their handles are not ranks, and a graph that was mostly written got
-nothing. Now a hash of the id gives the set and the tag, and the id that is kept beside every row anyway tells
-two with the same hash apart. They have no class, so they get in by being missed twice in quick succession,
-with less credit than an imported row at the margin has. With every node of L's batches made a written one,
-100 of 136 MB of rows are left to fetch after 60 batches and 97 after 180, against 92 for imported ones.
+A written node gets the next row number of its partition, so its class gives only the mean rate of such nodes. A popular one gets in by being missed three times while its set remembers it. An independent audit saw hits fall from 17% to 12%
+as written nodes replaced imported ones.
+
+A set remembers four misses. That is enough on L, where a batch brings each set about two. But where a batch is several times the cache, as on M, it wiped every list, so no node was ever seen twice.
+
+| rows fetched, over the old cache's on a fresh import ([raw](../benchmarks/window/cache-options.txt)) | L, fresh | L, doubled | M, fresh | M, doubled |
+| --- | --- | --- | --- | --- |
+| before | 1 | 1.034 | 1 | 1.067 |
+| 64 counters of four bits for each set, as in TinyLFU | 1.007 | 1.035 | 1.006 | 1.027 |
+| remember one miss in four | 1.003 | 1.038 | 1.005 | 1.024 |
+| **remember one miss in three, and add a read to the score for each sighting after the second** | 1.003 | 1.024 | 1.003 | 1.022 |
+
+We expected the counters to win, and built them first. They take 3% of the cache from every graph, and gained nothing on L. A row at the margin is read only about three times as often as the average one, so counting tells them apart slowly.
+The rows that matter most are far more popular than that, and a sample of the misses finds them. The option that we kept takes no memory. It learns a little more slowly when the cache is large.
+We tried about thirty settings, on one graph with seed 1. The [measurement on real servers](../benchmarks/window#bytes-after-writes-have-doubled-the-nodes) has other sizes and more partitions, but the same generator.
+
+Servers could also send each written node's degree with its row, which would rank it at once. We did not build that. It changes the wire, costs a look-up for every row, and could win at most the 2% that is left.
+
+One weakness remains. A client mostly bypasses a cache whose hits are under 4% after about 25 batches. If every node is a written one and a batch is eight times the cache, the cache may still be learning by then, and goes on at a sixteenth of the pace.
+That happened in the measurement of [wide handles](../benchmarks/window#handles-of-more-than-32-bits), where the cache could have saved about 5%.
 
 ## When the seeds move
 
