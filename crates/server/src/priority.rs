@@ -3,7 +3,7 @@
 //!
 //! Five more steps of niceness leave a thread about a third of its share, so nothing is starved
 //! outright. The kernel shares time by thread, and there is about one read thread for each core
-//! however many trainers read.
+//! however large a crowd of trainers is. A few trainers may have up to four more for each core.
 
 /// How much nicer than the async runtime the read threads are.
 pub(crate) const READS: i32 = 5;

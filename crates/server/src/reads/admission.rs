@@ -133,7 +133,7 @@ impl Admission {
     }
 
     /// Readers get half of the descriptors, so that files and writers always find some.
-    fn is_crowded(&self) -> bool {
+    pub fn is_crowded(&self) -> bool {
         u64::from(self.connections.count()) >= max_descriptors() / 2
     }
 }

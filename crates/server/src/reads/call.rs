@@ -14,7 +14,6 @@ use shoal_types::{PartitionId, Schema};
 use super::admission::{self, Transfer};
 use super::chunk::{Answer, Chunk, unknown};
 use super::holdings::{At, Holdings};
-use super::pool::yield_now;
 use super::shared::{Buffers, Shared};
 use super::stream::Stream;
 use crate::monitoring::METERS;
@@ -127,6 +126,9 @@ impl<'a> Call<'a> {
         METERS.read(self.began.elapsed());
         self.flush(&mut buffers.out).await?;
         self.stream.watch.set_bulk(false);
+        // A Unix socket carries few bytes. And a connection that keeps its thread cannot be evicted.
+        let is_regular = !self.stream.is_local() && !shared.admission.is_crowded();
+        self.stream.watch.set_regular(is_regular);
         shared.keep_buffers(Buffers { body, ..buffers });
         Ok(())
     }
@@ -258,7 +260,7 @@ impl<'a> Call<'a> {
     /// Lets other calls run if this one has had its time slice, and ends it if it was cancelled.
     async fn share_thread(&mut self) -> io::Result<()> {
         if self.slice_began.elapsed() >= TIME_SLICE {
-            yield_now().await;
+            self.stream.watch.share_thread().await;
             self.slice_began = Instant::now();
             if self.stream.is_closed() {
                 return Err(io::ErrorKind::ConnectionAborted.into());

@@ -3,8 +3,8 @@
 //! Each connection is a task on a small [`pool`] of threads, which have a lower priority than those
 //! that handle writes and heartbeats. The task reads a request and waits for [`admission`]. It then
 //! samples or gathers one [`chunk`] after another, and sends each while its bytes are still in the
-//! CPU cache. It gives up its thread whenever it would have to wait, so a slow or paused client
-//! holds none.
+//! CPU cache. When it has to wait, it gives up its thread unless the pool can spare one, so a slow
+//! or paused client holds up nobody else.
 //!
 //! Reads change nothing and take no part in replication. They reach the rest of the server only
 //! through [`Holdings`].

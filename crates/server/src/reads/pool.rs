@@ -6,6 +6,10 @@
 //!
 //! A long call gives up its thread after each short slice of time. Those that are marked as bulk then
 //! wait a little longer than others, so a hop is not stuck behind hundreds of megabytes of rows.
+//!
+//! Taking turns has a price: a connection's bytes move from core to core, and out of their caches. So
+//! while a server has few connections, the pool grows by a thread for each one that is in regular use.
+//! That thread waits for its own socket, as long as another is idle and can serve everybody else.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -21,13 +25,18 @@ use std::time::{Duration, Instant};
 use async_task::{Runnable, ScheduleInfo, WithInfo};
 use parking_lot::Mutex;
 use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::event::{EventfdFlags, Timespec, eventfd};
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
 use slab::Slab;
 
 use crate::priority;
 
 /// The pool starts with this many threads. While all are busy it adds up to one more for each core.
 const FIRST_THREADS: usize = 2;
+/// Connections are few if there are at most this many for each core, and this many in all.
+const FEW_PER_CORE: usize = 4;
+const FEW_AT_MOST: usize = 64;
+/// A thread waits this long for its own socket. Then it leaves the socket to the `epoll`.
+const LONGEST_STAY: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 /// A bulk task yields to other tasks that became ready up to this much later. The bound keeps it
 /// from starving.
 const BULK_DELAY: Duration = Duration::from_millis(20);
@@ -51,7 +60,7 @@ pub struct Pool {
     waiting: Mutex<Slab<Option<Waker>>>,
     /// The runtime whose timers the tasks use.
     timers: tokio::runtime::Handle,
-    max_threads: usize,
+    cores: usize,
 }
 
 #[derive(Default)]
@@ -61,6 +70,9 @@ struct Queue {
     threads: usize,
     /// The threads that are waiting on the `epoll`, or are about to.
     idle: usize,
+    connections: usize,
+    /// The connections that are in regular use. See [`Watch::set_regular`].
+    regulars: usize,
 }
 
 impl Queue {
@@ -80,10 +92,9 @@ impl Pool {
         let wake_up = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         epoll::add(&epoll, &wake_up, EventData::new_u64(WAKE_UP), EventFlags::IN | EventFlags::ET)?;
         let queue = Mutex::new(Queue { threads: FIRST_THREADS, ..Queue::default() });
-        let max_threads =
-            FIRST_THREADS + std::thread::available_parallelism().map_or(1, NonZero::get);
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let waiting = Mutex::default();
-        let pool = Arc::new(Self { epoll, wake_up, queue, waiting, timers, max_threads });
+        let pool = Arc::new(Self { epoll, wake_up, queue, waiting, timers, cores });
         for _ in 0..FIRST_THREADS {
             pool.add_thread(priority::READS)?;
         }
@@ -100,8 +111,14 @@ impl Pool {
         F: Future<Output = ()> + Send + 'static,
     {
         let (key, is_bulk) = (self.waiting.lock().insert(None), Arc::<AtomicBool>::default());
-        let watch =
-            Watch { pool: self.clone(), socket: Arc::new(socket), key, is_bulk: is_bulk.clone() };
+        self.queue.lock().connections += 1;
+        let watch = Watch {
+            pool: self.clone(),
+            socket: Arc::new(socket),
+            key,
+            is_bulk: is_bulk.clone(),
+            is_regular: false,
+        };
         epoll::add(
             &self.epoll,
             &watch.socket,
@@ -141,13 +158,34 @@ impl Pool {
         let work = move || {
             priority::lower(nicer);
             let _timers = pool.timers.enter();
-            loop {
+            while !pool.retire() {
                 if let Some(task) = pool.next_task() {
                     task.run();
                 }
             }
         };
         std::thread::Builder::new().name("shoal-read".into()).spawn(work).map(drop)
+    }
+
+    fn has_few_connections(&self, queue: &Queue) -> bool {
+        queue.connections <= (FEW_PER_CORE * self.cores).min(FEW_AT_MOST)
+    }
+
+    fn max_threads(&self, queue: &Queue) -> usize {
+        let for_regulars = if self.has_few_connections(queue) { queue.regulars } else { 0 };
+        FIRST_THREADS + self.cores + for_regulars
+    }
+
+    /// Takes the calling thread out of the pool if that has too many, and says whether it did.
+    fn retire(&self) -> bool {
+        let mut queue = self.queue.lock();
+        let retires = queue.threads > self.max_threads(&queue);
+        queue.threads -= usize::from(retires);
+        // A task that has just yielded counts on this thread to run it again.
+        if retires && !queue.is_empty() {
+            self.wake_a_thread();
+        }
+        retires
     }
 
     /// Wakes the tasks whose sockets are ready, waiting for one if there is nothing else to do.
@@ -175,7 +213,7 @@ impl Pool {
         queue.idle -= usize::from(is_idle);
         let task = queue.pop()?;
         let needs_help = queue.idle > 0 && !queue.is_empty();
-        let grows = queue.idle == 0 && queue.threads < self.max_threads;
+        let grows = queue.idle == 0 && queue.threads < self.max_threads(&queue);
         queue.threads += usize::from(grows);
         drop(queue);
         if needs_help {
@@ -195,6 +233,7 @@ pub struct Watch {
     socket: Arc<OwnedFd>,
     key: usize,
     is_bulk: Arc<AtomicBool>,
+    is_regular: bool,
 }
 
 impl Watch {
@@ -207,8 +246,41 @@ impl Watch {
         self.is_bulk.store(is_bulk, Relaxed);
     }
 
+    /// Says whether more calls are expected on this connection, so that it is worth a thread.
+    pub fn set_regular(&mut self, is_regular: bool) {
+        if std::mem::replace(&mut self.is_regular, is_regular) != is_regular {
+            let regulars = &mut self.pool.queue.lock().regulars;
+            *regulars = if is_regular { *regulars + 1 } else { *regulars - 1 };
+        }
+    }
+
+    /// Lets the other tasks that are ready have the thread, unless an idle one will serve them.
+    pub async fn share_thread(&self) {
+        if !self.keeps_thread() {
+            yield_now().await;
+        }
+    }
+
+    fn keeps_thread(&self) -> bool {
+        self.is_regular && {
+            let queue = self.pool.queue.lock();
+            queue.idle > 0 && self.pool.has_few_connections(&queue)
+        }
+    }
+
     /// Waits until the socket is ready for any of `events`. Rarely, it returns early.
+    ///
+    /// A timeout around this may be late by [`LONGEST_STAY`].
     pub async fn ready(&self, events: EventFlags) -> io::Result<()> {
+        if self.keeps_thread() {
+            let mut flags = PollFlags::empty();
+            flags.set(PollFlags::IN, events.contains(EventFlags::IN));
+            flags.set(PollFlags::OUT, events.contains(EventFlags::OUT));
+            let polled = &mut [PollFd::new(&self.socket, flags)];
+            if rustix::event::poll(polled, Some(&LONGEST_STAY)).is_ok_and(|ready| ready > 0) {
+                return Ok(());
+            }
+        }
         let mut is_armed = false;
         std::future::poll_fn(|context| {
             if std::mem::replace(&mut is_armed, true) {
@@ -227,12 +299,14 @@ impl Watch {
 
 impl Drop for Watch {
     fn drop(&mut self) {
+        self.set_regular(false);
+        self.pool.queue.lock().connections -= 1;
         let _dropped_after_unlocking = self.pool.waiting.lock().remove(self.key);
     }
 }
 
 /// Lets the other tasks that are ready have the thread.
-pub async fn yield_now() {
+async fn yield_now() {
     let mut has_yielded = false;
     std::future::poll_fn(|context| {
         if std::mem::replace(&mut has_yielded, true) {

@@ -1,6 +1,6 @@
 //! A reader's bytes: over TCP, under TLS, or over a Unix socket that also carries files.
 //!
-//! Nothing here blocks a thread. Each wait for the client has a deadline.
+//! The socket never blocks: all waiting is left to the pool. Each wait for the client has a deadline.
 
 use std::io::{self, BufReader, ErrorKind, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
