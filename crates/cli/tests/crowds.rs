@@ -10,11 +10,11 @@ use std::net::TcpStream;
 use common::*;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use shoal_check::record::Contents;
-use shoal_client::{Options, Sample};
+use shoal_client::{Client, Options, Sample};
 use shoal_protocol::frames::{self, Inbox};
 use shoal_protocol::handles;
 use shoal_protocol::reads::{self, Reply, Request, Work};
-use shoal_types::{Handle, PartitionId};
+use shoal_types::{Epoch, Handle, PartitionId};
 
 /// Sends a greeting and one request.
 fn ask(service: &Service, request: &Request, body: impl FnOnce(&mut Vec<u8>)) -> TcpStream {
@@ -61,6 +61,67 @@ fn readers_that_freeze_in_the_middle_of_an_answer_hold_no_thread() {
     service.write(&client, service.nth_write(0));
     service.assert_nothing_is_lost(&client);
     assert!(read_threads(&service) <= before + cores);
+}
+
+/// Sends a request for this many rows of one node.
+fn ask_for_rows(stream: &mut TcpStream, client: &Client, epoch: Epoch, rows: usize) {
+    let request = Request::Read(reads::Read {
+        graph: client.schema().graph,
+        map_version: u64::MAX,
+        claim: claim_of(client),
+        epoch,
+        patience: PATIENCE,
+        work: Work::Rows,
+        pieces: vec![(PartitionId(0), rows as u32)],
+        per_node: Default::default(),
+        changes_since: vec![],
+        dtype: None,
+    });
+    let (mut bytes, nodes) = (Vec::new(), vec![Handle::imported(0); rows]);
+    let owners = client.schema().owners();
+    frames::put(&mut bytes, &request, |body| handles::put_piece(body, owners, &nodes));
+    stream.write_all(&bytes).unwrap();
+}
+
+fn read_whole_answer(stream: &mut TcpStream) {
+    let mut inbox = Inbox::new(reads::MAX_REPLY_BYTES);
+    loop {
+        match inbox.take::<Reply>().unwrap() {
+            None => drop(inbox.fill(stream).unwrap()),
+            Some((Reply::Done(_), _)) => return,
+            Some((Reply::Refused(_, why), _)) => panic!("refused: {why:?}"),
+            Some(_) => {}
+        }
+    }
+}
+
+#[test]
+fn a_few_regular_readers_get_threads_which_end_when_a_crowd_comes() {
+    let service = Service::start(1);
+    let client = service.client_with(Options { same_host: false, ..Options::default() });
+    let epoch = client.features(&service.graph.ids[..1], &CALL).unwrap().epoch;
+    let cores = std::thread::available_parallelism().unwrap().get();
+    let connect = |_| ask(&service, &Request::Map("default".into(), None), |_| ());
+    let mut regulars: Vec<_> = (0..(2 * cores + 1).min(56)).map(connect).collect();
+    let mut call_on_each = || {
+        for stream in &mut regulars {
+            ask_for_rows(stream, &client, epoch, 1);
+            read_whole_answer(stream);
+        }
+        read_threads(&service)
+    };
+    eventually("each regular reader has a thread", || call_on_each() > (2 * cores).min(55));
+
+    // They freeze in the middle of an answer, and others are served all the same.
+    regulars.iter_mut().for_each(|stream| ask_for_rows(stream, &client, epoch, 100_000));
+    service.write(&client, service.nth_write(0));
+    service.assert_nothing_is_lost(&client);
+
+    let _crowd: Vec<_> = (0..100).map(connect).collect();
+    eventually("the extra threads have ended", || {
+        client.features(&service.graph.ids[..1], &CALL).unwrap();
+        read_threads(&service) <= cores + 2
+    });
 }
 
 #[test]
