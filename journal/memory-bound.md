@@ -31,7 +31,7 @@ The profile of same-host reads, before the draw was tightened, as shares of the 
 | --- | --- | --- | --- | --- | --- |
 | 23% | 24% | 12% | 8% | 8% | 25% |
 
-Its labelling is the slower design below. Over sockets, the kernel's two copies take 11% of the cores where they took 7%. We do not know why.
+Its labelling is the slower design below. Over sockets, the kernel's two copies take 11% of the cores where they took 7%. [The pool of read threads](read-pool.md) caused that.
 
 ## What was tried
 

@@ -4,7 +4,7 @@
 ceiling of about 680 trainers, made every server panic under `pids.max=512`, and needed a table of niceness to protect writes.
 TLS handshakes ran on the two threads that also carry writes and heartbeats. Nothing limited the memory of calls together.
 
-**The decision.** Each connection is a task on a pool of at most two threads more than the machine has cores. A call reserves its
+**The decision.** Each connection is a task on a pool of at most two threads more than the machine has cores, unless readers are few (see below). A call reserves its
 memory before its body is read, and waits in line if there is none.
 
 **The result.** With 132 clients frozen in the middle of an answer, a server adds at most a thread for each core and serves everyone
@@ -25,6 +25,27 @@ Only the last was built. The others were judged from their source.
 A call yields after a millisecond of work. Calls for many rows then queue as if they had come 20 ms later, so a hop passes them and
 cannot starve them. We first proposed call ids, to carry many calls on one connection. The client chose to share up to three connections
 among its batches instead, which needs no ids and no cancel message, so the frames stayed as they were.
+
+## A few readers keep their threads
+
+The pool made reads over sockets slower. Between `f0fc90f` and its parent, the kernel's two copies went from 7.8% of the cores to 11.6%. With a
+thread for each connection again, the same code made 1.08, 1.09 and 1.18 times the batches ([raw](../benchmarks/read-cpu/transport.txt)).
+Our reading is that Linux brings two threads that wake each other onto one core, where the bytes stay in the cache, and that a pool hides
+those pairs from it. No hardware counters confirm that, and it may matter only where trainers and servers share a machine.
+
+So while a server has at most four connections a core, and 64 in all, each TCP connection that has finished a call adds a thread to the pool.
+As long as another thread is idle, a thread then waits on its own socket for up to 250 ms, and does not yield. In a crowd the extra threads end.
+
+| option | batches/s, over the plain pool, with a standard error of about 0.03 |
+| --- | --- |
+| Threads stay within a call; between calls too | 1.03; 1.05 |
+| The same, with enough threads for all connections | 1.06; **1.09** |
+| One inbox for each of the client's threads; no time slices; `SCHED_BATCH` in the client; rows from one server at a time | 1.0 to 1.06, which is too near the noise to keep |
+| Larger writes and reads; other socket buffers; CUBIC; `sched_yield` after each write | 0.77 to 1.0 |
+
+In three checked rounds on new clusters, the change made 87, 99 and 92 batches/s against 82, 82 and 98. That is 0.95 of `aad1a64`, and a miss of
+the target of 1.1. **It has a price:** the slowest 1% of batches waited 656, 562 and 672 ms against 541, 552 and 491, which is about what they did
+in `aad1a64`. The likely cause is that hops no longer pass calls for rows. The slowest 1% of writes did not change.
 
 ## Memory
 
