@@ -10,7 +10,13 @@ use std::ops::Range;
 
 use crate::Error;
 
-const RANGE: Range<u16> = 16384..32768;
+/// The ports below those that the kernel hands out, or the usual such ports if it leaves too few.
+fn quiet_ports() -> Range<u16> {
+    let kernels = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+    let first = kernels.ok().and_then(|range| range.split_whitespace().next()?.parse().ok());
+    let end: u16 = first.filter(|first| (4096..32768).contains(first)).unwrap_or(32768);
+    end / 2..end
+}
 
 /// A reservation of one TCP port on loopback, which lasts until this is dropped or the process
 /// ends.
@@ -23,12 +29,14 @@ pub struct Port {
 impl Port {
     /// Claims `count` consecutive ports that nothing listens on.
     pub fn reserve(count: usize) -> Result<Vec<Self>, Error> {
-        let start = RandomState::new().hash_one(()) as usize % RANGE.len();
+        let ports = quiet_ports();
+        let start = RandomState::new().hash_one(()) as usize % ports.len();
         let run_from = |first: u16| {
-            let run: Vec<_> = (first..RANGE.end).take(count).map_while(Self::claim).collect();
+            let run: Vec<_> = (first..ports.end).take(count).map_while(Self::claim).collect();
             (run.len() == count).then_some(run)
         };
-        RANGE.skip(start).chain(RANGE.take(start)).find_map(run_from).ok_or(Error::NoFreePort)
+        let mut firsts = ports.clone().skip(start).chain(ports.clone().take(start));
+        firsts.find_map(run_from).ok_or(Error::NoFreePort)
     }
 
     fn claim(number: u16) -> Option<Self> {
