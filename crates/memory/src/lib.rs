@@ -19,6 +19,7 @@ mod mapping;
 mod matrix;
 mod prefetcher;
 mod segment;
+mod subset;
 
 pub use ahead::{fetch_ahead, fetched_ahead};
 pub use array::{Array, Destination, Region};
@@ -27,3 +28,4 @@ pub use mapping::HUGE_PAGE_BYTES;
 pub use matrix::Matrix;
 pub use prefetcher::{Prefetcher, prefetch_all};
 pub use segment::Segment;
+pub use subset::Subset;

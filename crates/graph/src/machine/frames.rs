@@ -31,7 +31,7 @@ impl Frame {
 }
 
 pub(crate) struct Frames {
-    row_bytes: usize,
+    pub row_bytes: usize,
     /// How many frames the first mapping holds. It is a power of two.
     first: u64,
     /// The mapping at `k` holds `2^k` frames.

@@ -12,7 +12,7 @@ mod words;
 
 pub(crate) use frames::{Frame, Frames, Vacant};
 pub use shoal_memory::Memory;
-pub(crate) use shoal_memory::{Prefetcher, prefetch_all};
+pub(crate) use shoal_memory::{Prefetcher, Subset, prefetch_all};
 pub(crate) use words::Words;
 
 /// The unit in which memory is fetched.

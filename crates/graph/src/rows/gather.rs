@@ -1,11 +1,12 @@
 //! Finding many rows at once, and lending them to a reader.
 //!
 //! A row costs two cache misses in a chain: its node's head in the index, and then the row itself. Usually the
-//! head leads straight to a row in memory. One loop then does everything, at three distances: it prefetches the
-//! head of a node far ahead, follows the head of a nearer one and prefetches that row, and lends the present row.
+//! head leads straight to a row in memory. The rows then go through a pipeline, a small group at a time. While
+//! one group is lent, the rows of the next are on their way from memory, and so are the heads of the group after
+//! that. Each kind of prefetch has a short loop of its own, so that its misses in the TLB overlap.
 //!
 //! Rows as of a time need a search, and rows that are only on disk are best read together. Those are all found
-//! first, and the same loop then only prefetches and lends them.
+//! first, and the pipeline then only prefetches and lends them.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,14 +16,11 @@ use super::index::History;
 use super::lease::Lease;
 use super::store::RowStore;
 use super::version::{Location, Stamp, Step, Version};
-use crate::machine::{Frame, LINE_BYTES, prefetch, prefetch_all};
+use crate::machine::{Frame, LINE_BYTES, Subset, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError};
 
-/// How many nodes lie between the prefetch of a head and its use.
-const HEADS_AHEAD: usize = 32;
-/// How many bytes of rows, and at most how many rows, lie between the prefetch of a row and its use.
-const BYTES_AHEAD: usize = 4 << 10;
-const ROWS_AHEAD: usize = 32;
+/// How many rows go through each stage of the pipeline together.
+const GROUP: usize = 16;
 /// How many nodes go through each step of a search together.
 const BLOCK: usize = 128;
 /// Only this much of a row is prefetched. The processor sees the pattern and fetches the rest.
@@ -37,7 +35,8 @@ pub(crate) struct Gathered<'a> {
     slots: Vec<u32>,
     /// The rows that have been found so far. One that is missing here is the next one in `fetched`.
     found: Vec<(NodeId, Option<&'a [u8]>)>,
-    /// How many have been handed over.
+    /// How many have been prefetched, and how many have been handed over.
+    prefetched: usize,
     next: usize,
     misses: Vec<Miss>,
     /// The cells of the misses, end to end.
@@ -74,12 +73,11 @@ impl<'a> Gathered<'a> {
         self.reset(slots);
         let store = &*lease.store;
         store.count_reads(slots);
-        slots.iter().take(HEADS_AHEAD).for_each(|&slot| store.index.prefetch_head(slot));
-        let is_hard = as_of.is_some() || store.is_crowded.load(Relaxed);
-        let found = if is_hard { self.find_rest(lease, as_of) } else { Ok(()) };
-        found
-            .and_then(|()| (0..lease.rows_ahead()).try_for_each(|at| self.approach(lease, at)))
-            .inspect_err(|_| self.reset(&[]))
+        if as_of.is_some() || store.is_crowded.load(Relaxed) {
+            return self.find_rest(lease, as_of).inspect_err(|_| self.reset(&[]));
+        }
+        slots.iter().take(GROUP).for_each(|&slot| store.index.prefetch_head(slot));
+        Ok(())
     }
 
     /// Hands over the next `count` rows, which must be left.
@@ -90,17 +88,21 @@ impl<'a> Gathered<'a> {
         count: usize,
         each: &mut impl FnMut(NodeId, &[u8]),
     ) -> Result<(), ReadError> {
-        let (ahead, cell_bytes) = (lease.rows_ahead(), lease.store.shape.cell_bytes);
-        for at in self.next..self.next + count {
-            self.approach(lease, at + ahead)?;
-            let (id, row) = self.found[at];
-            let row = row.unwrap_or_else(|| {
-                self.next_fetched += cell_bytes;
-                &self.fetched[self.next_fetched - cell_bytes + 8..self.next_fetched - 8]
-            });
-            each(id, row);
+        let (end, cell_bytes) = (self.next + count, lease.store.shape.cell_bytes);
+        while self.next < end {
+            let group = self.next..end.min(self.next + GROUP);
+            while self.prefetched < self.slots.len().min(group.end + 1) {
+                self.advance(lease)?;
+            }
+            self.next = group.end;
+            for &(id, row) in &self.found[group] {
+                let row = row.unwrap_or_else(|| {
+                    self.next_fetched += cell_bytes;
+                    &self.fetched[self.next_fetched - cell_bytes + 8..self.next_fetched - 8]
+                });
+                each(id, row);
+            }
         }
-        self.next += count;
         Ok(())
     }
 
@@ -109,22 +111,32 @@ impl<'a> Gathered<'a> {
         self.found.clear();
         self.found.reserve(slots.len());
         self.misses.clear();
-        (self.next, self.next_fetched) = (0, 0);
+        (self.prefetched, self.next, self.next_fetched) = (0, 0, 0);
     }
 
-    /// Finds the row at a place, if that has not been done, and prefetches it.
-    #[inline(always)]
-    fn approach(&mut self, lease: &'a Lease, at: usize) -> Result<(), ReadError> {
-        let (index, Some(&slot)) = (&lease.store.index, self.slots.get(at)) else { return Ok(()) };
-        if let Some(&(_, row)) = self.found.get(at) {
-            row.inspect(|row| prefetch_row(row));
-            return Ok(());
+    /// Finds the rows of one more group, if that has not been done, and prefetches them.
+    #[inline(never)]
+    fn advance(&mut self, lease: &'a Lease) -> Result<(), ReadError> {
+        let group = self.prefetched..self.slots.len().min(self.prefetched + GROUP);
+        if self.found.len() < group.end {
+            let (index, mut heads) = (&lease.store.index, [std::ptr::null(); GROUP]);
+            for (head, &later) in heads.iter_mut().zip(&self.slots[group.end..]) {
+                *head = index.head_address(later);
+            }
+            heads.into_iter().for_each(prefetch);
+            for &slot in &self.slots[self.found.len()..group.end] {
+                let newest = index.newest_at(slot, lease.epoch);
+                let Some((id, frame)) = newest.or_else(|| lease.older_in_memory(slot)) else {
+                    break;
+                };
+                self.found.push((id, Some(lease.row(frame))));
+            }
         }
-        index.prefetch_head(*self.slots.get(at + HEADS_AHEAD).unwrap_or(&slot));
-        let found = index.newest_at(slot, lease.epoch).or_else(|| lease.older_in_memory(slot));
-        let Some((id, frame)) = found else { return self.find_rest(lease, None) };
-        prefetch_row(lease.row(frame));
-        self.found.push((id, Some(lease.row(frame))));
+        if self.found.len() < group.end {
+            self.find_rest(lease, None)?;
+        }
+        self.prefetched = group.end;
+        prefetch_rows(&self.found[group], lease.store.frames.row_bytes);
         Ok(())
     }
 
@@ -179,10 +191,17 @@ impl<'a> Gathered<'a> {
 }
 
 #[inline(always)]
-fn prefetch_row(row: &[u8]) {
-    let (start, bytes) = (row.as_ptr(), row.len().min(PREFETCH_BYTES));
-    for offset in (0..start.addr() % LINE_BYTES + bytes).step_by(LINE_BYTES) {
-        prefetch(start.wrapping_add(offset));
+fn prefetch_rows(rows: &[(NodeId, Option<&[u8]>)], row_bytes: usize) {
+    // Unless rows are whole lines, each may reach into one more.
+    let lines = row_bytes.min(PREFETCH_BYTES).div_ceil(LINE_BYTES)
+        + usize::from(!row_bytes.is_multiple_of(LINE_BYTES));
+    for (_, row) in rows {
+        let start = row.map_or(std::ptr::null(), <[u8]>::as_ptr);
+        let fetch = |line: usize| prefetch(start.wrapping_add(line * LINE_BYTES));
+        for four in 0..lines / 4 {
+            (0..4).for_each(|line| fetch(4 * four + line));
+        }
+        (lines / 4 * 4..lines).for_each(fetch);
     }
 }
 
@@ -190,10 +209,6 @@ impl Lease {
     /// How many rows to give to [`Gathered::begin`] at a time.
     pub fn rows_at_a_time(&self) -> usize {
         (MAX_BYTES / self.store.shape.cell_bytes).clamp(1, MAX_ROWS)
-    }
-
-    fn rows_ahead(&self) -> usize {
-        (BYTES_AHEAD / self.store.shape.cell_bytes.min(PREFETCH_BYTES)).min(ROWS_AHEAD)
     }
 
     /// A node's id and row, if it has been rewritten since the epoch and the earlier row is in memory.
@@ -263,15 +278,21 @@ impl Lease {
         mut each: impl FnMut(usize, History, u32),
     ) -> Result<(), ReadError> {
         let (index, mut found) = (&self.store.index, Vec::with_capacity(BLOCK));
-        let as_of = self.store.step.zip(time);
+        let (as_of, mut searches) = (self.store.step.zip(time), Vec::new());
         for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
             prefetch_all(block, |&slot, fetch| index.prefetch_node(slot, fetch));
             found.extend(block.iter().map(|&slot| index.history(slot)).map(|it| (it, it.len())));
             if let Some((step, time)) = &as_of {
-                prefetch_all(&found, |(history, _), fetch| history.prefetch_times(fetch));
-                for (at, (history, shown)) in (first..).zip(&mut found) {
-                    *shown = history.count_until(step.floor(time(at)));
+                let sought =
+                    (first..).zip(&found).map(|(at, it)| it.0.search(step.floor(time(at))));
+                searches.extend(sought);
+                let mut open = Subset::<BLOCK>::default();
+                searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.is_open(), at));
+                prefetch_all(open.iter(), |at, fetch| fetch.add(searches[at].next_probe()));
+                while !open.is_empty() {
+                    open.retain(|at| searches[at].step());
                 }
+                found.iter_mut().zip(searches.drain(..)).for_each(|(it, done)| it.1 = done.counted);
             }
             prefetch_all(&found, |(it, shown), fetch| {
                 it.prefetch_version(shown.max(&1) - 1, fetch)

@@ -9,6 +9,7 @@
 
 use std::hint::select_unpredictable;
 use std::num::NonZeroU32;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
 
 use super::version::{Stamp, Version};
@@ -134,21 +135,13 @@ impl<'a> History<'a> {
         count_while(self.len(), |at| self.get(at).stamp.epoch() <= epoch)
     }
 
-    /// How many versions have a time up to `time`. The search does not branch on what it reads.
+    /// Begins to count the versions that have a time up to `time`.
     #[inline(always)]
-    pub fn count_until(&self, time: i64) -> u32 {
+    pub fn search(&self, time: i64) -> TimeSearch<'a> {
         let Array { start, length } = self.array;
-        if length == 0 {
-            return self.len();
-        }
-        let is_shown = |record: u64| self.index.times.get(record) as i64 <= time;
-        let (mut first, mut left) = (start, u64::from(length));
-        while left > 1 {
-            let middle = first + left / 2;
-            first = select_unpredictable(is_shown(middle), middle, first);
-            left -= left / 2;
-        }
-        (first - start) as u32 + u32::from(is_shown(first))
+        // An imported row without an array has no time, and so always counts.
+        let counted = self.len() - length;
+        TimeSearch { times: &self.index.times, time, start, counted, left: length }
     }
 
     /// The place and the state of a version, unless it has been dropped.
@@ -164,21 +157,46 @@ impl<'a> History<'a> {
         self.index.records.prefetch(2 * last);
     }
 
-    /// Asks for the times that [`History::count_until`] reads first.
-    #[inline(always)]
-    pub fn prefetch_times(&self, fetch: &mut Prefetcher<'_, 'a>) {
-        let Array { start, length } = self.array;
-        for sixth in [1, 3, 5] {
-            let time = self.index.times.word(start + u64::from(length) * sixth / 6);
-            fetch.add(time.filter(|_| length > 0));
-        }
-    }
-
     /// Asks for the version at a place.
     #[inline(always)]
     pub fn prefetch_version(&self, at: u32, fetch: &mut Prefetcher<'_, 'a>) {
         let record = self.index.records.word(2 * self.array.record(at));
         fetch.add(record.filter(|_| self.array.length > 0));
+    }
+}
+
+/// A binary search among the times of one node's versions, for a caller that takes the steps of many in turn.
+#[derive(Clone, Copy)]
+pub(super) struct TimeSearch<'a> {
+    times: &'a Words,
+    time: i64,
+    start: u64,
+    /// This many versions are known to be no later than `time`, and the `left` after them are in doubt.
+    pub counted: u32,
+    left: u32,
+}
+
+impl<'a> TimeSearch<'a> {
+    /// Whether a step is left.
+    #[inline(always)]
+    pub fn is_open(&self) -> bool {
+        self.left > 0
+    }
+
+    /// The time that the next step reads.
+    #[inline(always)]
+    pub fn next_probe(&self) -> Option<&'a AtomicU64> {
+        self.times.word(self.start + u64::from(self.counted + self.left / 2))
+    }
+
+    /// Takes a step, and says whether another is left. It does not branch on what it reads.
+    #[inline(always)]
+    pub fn step(&mut self) -> bool {
+        let half = self.left / 2;
+        let counts = self.next_probe().is_some_and(|time| time.load(Acquire) as i64 <= self.time);
+        self.counted += select_unpredictable(counts, half + 1, 0);
+        self.left = select_unpredictable(counts, self.left - half - 1, half);
+        self.is_open()
     }
 }
 
@@ -216,6 +234,12 @@ impl Index {
     #[inline(always)]
     pub fn prefetch_history(&self, slot: u32) {
         self.arrays.prefetch(slot.into());
+    }
+
+    /// Where a node's head is, for a prefetch.
+    #[inline(always)]
+    pub fn head_address(&self, slot: u32) -> *const AtomicU64 {
+        self.heads.word(2 * u64::from(slot)).map_or(std::ptr::null(), std::ptr::from_ref)
     }
 
     /// Asks for what [`Index::history`] reads.

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Acquire;
 use super::View;
 use crate::lists::list::{List, Place};
 use crate::lists::search::Search;
-use crate::machine::prefetch_all;
+use crate::machine::{Subset, prefetch_all};
 use crate::{NodeId, ReadError, Time};
 
 /// The most nodes in a block.
@@ -102,7 +102,7 @@ impl<'a> Spans<'a> {
 
         let mut open = Subset::<{ 2 * BLOCK }>::default();
         self.searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.is_open(), at));
-        while open.len > 0 {
+        while !open.is_empty() {
             prefetch_all(open.iter(), |at, fetch| fetch.add(self.searches[at].next_probe()));
             open.retain(|at| self.searches[at].step());
         }
@@ -116,38 +116,5 @@ impl<'a> Spans<'a> {
 
     fn since(&self, until: Time) -> Time {
         self.window.map_or(Time::MIN, |window| until.saturating_sub(window))
-    }
-}
-
-/// Some of the numbers below `N`. It is built without branches, since which are in it is as good as random.
-struct Subset<const N: usize> {
-    members: [u16; N],
-    len: usize,
-}
-
-impl<const N: usize> Default for Subset<N> {
-    fn default() -> Self {
-        Self { members: [0; N], len: 0 }
-    }
-}
-
-impl<const N: usize> Subset<N> {
-    /// Each number may be offered once.
-    #[inline(always)]
-    fn add_if(&mut self, wanted: bool, number: usize) {
-        self.members[self.len] = number as u16;
-        self.len += usize::from(wanted);
-    }
-
-    #[inline(always)]
-    fn retain(&mut self, mut keep: impl FnMut(usize) -> bool) {
-        for at in 0..std::mem::take(&mut self.len) {
-            let number = self.members[at].into();
-            self.add_if(keep(number), number);
-        }
-    }
-
-    fn iter(&self) -> impl Iterator<Item = usize> {
-        self.members[..self.len].iter().map(|&number| number.into())
     }
 }

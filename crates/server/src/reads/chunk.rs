@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use shoal_graph::{Draw, EdgeData, ReadError, Rows, Subgraphs, View};
-use shoal_memory::{Destination, fetch_ahead};
+use shoal_memory::{Destination, fetched_ahead};
 use shoal_protocol::reads::{self, Refusal, Work};
 use shoal_protocol::{edge_data, handles};
 use shoal_types::{Dtype, Epoch, Fanout, Handle, NodeId, Schema, Time};
@@ -142,22 +142,21 @@ impl Answer {
             })?,
             Work::RowsInPlace => {
                 let Some((array, row_bytes)) = array else { return Ok(()) };
-                let (matrix, mut at) = (array.matrix(row_bytes), 0);
-                let mut put = |id: NodeId, row: &[u8]| {
-                    fetch_ahead(places, at);
-                    out.extend_from_slice(&id.0.to_le_bytes());
-                    matrix.put(places[at] as usize, row);
-                    at += 1;
-                };
-                if schema.dtype == dtype {
-                    rows.for_each(nodes.len(), put)?;
-                } else {
-                    converted.resize(row_bytes, 0);
-                    rows.for_each(nodes.len(), |id, row| {
-                        schema.dtype.convert(row, dtype, converted);
-                        put(id, converted);
-                    })?;
-                }
+                let (matrix, mut places) = (array.matrix(row_bytes), fetched_ahead(places));
+                let converts = schema.dtype != dtype;
+                converted.resize(row_bytes, 0);
+                rows.for_each(
+                    nodes.len(),
+                    #[inline(always)]
+                    |id, row| {
+                        out.extend_from_slice(&id.0.to_le_bytes());
+                        if converts {
+                            schema.dtype.convert(row, dtype, converted);
+                        }
+                        let row = if converts { &converted[..] } else { row };
+                        matrix.put(places.next().expect("each node has a place") as usize, row);
+                    },
+                )?;
             }
             Work::Scan { from, limit } => {
                 view.scan(from, (limit as usize).min(max_edges + 1), handles)?;

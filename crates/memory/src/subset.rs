@@ -1,0 +1,46 @@
+//! Picking out some items of a block, for a later pass over those alone.
+
+/// Some of the numbers below `N`, in the order in which they were added.
+///
+/// It is built without branches, for conditions that are as good as random. A mispredicted branch would
+/// throw away the cache misses that had been started behind it.
+pub struct Subset<const N: usize> {
+    members: [u16; N],
+    len: usize,
+}
+
+impl<const N: usize> Default for Subset<N> {
+    #[inline(always)]
+    fn default() -> Self {
+        Self { members: [0; N], len: 0 }
+    }
+}
+
+impl<const N: usize> Subset<N> {
+    /// Adds a number if it is `wanted`. Each may be offered once.
+    #[inline(always)]
+    pub fn add_if(&mut self, wanted: bool, number: usize) {
+        self.members[self.len] = number as u16;
+        self.len += usize::from(wanted);
+    }
+
+    /// Keeps only the numbers for which `keep` returns true.
+    #[inline(always)]
+    pub fn retain(&mut self, mut keep: impl FnMut(usize) -> bool) {
+        for at in 0..std::mem::take(&mut self.len) {
+            let number = self.members[at].into();
+            self.add_if(keep(number), number);
+        }
+    }
+
+    /// Whether it has no number.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Its numbers.
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = usize> {
+        self.members[..self.len].iter().map(|&number| number.into())
+    }
+}
