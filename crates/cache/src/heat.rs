@@ -205,11 +205,6 @@ impl<'a> Heat<'a> {
         turn(before)..turn(before + lookups.min(PERIOD * self.capacity))
     }
 
-    /// Whether the counts cover a whole period. They do not in a new cache, or just after the seeds have moved.
-    pub fn has_settled(&self) -> bool {
-        self.window.load(Relaxed) >= PERIOD * self.capacity
-    }
-
     /// Counts reads of these rows of a partition.
     pub fn observe(&self, partition: PartitionId, price: Price, rows: impl Iterator<Item = u32>) {
         let counters = self.counters(partition);

@@ -37,9 +37,6 @@ pub use self::versions::{Version, VersionCache};
 const LAYOUT_VERSION: u64 = 5;
 /// How many nodes ahead sets and rows are prefetched.
 const AHEAD: usize = 12;
-/// Once its counts have settled, the cache learns from only one request in this many. Counting takes as long
-/// as the look-up, and writes to lines that other trainers are reading.
-const LEARNS_ONE_IN: u64 = 4;
 /// A reader this many epochs behind a cached row is on a snapshot, and may put its own in its place.
 const FAR_BEHIND: u64 = 256;
 
@@ -68,9 +65,6 @@ pub struct Piece<'a> {
 #[derive(Default)]
 pub struct Visit {
     epoch: Epoch,
-    /// How many requests it has been used for, and whether the cache learns from this one.
-    requests: u64,
-    learns: bool,
     hits: Vec<Hit>,
     /// Rows that were missed and are worth keeping.
     wanted: Vec<Wanted>,
@@ -176,11 +170,6 @@ impl Cache {
         visit.wanted.clear();
         let words = self.words();
         visit.reads.clear();
-        visit.requests += 1;
-        visit.learns = !words.heat.has_settled() || visit.requests.is_multiple_of(LEARNS_ONE_IN);
-        if !visit.learns {
-            return;
-        }
         let mut forecasts: Vec<_> = (0..self.partitions).map(|_| None).collect();
         for turn in words.heat.advance(lookups) {
             let set = (turn % u64::from(self.sets.get())) as u32;
@@ -198,11 +187,9 @@ impl Cache {
         let Piece { partition, price, nodes, places } = piece;
         let words = self.words();
         let rows = nodes.iter().map(|&node| self.row_of(node));
-        let forecast = visit.learns.then(|| {
-            words.heat.observe(partition, price, rows);
-            visit.reads.push((partition, nodes.len()));
-            words.heat.forecast(partition)
-        });
+        words.heat.observe(partition, price, rows);
+        visit.reads.push((partition, nodes.len()));
+        let forecast = words.heat.forecast(partition);
         let [first, last] = &words.spans[partition.index()];
         let (last, first) = (Epoch(last.load(SeqCst)), Epoch(first.load(SeqCst)));
         let epoch = visit.epoch;
@@ -219,11 +206,9 @@ impl Cache {
             let (tag, number) = self.split(node);
             let set = Set(&words.sets[number]);
             let version = set.version();
-            match (set.find(tag), &forecast) {
-                (Some((way, entry)), _) => {
-                    if visit.learns {
-                        set.count_hit(way);
-                    }
+            match set.find(tag) {
+                Some((way, entry)) => {
+                    set.count_hit(way);
                     if let Some(version) = version.filter(|_| answers(entry)) {
                         let slot = (number * WAYS + way) as u32;
                         visit.hits.push(Hit { node, place, slot, version });
@@ -233,8 +218,7 @@ impl Cache {
                         visit.wanted.push(Wanted { node, place, score: Score::default() });
                     }
                 }
-                (None, None) => {}
-                (None, Some(forecast)) => {
+                None => {
                     let sightings = set.count_miss(tag, place);
                     let score = forecast.of(self.row_of(node)).given_sightings(sightings);
                     if set.victim(score).is_some() {

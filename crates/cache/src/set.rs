@@ -84,12 +84,7 @@ impl Set<'_> {
 
     #[inline]
     pub fn find(self, tag: u32) -> Option<(usize, Entry)> {
-        // Which way holds it is as good as random, so all are compared without a branch.
-        let entries: [Entry; WAYS] = std::array::from_fn(|way| self.entry(way));
-        let holds = |way: usize| entries[way].0 >> Entry::TAG_SHIFT == u64::from(tag) + 1;
-        let ways = (0..WAYS).fold(0, |ways, way| ways | u32::from(holds(way)) << way);
-        let way = ways.trailing_zeros() as usize;
-        Some((way, *entries.get(way)?))
+        (0..WAYS).map(|way| (way, self.entry(way))).find(|(_, entry)| entry.tag() == Some(tag))
     }
 
     /// Invalidates a node's row, which changed at or before `epoch`.
