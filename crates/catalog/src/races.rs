@@ -19,7 +19,7 @@
 //! A write is refused if it chose another partition, if a node that it cannot create has gone, or if the
 //! arbiter cannot tell. Its gateway then looks again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -105,12 +105,12 @@ pub(crate) struct Arbiter {
     /// The attempts that were refused here. A late copy of one must be refused too, though a claim has lapsed.
     refused: imbl::OrdSet<WriteId>,
     /// Oldest first.
-    recent: imbl::Vector<Recent>,
+    recent: VecDeque<Recent>,
     recent_nodes: usize,
     /// The last epoch whose commits have been forgotten.
     forgotten: Epoch,
     /// Oldest first. No two have different homes for one id.
-    claims: imbl::Vector<Claim>,
+    claims: VecDeque<Claim>,
 }
 
 impl Arbiter {
