@@ -188,3 +188,23 @@ fn every_commit_gets_exactly_the_nodes_that_are_alive_at_its_position() {
     }
     assert!(kept.min(renewed).min(refused) > 500, "{kept}, {renewed}, {refused}");
 }
+
+/// A soak met this. The claims were in an `imbl::Vector`, whose `retain` corrupts memory after a `pop_front`.
+#[test]
+fn hundreds_of_claims_each_hold_until_they_lapse_or_their_write_commits() {
+    let mut rig = import(Rig::founded(3), 10, false);
+    let mut writes = Vec::new();
+    for id in 0..200 {
+        if id == 20 {
+            rig.wait(6);
+        }
+        writes.push(Command::Commit(rig.stored(&[0], &[0, 1, 2])));
+        assert_eq!(claim(&mut rig, &writes[id as usize], &[(id, 1)]), []);
+    }
+    rig.wait(6);
+    writes.iter().skip(21).step_by(2).for_each(|write| drop(rig.must(write.clone())));
+
+    let elsewhere = Vec::from_iter((0..200).map(|id| (id, 0)));
+    let held = Vec::from_iter((20..200).step_by(2).map(|id| (id, 1)));
+    assert_eq!(claim(&mut rig, &writes[0], &elsewhere), held);
+}
