@@ -13,6 +13,8 @@ const FIRST_AVOIDANCE: Duration = Duration::from_millis(20);
 const MAX_STRIKES: u32 = 8;
 /// A server that was silent is avoided for a multiple of the time that was lost on it, up to this.
 const LONGEST_AVOIDANCE: Duration = Duration::from_secs(20);
+/// A server that is silent for this many calls in a row is taken to be down, and not merely slow.
+const DOWN_AFTER: u32 = 2;
 
 /// A call is hedged when it has been silent this many times longer than is usual.
 const SILENCE_FACTOR: f32 = 2.0;
@@ -51,6 +53,8 @@ pub struct Opinion {
     /// How many times longer than an idle, ordinary server it is expected to take.
     pub slowness: f32,
     pub avoided: bool,
+    /// Its last few calls were all silent.
+    pub seems_down: bool,
     pub location: Location,
 }
 
@@ -69,6 +73,8 @@ struct Record {
     /// Its failures since it last answered in good time.
     strikes: u32,
     avoided_until: Option<Instant>,
+    /// How many of its calls have been hedged since it last ended one.
+    silences: u32,
     /// A moving average of the calls that it said were under way.
     busy: f32,
     /// How much longer than usual its large answers took (1 means twice as long), and when the last came.
@@ -117,6 +123,7 @@ impl Health {
             // Times vary so much by chance that a server counts as slow only beyond twice the usual.
             slowness: record.slowness(now).max(1.0) * (1.0 + CROWDING * record.busy),
             avoided: record.avoided_until.is_some_and(|until| now < until),
+            seems_down: record.silences >= DOWN_AFTER,
             location: record.location,
         }
     }
@@ -151,6 +158,12 @@ impl Health {
         let record = self.servers.entry(server).or_default();
         let avoidance = (silence * (1 << record.strikes)).min(LONGEST_AVOIDANCE);
         record.avoided_until = record.avoided_until.max(Some(now + avoidance));
+        record.silences = record.silences.saturating_add(1);
+    }
+
+    /// A server ended a call, however late and with whatever answer.
+    pub(crate) fn heard_from(&mut self, server: ServerId) {
+        self.servers.entry(server).or_default().silences = 0;
     }
 
     /// A server answered in good time.

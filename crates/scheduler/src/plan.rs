@@ -279,7 +279,8 @@ mod tests {
     const LARGE: usize = 4 << 20;
 
     fn candidate(id: u32, slowness: f32) -> Candidate {
-        let opinion = Opinion { slowness, avoided: false, location: Location::Remote };
+        let opinion =
+            Opinion { slowness, avoided: false, seems_down: false, location: Location::Remote };
         Candidate { server: ServerId(id), opinion, heard: false }
     }
 

@@ -125,7 +125,8 @@ impl Round {
         Plan::new(self.planned.drain(..), in_flight, self.terms.random.fork())
     }
 
-    /// The replicas that can be asked now. Avoided ones count only if there is no other.
+    /// The replicas that can be asked now. Avoided ones count only if there is no other, and of
+    /// those, the ones that seem to be down come last.
     fn candidates(
         &self,
         partition: PartitionId,
@@ -144,6 +145,8 @@ impl Round {
         }));
         if candidates.iter().any(|it| !it.opinion.avoided) {
             candidates.retain(|it| !it.opinion.avoided);
+        } else if candidates.iter().any(|it| !it.opinion.seems_down) {
+            candidates.retain(|it| !it.opinion.seems_down);
         }
         // A server is found to be on this host only by asking it. So in a small round, a server of
         // unknown location is treated like one that is known to be local.

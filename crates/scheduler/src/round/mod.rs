@@ -328,11 +328,14 @@ impl Round {
                 let asks = call.asks.iter().filter(|ask| ask.expects_chunks());
                 self.unassigned.extend(asks.map(|ask| ask.partition));
                 self.next_plan = cx.now;
+                // A server that is down says nothing about how long the others take.
+                if !cx.health.opinion(call.server, cx.now).seems_down {
+                    cx.health.observe_silence(call.longest_silence(idle));
+                }
                 cx.health.hedged(call.server, call.silence(idle), cx.now);
                 if call.received_bytes > 0 {
                     cx.health.observe_pace(call.server, call.progress().recip(), cx.now);
                 }
-                cx.health.observe_silence(call.longest_silence(idle));
             }
         }
         for call in self.calls.extract_if(.., |call| call.is_overtaken(&self.done)) {
