@@ -25,22 +25,38 @@ const MAX_COPIES: usize = 5;
 /// The server's deadline is earlier than the caller's by one part in this many, so that its error
 /// arrives in time.
 const REPLY_SHARE: u32 = 10;
+/// A late copy of a change is left this long for its reply, unless the first copy had less.
+const REPLY_TIME: Duration = Duration::from_millis(200);
 
 /// How long a server may be silent before another is sent the same call.
 #[derive(Clone, Copy)]
-pub struct Hedging(Duration);
+pub struct Hedging {
+    delay: Duration,
+    /// Whether the call changes something, so that one unanswered copy leaves its outcome in doubt.
+    is_change: bool,
+}
 
 impl Hedging {
     pub fn for_bytes(bytes: usize) -> Self {
-        Self(Duration::from_millis(700) + Duration::from_millis(100) * (bytes >> 20) as u32)
+        let delay = Duration::from_millis(700) + Duration::from_millis(100) * (bytes >> 20) as u32;
+        Self { delay, is_change: true }
     }
 
-    fn for_small_call(deadline: Deadline) -> Self {
-        Self(Self::for_bytes(0).0.min(deadline.left() / 4))
+    fn for_small_call(deadline: Deadline, is_change: bool) -> Self {
+        Self { delay: Self::for_bytes(0).delay.min(deadline.left() / 4), is_change }
     }
 
     pub fn at_least(self, silence: Duration) -> Self {
-        Self(self.0.max(silence))
+        Self { delay: self.delay.max(silence), ..self }
+    }
+
+    /// The time that a server gets for a copy that is sent when `left` remains of the `allowed` time.
+    fn server_time(self, left: Duration, allowed: Duration) -> Duration {
+        let least = match self.is_change {
+            true => REPLY_TIME.min(allowed / REPLY_SHARE).min(left / 2),
+            false => Duration::ZERO,
+        };
+        left - least.max(left / REPLY_SHARE)
     }
 }
 
@@ -66,8 +82,8 @@ impl Cluster {
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<R, Error> {
-        let reply =
-            self.call(deadline, Hedging::for_small_call(deadline), None, |_| true, request, send);
+        let hedging = Hedging::for_small_call(deadline, false);
+        let reply = self.call(deadline, hedging, None, |_| true, request, send);
         reply.map(|(_, reply)| reply.into_inner()).map_err(|failed| failed.error)
     }
 
@@ -79,8 +95,8 @@ impl Cluster {
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<(), Error> {
-        match self.call(deadline, Hedging::for_small_call(deadline), None, |_| true, request, send)
-        {
+        let hedging = Hedging::for_small_call(deadline, true);
+        match self.call(deadline, hedging, None, |_| true, request, send) {
             Ok(_) => Ok(()),
             Err(Failed { error: error @ Error::Unavailable { .. }, in_doubt: true }) => {
                 let cause = format!("it changes the pin of that name; {error}");
@@ -95,7 +111,7 @@ impl Cluster {
     pub(crate) fn call<Q: Clone, R>(
         &self,
         deadline: Deadline,
-        Hedging(hedge_delay): Hedging,
+        hedging: Hedging,
         gateway: Option<ServerId>,
         is_final: impl Fn(&Error) -> bool,
         request: Q,
@@ -106,9 +122,10 @@ impl Cluster {
         let runtime = process.channels.runtime().map_err(not_sent)?;
         let map = self.map.load_full();
         let mut route = Route::new(&process, &map, gateway);
+        let allowed = deadline.left();
         let send_to = async |server: ServerId| {
             let mut request = Request::new(request.clone());
-            request.set_timeout(deadline.left() - deadline.left() / REPLY_SHARE);
+            request.set_timeout(hedging.server_time(deadline.left(), allowed));
             request.metadata_mut().insert(GRAPH_HEADER, self.schema.graph.0.into());
             if let Ok(mark) = self.seen.mark().to_string().parse() {
                 request.metadata_mut().insert(MARK_HEADER, mark);
@@ -120,8 +137,8 @@ impl Cluster {
         };
         runtime.block_on(async {
             let mut copies = FuturesUnordered::new();
-            let mut attempts = Attempts::new(hedge_delay, Instant::now());
-            let (mut failures, allowed) = (Failures::default(), deadline.left());
+            let mut attempts = Attempts::new(hedging.delay, Instant::now());
+            let mut failures = Failures::default();
             while !deadline.passed() {
                 deadline.check_interrupted().map_err(not_sent)?;
                 let now = Instant::now();
@@ -227,4 +244,20 @@ impl Failures {
 pub(crate) fn never_connected(status: &Status) -> bool {
     std::iter::successors(std::error::Error::source(status), |error| error.source())
         .any(|error| error.is::<tonic::ConnectError>())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_copy_of_a_write_has_as_long_to_be_refused_as_the_first() {
+        let (write, ms) = (Hedging::for_bytes(0), Duration::from_millis);
+        for left in [2000, 1300, 600].map(ms) {
+            assert_eq!(left - write.server_time(left, ms(2000)), ms(200));
+        }
+        assert_eq!(write.server_time(ms(100), ms(2000)), ms(50));
+        let question = Hedging { is_change: false, ..write };
+        assert_eq!(question.server_time(ms(600), ms(2000)), ms(540));
+    }
 }
