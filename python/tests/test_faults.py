@@ -19,7 +19,7 @@ def test_no_server_is_unavailable():
 
 def test_a_pass_goes_on_without_one_server_and_resumes_after_losing_two(own_cluster, reference):
     graph = own_cluster.connect()
-    batches = iter(shoal.Loader(graph, [3, 3], range(40), timeout=5))
+    batches = iter(shoal.Loader(graph, [3, 3], range(40), timeout=5, prefetch=2))
     seen = [next(batches) for _ in range(5)]
     own_cluster.kill(0)
     seen += [next(batches) for _ in range(15)]
