@@ -42,7 +42,7 @@ simulate-reads: ## Simulate reads under faults: 10,000 small runs, and planted b
 	$(PYTHON) tools/simulator/variants.py planted
 
 test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch
-	$(BIN)/pytest --numprocesses $(CORES) --maxprocesses 8
+	$(BIN)/pytest --numprocesses $(CORES) --maxprocesses 8 --maxschedchunk 1
 
 test-alerts: ## Raise the alerts in a real Prometheus, which must be installed
 	promtool test rules deploy/alerts.test.yml
@@ -143,5 +143,5 @@ help: ## List these targets
 
 $(TORCH)/complete: | .venv/.run
 	@echo "Installing PyTorch (6 GB, once) in $(TORCH)"
-	$(PIP) install --upgrade --no-cache-dir --no-compile --target "$(TORCH)" --requirement python/requirements/torch.txt
+	$(PIP) install --upgrade --no-cache-dir --target "$(TORCH)" --requirement python/requirements/torch.txt
 	touch $@
