@@ -165,3 +165,37 @@ metrics. And a Python trainer of `shoal bench` printed a traceback if it was sto
 Another starved run found a worse one. A client whose budget of hedges is spent waits a second for a silent server, and then avoided it for only
 20 ms, so each round of one batch could wait again. With one server paused, reads ran out of their three seconds. A silent server is now avoided
 for twice as long as it was waited for (`0296dab`).
+
+## Four failures on a crowded machine
+
+`make test` passed six times in a row, and then failed twice while other builds held the load at 150 to 220 on 32 cores. No answer was wrong.
+We read the records and the servers' logs, and changed no test.
+
+**`majorities_fail`: the client wasted time.** Two of five servers were paused, and a read of a partition that had its majority ran out of three seconds.
+This was not starvation: meanwhile another writer's writes took 20 to 80 ms. One client's reads of a single row took 0.3, 0.5, 0.7, 1.4, 1.9 and then 2.9 s.
+The record does not hold single calls, so the cause is inferred. The scheduler had two faults that give this pattern, and `crates/scheduler/tests/silence.rs` failed on each:
+
+- Every call to a paused server counted towards the usual silence, so reads of the lost partition drove the wait before a hedge to its limit of a second,
+  for all of the client's reads. In the test it was 995 ms after a long outage, and 191 ms after a short one.
+- When a read needed one of two avoided replicas, it chose at random, though one had just answered and the other had been silent all along.
+  In the test, 23 of 50 reads waited for the silent one.
+
+Now a server that is silent for two calls in a row is taken to be down until it ends a call. Its silences say nothing about the others, and it is asked last.
+
+**`disks_fail`: starvation.** Ordinary reads of every client took 0.4 to 1.5 s, and the lag rose to 3 s. With one server down, the catalog's leader
+heard from no majority for 800 ms and stepped down, and the election took 1.3 s. The read that failed was of a pin, whose name only the catalog can look up.
+It was sent four times, and lookups that had begun later were answered from 70 ms before its deadline on. We changed nothing for it.
+
+**`servers_fail_while_a_window_moves_and_clients_read_the_past`: starvation, and an election that had to be repeated.** This too was a pin's lookup,
+begun as the leader was killed, while ordinary reads took 0.4 to 0.9 s. Server 3 was elected, lost its office 0.23 s later, and was elected again 0.94 s after that.
+Server 2 never followed it in the first term. Most likely it had stood in that term with a higher ballot: that deposes the winner, whose followers then refuse all
+candidates until its lease ends. The lookup missed the second election by some tens of milliseconds. **This lost second is not fixed.** It takes two candidates within one
+round of votes, which is short unless the machine is starved. The cure is a change to elections, which needs the long simulations first.
+
+**The test of a halted partition: a refusal came too late.** A write that cannot succeed is held by each server until its deadline, and the client sends further copies meanwhile.
+Each copy was left a tenth of the *remaining* time for its reply: of two seconds, 200 ms for the first and 60 ms for the third. One refusal missed that, so
+the client rightly said that the write was in doubt. Later copies of a change are now left as long as the first, up to 200 ms. A machine that delays a reply
+for longer still gives a doubt.
+
+One more test failed while we looked: `test_a_pass_goes_on_without_one_server_and_resumes_after_losing_two` got 25 batches where it allows 22. It counts on
+two batches being fetched ahead, which was the default until the loader began to choose its own depth. It now asks for two, and its assertions are unchanged.
