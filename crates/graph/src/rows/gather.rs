@@ -22,7 +22,7 @@ use crate::{Damage, NodeId, ReadError};
 /// How many rows go through each stage of the pipeline together.
 const GROUP: usize = 16;
 /// How many nodes go through each step of a search together.
-const BLOCK: usize = 128;
+const BLOCK: usize = 256;
 /// Only this much of a row is prefetched. The processor sees the pattern and fetches the rest.
 const PREFETCH_BYTES: usize = 1024;
 /// The most rows that are found at a time, and the most bytes that they may take if all come from disk.
@@ -288,8 +288,8 @@ impl Lease {
                 searches.extend(sought);
                 let mut open = Subset::<BLOCK>::default();
                 searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.is_open(), at));
-                prefetch_all(open.iter(), |at, fetch| fetch.add(searches[at].next_probe()));
                 while !open.is_empty() {
+                    prefetch_all(open.iter(), |at, fetch| fetch.add(searches[at].next_probe()));
                     open.retain(|at| searches[at].step());
                 }
                 found.iter_mut().zip(searches.drain(..)).for_each(|(it, done)| it.1 = done.counted);

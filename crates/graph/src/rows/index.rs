@@ -7,7 +7,6 @@
 //! One thread at a time changes the index, and any number read it without a lock. An array that must
 //! grow or shrink is copied, and the old one is reused only when no reader can still be in it.
 
-use std::hint::select_unpredictable;
 use std::num::NonZeroU32;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
@@ -189,13 +188,15 @@ impl<'a> TimeSearch<'a> {
         self.times.word(self.start + u64::from(self.counted + self.left / 2))
     }
 
-    /// Takes a step, and says whether another is left. It does not branch on what it reads.
+    /// Takes a step, which must be left, and says whether another is. It does not branch on what it reads.
     #[inline(always)]
     pub fn step(&mut self) -> bool {
         let half = self.left / 2;
-        let counts = self.next_probe().is_some_and(|time| time.load(Acquire) as i64 <= self.time);
-        self.counted += select_unpredictable(counts, half + 1, 0);
-        self.left = select_unpredictable(counts, self.left - half - 1, half);
+        let probed = self.times.get(self.start + u64::from(self.counted + half)) as i64;
+        let counts = u32::from(probed <= self.time);
+        self.counted += counts * (half + 1);
+        // After the probe there are as many versions as before it, or one fewer.
+        self.left = half - (counts & !self.left & 1);
         self.is_open()
     }
 }
