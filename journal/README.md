@@ -43,7 +43,7 @@ in the history, at the commit that its entry names.
 | [simulation](simulation.md) | Reads are simulated with faults, and that chose the policy for replicas and hedges. |
 | [transport](transport.md) | Batches travel in plain frames, and not in gRPC. |
 | [read-pool](read-pool.md) | A pool of threads answers reads, and calls are admitted by the memory that they need. |
-| [memory-bound](memory-bound.md) | On one machine a batch is bound by memory. Several designs for less CPU gained nothing. |
+| [memory-bound](memory-bound.md) | Several designs for less CPU gained nothing, and we blamed memory's bandwidth. That was wrong: see read-kernels. |
 | [tls](tls.md) | Rustls makes the handshake, and we frame the records around the fastest cipher. |
 | [same-host](same-host.md) | A server on the trainer's host writes rows straight into the trainer's array. |
 | [cache](cache.md) | Which rows are cached, and how they stay exact. |

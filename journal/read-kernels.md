@@ -6,6 +6,8 @@
 
 **The result.** Sampling a node fell from 334 ns to 202, and reading a row from 130 ns to 84. That was still 1.6 and 2.5 times the time on plain arrays.
 
+The kernels have since been [rewritten in stages](#stages-and-loops-that-do-nothing-but-miss).
+
 ## Background
 
 Drawing and reading rows are the inner loop of the main job: in a profile of M they were 14% and
@@ -57,3 +59,66 @@ Each was built behind a switch, run in turn with the kernel as it is, and not co
 
 Rows aligned to four lines, with the id and checksum elsewhere, were only estimated. Four lines took 19 ns against 23
 for five in the C program, and the id would then be another random line, at 7 ns or more.
+
+## Stages, and loops that do nothing but miss
+
+**The problem.** The main job had become slower than the first version, though plain arrays made twice its batches on the same cores. So memory's bandwidth was
+not the limit, as [we had thought](memory-bound.md). The draw and the look-up of rows were still waiting for misses, and prefetching further ahead gained nothing.
+
+**The decision.** Every chain of misses is followed one link at a time for a block of nodes, and each link is fetched by a loop that does nothing else.
+[The results](../benchmarks/read-cpu) are in the benchmarks, and [kernels.txt](../benchmarks/read-cpu/kernels.txt) has every figure below.
+
+### What limits a miss
+
+Our first staged draw was no faster than the old one. Three quarters of its samples were on prefetch instructions. A probe then showed why: a random line costs 6 ns in a loop
+of five instructions, and 56 ns when 120 others lie between two prefetches. A prefetch that misses the TLB seems to hold its place in the processor's window, so the number of misses
+in flight is the size of that window over the length of the loop. The distance at which one prefetches hardly matters.
+
+So `prefetch_all` collects addresses from code of any length, and fetches them in a tight loop. With plain prefetches in that loop, rows became *slower*, 103 ns against 88,
+because prefetches that hit the TLB come too fast and are dropped. The loop now also reads each line 32 places after its prefetch, which sets the pace.
+
+### The draw
+
+| design | ns a node |
+| --- | --- |
+| before | 138 |
+| staged, with each pick's address computed in a pass of its own | 143 to 152 |
+| staged, with addresses computed while drawing | 131 |
+| the same, compiled for a fanout of 5 | 110 |
+| **sixteen lists side by side, for any fanout up to 64** | **100** |
+
+We had guessed that the draw was all misses. With its lines already in the cache the old one still took 121 ns, so instructions and mispredicted branches mattered as much.
+Floyd's algorithm is one long chain for a single list. Across sixteen lists it runs in vector registers, and needs no code for each fanout. A sixth of the time also went to lists
+that had grown since the reader's epoch, which under the write load are the popular ones. Those are now set aside and searched together.
+
+A record that holds a node's id, its bounds and its tail in one line would save two of about eight misses. It would take 32 more bytes for each node, and was only reasoned about.
+
+### Rows: the microbenchmark chose the wrong design
+
+One fused loop that prefetches a head, follows an earlier head and copies a still earlier row won on four partitions, with 54 ns against 88. It is `2f6dd26`. In real servers it took 93 ns.
+They hold six times as much, so we suppose that the page tables themselves miss the cache, and the long loop overlaps too few of those walks.
+
+We then measured inside real servers. Each piece of a request took one of fourteen variants at random, and its CPU time was added up, so all variants met the same noise in one run of ten seconds.
+
+| ns a row | same host | sockets | 256 floats |
+| --- | --- | --- | --- |
+| the fused loop | 88 | 99 | 258 |
+| **groups of 16: the next heads, then these rows, then the copies** | **75** | **67** | **228** |
+| groups of 32 | 92 | 80 | 266 |
+| groups of 16, with all but a row's first line prefetched while copying | 78 | 74 | 223 |
+
+`1423ffe` replaces the fused loop. Reads as of a time and reads from disk find all their rows first, and then use the same pipeline.
+
+### The client
+
+| tried | result |
+| --- | --- |
+| Labels for handles of over 32 bits in the same table, with their upper bits above the label | Kept. They had gone to a general hash map. |
+| The cache's look-ups in blocks, sorted into hits and misses without a branch | 35 ns against 29. The extra passes cost more than the branches. |
+| The cache counts hits and misses in only one request of four (`f706c43`, removed by `c6cc5a0`) | It saved about 7 ns a look-up, or 2 to 4% of a batch. But it followed a change in the popular rows too slowly, and failed two of the cache's tests. |
+| No look-up for handles far beyond the cache's capacity | Not built. Popular written nodes have just such handles, and get in only by being missed. |
+
+### What is left
+
+Over sockets a quarter of the CPU is the kernel's, with no peak but its copy to the trainer. The write load takes one core, spread as thinly. A read as of a time makes two searches in every list
+and one among the versions of every row, and each step of those is a miss of its own.
