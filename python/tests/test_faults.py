@@ -17,9 +17,12 @@ def test_no_server_is_unavailable():
         shoal.connect(address, timeout=0.3)
 
 
-def test_a_pass_goes_on_without_one_server_and_resumes_after_losing_two(own_cluster, reference):
+@pytest.mark.parametrize(("prefetch", "most_ahead"), [(2, 2), (None, 8)])
+def test_a_pass_goes_on_without_one_server_and_resumes_after_losing_two(
+    own_cluster, reference, prefetch, most_ahead
+):
     graph = own_cluster.connect()
-    batches = iter(shoal.Loader(graph, [3, 3], range(40), timeout=5, prefetch=2))
+    batches = iter(shoal.Loader(graph, [3, 3], range(40), timeout=5, prefetch=prefetch))
     seen = [next(batches) for _ in range(5)]
     own_cluster.kill(0)
     seen += [next(batches) for _ in range(15)]
@@ -28,7 +31,7 @@ def test_a_pass_goes_on_without_one_server_and_resumes_after_losing_two(own_clus
     with pytest.raises(shoal.Unavailable) as caught:
         seen.extend(batches)
     assert caught.value.partitions
-    assert len(seen) <= 22, "only what was fetched ahead is handed over"
+    assert len(seen) <= 20 + most_ahead, "only what was fetched ahead is handed over"
     with pytest.raises(shoal.Unavailable) as caught:
         graph.features([0], timeout=0.5)
     assert set(caught.value.partitions) <= set(range(4))

@@ -156,7 +156,7 @@ fn compaction_never_makes_damage_look_sound() {
             }
             match pair.replica.compact_fully(&mut |_| ()) {
                 Ok(()) => {}
-                Err(StoreError::Damaged(_)) => drop(refusals.insert(kind.clone())),
+                Err(StoreError::Damaged(_)) => refusals.extend(expires.then(|| kind.clone())),
                 Err(error) => panic!("{place}: {error}"),
             }
             let holds_rows = kind == "rows" || kind == "versions";
@@ -169,7 +169,7 @@ fn compaction_never_makes_damage_look_sound() {
                     other => panic!("{place}: {:?}", other.err()),
                 }
             } else {
-                replacements.insert(kind.clone());
+                replacements.extend(expires.then(|| kind.clone()));
                 pair.check_all();
                 let reopened = Replica::open(pair.dir.path()).unwrap();
                 reopened.scrub(&mut |_| ()).unwrap();

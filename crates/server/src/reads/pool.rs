@@ -179,7 +179,8 @@ impl Pool {
     /// Takes the calling thread out of the pool if that has too many, and says whether it did.
     fn retire(&self) -> bool {
         let mut queue = self.queue.lock();
-        let retires = queue.threads > self.max_threads(&queue);
+        // The other threads may all be staying with their connections, so one must be on the `epoll`.
+        let retires = queue.threads > self.max_threads(&queue) && queue.idle > 0;
         queue.threads -= usize::from(retires);
         // A task that has just yielded counts on this thread to run it again.
         if retires && !queue.is_empty() {
