@@ -1,21 +1,84 @@
-# Four independent audits
+# Five independent audits
 
 Each was made by someone who wrote none of Shoal, from the documents and the public interface alone: the `shoal` command,
 the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [tools/audit](../tools/audit).
 Each later one reviewed and extended them.
 
-The fourth came after the storage, the read path, the placement and the catalog were rewritten, and after restores, time and named graphs were added.
-**It saw promise 9 broken in two ways, both after disk images were put back. Both are fixed.** Its last two full runs, at `6daf06c` and `b1f6a82`,
-checked 424,137 answers through 466 faults. None was wrong, and no limit on time was missed.
+The fifth checked 280,799 answers through 328 faults at `96ad28d`. **No answer was wrong, and no acknowledged write was lost. It saw one server panic and
+three other limits missed, which are findings 12 to 15.**
 
 ```sh
 make audit                                                              # everything, with seed 1
 .venv/bin/python tools/audit/run.py --only traps --faults trap:wipe     # one fault
 ```
 
-Everything takes about twelve minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
+Everything takes about fifteen minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
+
+## The fifth audit
+
+It ran every earlier scenario, and added five for what had changed since `2c36274`. The release build of `96ad28d` ran on four separate machines with 8 cores each. Each scenario
+had all its servers on one machine, with their folders on its disk, and up to five scenarios ran at once. [The raw verdicts](../tools/audit/results/96ad28d.json) are kept.
+
+| seed | scenarios | faults | answers checked | result |
+| --- | --- | --- | --- | --- |
+| 61 | all 33 | 269 | 257,569 | findings 12 to 15; [an error of the test](#changes-to-the-tool); the misses below the findings |
+| 61 | the three that had that error, once it was corrected | 23 | 5,382 | findings 12 and 14 |
+| 62 | the five new ones | 36 | 17,848 | finding 14 |
+
+Rehearsals with seed 60 on earlier builds are not counted. Neither is one run that printed the status while memory was short.
+
+### Findings 12 to 15
+
+12. **With one faulty server, a write that names a missing node can wait 3.8 to 4.5 s. Open.** The limit is 3 s, and the fourth audit saw it kept. It showed in 101 writes of the full run,
+    when a server was paused, or the leader was cut off or flapped. Of those, 99 ended in a true `UnknownNode` or in doubt, shortly before their deadline of 5 s. The other two named a node that
+    another client may have created meanwhile, and were acknowledged. `--seed 61 --only swarm,swarm-cuts,leaders` plays it.
+13. **A server panicked when it could get no memory. Open.** The message was "out of memory", from `crates/graph/src/machine/words.rs:85`. The server then stopped, was started again and caught up, so no client was harmed.
+    The audit lets such a server die, but not panic. It was seen once, with `--seed 61 --only exhaustion`.
+14. **With `--drop-idle`, `shoal status` can count more nodes than there have ever been ids. Open.** It gave 43,067 where the epoch held 20,767. A node that is created anew seems to count again until
+    compaction. [time.md](../docs/time.md) says that the count can be far too high, but the audit's bound is the number of ids. Both scenarios with large writes passed that bound in every run. `graph.ids()` was exact.
+15. **Three reads had a `lag` of over 5 s just after the catalog came back. Open.** The network had been whole for under a second, and `shoal status` had just said healthy. The `lag` was true.
+
+Two more misses remain. In the fault `squeeze`, every server seems to have no memory for some seconds, and 14 writes waited over 3 s or were refused. That is the new
+[reserve of memory](../docs/memory.md#when-it-is-full) at work, but the audit's rule is older. The rule was left as it is, because any excuse would loosen it. And `churn-cuts` again saw no merge of its lists.
+So `make audit` does not end with status 0.
+
+### What was new, and how it was checked
+
+The earlier scenarios checked the ten promises [as before](#what-is-promised-and-how-it-was-checked), and all ten were kept. The counts here are those of all three runs.
+
+| the contract or the documents promise | what the record must show | checked | verdict |
+| --- | --- | --- | --- |
+| Writers that create the same node at once share it | Every answer equals the model's, though the writers use different gateways and hints | 38,272 races | kept |
+| Large writes commit on a busy `--drop-idle` graph | Writes of 12,000 edges and 2,500 rows meet the limits of any other write | 385 writes; 315,921 nodes created anew | kept |
+| `keep_rows` replaces no row, and a write may have several rows of a node | Rows as of each time equal the model's, and two rows with one time are refused | 6,323 and 8,512 writes | kept |
+| `ack.late` counts what got a later time | It equals the model's count, and is the same in a repeated acknowledgement | every write to a graph with times | kept |
+| 8-bit rows are clamped and rounded to the nearest | The bits equal those of the audit's own rounding, while the rows are rewritten | 5,570 answers; 5.4 million rows from caches | kept |
+| An export gives the same graph, whether imported or ingested | The copy's nodes, edges and clock, and its rows at about 50 times, equal the model's at the exported epoch. A server is killed in each command, and the ingest is killed too | 19 imports and 19 ingests; 53 of the 57 commands were still running at the kill | kept |
+| A loader on a snapshot makes the same pass, whatever is written | Each batch equals the model's, and each pass equals the first | 332 passes | kept |
+| Histories do not mix when images go back on four of five servers, with no `shoal restore`, and the fifth returns later | The rules of promise 9 | 12 such faults | kept |
+
+The audit now corrupts true records in six more ways, such as a wrong `ack.late`, an ignored `keep_rows` and a copy of another epoch. The checker noticed each.
+
+### Changes to the tool
+
+No limit, timing or workload of an earlier scenario was changed. The model learned `keep_rows`, several rows of a node and 8-bit rows. Three checks became stricter: `ack.late` is judged, a write's `UnknownNode` must
+name ends that it could not create, and the final read includes the nodes that `create_missing` made.
+
+The new pinned loader at first asked for some seeds as of a time before they were created anew. The service rightly answered `UnknownNode`, 1,132 times, and the checker called that wrong. The loader now
+takes only seeds that existed by then, and any `UnknownNode` from it is still wrong. Nobody but the auditor has checked that correction.
+
+### What the fifth did not check
+
+- Any change to the code after `96ad28d`.
+- `shoal.torch`, and so a pinned loader's negatives. Node and edge types, `balance=True`, timestamps, renewal with bookmarks, and an upgrade from format version 8.
+- A fifth server that returns before the other four have committed anything. A replica that halts, and a partition that is full of versions.
+- Power loss, clock jumps, delay, and a cluster that is spread over several machines.
 
 ## The fourth audit
+
+It came after the storage, the read path, the placement and the catalog were rewritten, and after restores, time and named graphs were added.
+**It saw promise 9 broken in two ways, both after disk images were put back. Both are fixed.** Its last two full runs, at `6daf06c` and `b1f6a82`,
+checked 424,137 answers through 466 faults. None was wrong, and no limit on time was missed.
 
 ### Its rounds
 

@@ -98,7 +98,7 @@ class Checker:
                 continue
             self.counts["writes acknowledged"] += 1
             self.counts["repeated acknowledgements"] += len(acks) - 1
-            if len({(e["epoch"], e["position"], e.get("clock")) for e in acks}) > 1:
+            if len({(e["epoch"], e["position"], e.get("clock"), e.get("late")) for e in acks}) > 1:
                 self.note(self.wrong, "6 a key got two answers", acks[0], str(acks[1:]))
             if self.intents[key].get("doomed"):
                 self.note(self.wrong, "6 an edge to nowhere was accepted", acks[0])

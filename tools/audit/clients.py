@@ -156,6 +156,9 @@ class Client:
     # Writing
 
     def compose(self, ids, src=(), dst=(), **more):
+        return self.intend(ids, src, dst, **more)
+
+    def intend(self, ids, src, dst, **more):
         key, tag = f"{self.name}:{next(self.serial)}", self.rng.getrandbits(48)
         write = {"key": key, "tag": tag, "ids": ids, "src": list(src), "dst": list(dst), **more}
         self.log(op="intent", **write)
@@ -171,11 +174,14 @@ class Client:
     def acked(self, ack):
         return {"epoch": ack.epoch, "position": ack.position}
 
+    def writer_of(self, write):
+        return self.gateways or self.graph
+
     def send(self, write, timeout=TIMEOUT, altered=False):
         parts = self.parts(write, altered)
         return self.call(
             "write",
-            lambda: (self.gateways or self.graph).write(key=write["key"], timeout=timeout, **parts),
+            lambda: self.writer_of(write).write(key=write["key"], timeout=timeout, **parts),
             self.acked,
             key=write["key"],
             timeout=timeout,

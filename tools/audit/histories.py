@@ -199,6 +199,28 @@ class Histories(Scenario):
         threading.Timer(self.rng.choice([0, 5]), cluster.start, [late]).start()
         self.begin(ended, taken, healthy=False, lost=taken, **facts)
 
+    def undeclared(self, elections=0):
+        """Images go back on all but one, which returns later. Nobody runs `shoal restore`."""
+        taken = self.backup(elections)
+        self.began, cluster, late = time.monotonic(), self.cluster, self.target("leader")
+        others = [n for n in cluster.ids if n != late]
+        cluster.kill(*cluster.ids)
+        ended = time.monotonic()
+        shutil.rmtree(self.folder / f"image{late}")
+        for n in others:
+            self.forget(n, "image")
+        cluster.start(*others)
+        signs, delay = f"*-era{self.me.era + 1}.settled", self.rng.choice([0, 0, 5])
+
+        def come_back():  # once the others have committed something, as docs/restoring.md asks
+            while not any(self.folder.glob(signs)):
+                time.sleep(0.02)
+            time.sleep(delay)
+            cluster.start(late)
+
+        threading.Thread(target=come_back, daemon=True).start()
+        self.begin(ended, taken, healthy=False, lost=taken, same_name=True)
+
     def declare(self, trouble=None):
         """`shoal restore` on a cluster that is serving: with a server down, or after a crash."""
         self.settled()

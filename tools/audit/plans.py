@@ -260,8 +260,68 @@ LAST = {
         "faults": "zone:kill zone:cut zone:pause zone:wipe zone:cut restart_all",
     },
 }
-SCENARIOS.update(LATER | LAST)
+RACERS = [
+    ("racer0", "racer", "roomy"),
+    ("racer1", "racer", "local"),
+    ("wire", "racer", "bare"),
+    ("writer0", "writer", "shared"),
+    ("cache", "reader", "cache"),
+    ("narrow-tiny", "narrow", "tiny"),
+    ("narrow-shared", "narrow", "roomy"),
+    ("repeater", "repeater", "roomy"),
+]
+HAULERS = [
+    ("hauler0", "hauler", "bare"),
+    ("hauler1", "hauler", "local"),
+    ("nibbler", "nibbler", "bare"),
+    ("wire", "nibbler", "bare"),
+    ("writer0", "writer", "shared"),
+    ("writer1", "writer", "cache"),
+    ("repeater", "repeater", "local"),
+]
+RACES = {
+    "races": {
+        "kind": "races",
+        "corrupt": True,
+        "partitions": 5,
+        "spec": {"step": 7, "window": 600, "idle": True, "dim": 64},
+        "cluster": {"routed": True},
+        "cast": RACERS,
+        "faults": "kill:leader cut:servers round_trip pause:leader wipe restart_all trap:image "
+        "flap round_trip storm",
+    },
+    "races-kept": {
+        "kind": "races",
+        "partitions": 4,
+        "spec": {"step": 1, "directed": True, "dim": 128},
+        "cast": RACERS,
+        "faults": "round_trip pause:leader rollback:image two_gone:kill restart_all wipe:leader "
+        "round_trip",
+    },
+    "large": {
+        "kind": "races",
+        "partitions": 6,
+        "spec": {"step": 1, "window": 600, "idle": True, "dim": 16},
+        "cluster": {"routed": True},
+        "cast": HAULERS,
+        "faults": "rest kill:leader cut:servers wipe round_trip pause:leader restart_all storm",
+    },
+    "large-directed": {
+        "kind": "races",
+        "partitions": 3,
+        "spec": {"step": 10, "window": 600, "idle": True, "directed": True, "dim": 32},
+        "cast": HAULERS,
+        "faults": "absent:leader round_trip rollback:image two_gone:pause restart_all round_trip",
+    },
+    "undeclared": {
+        "kind": "histories",
+        "partitions": 5,
+        "cast": WANDERERS,
+        "faults": "undeclared undeclared:3 undeclared:1 undeclared undeclared:3 undeclared",
+    },
+}
+SCENARIOS.update(LATER | LAST | RACES)
 
 
 def shift_of(name):
-    return (name in LATER) + 2 * (name in LAST)
+    return (name in LATER) + 2 * (name in LAST) + 3 * (name in RACES)

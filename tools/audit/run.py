@@ -20,6 +20,7 @@ from collections import Counter
 from pathlib import Path
 
 import histories
+import races
 import timed
 from checker import Checker, load, prove_fallible
 from multiple_faults import Scenario
@@ -40,6 +41,7 @@ class TimedScenario(Scenario):
 KINDS = {
     "plain": (Scenario, Checker, None),
     "timed": (TimedScenario, timed.TimedChecker, timed.corruptions),
+    "races": (races.Races, races.RaceChecker, races.corruptions),
     "histories": (histories.Histories, histories.HistoryChecker, histories.corruptions),
 }
 
@@ -64,6 +66,7 @@ def inside(folder, seed, faults):
     """Runs one scenario, in its namespaces."""
     until = time.monotonic() + FAULT_SECONDS
     warnings.simplefilter("ignore", shoal.LagWarning)
+    warnings.simplefilter("ignore", shoal.LateWarning)
     run("ip", "link", "set", "lo", "up", check=True)
     os.chdir(folder)
     run("mount", "-t", "tmpfs", "shm", "/dev/shm", check=True)
@@ -109,7 +112,7 @@ def report(name, verdict):
 
 def verdicts(root, options):
     """Runs the scenarios in shifts."""
-    for shift in range(3):
+    for shift in range(4):
         names = [name for name in options.only.split(",") if shift_of(name) == shift]
         began, running = time.monotonic(), {name: launch(root / name, options) for name in names}
         for name, process in running.items():

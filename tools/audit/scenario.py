@@ -131,6 +131,9 @@ class BaseScenario:
             list(pool.map(settle, [intents[key] for key in again]))
         settle(me.compose(me.ids[:1]))
         written = made | {node for key in acked | doubted for node in intents[key]["ids"]}
+        for write in (intents[key] for key in acked | doubted):
+            if write.get("create_missing"):
+                written.update(write["src"], write["dst"])
         for write in (e for e in events if "witness" in e and e["witness"] not in written):
             me.rows([write["witness"]], refused=write["key"])
         ids = sorted(written | set(me.ids))

@@ -10,8 +10,12 @@ RARE = range(2**35, 2**35 + 600)  # written so seldom that they leave a window, 
 
 class TimedClient(Client):
     clock = PAST  # the latest that this client has heard of
+    types = ("float16", "bfloat16")
 
     def compose(self, ids, src=(), dst=(), **more):
+        return self.intend(ids, src, dst, **self.draft(ids, src, dst, **more))
+
+    def draft(self, ids, src, dst, **more):
         """Times out of order, many of them late, and many equal."""
         rng = self.rng
         times = [self.clock + rng.choice([-40, -3, 0, 1, 2, 3, 4]) for _ in src]
@@ -25,7 +29,7 @@ class TimedClient(Client):
             more["row_time"] = list(map(min, wishes, [soonest.get(node, NEVER) for node in ids]))
         if self.spec.idle and not more.get("doomed"):
             more["create_missing"] = rng.random() < 0.9 or self.name == "auditor"
-        return super().compose(ids, src, dst, **more)
+        return more
 
     def parts(self, write, altered):
         parts = super().parts(write, altered)
@@ -38,7 +42,7 @@ class TimedClient(Client):
 
     def acked(self, ack):
         self.clock = max(self.clock, ack.clock)
-        return {**super().acked(ack), "clock": ack.clock}
+        return {**super().acked(ack), "clock": ack.clock, "late": ack.late}
 
     def describe(self, result, options=None):
         options = options or {}
@@ -107,7 +111,7 @@ class TimedClient(Client):
         clock = clock or self.clock
         if self.spec.idle and source and rng.random() < 0.3:
             return self.census(source, **tags)
-        options = {"dtype": rng.choice(["float16", "bfloat16"])} if rng.random() < 0.25 else {}
+        options = {"dtype": rng.choice(self.types)} if rng.random() < 0.25 else {}
         ids = self.pick(rng.choice([1, 16]))
         if self.spec.idle and rng.random() < 0.25:
             ids = [rng.choice(rng.choice([RARE, self.ids, self.created or RARE]))]
@@ -192,7 +196,11 @@ class TimedChecker(Checker):
             self.note(self.wrong, "1 the final graph lacks acknowledged writes", read)
         self.counts["answers"] += 1
         self.counts["answers as of a time"] += bool(times)
-        self.counts["answers in 16 bits"] += "dtype" in options
+        narrow = options.get("dtype") == "float8_e4m3fn"
+        self.counts["answers in 16 bits"] += "dtype" in options and not narrow
+        if narrow:
+            self.counts["answers in 8 bits"] += 1
+            self.counts["8-bit rows from caches"] += read.get("stats", {}).get("rows_from_cache", 0)
         self.counts["answers at old epochs"] += "at" in read
         self.counts["answers at pins"] += "pinned" in read
         self.counts["rows_from_cache"] += read.get("stats", {}).get("rows_from_cache", 0)
@@ -200,7 +208,13 @@ class TimedChecker(Checker):
     def true(self, model, call):
         """Whether a refusal is true of the graph as the model now has it."""
         if call["op"] == "write":
+            intent = self.intents[call["key"]]
+            ends = {*intent["src"], *intent["dst"]} - set(intent["ids"])
+            if intent.get("create_missing") or not set(call["unknown"]) <= ends:
+                return False
             return not any(map(model.exists, call["unknown"]))
+        if "ids" not in call:  # a pinned loader, whose seeds all exist
+            return False
         expired, unknown = self.question(model, call)
         if call["error"] == "TimeExpired":
             return expired
@@ -220,11 +234,13 @@ class TimedChecker(Checker):
         self.forward_floors()
         model, self.justified = TimedModel(self.spec), set()
         facts = [{**e, "epoch": e["at"]} for e in self.of["facts"] if "error" not in e]
-        reads = sorted(self.answers + facts, key=lambda e: -e["epoch"])
+        reads = sorted(self.answers + facts + self.of["copy"], key=lambda e: -e["epoch"])
         waiting, pending = sorted(self.refusals(), key=lambda r: -r[0]), []
+        creators = {}
         for write in [*self.order, {"epoch": NEVER}]:
             while reads and reads[-1]["epoch"] < write["epoch"]:
-                (self.fact if reads[-1]["op"] == "facts" else self.answer)(model, reads.pop())
+                judge = {"facts": "fact", "copy": "copy"}.get(reads[-1]["op"], "answer")
+                getattr(self, judge)(model, reads.pop())
             while waiting and waiting[-1][0] < write["epoch"]:
                 pending.append(waiting.pop())
             self.justified |= {id(call) for *_, call in pending if self.true(model, call)}
@@ -236,6 +252,15 @@ class TimedChecker(Checker):
                     self.note(self.wrong, "10 an ack has the wrong clock", write, model.clock)
                 intent = self.intents[write["key"]]
                 self.counts["late edges"] += sum(time < model.clock for time in intent["time"])
+                late = sum(t < model.clock for t in intent["time"] + intent.get("row_time", []))
+                if write["late"] != late:
+                    self.note(self.wrong, "10 an ack counts the late wrongly", write, late)
+                # A node that is new to this write, and that another in flight with it also names.
+                for node in {*intent["ids"], *intent["src"], *intent["dst"]}:
+                    if not model.exists(node):
+                        creators[node] = write["t1"]
+                    elif creators.get(node, 0) > write["t0"]:
+                        self.counts["races to create a node"] += 1
                 back = [n for n in {*intent["src"], *intent["dst"]} if n in model.rows]
                 self.counts["idle nodes created anew"] += sum(not model.exists(n) for n in back)
                 if missing := model.apply(intent):
@@ -263,6 +288,10 @@ class TimedChecker(Checker):
     def explained(self, call):
         if call["error"] in ("UnknownNode", "TimeExpired"):
             return id(call) in self.justified
+        if call["error"] == "InvalidArgument" and "invalid" in self.intents.get(
+            call.get("key"), {}
+        ):
+            return True
         return super().explained(call)
 
 

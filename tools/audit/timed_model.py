@@ -48,8 +48,20 @@ def save(spec, folder):
     return options + ["--window", spec.window] * bool(spec.window) + ["--drop-idle"] * spec.idle
 
 
+def eight_bits(x):
+    """The nearest float8_e4m3fn within 448, with ties to even."""
+    codes = np.arange(127)
+    values = np.where(codes < 8, codes * 2.0**-9, (8 + codes % 8) * 2.0 ** (codes // 8 - 10))
+    middles, size = ((values[1:] + values[:-1]) / 2).astype(np.float32), np.abs(x)
+    down, up = (np.searchsorted(middles, size, side) for side in ("left", "right"))
+    code = np.where(np.isnan(x), 0x7F, np.where(down % 2, up, down))
+    return (code | np.signbit(x) << 7).astype(np.uint8)
+
+
 def rounded(x, dtype):
-    """float32 to 16 bits, to the nearest and ties to even."""
+    """float32 to 16 or 8 bits, to the nearest and ties to even."""
+    if dtype == "float8_e4m3fn":
+        return eight_bits(x)
     if dtype == "float16":
         with np.errstate(all="ignore"):
             return x.astype(np.float16)
@@ -61,6 +73,8 @@ def row_digest(x, dtype):
     """The documents do not say which NaN a rounded NaN is."""
     if dtype is None:
         return digest(x)
+    if dtype == "float8_e4m3fn":
+        return digest(np.where(x == 0xFF, np.uint8(0x7F), x))
     bits, infinity = x.view(np.uint16), 0x7C00 if dtype == "float16" else 0x7F80
     return digest(np.where(bits & 0x7FFF > infinity, np.uint16(0x7FFF), bits))
 
@@ -112,7 +126,11 @@ class TimedModel:
         for node in absent:
             self.rows.pop(node, None)
         given = write.get("row_time")
-        for at, node in enumerate(write["ids"]):
+        for at, node in sorted(
+            enumerate(write["ids"]), key=lambda row: given[row[0]] if given else 0
+        ):
+            if write.get("keep_rows") and node not in absent:
+                continue
             default = first.get(node, last) if node in absent else last
             self.version(node, max(given[at], self.clock) if given else default, rows[at].tobytes())
         missing = absent - set(write["ids"])

@@ -25,6 +25,8 @@ class Gateways:
         self.stubs, self.rng = [services.GraphStub(channel) for channel in channels], rng
 
     def write(self, timeout, x=None, **parts):
+        if "edge_attr" in parts:
+            parts["edge_attr"] = parts["edge_attr"].tobytes()
         request = messages.WriteRequest(x=b"" if x is None else x.tobytes(), **parts)
         try:
             return self.rng.choice(self.stubs).Write(request, timeout=timeout)
