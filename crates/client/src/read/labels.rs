@@ -3,7 +3,6 @@
 //! Whether a neighbor is new is as good as random, so the table is made to be used without a branch: a
 //! bucket is one cache line, all of whose keys are compared at once.
 
-use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -134,9 +133,11 @@ fn find_or_put(table: &mut [Bucket], node: Handle, new_label: u32) -> (u32, bool
         let is_held = differences.simd_eq(u32x8::splat(0)).to_bitmask();
         if is_empty | is_held != 0 {
             let way = (is_empty | is_held).trailing_zeros() as usize % WAYS;
-            let word = select_unpredictable(is_held == 0, high | new_label, labels[way]);
+            // Written as a choice between two words, this is compiled to a branch.
+            let is_new = (is_empty >> way) & 1;
+            let word = labels[way] | ((high | new_label) * is_new);
             (lows[way], labels[way]) = (low, word);
-            return (word & LABEL_MASK, is_held == 0);
+            return (word & LABEL_MASK, is_new == 1);
         }
         at = if at + 1 == table.len() { 0 } else { at + 1 };
     }
