@@ -81,8 +81,9 @@ impl Words {
     #[cold]
     fn grow(&self, index: u64) -> &[AtomicU64; 1] {
         let (size, _) = Self::place(index);
-        let bytes = (1_usize << size).checked_mul(8);
-        let memory = bytes.and_then(|bytes| MmapMut::map_anon(bytes).ok()).expect("out of memory");
+        let memory = MmapMut::map_anon((1_usize << size).saturating_mul(8));
+        // A server recognizes the system's words for a lack of memory, and stops at once.
+        let memory = memory.unwrap_or_else(|error| panic!("a table cannot grow: {error}"));
         // This is only advice. If it fails, small pages still work but are slower.
         #[cfg(target_os = "linux")]
         let _ = memory.advise(memmap2::Advice::HugePage);
