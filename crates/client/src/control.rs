@@ -2,7 +2,7 @@
 //!
 //! Every one of these calls is safe to repeat. So if a server fails or stays silent, the call is
 //! also sent to another, until the first real answer or the deadline. If that answer is a refusal that
-//! another copy of a write might not get, the other copies are waited for, so that the outcome is known.
+//! another copy of a write might not get, the other copies are waited for briefly, so that the outcome is known.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -27,6 +27,9 @@ const MAX_COPIES: usize = 5;
 const REPLY_SHARE: u32 = 10;
 /// A late copy of a change is left this long for its reply, unless the first copy had less.
 const REPLY_TIME: Duration = Duration::from_millis(200);
+/// Once a copy is refused, the others have until this long after the call began. A silent server may
+/// never answer, and a caller is better served by an outcome in doubt than by its whole timeout spent.
+const WAIT_FOR_CERTAINTY: Duration = Duration::from_millis(2100);
 
 /// How long a server may be silent before another is sent the same call.
 #[derive(Clone, Copy)]
@@ -139,7 +142,8 @@ impl Cluster {
             let mut copies = FuturesUnordered::new();
             let mut attempts = Attempts::new(hedging.delay, Instant::now());
             let mut failures = Failures::default();
-            while !deadline.passed() {
+            let settle_by = Instant::now() + WAIT_FOR_CERTAINTY;
+            while !(deadline.passed() || failures.is_refused && Instant::now() >= settle_by) {
                 deadline.check_interrupted().map_err(not_sent)?;
                 let now = Instant::now();
                 if route.is_left_behind() {

@@ -28,6 +28,13 @@ pub const ROW_BYTES: usize = 4 * DIM as usize;
 pub const PATIENCE: Duration = Duration::from_secs(60);
 /// For what must not.
 pub const BRIEFLY: Call = Call { timeout: Some(Duration::from_secs(2)), interrupted: None };
+/// Until this long after a write began, a client that has one gateway's refusal waits for another's answer.
+pub const WAIT_FOR_CERTAINTY: Duration = Duration::from_millis(2100);
+
+pub fn with_wait<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let start = Instant::now();
+    (work(), start.elapsed())
+}
 pub const CALL: Call = Call { timeout: None, interrupted: None };
 
 /// A cluster that holds a graph, on machines whose power can be cut.

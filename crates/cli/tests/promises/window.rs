@@ -7,7 +7,7 @@ use shoal_oracle::timed::{self, Activity, History, Oracle, Request, Rules};
 use shoal_protocol::Error;
 use shoal_types::{Dtype, mix};
 
-use crate::common::{CALL, PATIENCE, SHOAL, digest_of};
+use crate::common::{CALL, PATIENCE, SHOAL, WAIT_FOR_CERTAINTY, digest_of, with_wait};
 
 const WINDOW: i64 = 100;
 const NODES: i64 = 300;
@@ -107,10 +107,17 @@ impl Run {
                 digest_of(&batch) == oracle.sample(batch.epoch.0, &request).unwrap().plain.digest()
             );
         }
-        let write = Write { src: &seeds[..1], dst: &idle[..1], time: &[0], ..Write::default() };
-        let outcome = client.write(&write, &CALL);
+        let key = format!("to an idle node, after {} writes", self.writes);
+        let key = Some(&*key);
+        let write =
+            Write { src: &seeds[..1], dst: &idle[..1], time: &[0], key, ..Write::default() };
+        // Only a gateway that a busy machine has stalled for long may leave the outcome in doubt.
+        let outcome = (0..5).find_map(|_| match with_wait(|| client.write(&write, &CALL)) {
+            (Err(Error::WriteInDoubt { .. }), took) if took >= WAIT_FOR_CERTAINTY => None,
+            (outcome, _) => Some(outcome),
+        });
         assert!(
-            matches!(&outcome, Err(Error::UnknownNode { ids }) if ids[..] == idle[..1]),
+            matches!(&outcome, Some(Err(Error::UnknownNode { ids })) if ids[..] == idle[..1]),
             "{outcome:?}"
         );
         self.history = Some(oracle.into_history());

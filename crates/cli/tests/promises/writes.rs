@@ -1,6 +1,7 @@
 //! Promise 6: writes are atomic, ordered, and applied once.
 
 use std::thread;
+use std::time::Duration;
 
 use shoal_client::{At, Sample};
 use shoal_protocol::Error;
@@ -78,20 +79,35 @@ fn a_pin_that_may_yet_be_made_is_in_doubt() {
 }
 
 #[test]
-fn a_write_that_a_slow_gateway_and_its_substitute_both_refuse_is_not_in_doubt() {
+fn a_refused_write_waits_for_a_slow_gateway_but_not_for_a_silent_one() {
+    // A silent connection breaks by itself after six seconds. The limit is below that, with room for an election.
+    const LIMIT: Duration = Duration::from_secs(5);
     let mut service = Service::start(3);
-    // A new client's first write always goes to the same server, so one of these pauses holds it up.
-    for slow in 0..3 {
+    let write = shoal_client::Write { src: &[1], dst: &[2], ..Default::default() };
+    // A pause of `slow` for the whole write, or for a while. Gives the wait if the write was refused for certain.
+    let mut write_during_pause = |slow, pause: Option<Duration>| {
+        service.wait_until_healthy();
         let client = service.client();
         service.cluster.pause(slow);
-        let outcome = thread::scope(|scope| {
-            let write = shoal_client::Write { src: &[1], dst: &[2], ..Default::default() };
-            let outcome = scope.spawn(move || client.write(&write, &CALL));
-            thread::sleep(std::time::Duration::from_secs(3));
-            service.cluster.resume(slow);
+        let (outcome, took) = thread::scope(|scope| {
+            let outcome = scope.spawn(|| with_wait(|| client.write(&write, &CALL)));
+            if let Some(pause) = pause {
+                thread::sleep(pause);
+                service.cluster.resume(slow);
+            }
             outcome.join().unwrap()
         });
-        assert!(matches!(outcome, Err(Error::UnknownNode { .. })), "{outcome:?}");
-        service.wait_until_healthy();
-    }
+        service.cluster.resume(slow);
+        assert!(took < LIMIT, "{outcome:?} after {took:?}");
+        match outcome {
+            Err(Error::UnknownNode { .. }) => Some(took),
+            Err(Error::WriteInDoubt { .. }) if took >= WAIT_FOR_CERTAINTY => None,
+            _ => panic!("{outcome:?} after {took:?}"),
+        }
+    };
+    // A new client's first write always goes to the same server, and to a second after 0.7 s.
+    let gateway = (0..3).find(|&slow| write_during_pause(slow, None).is_none()).unwrap();
+    let pause = Duration::from_millis(1200);
+    let mut waits = (0..5).filter_map(|_| write_during_pause(gateway, Some(pause)));
+    assert!(waits.any(|took| took > Duration::from_millis(700)), "no late refusal was heard");
 }
