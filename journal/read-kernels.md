@@ -114,6 +114,8 @@ We then measured inside real servers. Each piece of a request took one of fourte
 | tried | result |
 | --- | --- |
 | Labels for handles of over 32 bits in the same table, with their upper bits above the label | Kept. They had gone to a general hash map. |
+| Choosing between a new label and the held one with `select_unpredictable` | Our mistake. The compiler made it a branch, and labelling took 7.2 ms a batch against 3.4 at `aad1a64`. We had not timed that change alone, and saw it only when the whole comparison missed its targets. |
+| The same choice as a multiplication by a bit (`95193c9`) | Kept: 4.4 ms. We take the remaining millisecond to be the price of wide handles. |
 | The cache's look-ups in blocks, sorted into hits and misses without a branch | 35 ns against 29. The extra passes cost more than the branches. |
 | The cache counts hits and misses in only one request of four (`f706c43`, removed by `c6cc5a0`) | It saved about 7 ns a look-up, or 2 to 4% of a batch. But it followed a change in the popular rows too slowly, and failed two of the cache's tests. |
 | No look-up for handles far beyond the cache's capacity | Not built. Popular written nodes have just such handles, and get in only by being missed. |
