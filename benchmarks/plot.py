@@ -129,18 +129,25 @@ def draw_timeline(path: Path) -> None:
 
 
 def draw_turnovers(path: Path) -> None:
-    """A soak's summary. The band is a tenth either side of the mean from the third turnover on."""
+    """A soak's summary. The band is a tenth either side of the mean from the third turnover on.
+
+    For speed, that mean leaves out the turnovers with a fault.
+    """
     rows = list(csv.DictReader(path.read_text().splitlines()))
-    turnovers = [int(row["turnover"]) for row in rows]
+    turnovers = np.array([int(row["turnover"]) for row in rows])
+    faults = np.array([row["fault"] for row in rows])
     figure = Figure(figsize=(8, 5), layout="constrained")
     columns = [("memory_bytes", 1e9, "memory, GB"), ("disk_bytes", 1e9, "disk, GB")]
     columns += [("batches_per_s", 1, "batches/s"), ("p99_ms", 1, "p99 of a batch, ms")]
     for axes, (key, unit, name) in zip(figure.subplots(2, 2).flat, columns, strict=True):
         values = np.array([float(row[key]) / unit for row in rows])
-        mean = np.nanmean(values[2:])
+        mean = np.nanmean(values[(turnovers > 2) & (key.endswith("_bytes") | (faults == ""))])
         axes.axhspan(0.9 * mean, 1.1 * mean, color=GREY, alpha=0.2, lw=0)
         axes.plot(turnovers, values, color=BLUE)
+        for fault, marker in [("kill", "o"), ("wipe", "x")]:
+            axes.plot(turnovers[faults == fault], values[faults == fault], marker, color=RED)
         axes.set(xlabel="turnovers of the window", ylabel=name, ylim=(0, None))
+    figure.suptitle("A dot marks a server that was killed, and a cross one that was also wiped")
     save(figure, f"{path.parent.name}-turnovers")
 
 

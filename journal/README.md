@@ -32,6 +32,7 @@ in the history, at the commit that its entry names.
 | [races](races.md) | The commit settles whether a write's nodes exist, so that a large write need not win a race. |
 | [storage-layout](storage-layout.md), [compaction](compaction.md) | The first design: one base and one delta, read without locks and folded whole. |
 | [row-store](row-store.md) | Rows lie in memory that the server manages, and are checked once. |
+| [lasting](lasting.md) | jemalloc, rows that move together after a peak, and the bug that the first long run found. |
 | [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |
 | [applying](applying.md) | A committed write cannot be refused, a replica that meets a bug halts, and a model draws every option together. |
 | [catch-up](catch-up.md) | A restart, an old disk, an empty disk and damage are all repaired in the same way. |

@@ -49,7 +49,7 @@ A node exists while its latest row or edge is inside the window. Its owner and i
 We expected to need each node's activity *as of* each epoch. But a write is accepted only if its nodes exist: the commit carries the oldest activity that the gateway saw, and the catalog compares it with the horizon. So if a node's activity has moved on since some epoch,
 the node existed then, and one number for each node answers for all epochs.
 
-The first soak with idle nodes reported 73 wrong batches. It was the oracle, which had left out the times of imported rows ([benchmarks/window](../benchmarks/window#the-soak)).
+The first soak with idle nodes reported 73 wrong batches. It was the oracle, which had left out the times of imported rows ([benchmarks/window](../benchmarks/window#an-earlier-smaller-soak)).
 
 Rows are never used again, because caches and old epochs know nodes by handle. Slots are, so that memory follows the living nodes. A slot is freed once no retained epoch, pin or open view can see its node. Its list needs no clearing, since whatever is left in it is outside
 the window. The price is a hash table from handle to slot, in such graphs only.

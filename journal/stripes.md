@@ -6,7 +6,7 @@ everything, and held up checkpoints meanwhile. A list stopped all three replicas
 **The decision.** The same two pieces for each list, but for one *stripe* of about 32 MiB at a time. Times and edge data are columns beside the neighbors. Stripes are read into the server's own memory and checked once.
 
 **The result.** On a partition of 1.25 billion entries, 13.0 to 13.5 entries are rewritten for each new one, and compaction moves the p99 of a read by 1% at most ([benchmarks/memory](../benchmarks/memory)).
-[benchmarks/window](../benchmarks/window) has a window that turns over 31 times on a tenth of M, and says what was not measured. The price is that the lists must fit in memory.
+[benchmarks/window](../benchmarks/window) has a window that turns over 24 times on M, and the speed of windowed and aged graphs. The price is that the lists must fit in memory.
 
 ## Options
 
