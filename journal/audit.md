@@ -5,7 +5,8 @@ the Python package and the gRPC call. The first wrote a recorder, a model of the
 Each later one reviewed and extended them.
 
 The fifth checked 280,799 answers through 328 faults at `96ad28d`. **No answer was wrong, and no acknowledged write was lost. It saw one server panic and
-three other limits missed, which are findings 12 to 15.**
+three other limits missed, which are findings 12 to 15.** Findings 12 and 13 were then fixed. [A repeat](#the-repeat-after-the-fixes) at `7e5e3a8` checked 270,292 answers
+through 269 faults, and none was wrong. Findings 14 and 15 are open, and writes still wait too long when every server is short of memory.
 
 ```sh
 make audit                                                              # everything, with seed 1
@@ -29,14 +30,19 @@ Rehearsals with seed 60 on earlier builds are not counted. Neither is one run th
 
 ### Findings 12 to 15
 
-12. **With one faulty server, a write that names a missing node can wait 3.8 to 4.5 s. Open.** The limit is 3 s, and the fourth audit saw it kept. It showed in 101 writes of the full run,
+12. **With one faulty server, a write that names a missing node can wait 3.8 to 4.5 s. Fixed by `7e5e3a8`.** The limit is 3 s, and the fourth audit saw it kept. It showed in 101 writes of the full run,
     when a server was paused, or the leader was cut off or flapped. Of those, 99 ended in a true `UnknownNode` or in doubt, shortly before their deadline of 5 s. The other two named a node that
     another client may have created meanwhile, and were acknowledged. `--seed 61 --only swarm,swarm-cuts,leaders` plays it.
-13. **A server panicked when it could get no memory. Open.** The message was "out of memory", from `crates/graph/src/machine/words.rs:85`. The server then stopped, was started again and caught up, so no client was harmed.
+    Such a write now ends in doubt after 2.1 s, and [faults.md](../docs/faults.md) was changed to say so. In the repeat, the longest of 44,627 writes that the limit applies to
+    in those three scenarios took 2.15 s, and 96 of them ended in doubt after waiting 2.1 s or more.
+13. **A server panicked when it could get no memory. Fixed by `3d36b72`.** The message was "out of memory", from `crates/graph/src/machine/words.rs:85`. The server then stopped, was started again and caught up, so no client was harmed.
     The audit lets such a server die, but not panic. It was seen once, with `--seed 61 --only exhaustion`.
+    The server still stops, but now at once and with its usual message for a lack of memory. The repeat reached that line three times, and no server hung or reported a panic.
 14. **With `--drop-idle`, `shoal status` can count more nodes than there have ever been ids. Open.** It gave 43,067 where the epoch held 20,767. A node that is created anew seems to count again until
     compaction. [time.md](../docs/time.md) says that the count can be far too high, but the audit's bound is the number of ids. Both scenarios with large writes passed that bound in every run. `graph.ids()` was exact.
+    The repeat saw it again in both, with 43,231 nodes for 22,314 and 34,896 for 21,141.
 15. **Three reads had a `lag` of over 5 s just after the catalog came back. Open.** The network had been whole for under a second, and `shoal status` had just said healthy. The `lag` was true.
+    The repeat did not see it, but no change was aimed at it.
 
 Two more misses remain. In the fault `squeeze`, every server seems to have no memory for some seconds, and 14 writes waited over 3 s or were refused. That is the new
 [reserve of memory](../docs/memory.md#when-it-is-full) at work, but the audit's rule is older. The rule was left as it is, because any excuse would loosen it. And `churn-cuts` again saw no merge of its lists.
@@ -65,11 +71,41 @@ No limit, timing or workload of an earlier scenario was changed. The model learn
 name ends that it could not create, and the final read includes the nodes that `create_missing` made.
 
 The new pinned loader at first asked for some seeds as of a time before they were created anew. The service rightly answered `UnknownNode`, 1,132 times, and the checker called that wrong. The loader now
-takes only seeds that existed by then, and any `UnknownNode` from it is still wrong. Nobody but the auditor has checked that correction.
+takes only seeds that existed by then, and any `UnknownNode` from it is still wrong. A second auditor has [checked that correction](#two-second-checks).
+
+### The repeat after the fixes
+
+Another auditor, who wrote neither the service nor the tool, ran all 33 scenarios once with seed 61 on the release build of `7e5e3a8`. The tool was not changed.
+The scenarios ran in the same groups as before, on three separate machines with 8 cores each. [The raw verdicts](../tools/audit/results/7e5e3a8.json) are kept.
+
+| seed | scenarios | faults | answers checked | writes acknowledged | result |
+| --- | --- | --- | --- | --- | --- |
+| 61 | all 33 | 269 | 270,292 | 147,693 | nothing wrong; findings 12, 13 and 15 not seen; 16 misses in five scenarios |
+
+All the misses are of kinds that were seen before, and `make audit` still does not end with status 0.
+
+- In the fault `squeeze`, 11 writes were refused as `Unavailable` after 4.4 to 4.6 s. No write was acknowledged for 5.6 s in `churn-three`, and for 6.7 s in `churn`. These are 13 of the misses.
+- Finding 14 showed in `large` and in `large-directed`.
+- `churn-cuts` saw no merge of its lists, so that fault was again not tested there.
+
+### Two second checks
+
+The auditor of the repeat also judged two corrections of tests, and had written neither.
+
+**The pinned loader's seeds (`ids_at_pin` in `races.py`) are as strict as before.** [time.md](../docs/time.md) says that a node is unknown as of a time before it was created, so the first version was wrong.
+Every batch is still compared with the model, and any `UnknownNode` from that loader is still wrong. The seeds are chosen with the service's own `ids()` and `created()`, so a service that gave too
+late a time could shrink the test unnoticed. The repeat's records were therefore compared with the model, by hand. In all four scenarios the seeds were exactly the imported nodes that the model
+has at time 700: all 3,000 in one, and 2,917 in each of the others. The tool does not make that comparison itself.
+
+**The test `a_refused_write_waits_for_a_slow_gateway_but_not_for_a_silent_one` is as strict in what was valid.** This check was made by reading, and the test was not run for it. The test of `5bb07ba` paused a
+gateway for 3 s and demanded a certain refusal. A client can only pass that by waiting over 3 s with one faulty server, which is finding 12. The valid demand was that a client hears a slow gateway's refusal
+and does not give up at the first one. The new test fails on any outcome in doubt before 2.1 s, and demands a certain refusal in one of five tries with a pause of 1.2 s. It also bounds the wait, which the old one did not.
+That bound is 5 s, so only the audit holds the client to 3 s. The test in `window.rs` still demands `UnknownNode` with the exact id. It tries up to five times, and only after an outcome in doubt that took
+2.1 s or more. Before `5bb07ba` it tried up to 100 times, after any outcome in doubt.
 
 ### What the fifth did not check
 
-- Any change to the code after `96ad28d`.
+- Any change to the code after `7e5e3a8`, which the repeat ran.
 - `shoal.torch`, and so a pinned loader's negatives. Node and edge types, `balance=True`, timestamps, renewal with bookmarks, and an upgrade from format version 8.
 - A fifth server that returns before the other four have committed anything. A replica that halts, and a partition that is full of versions.
 - Power loss, clock jumps, delay, and a cluster that is spread over several machines.
