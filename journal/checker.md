@@ -199,3 +199,6 @@ for longer still gives a doubt.
 
 One more test failed while we looked: `test_a_pass_goes_on_without_one_server_and_resumes_after_losing_two` got 25 batches where it allows 22. It counts on
 two batches being fetched ahead, which was the default until the loader began to choose its own depth. It now asks for two, and its assertions are unchanged.
+
+After these fixes, `make test` passed ten times in a row at `96ad28d`, in 198 to 234 s each, while other builds ran on the same machine.
+Each run passed 491 Rust tests and 347 Python tests, and reported 7 and 8 as skipped.
