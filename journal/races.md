@@ -47,7 +47,8 @@ Claims lapse, so a refusal was no longer final by itself: a late copy of a refus
 "No majority" was what any timeout said. Now it takes a server that reported a failure. A timeout without one says only what was being waited for, and one that follows lost attempts names those.
 
 A test of idle nodes had been changed to put up with `WriteInDoubt`. The cause was not a race. The client had asked a second gateway, and gave up on the first as soon as the second refused. It now waits for both.
-If the first stays silent, the call takes until its deadline to say that the write is in doubt.
+At first it waited until the deadline if the first stayed silent. [An audit](audit.md) found that this broke the limit of three seconds on a write during a fault, so the wait now ends 2.1 s after the call began.
+Our own test had demanded the longer wait. Its replacement, which two independent readers checked, wants both a late refusal to be heard and a silent gateway to be given up. It fails without the limit.
 
 ## What is left
 
