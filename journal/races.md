@@ -50,6 +50,10 @@ A test of idle nodes had been changed to put up with `WriteInDoubt`. The cause w
 At first it waited until the deadline if the first stayed silent. [An audit](audit.md) found that this broke the limit of three seconds on a write during a fault, so the wait now ends 2.1 s after the call began.
 Our own test had demanded the longer wait. Its replacement, which two independent readers checked, wants both a late refusal to be heard and a silent gateway to be given up. It fails without the limit.
 
+That test then failed in 38 of 96 runs on a busy machine, and it was right to. When the paused server led the catalog, a healthy gateway had to wait for the election. After 0.7 s the client
+sent a second copy, to the paused server, which left the outcome in doubt although a gateway had refused the write. Now a second server must answer a ping before it gets a copy. That costs one round trip,
+and only after the first gateway has been silent or has failed. A refusal that comes late also leaves the other copies 0.3 s, since gateways that waited for one election answer together. The unchanged test passed 96 of 96 times.
+
 ## What is left
 
 - A write that cannot create a node is still refused if that node goes idle, and then fails with `UnknownNode`, which is true.

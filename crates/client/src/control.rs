@@ -3,7 +3,9 @@
 //! Every one of these calls is safe to repeat. So if a server fails or stays silent, the call is
 //! also sent to another, until the first real answer or the deadline. If that answer is a refusal that
 //! another copy of a write might not get, the other copies are waited for briefly, so that the outcome is known.
+//! A copy that is never answered leaves the outcome in doubt, so a second server must answer a ping before it is sent one.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -30,6 +32,9 @@ const REPLY_TIME: Duration = Duration::from_millis(200);
 /// Once a copy is refused, the others have until this long after the call began. A silent server may
 /// never answer, and a caller is better served by an outcome in doubt than by its whole timeout spent.
 const WAIT_FOR_CERTAINTY: Duration = Duration::from_millis(2100);
+/// After a late refusal, the other copies still have this long. Gateways that waited for the same
+/// election answer at nearly the same time.
+const WAIT_AFTER_REFUSAL: Duration = Duration::from_millis(300);
 
 /// How long a server may be silent before another is sent the same call.
 #[derive(Clone, Copy)]
@@ -126,7 +131,17 @@ impl Cluster {
         let map = self.map.load_full();
         let mut route = Route::new(&process, &map, gateway);
         let allowed = deadline.left();
-        let send_to = async |server: ServerId| {
+        let outcome = RefCell::new(Outcome::default());
+        let send_to = async |server: ServerId, is_first: bool| {
+            if hedging.is_change && !is_first {
+                if let Ok(channel) = process.channels.channel(&self.dialer, &map.servers[&server]) {
+                    channel.ping().await;
+                }
+                if outcome.borrow().is_refused() {
+                    return std::future::pending().await;
+                }
+            }
+            outcome.borrow_mut().holders.insert(server);
             let mut request = Request::new(request.clone());
             request.set_timeout(hedging.server_time(deadline.left(), allowed));
             request.metadata_mut().insert(GRAPH_HEADER, self.schema.graph.0.into());
@@ -141,9 +156,8 @@ impl Cluster {
         runtime.block_on(async {
             let mut copies = FuturesUnordered::new();
             let mut attempts = Attempts::new(hedging.delay, Instant::now());
-            let mut failures = Failures::default();
-            let settle_by = Instant::now() + WAIT_FOR_CERTAINTY;
-            while !(deadline.passed() || failures.is_refused && Instant::now() >= settle_by) {
+            let began = Instant::now();
+            while !(deadline.passed() || outcome.borrow().has_waited_enough(began)) {
                 deadline.check_interrupted().map_err(not_sent)?;
                 let now = Instant::now();
                 if route.is_left_behind() {
@@ -153,11 +167,13 @@ impl Cluster {
                 let choose = |silent: &[ServerId]| {
                     silent.iter().for_each(|&slow| lock(&process.health).strike(slow, now));
                     // A copy sent with no time to be answered could only add doubt.
-                    let useful =
-                        !failures.is_refused && (!failures.any() || deadline.left() > allowed / 4);
+                    let outcome = outcome.borrow();
+                    let useful = !outcome.is_refused()
+                        && (!outcome.any_failed() || deadline.left() > allowed / 4);
                     (silent.len() < MAX_COPIES && useful).then(|| route.next(silent, now))?
                 };
-                copies.extend(attempts.next(now, choose).map(&send_to));
+                let is_first = attempts.sent() == 0;
+                copies.extend(attempts.next(now, choose).map(|server| send_to(server, is_first)));
                 if is_due && attempts.waiting().is_empty() {
                     break;
                 }
@@ -173,37 +189,52 @@ impl Cluster {
                 if Error::from_status(&status).is_none() {
                     lock(&process.health).strike(server, now);
                 }
-                failures.note(&map.servers[&server], &status);
-                let is_known = attempts.waiting().is_empty()
-                    || failures.in_doubt
-                    || failures.refusal.as_ref().is_some_and(&is_final);
-                if (failures.is_refused && is_known)
-                    || failures.foreign.len() >= majority(map.servers.len())
+                let mut outcome = outcome.borrow_mut();
+                outcome.holders.remove(&server);
+                outcome.note(&map.servers[&server], &status);
+                let is_known = outcome.holders.is_empty()
+                    || outcome.in_doubt
+                    || outcome.refusal.as_ref().is_some_and(&is_final);
+                if (outcome.is_refused() && is_known)
+                    || outcome.foreign.len() >= majority(map.servers.len())
                 {
                     break;
                 }
             }
-            Err(failures.conclude(&attempts, deadline))
+            Err(outcome.take().conclude(&attempts, deadline))
         })
     }
 }
 
-/// The failures of a call's attempts so far.
+/// What is known of a call that has not succeeded so far.
 #[derive(Default)]
-struct Failures {
+struct Outcome {
+    /// The servers that have been sent a copy and have not answered.
+    holders: BTreeSet<ServerId>,
     /// The most telling error that a server sent.
     refusal: Option<Error>,
     /// The last failure on the way to or from a server.
     transport: Option<String>,
     /// The addresses at which another graph or history answers. One may merely have been reused.
     foreign: BTreeSet<String>,
-    /// Whether `refusal` is one that a new attempt would get too.
-    is_refused: bool,
+    /// When `refusal` arrived, if it is one that a new attempt would get too.
+    refused_at: Option<Instant>,
     in_doubt: bool,
 }
 
-impl Failures {
-    fn any(&self) -> bool {
+impl Outcome {
+    fn is_refused(&self) -> bool {
+        self.refused_at.is_some()
+    }
+
+    /// Whether the call is refused, and the servers that still hold a copy have had their time.
+    fn has_waited_enough(&self, began: Instant) -> bool {
+        self.refused_at.is_some_and(|refused| {
+            began.elapsed() >= WAIT_FOR_CERTAINTY && refused.elapsed() >= WAIT_AFTER_REFUSAL
+        })
+    }
+
+    fn any_failed(&self) -> bool {
         self.refusal.is_some() || self.transport.is_some()
     }
 
@@ -221,11 +252,11 @@ impl Failures {
                 self.foreign.insert(address.to_owned());
                 self.refusal.get_or_insert(error);
             }
-            Some(_) if self.is_refused => {}
+            Some(_) if self.is_refused() => {}
             Some(Error::Unavailable { partitions, .. })
                 if partitions.is_empty() && self.refusal.is_some() => {}
             Some(error @ Error::Unavailable { .. }) => self.refusal = Some(error),
-            Some(error) => (self.refusal, self.is_refused) = (Some(error), true),
+            Some(error) => (self.refusal, self.refused_at) = (Some(error), Some(Instant::now())),
         }
     }
 
@@ -241,7 +272,7 @@ impl Failures {
                 attempts.sent()
             ))
         });
-        Failed { error, in_doubt: self.in_doubt || !attempts.waiting().is_empty() }
+        Failed { error, in_doubt: self.in_doubt || !self.holders.is_empty() }
     }
 }
 

@@ -14,7 +14,7 @@ use rustls::{ClientConfig, RootCertStore};
 use tonic::body::Body;
 use tonic::codegen::Service;
 use tonic::codegen::http::header::AUTHORIZATION;
-use tonic::codegen::http::{HeaderValue, Request};
+use tonic::codegen::http::{HeaderValue, Request, Uri};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 
 use crate::access::{SERVER_NAME, Token, ciphers};
@@ -167,6 +167,18 @@ type Connection = tonic::transport::Channel;
 pub struct Channel {
     connection: Connection,
     bearer: Option<HeaderValue>,
+}
+
+impl Channel {
+    /// Waits until the server answers a trivial request, or the connection fails. A server that is
+    /// paused or cut off does neither.
+    pub async fn ping(mut self) {
+        let mut request = Request::new(Body::empty());
+        *request.uri_mut() = Uri::from_static("/health");
+        if std::future::poll_fn(|context| self.poll_ready(context)).await.is_ok() {
+            let _ = self.call(request).await;
+        }
+    }
 }
 
 impl Service<Request<Body>> for Channel {
