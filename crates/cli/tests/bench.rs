@@ -74,6 +74,20 @@ fn one_command_runs_every_phase_and_leaves_nothing_behind() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_balanced_phase_deals_whole_steps_and_every_batch_is_checked() -> Result<()> {
+    let dir = TempDir::new()?;
+    let cluster = cluster(dir.path(), |_, _| ())?;
+    let logs = dir.path().join("logs");
+    let report = json(&bench(&cluster, &logs, "--phases throughput,barrier --balance")?)?;
+    assert_all_right(&report);
+    assert_eq!(report["phases"][1]["phase"], "balanced");
+    for deal in shoal_bench::logs::Run::read_all(&logs)?[0].deals.values() {
+        assert_eq!(deal.iter().flatten().map(|piece| piece.seeds.len()).sum::<usize>(), 2 * 1024);
+    }
+    Ok(())
+}
+
 fn assert_fails_when(alter: impl FnOnce(&Graph, &mut Memory)) -> Result<()> {
     let dir = TempDir::new()?;
     let cluster = cluster(dir.path(), alter)?;

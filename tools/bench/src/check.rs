@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use shoal_balance::Piece;
 use shoal_types::Dtype;
 use shoal_workload::{Graph, Seeds};
 
@@ -154,14 +155,11 @@ fn cases_of(run: &Run, index: usize, share: Share, graph: &Graph) -> Result<Vec<
     }
     let cases = run.attempts().filter_map(|(rank, phase, attempt)| {
         let (held, number) = (attempt.held()?.clone(), attempt.number);
-        Some(Case {
-            run: index,
-            rank,
-            number,
-            seeds: seeds[&rank].clone(),
-            size: phase.seeds(),
-            held,
-        })
+        let whole = [Piece { of: rank, seeds: 0..phase.seeds() }];
+        // A batch with seeds from a trainer that left no log cannot be checked.
+        let pieces = run.pieces(rank, attempt).unwrap_or(&whole).iter();
+        let pieces = pieces.map(|piece| Some((seeds.get(&piece.of)?.clone(), piece.seeds.clone())));
+        Some(Case { run: index, rank, number, pieces: pieces.collect::<Option<_>>()?, held })
     });
     let mut cases: Vec<_> = cases.collect();
     cases.sort_by_key(|case| (case.held.epoch, case.rank, case.number));

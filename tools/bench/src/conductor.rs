@@ -1,7 +1,8 @@
 //! The one process of a run that knows all the others.
 //!
 //! It waits for the roles to join, numbers them, and starts each phase when all have finished the one
-//! before. It is also the barrier. No batch or write passes through it, and it starts no process.
+//! before. It is also the barrier, and deals the seeds of a balanced phase. No batch or write passes
+//! through it, and it starts no process.
 //! Among hundreds of machines one may be lost, so a run goes on without a trainer or a watcher.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,9 +18,10 @@ use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::{Call, Client, Error, Options};
 use shoal_workload::Graph;
 
+use crate::dealer::Dealer;
 use crate::link::{self, Instruction, Join, Part, Progress, Role};
-use crate::logs::{ConductorLog, Log};
-use crate::plan::Phase;
+use crate::logs::{ConductorLog, Deal, Log};
+use crate::plan::{IN_FLIGHT, Phase};
 use crate::time::Clock;
 use crate::{Moment, PhaseKind, Plan, SeedKind};
 
@@ -50,8 +52,12 @@ pub fn conduct(plan: &Plan, listener: &TcpListener, logs: &Path) -> Result<()> {
     // Saved before any write is made, since later runs cannot be checked without this one's writes.
     Log::Conductor(Box::new(log.clone())).save(plan.run, logs)?;
 
-    let outcome =
-        Roles::assign(plan, log.partitions, members).and_then(|mut roles| roles.perform(&mut log));
+    let mut roles = Roles::assign(plan, log.partitions, members)?;
+    let outcome = roles.perform(&mut log);
+    if !roles.deals.is_empty() {
+        Log::Deals(std::mem::take(&mut roles.deals)).save(plan.run, logs)?;
+    }
+    drop(roles);
     Log::Conductor(Box::new(log)).save(plan.run, logs)?;
     outcome
 }
@@ -143,10 +149,14 @@ struct Roles<'a> {
     participants: BTreeMap<usize, Participant>,
     /// Each role's messages, with the role's number. `None` means that it has hung up.
     progress: Receiver<(usize, Option<Progress>)>,
+    /// For each trainer, the partition that its seeds come from, if they come from one.
+    homes: Vec<Option<u32>>,
+    deals: BTreeMap<u64, Deal>,
 }
 
 struct Participant {
     role: Role,
+    rank: u32,
     name: String,
     stream: TcpStream,
 }
@@ -171,6 +181,8 @@ impl<'a> Roles<'a> {
             clock: Clock::showing(Moment(0)),
             participants: BTreeMap::new(),
             progress,
+            homes: homes.clone(),
+            deals: BTreeMap::new(),
         };
         for (number, Member { join, mut reader }) in members.into_iter().enumerate() {
             let rank = roles.count(join.role);
@@ -179,7 +191,7 @@ impl<'a> Roles<'a> {
             link::send(reader.get_ref(), &part)?;
             let name = format!("{:?} {rank} on {}", join.role, join.machine.host);
             let stream = reader.get_ref().try_clone()?;
-            roles.participants.insert(number, Participant { role: join.role, name, stream });
+            roles.participants.insert(number, Participant { role: join.role, rank, name, stream });
             let sender = sender.clone();
             thread::spawn(move || {
                 while let Ok(Some(progress)) = link::receive(&mut reader) {
@@ -195,17 +207,32 @@ impl<'a> Roles<'a> {
         self.participants.values().filter(|participant| participant.role == role).count() as u32
     }
 
-    /// Sends a message to some roles. A failure is ignored, since that role will be noticed as
-    /// silent.
-    fn tell(&self, instruction: &Instruction, whom: impl Fn(Role) -> bool) {
-        for participant in self.participants.values().filter(|participant| whom(participant.role)) {
-            let _ = link::send(&participant.stream, instruction);
+    /// Sends each role its message, if it has one. A failure is ignored, since that role will be
+    /// noticed as silent.
+    fn tell(&self, message: impl Fn(&Participant) -> Option<Instruction>) {
+        for participant in self.participants.values() {
+            if let Some(instruction) = message(participant) {
+                let _ = link::send(&participant.stream, &instruction);
+            }
         }
+    }
+
+    /// Tells the trainers that all of them have completed `step`.
+    fn release(&mut self, phase: &Phase, step: u64, dealer: Option<&mut Dealer>) {
+        let hands = dealer.map(|dealer| {
+            let (deal, hands) = dealer.meet(step);
+            self.deals.insert(phase.number_of_step(step + IN_FLIGHT), deal);
+            hands
+        });
+        self.tell(|&Participant { role, rank, .. }| {
+            let hand = || hands.as_ref().map(|hands| hands[rank as usize].clone());
+            (role == Role::Trainer).then(|| Instruction::Met(step + 1, hand()))
+        });
     }
 
     /// Goes on without a role that was lost. It fails if that is a writer or the last trainer.
     fn lose(&mut self, number: usize) -> Result<()> {
-        let Some(Participant { role, name, stream }) = self.participants.remove(&number) else {
+        let Some(Participant { role, name, stream, .. }) = self.participants.remove(&number) else {
             return Ok(());
         };
         let _ = stream.shutdown(Shutdown::Both);
@@ -251,19 +278,27 @@ impl<'a> Roles<'a> {
 
     /// Sees one phase through, and gives the batches and the steps done while it was measured.
     fn follow(&mut self, phase: &Phase, began_unix: Duration) -> Result<(u64, u64)> {
-        self.tell(&Instruction::Begin(*phase), |_| true);
+        self.tell(|_| Some(Instruction::Begin(*phase)));
         let unix = began_unix.as_secs_f64() + phase.measured_from.seconds();
         eprintln!("{}: measured for {:.0} s from Unix time {unix:.1}", phase.kind, phase.seconds());
         let style = ProgressStyle::with_template("{bar:40} {pos}/{len} s")?;
         let bar = ProgressBar::new((phase.ends - phase.begins).as_secs()).with_style(style);
 
         let mut arrivals = BTreeMap::<u64, u32>::new();
+        let mut dealer = (phase.kind == PhaseKind::Balanced).then(|| Dealer::new(&self.homes));
         let mut playing: BTreeSet<usize> = self.participants.keys().copied().collect();
         let (mut batches, mut met, mut steps) = (0, 0, 0);
         while !playing.is_empty() {
             bar.set_position((self.clock.now().min(phase.ends) - phase.begins).as_secs());
             match self.progress.recv_timeout(NOTICE) {
-                Ok((_, Some(Progress::Arrived(step)))) => *arrivals.entry(step).or_default() += 1,
+                Ok((number, Some(Progress::Arrived(step, fetched)))) => {
+                    *arrivals.entry(step).or_default() += 1;
+                    if let (Some(dealer), Some(trainer), Some(fetched)) =
+                        (&mut dealer, self.participants.get(&number), fetched)
+                    {
+                        dealer.arrive(trainer.rank, step, fetched);
+                    }
+                }
                 Ok((number, Some(Progress::Finished(done)))) => {
                     playing.remove(&number);
                     batches += done;
@@ -280,9 +315,9 @@ impl<'a> Roles<'a> {
             }
             while arrivals.get(&met).is_some_and(|&there| there >= self.count(Role::Trainer)) {
                 arrivals.remove(&met);
+                self.release(phase, met, dealer.as_mut());
                 met += 1;
                 steps += u64::from(phase.covers(self.clock.now()));
-                self.tell(&Instruction::Met(met), |role| role == Role::Trainer);
             }
         }
         bar.finish_and_clear();

@@ -12,6 +12,7 @@
 mod check;
 pub mod command;
 mod conductor;
+mod dealer;
 mod link;
 mod local_run;
 pub mod logs;

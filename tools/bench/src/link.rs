@@ -9,13 +9,14 @@ use std::net::TcpStream;
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shoal_balance::Report;
 
 use crate::logs::Machine;
 use crate::plan::Phase;
 use crate::{Moment, Plan};
 
-/// Changes whenever a message, a log or the workload does.
-pub(crate) const VERSION: u32 = 2;
+/// Changes whenever a message or the workload does.
+pub(crate) const VERSION: u32 = 3;
 
 const MAX_LINE_BYTES: u64 = 1 << 20;
 
@@ -50,14 +51,34 @@ pub(crate) struct Part {
 pub(crate) enum Instruction {
     Begin(Phase),
     /// Every trainer has had this many batches in the current phase.
-    Met(u64),
+    Met(u64, Option<Hand>),
+}
+
+/// In a balanced phase, a trainer's seeds for the step that may now begin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hand {
+    /// How many seeds of its own batch it fetches.
+    pub(crate) kept: u32,
+    /// The seeds that it fetches for slower trainers.
+    pub(crate) taken: Vec<i64>,
+    /// What `kept` will be `IN_FLIGHT` steps later.
+    pub(crate) kept_later: u32,
+}
+
+/// In a balanced phase, what a trainer says of a step when it arrives at the barrier.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Fetched {
+    pub(crate) report: Report,
+    pub(crate) local_partitions: Vec<u32>,
+    /// The seeds that it does not keep `IN_FLIGHT` steps later.
+    pub(crate) spare: Vec<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Progress {
     Ready,
     /// A trainer has its batch for this step, and waits at the barrier.
-    Arrived(u64),
+    Arrived(u64, Option<Fetched>),
     /// The phase is over here, and this many batches were done while it was measured.
     Finished(u64),
 }

@@ -10,12 +10,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
+use shoal_balance::Piece;
 use shoal_workload::Pool;
 
-use crate::link::VERSION;
+use crate::plan::BATCH_SIZE;
 pub use crate::plan::Phase;
 use crate::{Moment, Plan, Share};
 
+/// Changes whenever older logs can no longer be read or checked.
+const VERSION: u32 = 2;
 const EXTENSION: &str = "bench";
 /// Folders within folders are searched to this depth.
 const MAX_DEPTH: u32 = 8;
@@ -33,7 +36,12 @@ pub enum Log {
     Watcher(u32, Vec<Usage>),
     /// What the oracle made of a share of the batches.
     Verdict(Verdict),
+    /// How the steps of the balanced phases were dealt, by the number of their batches.
+    Deals(BTreeMap<u64, Deal>),
 }
+
+/// For each trainer, the pieces that its batch was made of in one step.
+pub type Deal = Vec<Vec<Piece>>;
 
 /// A machine that took part.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -228,6 +236,7 @@ impl Log {
             Self::Writer(log) => format!("writer-{}", log.rank),
             Self::Watcher(rank, _) => format!("watcher-{rank}"),
             Self::Verdict(log) => format!("verdict-{}-of-{}", log.share.index + 1, log.share.count),
+            Self::Deals(_) => "deals".to_owned(),
         };
         let path = dir.join(format!("{run:016x}-{role}.{EXTENSION}"));
         let draft = path.with_extension("draft");
@@ -262,6 +271,7 @@ pub struct Run {
     pub writers: BTreeMap<u32, WriterLog>,
     pub watchers: BTreeMap<u32, Vec<Usage>>,
     pub verdicts: BTreeMap<Share, Verdict>,
+    pub deals: BTreeMap<u64, Deal>,
 }
 
 impl Run {
@@ -274,10 +284,11 @@ impl Run {
         for (id, log) in logs {
             match (log, runs.get_mut(&id)) {
                 (Log::Conductor(conductor), _) => {
-                    let (trainers, writers, watchers, verdicts) = Default::default();
+                    let (trainers, writers, watchers, verdicts, deals) = Default::default();
+                    let conductor = *conductor;
                     runs.insert(
                         id,
-                        Self { conductor: *conductor, trainers, writers, watchers, verdicts },
+                        Self { conductor, trainers, writers, watchers, verdicts, deals },
                     );
                 }
                 (_, None) => {
@@ -287,6 +298,7 @@ impl Run {
                 (Log::Writer(log), Some(run)) => drop(run.writers.insert(log.rank, log)),
                 (Log::Watcher(rank, log), Some(run)) => drop(run.watchers.insert(rank, log)),
                 (Log::Verdict(log), Some(run)) => drop(run.verdicts.insert(log.share, log)),
+                (Log::Deals(deals), Some(run)) => run.deals = deals,
             }
         }
         let mut runs: Vec<Self> = runs.into_values().collect();
@@ -297,6 +309,22 @@ impl Run {
     /// What the run was to do.
     pub fn plan(&self) -> &Plan {
         &self.conductor.plan
+    }
+
+    /// The pieces that a trainer's batch was made of, if its step was dealt.
+    pub(crate) fn pieces(&self, rank: u32, attempt: &Attempt) -> Option<&[Piece]> {
+        Some(self.deals.get(&attempt.number)?.get(rank as usize)?)
+    }
+
+    /// How many seeds a full batch of a trainer's had.
+    pub(crate) fn seeds_in(&self, rank: u32, attempt: &Attempt) -> u32 {
+        let count = |pieces: &[Piece]| pieces.iter().map(|piece| piece.seeds.len() as u32).sum();
+        self.pieces(rank, attempt).map_or(BATCH_SIZE, count)
+    }
+
+    /// What a trainer's batch counts for: one batch for every 1,024 seeds.
+    pub(crate) fn batches_in(&self, rank: u32, attempt: &Attempt) -> f64 {
+        f64::from(self.seeds_in(rank, attempt)) / f64::from(BATCH_SIZE)
     }
 
     pub(crate) fn streams(&self) -> impl Iterator<Item = &StreamLog> {

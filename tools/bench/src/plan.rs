@@ -102,9 +102,16 @@ pub enum PhaseKind {
     OneSeed,
     /// Trainers are idle, and only the writes run.
     Writes,
+    /// Like `barrier`, but slow trainers get fewer of a step's seeds, as with `balance=True`.
+    Balanced,
 }
 
 impl PhaseKind {
+    /// Whether trainers wait for each other after each batch.
+    pub(crate) fn has_barrier(self) -> bool {
+        matches!(self, Self::Barrier | Self::Balanced)
+    }
+
     /// The rate at which batches are requested, as a multiple of the throughput, if the phase has a
     /// fixed rate.
     pub(crate) fn load(self) -> Option<f64> {
@@ -240,8 +247,14 @@ impl Phase {
         (self.ends - self.measured_from).as_secs_f64()
     }
 
-    /// Seeds in each batch, at most.
-    pub(crate) fn seeds(&self) -> usize {
-        if self.kind == PhaseKind::OneSeed { 1 } else { BATCH_SIZE as usize }
+    /// Seeds in each batch, at most, unless they are dealt unevenly.
+    pub(crate) fn seeds(&self) -> u32 {
+        if self.kind == PhaseKind::OneSeed { 1 } else { BATCH_SIZE }
+    }
+
+    /// The number of every trainer's batch in one step of a balanced phase. No other batch of the run
+    /// has it, since a trainer takes more than a microsecond for a batch.
+    pub(crate) fn number_of_step(&self, step: u64) -> u64 {
+        (1 << 48) + self.begins.0 + step
     }
 }

@@ -1,5 +1,6 @@
 //! Building the oracle from the acknowledged writes, and comparing logged batches with it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -29,9 +30,8 @@ pub(crate) struct Case {
     pub run: usize,
     pub rank: u32,
     pub number: u64,
-    pub seeds: Arc<Seeds>,
-    /// How many of that batch's seeds it asked for.
-    pub size: usize,
+    /// Its seeds: these positions in the batches with that number, of one trainer or several.
+    pub pieces: Vec<(Arc<Seeds>, Range<u32>)>,
     pub held: Held,
 }
 
@@ -163,9 +163,15 @@ fn compare(
     bar: &ProgressBar,
     right: impl Fn(&[i64], &Held) -> Result<(Digest, Batch)> + Sync,
 ) -> Wrong {
-    let wrong = cases.par_iter().filter_map(|Case { run, rank, number, seeds, size, held }| {
-        let mut ids = seeds.ids(graph, *number);
-        ids.truncate(*size);
+    let wrong = cases.par_iter().filter_map(|Case { run, rank, number, pieces, held }| {
+        let ids = pieces.iter().flat_map(|(seeds, places)| {
+            seeds
+                .ids(graph, *number)
+                .into_iter()
+                .take(places.end as usize)
+                .skip(places.start as usize)
+        });
+        let ids: Vec<i64> = ids.collect();
         let right = right(&ids, held);
         bar.inc(1);
         let difference = match right {

@@ -73,6 +73,7 @@ fn sound() -> Run {
             .into(),
         writers: [(0, WriterLog { rank: 0, streams: vec![stream], usage: Vec::new() })].into(),
         watchers: BTreeMap::new(),
+        deals: BTreeMap::new(),
         verdicts: [(
             Share::ALL,
             Verdict { share: Share::ALL, checked: 100, wrong: 0, first_wrong: None },

@@ -90,6 +90,9 @@ pub struct Workload {
     /// What trainers do, in order.
     #[arg(long, value_delimiter = ',', default_value = "throughput,barrier,waits")]
     phases: Vec<PhaseKind>,
+    /// Make every `barrier` phase a `balanced` one, in which slow trainers get fewer seeds.
+    #[arg(long)]
+    balance: bool,
     /// How long the first phase runs before it is measured [default: 20s; 2s on S].
     #[arg(long)]
     warm_up: Option<humantime::Duration>,
@@ -135,8 +138,16 @@ impl Workload {
         ensure!(!duration.is_zero(), "--duration must be more than zero");
         let timed = |&kind: &PhaseKind| match kind {
             PhaseKind::OneBatch | PhaseKind::OneSeed => (kind, duration.min(LONE_PHASE)),
+            PhaseKind::Barrier if self.balance => (PhaseKind::Balanced, duration),
             _ => (kind, duration),
         };
+        let phases: Vec<_> = self.phases.iter().map(timed).collect();
+        let is_balanced = phases.iter().any(|&(kind, _)| kind == PhaseKind::Balanced);
+        ensure!(is_balanced || !self.balance, "--balance needs `barrier` among the --phases");
+        ensure!(
+            !is_balanced || (self.python.is_none() && self.seeds != SeedKind::Hub),
+            "a balanced phase cannot be run with --python or --seeds hub"
+        );
         let plan = Plan {
             run: RandomState::new().hash_one(()),
             label: self.label.clone(),
@@ -168,7 +179,7 @@ impl Workload {
             dtype: self.dtype,
             timeout: self.timeout.into(),
             warm_up: self.warm_up.map_or(warm_up, Into::into),
-            phases: self.phases.iter().map(timed).collect(),
+            phases,
             throughput: self.throughput,
         };
         ensure!(

@@ -4,6 +4,7 @@ mod flaws;
 mod phase;
 mod spread;
 mod summary;
+mod trainers;
 
 use std::io::Write;
 
@@ -97,7 +98,9 @@ impl Report {
             cache_pool: plan.cache_pool,
             machines: conductor.machines.clone(),
             batches_per_s: first(PhaseKind::Throughput).map(|phase| phase.delivered_per_s),
-            steps_per_s: first(PhaseKind::Barrier).and_then(|phase| phase.steps_per_s),
+            steps_per_s: first(PhaseKind::Barrier)
+                .or(first(PhaseKind::Balanced))
+                .and_then(|phase| phase.steps_per_s),
             wait_ms: first(PhaseKind::Waits).and_then(|phase| phase.wait_ms),
             batches: outcomes().filter(|outcome| matches!(outcome, Outcome::Held(_))).count()
                 as u64,

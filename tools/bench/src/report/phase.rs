@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::spread::Spread;
+use super::trainers::Trainers;
 use crate::logs::{Attempt, Held, Outcome, Run, TrainerPhase, Usage};
 use crate::plan::Phase;
 use crate::{Moment, PhaseKind, Writes};
@@ -23,6 +24,7 @@ pub(super) struct PhaseReport {
     /// The raw throughput. It becomes the headline figure only if the run has no flaws.
     pub(super) delivered_per_s: f64,
     pub(super) steps_per_s: Option<f64>,
+    pub(super) trainers: Option<Trainers>,
     pub(super) failed: usize,
     pub(super) skipped: usize,
     pub(super) wait_ms: Option<Spread>,
@@ -34,7 +36,7 @@ pub(super) struct PhaseReport {
     pub(super) writes: Option<WriteReport>,
 }
 
-/// Means over the batches.
+/// Means over the batches, or over each 1,024 seeds if they were dealt unevenly.
 #[derive(Clone, Debug, Serialize)]
 pub(super) struct PerBatch {
     pub(super) nodes: f64,
@@ -89,11 +91,15 @@ impl PhaseReport {
             }
         };
         let cores_busy = by_role(&|usage| usage.cpu.as_secs_f64() / phase.seconds());
-        let delivered_per_s = done.len() as f64 / phase.seconds();
+        let batches = run
+            .attempts()
+            .filter(|&(_, of, one)| of == phase && phase.covers(one.done) && one.held().is_some());
+        let batches = batches.fold(0.0, |sum, (rank, _, one)| sum + run.batches_in(rank, one));
+        let delivered_per_s = batches / phase.seconds();
         let mean = |figure: fn(&Held) -> u64| {
-            done.iter().map(|held| figure(held) as f64).sum::<f64>() / done.len() as f64
+            done.iter().map(|held| figure(held) as f64).sum::<f64>() / batches
         };
-        let steps = run.conductor.steps.get(index).filter(|_| phase.kind == PhaseKind::Barrier);
+        let steps = run.conductor.steps.get(index).filter(|_| phase.kind.has_barrier());
         Self {
             phase: phase.kind,
             from_s: phase.measured_from.seconds(),
@@ -101,6 +107,7 @@ impl PhaseReport {
             due_per_s: phase.rate,
             delivered_per_s,
             steps_per_s: steps.map(|&steps| steps as f64 / phase.seconds()),
+            trainers: Trainers::new(run, index),
             failed: due().filter(|attempt| matches!(attempt.outcome, Outcome::Failed)).count(),
             skipped: due().filter(|attempt| matches!(attempt.outcome, Outcome::Skipped)).count(),
             wait_ms: Spread::of(

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::Report;
 use super::phase::{ByRole, PhaseReport};
+use super::trainers::Trainers;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -46,6 +47,10 @@ impl Display for PhaseReport {
             None => Ok(()),
         };
         line("wait", self.wait_ms.map(|wait| wait.to_string()))?;
+        if let Some(Trainers { slowest_rank, slowest, mean, .. }) = &self.trainers {
+            line("mean trainer", Some(mean.to_string()))?;
+            line("slowest", Some(format!("{slowest} (trainer {slowest_rank})")))?;
+        }
         line("lag", self.lag_ms.map(|lag| lag.to_string()))?;
         if let Some(batch) = &self.per_batch {
             let (cpu_ms, megabytes, hits) =

@@ -1,5 +1,6 @@
 //! A role's side of its link to the conductor.
 
+use std::collections::BTreeMap;
 use std::io::BufReader;
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -13,8 +14,8 @@ use shoal_client::{Client, Options};
 use super::usage;
 use crate::Moment;
 use crate::conductor::PATIENCE;
-use crate::link::{self, Instruction, Join, Part, Progress, Role};
-use crate::plan::Phase;
+use crate::link::{self, Hand, Instruction, Join, Part, Progress, Role};
+use crate::plan::{IN_FLIGHT, Phase};
 use crate::time::Clock;
 
 const REDIAL: Duration = Duration::from_millis(200);
@@ -25,6 +26,8 @@ struct Heard {
     phases: Vec<Phase>,
     /// The steps that all trainers have completed in the latest phase.
     met: u64,
+    /// The seeds dealt for the steps of a balanced phase that this trainer has not begun.
+    hands: BTreeMap<u64, Hand>,
     over: bool,
 }
 
@@ -67,8 +70,12 @@ impl Session {
                     Instruction::Begin(phase) => {
                         heard.phases.push(phase);
                         heard.met = 0;
+                        heard.hands.clear();
                     }
-                    Instruction::Met(steps) => heard.met = steps,
+                    Instruction::Met(steps, hand) => {
+                        heard.met = steps;
+                        heard.hands.extend(hand.map(|hand| (steps - 1 + IN_FLIGHT, hand)));
+                    }
                 }
                 changed.notify_all();
             }
@@ -106,6 +113,11 @@ impl Session {
         let mut heard = self.heard.0.lock();
         self.heard.1.wait_while(&mut heard, |heard| !heard.over && heard.phases.len() <= index);
         heard.phases.get(index).copied()
+    }
+
+    /// This trainer's seeds for a step of a balanced phase, if they have been dealt.
+    pub(super) fn take_hand(&self, step: u64) -> Option<Hand> {
+        self.heard.0.lock().hands.remove(&step)
     }
 
     pub(super) fn tell(&self, progress: &Progress) {

@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use shoal_balance::Report;
 use shoal_client::{Batch, Call, Client, EdgeValues, Sample, Subgraphs, TimeRules};
 use shoal_oracle::{Parts, digest};
 use shoal_workload::{Graph, Seeds};
@@ -18,7 +19,7 @@ use shoal_workload::{Graph, Seeds};
 use super::python::Python;
 use super::session::Session;
 use super::{pool, usage};
-use crate::link::{Progress, Role};
+use crate::link::{Fetched, Hand, Progress, Role};
 use crate::logs::{Attempt, Held, Log, Outcome, TrainerLog, TrainerPhase};
 use crate::plan::{BATCH_SIZE, FANOUTS, IN_FLIGHT, Phase};
 use crate::{Moment, PhaseKind};
@@ -36,6 +37,11 @@ pub fn train(conductor: &str, home: Option<u32>, logs: &Path) -> Result<()> {
     let pool = pool::find(&session.part, &graph, &client)?;
     let seeds = Seeds::new(&graph, &pool, BATCH_SIZE, plan.trainer_key(rank))
         .context("no account is left for this trainer: use fewer trainers, or another --home")?;
+    ensure!(
+        seeds.ids(&graph, 0).len() == BATCH_SIZE as usize
+            || plan.phases.iter().all(|&(kind, _)| kind != PhaseKind::Balanced),
+        "a balanced phase needs {BATCH_SIZE} accounts for each trainer: use a larger graph"
+    );
 
     let source = match &plan.python {
         Some(python) => Source::Python(Mutex::new(Python::start(python, plan)?)),
@@ -72,7 +78,9 @@ struct Trainer<'a> {
 impl Trainer<'_> {
     fn play(&mut self, phase: &Phase) -> TrainerPhase {
         let in_flight = match phase.kind {
-            PhaseKind::Throughput | PhaseKind::Barrier | PhaseKind::Waits => self.threads(),
+            PhaseKind::Throughput | PhaseKind::Barrier | PhaseKind::Balanced | PhaseKind::Waits => {
+                self.threads()
+            }
             PhaseKind::Overload => OVERLOAD_IN_FLIGHT,
             PhaseKind::OneBatch | PhaseKind::OneSeed => u64::from(self.session.part.rank == 0),
             PhaseKind::Writes => 0,
@@ -101,7 +109,7 @@ impl Trainer<'_> {
     /// Waits until the phase's batch `turn` is due, and says when that was. `None` if it never is.
     fn wait_for(&self, phase: &Phase, turn: u64) -> Option<Moment> {
         let Session { part, clock, .. } = self.session;
-        if phase.kind == PhaseKind::Barrier {
+        if phase.kind.has_barrier() {
             // As with a loader that fetches ahead, a batch may begin once there is room for it.
             self.session.wait_for_steps((turn + 1).saturating_sub(self.threads()), phase.ends);
         }
@@ -134,10 +142,18 @@ impl Trainer<'_> {
         turn: u64,
         log: &Mutex<TrainerPhase>,
     ) -> Option<Attempt> {
-        let number = self.first_number + turn;
+        let is_balanced = phase.kind == PhaseKind::Balanced;
+        let number =
+            if is_balanced { phase.number_of_step(turn) } else { self.first_number + turn };
         let mut seeds = self.seeds.ids(&self.graph, number);
-        seeds.truncate(phase.seeds());
+        seeds.truncate(phase.seeds() as usize);
         let due = self.wait_for(phase, turn)?;
+        let mut spare = Vec::new();
+        if is_balanced && turn >= IN_FLIGHT {
+            let Hand { kept, taken, kept_later } = self.session.take_hand(turn)?;
+            seeds.splice(kept as usize.., taken);
+            spare = self.seeds.ids(&self.graph, number + IN_FLIGHT).split_off(kept_later as usize);
+        }
         let (seed, timed, graph_clock) =
             (self.seeds.seed(number), self.session.part.plan.timed, self.graph_clock(due));
         let times = timed.and_then(|timed| timed.input_times(seed, seeds.len(), graph_clock));
@@ -153,7 +169,16 @@ impl Trainer<'_> {
         let call = Call { timeout: Some(deadline - asked), ..Call::default() };
         let answer = (asked < deadline).then(|| client.sample(&sample, &call));
         let done = clock.now();
-        self.arrive(phase, turn);
+        let fetched = is_balanced.then(|| Fetched {
+            report: Report {
+                seeds: seeds.len() as u32,
+                fetch_s: (done - asked).as_secs_f64(),
+                train_s_per_seed: 0.0,
+            },
+            local_partitions: client.local_partitions().iter().map(|it| it.0).collect(),
+            spare,
+        });
+        self.arrive(phase, turn, fetched);
 
         let outcome = match answer {
             Some(Ok(batch)) => {
@@ -181,7 +206,7 @@ impl Trainer<'_> {
         let due = self.wait_for(phase, turn)?;
         let asked = self.session.clock.now();
         let (number, answer) = python.take(&self.graph, &self.seeds);
-        self.arrive(phase, turn);
+        self.arrive(phase, turn, None);
         let (done, outcome) = match answer {
             Ok((waited, held)) => (asked + waited, Outcome::Held(held)),
             Err(error) => (self.session.clock.now(), failed(&error, log)),
@@ -197,9 +222,9 @@ impl Trainer<'_> {
         timed.clock_after(&self.graph, rate, moment - first.begins)
     }
 
-    fn arrive(&self, phase: &Phase, turn: u64) {
-        if phase.kind == PhaseKind::Barrier {
-            self.session.tell(&Progress::Arrived(turn));
+    fn arrive(&self, phase: &Phase, turn: u64, fetched: Option<Fetched>) {
+        if phase.kind.has_barrier() {
+            self.session.tell(&Progress::Arrived(turn, fetched));
         }
     }
 }

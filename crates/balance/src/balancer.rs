@@ -1,0 +1,116 @@
+//! Decides how many seeds each rank gets, so that all of them need equally long for a step.
+//!
+//! The signal is how long a batch took from being asked for until it arrived. How long the trainer
+//! waited would not do: with prefetching it is zero for all but the slowest rank, and so does not say
+//! which of the others have room.
+//!
+//! There is no model of what a batch costs. That grows less than in proportion to its seeds, and
+//! depends on the other ranks of the same host. Each report suggests the size that would have taken
+//! the usual time if the cost were proportional. Later reports correct the error, so the sizes settle
+//! where the times are equal. Because a suggestion starts from the size that was measured, the steps
+//! that are already dealt cause no overshoot. journal/balance.md compares this with other policies.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+/// How far a rank's weight moves towards what its reports suggest, in one step. It moves quickly
+/// after a real change, and slowly otherwise, so that noise does not make the batches uneven.
+const QUICK: f64 = 0.7;
+const SLOW: f64 = 0.3;
+/// A suggestion that differs from the weight by more than this share is taken for a real change.
+const CHANGE: f64 = 0.3;
+/// Fetching counts as hidden behind training only if it could take this many times as long.
+const MARGIN: f64 = 1.5;
+/// A rank that has not reported is behind. It counts as this many times slower than the others.
+const SILENT: f64 = 2.0;
+/// Shorter times are all alike, and cannot be divided by.
+const INSTANT_S: f64 = 1e-6;
+
+/// What one rank measured of one step.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The seeds in its batch.
+    pub seeds: u32,
+    /// The seconds from asking for the batch until it had arrived.
+    pub fetch_s: f64,
+    /// The seconds that the trainer spent on its latest batch, for each seed. This may include
+    /// waiting for the other ranks.
+    pub train_s_per_seed: f64,
+}
+
+/// The state of the deal among a fixed set of ranks.
+#[derive(Clone, Debug)]
+pub struct Balancer {
+    batch_size: u32,
+    in_flight: u32,
+    ranks: Vec<Rank>,
+}
+
+#[derive(Clone, Debug)]
+struct Rank {
+    /// Its size, as a multiple of `batch_size`, before the bounds apply.
+    weight: f64,
+    /// The weights that its latest reports suggest, the oldest first.
+    suggestions: VecDeque<f64>,
+}
+
+impl Balancer {
+    /// An even deal among `ranks` that each fetch `in_flight` batches ahead.
+    pub fn new(ranks: usize, batch_size: u32, in_flight: u32) -> Self {
+        // One pause delays all of a rank's batches in flight. They must be a minority of the
+        // suggestions, so that the median ignores them.
+        let suggestions = VecDeque::from(vec![1.0; 2 * in_flight as usize + 1]);
+        Self { batch_size, in_flight, ranks: vec![Rank { weight: 1.0, suggestions }; ranks] }
+    }
+
+    /// The reports on step `n` decide the sizes of step `n + lead()`. That leaves one step for the
+    /// reports to be gathered and one for the sizes to be announced, before the batch is asked for.
+    pub fn lead(&self) -> u32 {
+        self.in_flight + 2
+    }
+
+    /// Learns from one step. `reports` is by rank, with `None` for a rank that has not reported.
+    pub fn observe(&mut self, reports: &[Option<Report>]) {
+        assert_eq!(reports.len(), self.ranks.len(), "there is a place for each rank's report");
+        let known = || reports.iter().flatten();
+        // The rank that was last at the barrier did not wait there, so its time is the true one.
+        let Some(train_s) = known().map(|report| report.train_s_per_seed).reduce(f64::min) else {
+            return;
+        };
+        // Fetching overlaps with training, so the longer of the two sets a rank's pace. If that is
+        // training on every rank, the sizes become even, since a larger batch would slow the step.
+        let pace = |report: &Report| {
+            let fetching = MARGIN * report.fetch_s / f64::from(self.in_flight);
+            fetching.max(train_s * f64::from(report.seeds)).max(INSTANT_S)
+        };
+        let usual = median(known().map(pace));
+        let batch_size = f64::from(self.batch_size);
+        let sizes = self.sizes();
+        for ((rank, report), size) in self.ranks.iter_mut().zip(reports).zip(sizes) {
+            let (seeds, slowness) =
+                report.map_or((size, SILENT), |report| (report.seeds, pace(&report) / usual));
+            rank.follow(f64::from(seeds.max(1)) / batch_size / slowness);
+        }
+    }
+
+    /// The number of seeds for each rank in the next step to be dealt.
+    pub fn sizes(&self) -> Vec<u32> {
+        crate::sizes(&Vec::from_iter(self.ranks.iter().map(|rank| rank.weight)), self.batch_size)
+    }
+}
+
+impl Rank {
+    fn follow(&mut self, suggestion: f64) {
+        self.suggestions.pop_front();
+        self.suggestions.push_back(suggestion);
+        let gap = median(self.suggestions.iter().copied()) - self.weight;
+        self.weight += gap * if gap.abs() > CHANGE * self.weight { QUICK } else { SLOW };
+    }
+}
+
+fn median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    (values[(values.len() - 1) / 2] + values[values.len() / 2]) / 2.0
+}

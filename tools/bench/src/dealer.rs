@@ -1,0 +1,73 @@
+//! The conductor's part in a balanced phase.
+//!
+//! The sizes and the pieces come from `shoal_balance`, with the same lead as in the PyTorch loaders.
+//! But a trainer here knows only its own pool of seeds. So the conductor first tells a slow trainer
+//! how many seeds it keeps, gets the spare ones with the trainer's next arrival at the barrier, and
+//! passes them on when their step may begin.
+
+use std::collections::BTreeMap;
+
+use shoal_balance::{Balancer, Place, pieces};
+
+use crate::link::{Fetched, Hand};
+use crate::logs::Deal;
+use crate::plan::{BATCH_SIZE, IN_FLIGHT};
+
+pub(crate) struct Dealer {
+    balancer: Balancer,
+    places: Vec<Place>,
+    /// The sizes of the steps that have been decided and have not begun.
+    sizes: BTreeMap<u64, Vec<u32>>,
+    /// What each trainer has said of the steps that not all have completed.
+    fetched: BTreeMap<u64, Vec<Option<Fetched>>>,
+}
+
+impl Dealer {
+    pub(crate) fn new(homes: &[Option<u32>]) -> Self {
+        Self {
+            balancer: Balancer::new(homes.len(), BATCH_SIZE, IN_FLIGHT as u32),
+            places: homes.iter().map(|&home| Place { home, local: Vec::new() }).collect(),
+            sizes: BTreeMap::new(),
+            fetched: BTreeMap::new(),
+        }
+    }
+
+    /// Notes that a trainer has its batch for `step`.
+    pub(crate) fn arrive(&mut self, rank: u32, step: u64, fetched: Fetched) {
+        let ranks = self.places.len();
+        self.places[rank as usize].local.clone_from(&fetched.local_partitions);
+        self.fetched.entry(step).or_insert_with(|| vec![None; ranks])[rank as usize] =
+            Some(fetched);
+    }
+
+    /// All trainers have completed `step`, so step `step + IN_FLIGHT` may begin. Returns the deal of
+    /// that step, and what to tell each trainer.
+    pub(crate) fn meet(&mut self, step: u64) -> (Deal, Vec<Hand>) {
+        let ranks = self.places.len();
+        let fetched = self.fetched.remove(&step).unwrap_or_else(|| vec![None; ranks]);
+        let reports = fetched.iter().map(|fetched| Some(fetched.as_ref()?.report));
+        self.balancer.observe(&Vec::from_iter(reports));
+        let later = self.balancer.sizes();
+        assert_eq!(u64::from(self.balancer.lead()), 2 * IN_FLIGHT, "`Hand` relies on this lead");
+        self.sizes.insert(step + 2 * IN_FLIGHT, later.clone());
+
+        let sizes = self.sizes.remove(&(step + IN_FLIGHT));
+        let sizes = sizes.unwrap_or_else(|| vec![BATCH_SIZE; ranks]);
+        let mut deal = pieces(&sizes, BATCH_SIZE, &self.places);
+        let hands = deal.iter_mut().zip(later).enumerate().map(|(rank, (pieces, later))| {
+            // The spare seeds of a trainer that has been lost are left out.
+            pieces.retain(|it| it.of as usize == rank || fetched[it.of as usize].is_some());
+            let mut taken = Vec::new();
+            for piece in pieces.iter().skip(1) {
+                let kept = sizes[piece.of as usize];
+                let spare = fetched[piece.of as usize].iter().flat_map(|it| &it.spare);
+                taken.extend(
+                    spare.skip((piece.seeds.start - kept) as usize).take(piece.seeds.len()),
+                );
+            }
+            Hand { kept: sizes[rank].min(BATCH_SIZE), taken, kept_later: later.min(BATCH_SIZE) }
+        });
+        let hands = hands.collect();
+        (deal, hands)
+    }
+}
