@@ -71,6 +71,16 @@ impl Words {
         (!start.is_null()).then(|| unsafe { &*start.add(offset).cast() })
     }
 
+    /// A run of words, unless they were never written or lie in more than one mapping.
+    #[inline(always)]
+    pub fn run(&self, first: u64, count: usize) -> Option<&[AtomicU64]> {
+        let (size, offset) = Self::place(first);
+        let start = self.starts[size].load(Acquire);
+        // SAFETY: as in `group`, and the run ends within the mapping.
+        (!start.is_null() && count <= (1 << size) - offset)
+            .then(|| unsafe { std::slice::from_raw_parts(start.add(offset), count) })
+    }
+
     #[inline(always)]
     fn place(index: u64) -> (usize, usize) {
         let shifted = index.wrapping_add(FIRST_WORDS);

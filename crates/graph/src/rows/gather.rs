@@ -12,7 +12,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::read_cells;
-use super::index::History;
+use super::index::{History, TimeSearch};
 use super::lease::Lease;
 use super::store::RowStore;
 use super::version::{Location, Stamp, Step, Version};
@@ -281,24 +281,29 @@ impl Lease {
         let (as_of, mut searches) = (self.store.step.zip(time), Vec::new());
         for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
             prefetch_all(block, |&slot, fetch| index.prefetch_node(slot, fetch));
-            found.extend(block.iter().map(|&slot| index.history(slot)).map(|it| (it, it.len())));
+            let histories = block.iter().map(|&slot| index.history(slot));
+            found.extend(histories.map(|it| (it, it.len().saturating_sub(1))));
             if let Some((step, time)) = &as_of {
                 let sought =
                     (first..).zip(&found).map(|(at, it)| it.0.search(step.floor(time(at))));
                 searches.extend(sought);
-                let mut open = Subset::<BLOCK>::default();
-                searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.is_open(), at));
-                while !open.is_empty() {
-                    prefetch_all(open.iter(), |at, fetch| fetch.add(searches[at].next_probe()));
-                    open.retain(|at| searches[at].step());
+                let mut wide = Subset::<BLOCK>::default();
+                searches.iter().enumerate().for_each(|(at, it)| wide.add_if(it.is_wide(), at));
+                while !wide.is_empty() {
+                    prefetch_all(wide.iter(), |at, fetch| fetch.add(searches[at].next_probe()));
+                    wide.retain(|at| {
+                        searches[at].step();
+                        searches[at].is_wide()
+                    });
                 }
-                found.iter_mut().zip(searches.drain(..)).for_each(|(it, done)| it.1 = done.counted);
+                prefetch_all(&searches, TimeSearch::prefetch_rest);
+                found
+                    .iter_mut()
+                    .zip(searches.drain(..))
+                    .for_each(|(it, rest)| it.1 = rest.finish());
             }
-            prefetch_all(&found, |(it, shown), fetch| {
-                it.prefetch_version(shown.max(&1) - 1, fetch)
-            });
-            for (at, (history, shown)) in (first..).zip(found.drain(..)) {
-                let mut place = shown.saturating_sub(1);
+            prefetch_all(&found, |(it, place), fetch| it.prefetch_version(*place, fetch));
+            for (at, (history, mut place)) in (first..).zip(found.drain(..)) {
                 if history.len() == 0 || history.get(place).stamp.epoch() > self.epoch {
                     let count = history.count_at(self.epoch);
                     place = count.checked_sub(1).ok_or(ReadError::Unknown(at))?;

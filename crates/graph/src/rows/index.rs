@@ -7,6 +7,7 @@
 //! One thread at a time changes the index, and any number read it without a lock. An array that must
 //! grow or shrink is copied, and the old one is reused only when no reader can still be in it.
 
+use std::hint::select_unpredictable;
 use std::num::NonZeroU32;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
@@ -134,13 +135,16 @@ impl<'a> History<'a> {
         count_while(self.len(), |at| self.get(at).stamp.epoch() <= epoch)
     }
 
-    /// Begins to count the versions that have a time up to `time`.
+    /// Begins to look for the last version that has a time up to `time`, or else the first version.
     #[inline(always)]
     pub fn search(&self, time: i64) -> TimeSearch<'a> {
         let Array { start, length } = self.array;
-        // An imported row without an array has no time, and so always counts.
-        let counted = self.len() - length;
-        TimeSearch { times: &self.index.times, time, start, counted, left: length }
+        if let Some(times) = self.index.times.run(start, length as usize).filter(|_| length > 0) {
+            return TimeSearch { times, time, place: 0, left: length };
+        }
+        // The node has no array, or one of the few whose times lie in two mappings.
+        let place = count_while(length, |at| self.get(at).time <= time).saturating_sub(1);
+        TimeSearch { times: &[], time, place, left: 1 }
     }
 
     /// The place and the state of a version, unless it has been dropped.
@@ -165,39 +169,58 @@ impl<'a> History<'a> {
 }
 
 /// A binary search among the times of one node's versions, for a caller that takes the steps of many in turn.
+///
+/// While many versions are left, each step needs a cache line of its own. The last few steps share two lines,
+/// and are taken together.
 #[derive(Clone, Copy)]
 pub(super) struct TimeSearch<'a> {
-    times: &'a Words,
+    times: &'a [AtomicU64],
     time: i64,
-    start: u64,
-    /// This many versions are known to be no later than `time`, and the `left` after them are in doubt.
-    pub counted: u32,
+    /// The answer is one of the `left` versions from this place on.
+    place: u32,
     left: u32,
 }
 
 impl<'a> TimeSearch<'a> {
-    /// Whether a step is left.
+    /// The times of this many versions lie in at most two cache lines.
+    const FEW: u32 = 8;
+
+    /// Whether more than a few versions are left.
     #[inline(always)]
-    pub fn is_open(&self) -> bool {
-        self.left > 0
+    pub fn is_wide(&self) -> bool {
+        self.left > Self::FEW
     }
 
     /// The time that the next step reads.
     #[inline(always)]
     pub fn next_probe(&self) -> Option<&'a AtomicU64> {
-        self.times.word(self.start + u64::from(self.counted + self.left / 2))
+        self.times.get((self.place + self.left / 2) as usize)
     }
 
-    /// Takes a step, which must be left, and says whether another is. It does not branch on what it reads.
+    /// Halves what is left, without a branch on what it reads.
     #[inline(always)]
-    pub fn step(&mut self) -> bool {
-        let half = self.left / 2;
-        let probed = self.times.get(self.start + u64::from(self.counted + half)) as i64;
-        let counts = u32::from(probed <= self.time);
-        self.counted += counts * (half + 1);
-        // After the probe there are as many versions as before it, or one fewer.
-        self.left = half - (counts & !self.left & 1);
-        self.is_open()
+    pub fn step(&mut self) {
+        let Some(probe) = self.next_probe() else { return };
+        let (half, is_early) = (self.left / 2, probe.load(Acquire) as i64 <= self.time);
+        self.place = select_unpredictable(is_early, self.place + half, self.place);
+        self.left -= half;
+    }
+
+    /// Asks for what [`TimeSearch::finish`] reads.
+    #[inline(always)]
+    pub fn prefetch_rest(&self, fetch: &mut Prefetcher<'_, 'a>) {
+        let time = |after: u32| self.times.get((self.place + after) as usize);
+        fetch.add(time(1).filter(|_| self.left > 1));
+        fetch.add(time(self.left - 1).filter(|_| self.left > 2));
+    }
+
+    /// The place of the version that was sought. The search must no longer be wide.
+    #[inline(always)]
+    pub fn finish(mut self) -> u32 {
+        if self.left > 1 {
+            (0..Self::FEW.ilog2()).for_each(|_| self.step());
+        }
+        self.place
     }
 }
 
@@ -349,5 +372,35 @@ impl Index {
         let epoch = version.stamp.epoch().0.min(HEAD_EPOCHS);
         let frame = version.frame.map_or(0, Frame::number);
         self.heads.set(2 * u64::from(slot) + 1, epoch << Frame::BITS | u64::from(frame));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_finds_the_version_of_any_time_wherever_the_array_lies() {
+        let (index, mut heap) = (Index::new(0, true), Heap::default());
+        // The second mapping of times begins inside one of these arrays.
+        heap.end = (1 << 17) - 100;
+        for count in 1..70 {
+            let version = |at: u32| Version {
+                stamp: Stamp::new(Epoch::IMPORT, at),
+                time: i64::from(at / 2 * 2),
+                location: Some(at),
+                frame: None,
+            };
+            let versions = Vec::from_iter((0..count).map(version));
+            index.replace(&mut heap, count, &versions);
+            for time in -1..=i64::from(count) {
+                let mut search = index.history(count).search(time);
+                while search.is_wide() {
+                    search.step();
+                }
+                let expected = versions.iter().rposition(|it| it.time <= time).unwrap_or(0);
+                assert_eq!(search.finish() as usize, expected, "{count} versions, at {time}");
+            }
+        }
     }
 }
