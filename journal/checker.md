@@ -189,8 +189,8 @@ It was sent four times, and lookups that had begun later were answered from 70 m
 **`servers_fail_while_a_window_moves_and_clients_read_the_past`: starvation, and an election that had to be repeated.** This too was a pin's lookup,
 begun as the leader was killed, while ordinary reads took 0.4 to 0.9 s. Server 3 was elected, lost its office 0.23 s later, and was elected again 0.94 s after that.
 Server 2 never followed it in the first term. Most likely it had stood in that term with a higher ballot: that deposes the winner, whose followers then refuse all
-candidates until its lease ends. The lookup missed the second election by some tens of milliseconds. **This lost second is not fixed.** It takes two candidates within one
-round of votes, which is short unless the machine is starved. The cure is a change to elections, which needs the long simulations first.
+candidates until its lease ends. The lookup missed the second election by some tens of milliseconds. It takes two candidates within one
+round of votes, which is short unless the machine is starved. [It has since been fixed.](#a-winner-that-is-deposed)
 
 **The test of a halted partition: a refusal came too late.** A write that cannot succeed is held by each server until its deadline, and the client sends further copies meanwhile.
 Each copy was left a tenth of the *remaining* time for its reply: of two seconds, 200 ms for the first and 60 ms for the third. One refusal missed that, so
@@ -202,3 +202,19 @@ two batches being fetched ahead, which was the default until the loader began to
 
 After these fixes, `make test` passed ten times in a row at `96ad28d`, in 198 to 234 s each, while other builds ran on the same machine.
 Each run passed 491 Rust tests and 347 Python tests, and reported 7 and 8 as skipped.
+
+## A winner that is deposed
+
+Ballots are ordered by term and then by member, so two candidates can run in one term. If the lower one wins, the first reply of the higher one deposes it. Its followers
+then refuse everybody else for the half second of its lease, and wait for a timeout after that.
+
+In the simulation, slow links alone showed this in 2 of 300 elections among five members, and in none among three. So the test scripts it: a rival is cut off just as it runs, and returns after the others have elected a leader.
+
+| option | why, or why not |
+| --- | --- |
+| One vote for each term, as in the Raft paper (reasoned about) | It changes the formats on the wire and on disk, and votes can then split. |
+| Ignore the rival's reply (reasoned about) | The rival would never follow, so the group would run with one member fewer. |
+| Any deposed leader runs again at once (reasoned about) | A leader that returns from a pause would depose its successor, and two members could depose each other for ever. |
+| **It runs again if the rival is of its own term and cannot win** | Followers accept their own leader despite the lease. It asks the others first, and waits 150 ms at most for their answers. |
+
+In the test's first run, nothing was acknowledged for 730 ms. Now no gap in its 40 runs is over 250 ms. The change only starts an election sooner, which Raft allows at any time.

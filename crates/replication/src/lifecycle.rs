@@ -20,7 +20,7 @@ use crate::timing::{
 };
 use crate::types::{MemberId, Metrics};
 use crate::wire::{Admission, Response};
-use crate::{Waiting, founding, rejoin, seats};
+use crate::{Waiting, founding, rejoin, rival, seats};
 
 /// Runs until `stop` completes.
 pub async fn run(
@@ -73,6 +73,7 @@ async fn take_part(member: &Arc<Member>) -> std::convert::Infallible {
                 biased;
                 () = supervise(member, &raft) => {}
                 () = watch_seat(member) => {}
+                () = rival::watch(member, &raft) => {}
                 () = seats::tend(member, &raft) => {}
             },
             Err(error) => {

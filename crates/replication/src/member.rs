@@ -144,9 +144,19 @@ impl Member {
         addresses: impl IntoIterator<Item = String>,
         request: &Request,
     ) -> BTreeMap<String, Response> {
+        self.ask_all_within(addresses, request, QUESTION_CALL).await
+    }
+
+    /// As [`Member::ask_all`], with another timeout.
+    pub async fn ask_all_within(
+        &self,
+        addresses: impl IntoIterator<Item = String>,
+        request: &Request,
+        limit: Duration,
+    ) -> BTreeMap<String, Response> {
         let others = addresses.into_iter().filter(|address| *address != self.config.address);
         let calls = others.map(async |address| {
-            let response = self.call(&address, request, |_| QUESTION_CALL).await.ok()?;
+            let response = self.call(&address, request, |_| limit).await.ok()?;
             Some((address, response))
         });
         join_all(calls.collect::<Vec<_>>()).await.into_iter().flatten().collect()

@@ -39,6 +39,9 @@ pub fn election(write: Duration) -> Duration {
 pub const HANDOVER: Duration = ms(1000);
 pub const PING: Duration = ms(50);
 
+/// How long a leader that a rival has deposed waits to hear whom the others follow.
+pub const CANVASS: Duration = ms(150);
+
 /// The pause between attempts at whatever a member is waiting for.
 pub const RETRY: Duration = ms(100);
 

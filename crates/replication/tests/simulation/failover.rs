@@ -1,5 +1,6 @@
 //! How long commands go unacknowledged when one member fails, in simulated time.
 
+use crate::network::{Cargo, Packet};
 use crate::world::World;
 
 const SEEDS: u64 = 10;
@@ -114,5 +115,64 @@ fn slow_disks_everywhere_still_elect_a_leader() {
         world.kill(world.leader().unwrap());
         world.run(3000);
         println!("fsyncs of {latency_ms:?} ms: {} ms", 3000 + world.expect_progress(30_000));
+    }
+}
+
+/// Kills the leader of five, and has `rival` run for election without any of its requests for votes arriving.
+/// Returns the member that the other three then elect, in the same term.
+fn elect_beside(world: &mut World, rival: usize) -> usize {
+    let leader = world.leader().unwrap();
+    let term = world.status(rival).unwrap().term;
+    let others = Vec::from_iter(world.servers().filter(|&it| it != rival && it != leader));
+    world.kill(leader);
+    world.run(100);
+    for &one in &others {
+        world.network.cuts.extend(others.iter().map(|&other| (one, other)));
+        world.network.stalls.insert((one, rival));
+    }
+    let is_reply = |it: &&Packet| it.to == rival && matches!(it.cargo, Cargo::Response(..));
+    world.expect("the rival's pre-vote is answered", 5000, |world| {
+        world.network.outbox.lock().iter().filter(is_reply).count() >= others.len()
+    });
+    world.network.stalls.clear();
+    world.network.cuts.extend(others.iter().map(|&other| (rival, other)));
+    world.expect("the rival runs", 1000, |world| world.status(rival).unwrap().term > term);
+    world.network.heal();
+    world.isolate(&[rival]);
+    world.expect_progress(5000);
+    world.leader().unwrap()
+}
+
+#[test]
+fn a_winner_that_a_rival_deposes_is_elected_again_without_a_timeout() {
+    let mut depositions = 0;
+    for seed in 0..4 * SEEDS {
+        let mut world = World::serving(seed, 5, 5);
+        let rival = (world.leader().unwrap() + 1) % 5;
+        let winner = elect_beside(&mut world, rival);
+        let term = world.status(winner).unwrap().term;
+        world.network.heal();
+        let gap_ms = longest_gap_ms(&mut world, 3000);
+        assert!(gap_ms <= 250, "seed {seed}: {gap_ms} ms");
+        // The rival's ballot is the higher one in about half of the runs.
+        depositions += u64::from(world.status(winner).unwrap().term > term);
+    }
+    assert!(depositions > 0);
+}
+
+#[test]
+fn a_winner_that_was_away_does_not_depose_the_rival_that_has_won_since() {
+    for seed in 0..4 * SEEDS {
+        let mut world = World::serving(seed, 5, 5);
+        let rival = (world.leader().unwrap() + 1) % 5;
+        let winner = elect_beside(&mut world, rival);
+        world.pause(winner);
+        world.network.heal();
+        world.expect_progress(5000);
+        let leader = world.leader().unwrap();
+        let term = world.status(leader).unwrap().term;
+        world.resume(winner);
+        world.run(3000);
+        assert_eq!((world.leader(), world.status(leader).unwrap().term), (Some(leader), term));
     }
 }
