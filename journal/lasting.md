@@ -65,8 +65,23 @@ It takes more than 64 claims at once, one of which lapses, so only heavy writes 
 
 The arbiter now uses `VecDeque`, a test has hundreds of claims, and clippy refuses the methods of `imbl::Vector` that swap. The uses that remain agreed with a `Vec` in random sequences.
 
-**What is left.** Members do not compare their states, so another bug of this kind would again show only when replicas halt. And a server that restarted with the diverged member's log took its own replicas for those of a lost history,
+Nothing noticed the divergence until replicas halted. And a server that restarted with the diverged member's log took its own replicas for those of a lost history,
 so it set a sound one aside and copied a halted peer's.
+
+### Noticing a divergence
+
+A member used to skip an entry that it could not decode. It now halts, and so does one whose state a majority contradicts.
+
+| how to compare states | why, or why not |
+| --- | --- |
+| Hash the snapshot (reasoned about) | Members take snapshots at different entries, and one holds an hour of keys. |
+| Keep a running hash of every verdict (reasoned about) | It would have to be in the snapshot, which members of the last release cannot read. |
+| **Hash the counters of the state that servers mirror** | It takes a few multiplications for each entry. Any server can check its own mirror with it, and does so before it gives up a replica. |
+
+We halt the member and do not rebuild it, because its disk is the only evidence of the bug. The tests change a stopped member's log and repair its checksums. Before the fix,
+a member that had refused the import made its server delete the whole graph.
+
+**What is left.** A difference that changes no counter, such as another handle for a node, is not noticed. And for up to a second, servers may apply the epochs of a diverged member.
 
 ## Checking so many batches
 

@@ -45,4 +45,4 @@ pub use placement::{Move, Placement};
 pub use races::{Homes, Listing, Unsettled};
 pub use shoal_protocol::status::Standing;
 pub use state::State;
-pub use states::{Cursors, PerCatalog, States, Updates};
+pub use states::{Cursors, Fingerprints, PerCatalog, States, Updates};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shoal_protocol::history::Mark;
-use shoal_types::{Epoch, PartitionId, Schema};
+use shoal_types::{Epoch, PartitionId, Schema, mix};
 
 use crate::{Layout, Log, Placement, Time};
 
@@ -48,6 +48,17 @@ impl State {
     pub fn has_diverged(&self, revision: u64, leader: u64) -> bool {
         let own = self.layout.leaders.iter().rfind(|&&(first, _)| first <= revision);
         revision <= self.revision && own.is_some_and(|&(_, own)| own != leader)
+    }
+
+    /// A hash that every member must get for the same log, whichever release it runs.
+    ///
+    /// It covers only counters, so it is cheap. But every accepted write or change of the layout raises one
+    /// of them, so a member that has decided one command differently keeps a different hash.
+    pub fn fingerprint(&self) -> u64 {
+        let (newest, layout) = (self.newest().0, self.layout.version);
+        [newest, layout, self.horizon.0, self.nodes, self.edges]
+            .into_iter()
+            .fold(0, |hash, it| mix(hash ^ it))
     }
 
     /// The graph's schema, from the moment that its import is begun.

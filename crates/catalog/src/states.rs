@@ -23,6 +23,8 @@ pub type States = PerCatalog<Arc<State>>;
 pub type Cursors = PerCatalog<Cursor>;
 /// The difference between a mirror's states and a member's. A graph that it lacks has been dropped.
 pub type Updates = PerCatalog<Update>;
+/// The [fingerprint](State::fingerprint) of each state.
+pub type Fingerprints = PerCatalog<u64>;
 
 impl Cursors {
     fn of(&self, graph: GraphId) -> Cursor {
@@ -43,6 +45,12 @@ impl States {
     pub fn cursors(&self) -> Cursors {
         let graphs = self.graphs.iter().map(|(&id, state)| (id, state.cursor()));
         Cursors { root: self.root.cursor(), graphs: graphs.collect() }
+    }
+
+    /// What members compare, to find out whether their states are the same.
+    pub fn fingerprints(&self) -> Fingerprints {
+        let graphs = self.graphs.iter().map(|(&id, state)| (id, state.fingerprint()));
+        Fingerprints { root: self.root.fingerprint(), graphs: graphs.collect() }
     }
 
     /// Whether a mirror at `cursors` lacks anything.

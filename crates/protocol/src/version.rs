@@ -33,6 +33,8 @@ pub const FLOAT8_ROWS: u8 = 9;
 pub const LISTED_BOOKMARKS: u8 = 9;
 /// From this version on, a server's report has the memory of its whole process.
 pub const WHOLE_MEMORY: u8 = 9;
+/// From this version on, the members of the catalog compare their states.
+pub const COMPARED_STATES: u8 = 9;
 
 /// With this variable, as in `8-9`, a debug build poses as another release, for tests of upgrades.
 const POSE_AS: &str = "SHOAL_POSE_AS_VERSIONS";

@@ -136,6 +136,11 @@ impl Group {
         handover::give(&self.member).await;
     }
 
+    /// Stops applying commands and voting, and gives this reason in the status. The disk is left as it is.
+    pub fn halt(&self, why: String) {
+        self.member.halt.send_replace(Some(why));
+    }
+
     /// Stops taking part, and returns when the disk is no longer in use.
     pub async fn shutdown(&self) {
         self.stop.send_replace(());

@@ -31,13 +31,27 @@ pub async fn run(
     tokio::select! {
         biased;
         () = stop => {}
-        () = live(&member, admissions) => {}
+        () = live_unless_halted(&member, admissions) => {}
     }
     member.memory.lock().loaded = false;
     // First, so that Raft is not left waiting for a write.
     member.store.close().await;
     stop_raft(&member).await;
     wait_because(&member, Waiting::Stopped);
+}
+
+async fn live_unless_halted(member: &Arc<Member>, admissions: mpsc::Receiver<AdmissionRequest>) {
+    let mut halt = member.halt.subscribe();
+    tokio::select! {
+        biased;
+        _ = halt.wait_for(Option::is_some) => {}
+        () = live(member, admissions) => {}
+    }
+    let why = Waiting::Halted(halt.borrow().clone().unwrap_or_default());
+    tracing::error!("{why}");
+    wait_because(member, why);
+    stop_raft(member).await;
+    std::future::pending().await
 }
 
 async fn live(member: &Arc<Member>, mut admissions: mpsc::Receiver<AdmissionRequest>) {
@@ -107,7 +121,7 @@ async fn start_raft(member: &Arc<Member>) -> Result<Raft, String> {
     let config = Arc::new(config.validate().map_err(|error| error.to_string())?);
     let peers = Peers { member: member.clone(), group: own.charter.group, own_id: own.member };
     let machine = member.machine.clone().lock_owned().await;
-    let applier = Applier { machine, store: member.store.clone() };
+    let applier = Applier { machine, store: member.store.clone(), halt: member.halt.clone() };
     let raft = Raft::new(own.member, config, peers, member.store.clone(), applier).await;
     let raft = raft.map_err(|error| error.to_string())?;
     member.memory.lock().raft = Some(raft.clone());

@@ -28,6 +28,8 @@ pub struct Member {
     pub store: Store,
     pub machine: Arc<tokio::sync::Mutex<Machine>>,
     pub status: watch::Sender<Status>,
+    /// Set to the reason once this member must take no further part.
+    pub halt: watch::Sender<Option<String>>,
     pub admissions: mpsc::Sender<AdmissionRequest>,
     /// Held during a change of seats.
     pub changing_seats: tokio::sync::Mutex<()>,
@@ -83,6 +85,7 @@ impl Member {
             store,
             machine: Arc::new(machine.into()),
             status: watch::Sender::new(status),
+            halt: watch::Sender::default(),
             admissions,
             changing_seats: tokio::sync::Mutex::default(),
             memory: Mutex::default(),

@@ -32,8 +32,11 @@ impl fmt::Display for LogIndex {
 /// lock or a watch channel.
 pub trait StateMachine: Send + Sync + 'static {
     /// Applies one command and returns the reply for whoever proposed it. It must be a pure
-    /// function of the state and the command, also for a command that does not decode.
-    fn apply(&mut self, index: LogIndex, command: &[u8]) -> Bytes;
+    /// function of the state and the command.
+    ///
+    /// An error means that this member cannot do what the others may have done. The member then
+    /// [halts](crate::Group::halt), and reports the error.
+    fn apply(&mut self, index: LogIndex, command: &[u8]) -> io::Result<Bytes>;
 
     /// The whole state as of the last command applied, in one part or more.
     ///

@@ -98,6 +98,9 @@ pub enum Waiting {
     /// A write failed. It starts again by itself when the disk works.
     #[error("this member's disk failed ({0}): free some space or replace the disk")]
     Disk(String),
+    /// Its state machine cannot be trusted to follow the log. This lasts until the process ends.
+    #[error("this member has halted, because {0}")]
+    Halted(String),
     /// It was shut down.
     #[error("this member has been shut down")]
     Stopped,

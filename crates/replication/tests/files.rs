@@ -15,9 +15,9 @@ use tempfile::TempDir;
 struct Tape(Vec<u8>);
 
 impl StateMachine for Tape {
-    fn apply(&mut self, _: LogIndex, command: &[u8]) -> Bytes {
+    fn apply(&mut self, _: LogIndex, command: &[u8]) -> io::Result<Bytes> {
         self.0.extend(command);
-        self.0.clone().into()
+        Ok(self.0.clone().into())
     }
 
     fn snapshot(&mut self) -> Vec<Bytes> {

@@ -145,7 +145,8 @@ impl Graphs {
 
     /// Stops the graphs that the catalog no longer has, and deletes their folders.
     async fn close_dropped(&self, tasks: &mut Tasks) {
-        let layout = self.mirror.state().layout.clone();
+        let state = self.mirror.state();
+        let layout = &state.layout;
         tasks.by_graph.retain(|id, task| {
             let exists = layout.names.values().any(|named| named == id);
             if !exists {
@@ -155,14 +156,14 @@ impl Graphs {
             exists
         });
         let folder = self.folder.clone();
-        let delete = move || {
-            for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-                if !layout.names.values().any(|&id| entry.file_name() == *folder_name(id)) {
-                    folder::remove(&entry.path());
-                }
-            }
+        let list = move || {
+            fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path()).collect()
         };
-        disk().run(delete).await;
+        let mut dropped: Vec<PathBuf> = disk().run(list).await;
+        dropped.retain(|path| !layout.names.values().any(|&id| path.ends_with(folder_name(id))));
+        if !dropped.is_empty() && self.proposer.is_agreed(&state).await {
+            disk().run(move || dropped.iter().for_each(|path| folder::remove(path))).await;
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedMutexGuard, watch};
 
 use super::contents::SavedSnapshot;
 use super::shared::Store;
@@ -30,6 +30,8 @@ impl Machine {
 pub struct Applier {
     pub machine: OwnedMutexGuard<Machine>,
     pub store: Store,
+    /// Where to say why a command could not be applied.
+    pub halt: watch::Sender<Option<String>>,
 }
 
 impl RaftStateMachine<Types> for Applier {
@@ -50,7 +52,9 @@ impl RaftStateMachine<Types> for Applier {
             let reply = match entry.payload {
                 EntryPayload::Blank => Bytes::new(),
                 EntryPayload::Normal(command) => {
-                    machine.state.apply(LogIndex(entry.log_id.index), &command.0)
+                    let applied = machine.state.apply(LogIndex(entry.log_id.index), &command.0);
+                    applied
+                        .inspect_err(|why| drop(self.halt.send_replace(Some(why.to_string()))))?
                 }
                 EntryPayload::Membership(membership) => {
                     machine.meta.last_membership =

@@ -15,8 +15,8 @@ use crate::{Folder, LogIndex, StateMachine};
 struct Nothing;
 
 impl StateMachine for Nothing {
-    fn apply(&mut self, _: LogIndex, _: &[u8]) -> Bytes {
-        Bytes::new()
+    fn apply(&mut self, _: LogIndex, _: &[u8]) -> io::Result<Bytes> {
+        Ok(Bytes::new())
     }
 
     fn snapshot(&mut self) -> Vec<Bytes> {
@@ -35,7 +35,7 @@ impl StoreBuilder<Types, Store, Applier, TempDir> for InFolder {
         let folder = TempDir::new().unwrap();
         let store = Store::new(Folder::open(folder.path()).unwrap());
         let machine = Arc::new(tokio::sync::Mutex::new(Machine::new(Nothing))).lock_owned().await;
-        Ok((folder, store.clone(), Applier { machine, store }))
+        Ok((folder, store.clone(), Applier { machine, store, halt: Default::default() }))
     }
 }
 

@@ -44,7 +44,7 @@ pub struct Ledger {
 static UNCHANGING: &[u8] = b"the end of a snapshot";
 
 impl StateMachine for Ledger {
-    fn apply(&mut self, _: LogIndex, command: &[u8]) -> Bytes {
+    fn apply(&mut self, _: LogIndex, command: &[u8]) -> io::Result<Bytes> {
         let command = u64::from_le_bytes(command.try_into().unwrap());
         let (mut commands, mut judge) = (self.commands.lock(), self.judge.lock());
         let place = commands.len();
@@ -56,7 +56,7 @@ impl StateMachine for Ledger {
         judge.require(agrees, || format!("two commands were applied in place {place}"));
         let allowed = !judge.turned_away.contains(&command);
         judge.require(allowed, || format!("command {command} was turned away, yet applied"));
-        commands.len().to_le_bytes().to_vec().into()
+        Ok(commands.len().to_le_bytes().to_vec().into())
     }
 
     fn snapshot(&mut self) -> Vec<Bytes> {

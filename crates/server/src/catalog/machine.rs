@@ -8,31 +8,40 @@ use shoal_catalog::{Catalogs, States};
 use shoal_replication::{LogIndex, StateMachine};
 use tokio::sync::watch;
 
+use super::agreement::Recent;
 use super::wire;
 
 /// Applies entries, and shows each new state to the rest of the member.
 pub(super) struct Machine {
     catalog: Catalogs,
     shown: watch::Sender<Arc<States>>,
+    recent: Recent,
 }
 
 impl Machine {
-    pub fn new() -> (Self, watch::Receiver<Arc<States>>) {
+    pub fn new(recent: Recent) -> (Self, watch::Receiver<Arc<States>>) {
         let (shown, state) = watch::channel(Arc::default());
-        (Self { catalog: Catalogs::default(), shown }, state)
+        (Self { catalog: Catalogs::default(), shown, recent }, state)
     }
 
     fn show(&self) {
-        self.shown.send_replace(Arc::new(self.catalog.states()));
+        let states = self.catalog.states();
+        self.recent.note(&states);
+        self.shown.send_replace(Arc::new(states));
     }
 }
 
 impl StateMachine for Machine {
-    fn apply(&mut self, _: LogIndex, command: &[u8]) -> Bytes {
-        let verdicts =
-            wire::decode(command).map(|entry| self.catalog.apply(entry)).unwrap_or_default();
+    fn apply(&mut self, index: LogIndex, command: &[u8]) -> io::Result<Bytes> {
+        let Ok((entry, [])) = postcard::take_from_bytes(command) else {
+            return Err(io::Error::other(format!(
+                "entry {index} of the catalog's log cannot be decoded. Run the same release as the \
+                 other servers, or else report this and start it with an empty data folder"
+            )));
+        };
+        let verdicts = self.catalog.apply(entry);
         self.show();
-        wire::encode(&verdicts)
+        Ok(wire::encode(&verdicts))
     }
 
     fn snapshot(&mut self) -> Vec<Bytes> {

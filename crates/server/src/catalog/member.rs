@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::Stream;
-use shoal_catalog::{Command, Cursors, Order, States, Verdict};
+use shoal_catalog::{Command, Cursors, Fingerprints, Order, States, Verdict};
 use shoal_protocol::proto::Envelope;
 use shoal_replication::{Folder, Group, Role};
 use tokio::sync::watch;
@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tonic::Status;
 
 use super::Peers;
+use super::agreement::{self, LogEnd, Recent};
 use super::committer::Committer;
 use super::fence::Fence;
 use super::machine::Machine;
@@ -35,6 +36,7 @@ const STREAM_LIFE: Duration = Duration::from_secs(5);
 pub(crate) struct Member {
     group: Group,
     state: watch::Receiver<Arc<States>>,
+    recent: Recent,
     committer: Committer,
     /// The latest round whose result this member holds, and when its question was asked.
     round: watch::Sender<Option<(Newest, Instant)>>,
@@ -51,16 +53,18 @@ impl Member {
         retention: Duration,
         peers: &Peers,
     ) -> (Self, impl Future<Output = ()> + use<>) {
-        let (machine, state) = Machine::new();
+        let recent = Recent::default();
+        let (machine, state) = Machine::new(recent.clone());
         let (round, diverged) = Default::default();
         let fence = Fence { peers: peers.apart(), state, round, diverged };
         let group = Group::start(config, disk, fence.clone(), machine);
         let (committer, committing) = Committer::new(group.clone(), retention);
         let Fence { state, round, diverged, .. } = fence.clone();
-        let member = Self { group, state, committer, round, diverged, fence };
+        let comparing = agreement::keep_comparing(group.clone(), state.clone(), peers.clone());
+        let member = Self { group, state, recent, committer, round, diverged, fence };
         let confirming = member.clone().keep_confirming(peers.clone());
         (member, async {
-            tokio::join!(committing, confirming);
+            tokio::join!(committing, confirming, comparing);
         })
     }
 
@@ -77,6 +81,13 @@ impl Member {
     /// What this member has applied.
     pub fn state(&self) -> Arc<States> {
         self.state.borrow().clone()
+    }
+
+    /// The fingerprints of this member's states at a point of the log, which it may be about to reach.
+    pub async fn fingerprints(&self, at: LogEnd) -> Option<Fingerprints> {
+        let mut states = self.state.clone();
+        drop(timeout(agreement::PATIENCE, states.wait_for(|it| it.root.revision >= at.0)).await);
+        self.recent.at(at)
     }
 
     /// Returns if this member finds that it has applied entries which the leader has lost.

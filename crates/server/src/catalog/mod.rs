@@ -2,13 +2,14 @@
 //!
 //! Every server runs a [`Member`], but it is idle except on the five servers that are in the Raft
 //! group. The leader gathers commands into entries (`committer`), and monitors the other servers
-//! (`steward`).
+//! (`steward`). The members check that their states are the same (`agreement`).
 //!
 //! The rest of a server never touches its member. It reads the catalog through its [`Mirror`],
 //! which any member feeds, and changes it through its [`Proposer`], which finds the leader. So a
 //! server works the same whether or not it is in the group, and goes on working when its own member
 //! cannot.
 
+mod agreement;
 mod committer;
 mod feed;
 mod fence;

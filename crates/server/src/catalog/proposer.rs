@@ -121,6 +121,12 @@ impl Proposer {
         self.mirror.graph(graph).map(|mirror| mirror.state()).ok_or_else(Error::other_history)
     }
 
+    /// Whether a majority of the members say that they have had this state, which the mirror has just shown.
+    pub async fn is_agreed(&self, state: &State) -> bool {
+        let members = self.mirror.seats().borrow().members.clone();
+        super::agreement::is_agreed(&self.peers, &members, self.graph, state).await
+    }
+
     async fn confirm(&self, deadline: Instant) -> Result<Newest, Error> {
         let asked = Instant::now();
         let newest = self.ask_leader::<Newest>(&Request::Confirm, deadline, &mut false).await;

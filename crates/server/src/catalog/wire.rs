@@ -40,6 +40,8 @@ pub(crate) enum Request {
     LogEnd,
     /// As `Report`, but the answer is `(Report, u64)`, with the report's `memory_bytes`.
     ReportWithMemory(Option<(GraphId, Epoch)>),
+    /// A member answers with `Option<Fingerprints>`, for its states at this revision and leader.
+    Fingerprints((u64, u64)),
 }
 
 /// Who a server is.

@@ -48,7 +48,12 @@ impl Home {
 
     /// The replica in use, if there is any.
     pub fn newest(&self) -> Option<PathBuf> {
-        Some(self.generation(*numbered(&self.0).ok()?.last()?))
+        self.newest_first().next()
+    }
+
+    /// The replica in use, and then the earlier ones that have not been deleted yet.
+    pub fn newest_first(&self) -> impl Iterator<Item = PathBuf> {
+        numbered(&self.0).unwrap_or_default().into_iter().rev().map(|it| self.generation(it))
     }
 
     /// Deletes everything but `kept`.

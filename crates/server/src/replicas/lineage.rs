@@ -16,9 +16,9 @@ use shoal_protocol::history::{BranchId, Lineage};
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Disk;
 use super::folder::{Home, sync_parent};
 use super::messages::{decode, encode};
+use super::{Disk, Ports};
 
 /// The file that records which lineage a server's replicas follow.
 pub(super) struct LineageFile {
@@ -28,30 +28,28 @@ pub(super) struct LineageFile {
 }
 
 impl LineageFile {
-    /// Sets aside the replicas under `root` that hold epochs which `state` has lost. Blocks.
-    pub fn open(path: PathBuf, root: &Path, state: &State) -> io::Result<Self> {
-        let (before, now) = (read(&path)?, &state.layout.lineage);
-        let is_lost = |epoch| match &before {
-            _ if epoch > state.newest() => true,
-            Some(before) => {
-                let mark = before.mark(epoch);
-                now.has_lost(mark) || now.has_passed_by(mark, state.newest())
+    /// Sets aside the replicas under `root` that hold epochs which the catalog has lost. If there are any,
+    /// it waits until a majority of the catalog's members confirm that.
+    pub async fn open(path: PathBuf, root: &Path, ports: &Ports) -> io::Result<Self> {
+        let file = path.clone();
+        let before = ports.disk.run(move || read(&file)).await?;
+        loop {
+            let state = ports.state();
+            let (root, recorded, judge) = (root.to_owned(), before.clone(), state.clone());
+            let lost = ports.disk.run(move || lost_replicas(&root, recorded, &judge)).await?;
+            if lost.is_empty() || ports.catalog.is_agreed(&state).await {
+                let (now, history) = (&state.layout.lineage, state.layout.lineage.history());
+                let set_aside = move |dir: &PathBuf| {
+                    tracing::warn!(replica = %dir.display(), "this replica is of a lost history");
+                    fs::rename(dir, dir.with_extension(format!("lost-{history}")))?;
+                    sync_parent(dir)
+                };
+                ports.disk.run(move || lost.iter().try_for_each(set_aside)).await?;
+                let recorded = before.filter(|before| before == now).map(|before| before.last());
+                return Ok(Self { path, recorded: Mutex::new(recorded) });
             }
-            None => now.is_restored(),
-        };
-        for home in Home::all(root)? {
-            while let Some(dir) = home.newest()
-                && let Ok(Manifest { epoch, .. }) = Manifest::read(&dir)
-                && epoch > Epoch::IMPORT
-                && is_lost(epoch)
-            {
-                tracing::warn!(replica = %dir.display(), %epoch, "this replica is of a lost history");
-                fs::rename(&dir, dir.with_extension(format!("lost-{}", now.history())))?;
-                sync_parent(&dir)?;
-            }
+            ports.catalog.state_after(state.revision).await;
         }
-        let recorded = before.filter(|before| before == now).map(|before| before.last());
-        Ok(Self { path, recorded: Mutex::new(recorded) })
     }
 
     /// Returns once the file covers every epoch of `state`.
@@ -65,6 +63,24 @@ impl LineageFile {
         }
         Ok(())
     }
+}
+
+/// The replicas under `root` that hold epochs which `state` has lost, if they followed the lineage `before`.
+fn lost_replicas(root: &Path, before: Option<Lineage>, state: &State) -> io::Result<Vec<PathBuf>> {
+    let now = &state.layout.lineage;
+    let is_lost = |epoch| match &before {
+        _ if epoch > state.newest() => true,
+        Some(before) => {
+            let mark = before.mark(epoch);
+            now.has_lost(mark) || now.has_passed_by(mark, state.newest())
+        }
+        None => now.is_restored(),
+    };
+    let holds_lost = |dir: &PathBuf| {
+        Manifest::read(dir).is_ok_and(|it| it.epoch > Epoch::IMPORT && is_lost(it.epoch))
+    };
+    let homes = Home::all(root)?;
+    Ok(homes.iter().flat_map(|home| home.newest_first().take_while(holds_lost)).collect())
 }
 
 /// What the file holds, unless it is missing or damaged.

@@ -42,6 +42,10 @@ impl CatalogLink for Catalog {
     async fn newest_epoch(&self, deadline: Instant) -> Result<Epoch, Error> {
         self.proposer.newest_epoch(deadline).await
     }
+
+    async fn is_agreed(&self, state: &State) -> bool {
+        self.proposer.is_agreed(state).await
+    }
 }
 
 /// Runs short jobs on tokio's blocking pool. A rate-limited job gets its own thread, which a

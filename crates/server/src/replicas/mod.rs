@@ -94,8 +94,7 @@ impl Replicas {
         let (root, parts) = (data.join("replicas"), data.join("parts"));
         let job = move || folder::create(&root).and_then(|()| Ok((root, PartStore::open(parts)?)));
         let (root, (parts, appender)) = ports.disk.run(job).await?;
-        let (file, folders, state) = (data.join("lineage"), root.clone(), ports.state());
-        let lineage = ports.disk.run(move || LineageFile::open(file, &folders, &state)).await?;
+        let lineage = LineageFile::open(data.join("lineage"), &root, &ports).await?;
         let replicas = Arc::new(Self {
             lineage,
             ports,
@@ -170,7 +169,11 @@ impl Replicas {
         tasks.spawn(self.clone().report());
         let mut keepers = BTreeMap::new();
         loop {
-            let layout = self.rearrange(&mut tasks, &mut keepers).await;
+            let (state, is_done) = self.rearrange(&mut tasks, &mut keepers).await;
+            let is_due = |new: &State| match is_done {
+                true => new.layout.version != state.layout.version,
+                false => new.revision > state.revision,
+            };
             tokio::select! {
                 biased;
                 Some(ended) = tasks.join_next() => {
@@ -178,17 +181,18 @@ impl Replicas {
                         std::panic::resume_unwind(panic);
                     }
                 }
-                _ = self.ports.state_where(|new| new.layout.version != layout) => {}
+                _ = self.ports.state_where(is_due) => {}
             }
         }
     }
 
-    /// Brings slots and folders into line with the catalog, and returns the layout's version.
+    /// Brings slots and folders into line with the catalog, and returns the state that it went by.
+    /// The flag is false if some folders have yet to be deleted.
     async fn rearrange(
         self: &Arc<Self>,
         tasks: &mut JoinSet<()>,
         keepers: &mut BTreeMap<PartitionId, AbortHandle>,
-    ) -> u64 {
+    ) -> (Arc<State>, bool) {
         // The folders are listed first, so none of them was made by a later state than this one.
         let root = self.root.clone();
         let mut stale = self.ports.disk.run(move || Home::all(&root)).await.unwrap_or_default();
@@ -221,7 +225,12 @@ impl Replicas {
                 });
             }
         }
-        self.ports.disk.run(move || stale.iter().for_each(Home::remove)).await;
-        state.layout.version
+        let may_delete = stale.is_empty()
+            || (self.ports.catalog.is_agreed(&state).await
+                && self.ports.state().layout.version == state.layout.version);
+        if may_delete {
+            self.ports.disk.run(move || stale.iter().for_each(Home::remove)).await;
+        }
+        (state, may_delete)
     }
 }

@@ -59,6 +59,9 @@ pub trait CatalogLink: Send + Sync {
     async fn propose(&self, command: Command, deadline: Instant) -> Result<Outcome, ProposeError>;
     /// An epoch that holds every write acknowledged before this call.
     async fn newest_epoch(&self, deadline: Instant) -> Result<Epoch, Error>;
+    /// Whether a majority of the catalog's members vouch for a recent state. Ask this before giving up a
+    /// replica, since the state came from one member alone.
+    async fn is_agreed(&self, state: &State) -> bool;
 }
 
 /// Which connection a message takes, so that no write queues behind a copy.

@@ -47,6 +47,7 @@ impl Catalog for Server {
                 self.mirror.wait_for(|state| state.revision >= revision).await;
                 wire::encode(&())
             }
+            Request::Fingerprints(at) => wire::encode(&self.member.fingerprints(at).await),
             Request::LogEnd => wire::encode(&self.log_end()),
             Request::Report(epoch) => wire::encode(&self.report_at(epoch).await),
             Request::ReportWithMemory(epoch) => {

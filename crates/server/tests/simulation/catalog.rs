@@ -145,6 +145,10 @@ impl CatalogLink for Process {
         Err(error)
     }
 
+    async fn is_agreed(&self, _: &State) -> bool {
+        true
+    }
+
     async fn newest_epoch(&self, deadline: Instant) -> Result<Epoch, Error> {
         let world = self.world.clone();
         let ask = async move {
