@@ -107,10 +107,7 @@ class Graph(Reader):
 
     @property
     def num_nodes(self) -> int:
-        """How many nodes the graph stores. It asks the cluster.
-
-        With `drop_idle`, a dropped node counts until compaction frees it. `ids()` is exact.
-        """
+        """How many nodes the graph has. It asks the cluster."""
         return int(self._client.describe(None)["nodes"])
 
     @property

@@ -197,6 +197,7 @@ def test_an_idle_node_is_dropped_skipped_and_created_anew(start_cluster):
     assert loader.skipped == 2
     graph.write(ids=[1], x=ROW, row_time=[17])
     assert graph.sample([1], [-1]).x.tolist() == ROW.tolist()
+    assert graph.num_nodes == 3  # Node 2 has gone, and node 1 counts once.
 
 
 def test_timestamps_keep_their_unit_and_have_limits(start_cluster):

@@ -130,6 +130,16 @@ impl Nodes {
         imported.into_iter().chain(written.into_iter().flatten())
     }
 
+    /// How many nodes exist at an epoch. In a graph that drops idle nodes, this reads every slot.
+    pub fn count(&self, when: &When) -> u64 {
+        if self.drops_idle { self.existing(when).count() as u64 } else { when.rows }
+    }
+
+    fn existing(&self, when: &When) -> impl Iterator<Item = Life> {
+        let lives = (0..self.slot_count).map(|slot| self.slots.life(slot));
+        lives.filter(|life| life.exists_at(when.epoch, when.horizon))
+    }
+
     /// Appends up to `limit` of the nodes that exist at an epoch, after the first `from`, in order of row.
     pub fn scan(&self, when: &When, from: u64, limit: usize, nodes: &mut Vec<Handle>) {
         if !self.drops_idle {
@@ -137,9 +147,7 @@ impl Nodes {
         }
         let (epoch, mut all) = self.scanned.lock().clone();
         if epoch != when.epoch {
-            let lives = (0..self.slot_count).map(|slot| self.slots.life(slot));
-            let lives = lives.filter(|life| life.exists_at(when.epoch, when.horizon));
-            let mut handles = Vec::from_iter(lives.map(|life| life.handle));
+            let mut handles = Vec::from_iter(self.existing(when).map(|life| life.handle));
             handles.sort_unstable();
             all = handles.into();
         }

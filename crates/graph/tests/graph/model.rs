@@ -268,6 +268,7 @@ impl Model {
         let (present, absent): (Vec<Handle>, Vec<Handle>) =
             self.handles.iter().partition(|&&node| self.exists(node, epoch));
         assert_eq!(view.clock(), self.clock(epoch));
+        assert_eq!(view.count_nodes(), present.len() as u64);
 
         let mut scanned = Vec::new();
         for from in (0..self.handles.len() as u64 + 7).step_by(7) {
