@@ -59,16 +59,27 @@ def ids(name: str, value: Any) -> Ids:
     return result
 
 
+def floats(name: str, value: Any, dtype: Any) -> NDArray[Any]:
+    """`value` as an array. Python's own numbers have no width, so they become `dtype`."""
+    given = array(name, value)
+    plain = isinstance(value, list | tuple) and not any(hasattr(row, "dtype") for row in value)
+    if not (plain and given.dtype.kind in "bif"):
+        return given
+    with np.errstate(over="ignore"):
+        rounded: NDArray[Any] = given.astype(dtype)
+    if len(large := given[np.isinf(rounded) & np.isfinite(given)]):
+        raise InvalidArgument(
+            f"{name} holds {large[0]:g}, which is too large for {rounded.dtype}: scale or clip it"
+        )
+    return rounded
+
+
 def rows(value: Any, count: int, dim: int, dtype: str) -> bytes:
     """The bytes of `count` rows, which must already be of the graph's type."""
     if _is_tensor(value) and str(value.dtype) == "torch.bfloat16":
         x, given = array("x", value.detach().view(sys.modules["torch"].int16)), "bfloat16"
     else:
-        x = array("x", value)
-        plain = isinstance(value, list | tuple) and not any(hasattr(row, "dtype") for row in value)
-        if plain and x.dtype.kind in "if":
-            # Python's numbers have no width of their own.
-            x = _rounded(x, np.float32 if dtype == "bfloat16" else NUMPY_DTYPES[dtype])
+        x = floats("x", value, np.float32 if dtype == "bfloat16" else NUMPY_DTYPES[dtype])
         given = "bfloat16" if x.dtype == np.uint16 and dtype == "bfloat16" else str(x.dtype)
     if count == 0 and x.size == 0:
         return b""
@@ -150,16 +161,6 @@ def flag(name: str, value: Any) -> bool:
     if not isinstance(value, bool | np.bool_):
         raise InvalidArgument(f"{name} must be True or False, not {value!r}")
     return bool(value)
-
-
-def _rounded(x: NDArray[Any], dtype: Any) -> NDArray[Any]:
-    with np.errstate(over="ignore"):
-        rounded: NDArray[Any] = x.astype(dtype)
-    if len(overflowed := x[np.isinf(rounded) & np.isfinite(x)]):
-        raise InvalidArgument(
-            f"x holds {overflowed[0]:g}, which is too large for {rounded.dtype}: scale or clip it"
-        )
-    return rounded
 
 
 def _is_tensor(value: Any) -> bool:

@@ -137,20 +137,22 @@ def int64s(name: str, value: Any, count: int) -> Times:
 
 
 def edge_attr(value: Any, count: int, dim: int) -> bytes:
-    """The bytes of the attributes of `count` edges, rounded to float32 as an import rounds them."""
-    given = _checks.array("edge_attr", value)
+    """The bytes of the attributes of `count` edges, which must already be float32."""
+    given = _checks.floats("edge_attr", value, np.float32)
     if dim == 0:
         raise InvalidArgument(
             "this graph was imported without edge attributes: leave out edge_attr"
         )
-    if given.dtype.kind not in "fiub":
-        raise InvalidArgument(f"edge_attr must hold numbers, but holds {given.dtype}")
+    if given.dtype != np.float32 and given.size > 0:
+        raise InvalidArgument(
+            f"edge_attr holds {given.dtype}, but edge attributes are float32: pass float32"
+        )
     if given.shape != (count, dim) and not (given.shape == (count,) and (dim == 1 or count == 0)):
         raise InvalidArgument(
             f"edge_attr must have shape ({count}, {dim}), one row for each edge,"
             f" but has shape {given.shape}"
         )
-    return given.astype(np.float32, copy=False).tobytes()
+    return given.tobytes()
 
 
 def _datetime64(moment: Any) -> Any:

@@ -148,6 +148,7 @@ class Graph(Reader):
             ids, x: Nodes and their new rows, of the graph's `dtype`. A new id makes a node.
             time, edge_attr, e_id: One for each edge, if the graph was imported with them. An edge
                 that is earlier than the graph's clock gets the clock as its time: see `Ack.late`.
+                An array of attributes must be float32.
             row_time: From when each row holds. By default a row is as late as the write's last
                 edge, except that a new node's first row is as early as that node's first edge.
             create_missing: Creates each end that does not exist, with a row of zeros. It never

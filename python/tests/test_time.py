@@ -33,7 +33,7 @@ def load(start_cluster):
 
 def write_edges(graph, src, dst, time, **more):
     count = len(src)
-    columns = {"edge_attr": np.zeros((count, 2)), "e_id": 10_000 + np.arange(count)}
+    columns = {"edge_attr": np.zeros((count, 2), np.float32), "e_id": 10_000 + np.arange(count)}
     return graph.write(src=src, dst=dst, time=time, **columns | more)
 
 
@@ -198,6 +198,21 @@ def test_an_idle_node_is_dropped_skipped_and_created_anew(start_cluster):
     graph.write(ids=[1], x=ROW, row_time=[17])
     assert graph.sample([1], [-1]).x.tolist() == ROW.tolist()
     assert graph.num_nodes == 3  # Node 2 has gone, and node 1 counts once.
+
+
+def test_edge_attributes_of_another_type_are_refused_like_rows(start_cluster):
+    edges = {"src": [1], "dst": [2], "amount": [1.0]}
+    graph = shoal.import_graph(start_cluster(1).address, edges=edges, edge_attr="amount")
+    for wrong, words in [
+        (np.array([0.1]), "holds float64"),
+        (np.array([2**24 + 1]), "holds int64"),
+        ([1e39], "too large"),
+    ]:
+        with pytest.raises(shoal.InvalidArgument, match=words):
+            graph.write(src=[1], dst=[2], edge_attr=wrong)
+    graph.write(src=[1], dst=[2], edge_attr=[0.1])
+    graph.write(src=[1], dst=[2], edge_attr=np.float32([0.2]))
+    assert sorted(graph.sample([1], [-1]).edge_attr[:, 0]) == list(np.float32([0.1, 0.2, 1.0]))
 
 
 def test_timestamps_keep_their_unit_and_have_limits(start_cluster):
