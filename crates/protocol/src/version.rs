@@ -35,6 +35,8 @@ pub const LISTED_BOOKMARKS: u8 = 9;
 pub const WHOLE_MEMORY: u8 = 9;
 /// From this version on, the members of the catalog compare their states.
 pub const COMPARED_STATES: u8 = 9;
+/// From this version on, the catalog itself keeps a graph from losing the table of its string ids.
+pub const GUARDED_NAMES: u8 = 9;
 
 /// With this variable, as in `8-9`, a debug build poses as another release, for tests of upgrades.
 const POSE_AS: &str = "SHOAL_POSE_AS_VERSIONS";

@@ -11,6 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{MAX_GRAPHS, check_graph_name};
+use shoal_protocol::version::GUARDED_NAMES;
+use shoal_types::names::NameTable;
 use shoal_types::{GraphId, Schema};
 
 use super::{Catalog, invalid};
@@ -118,6 +120,14 @@ impl Catalogs {
                 Order::Command(_, command) if is_for_cluster(&command) => {
                     verdicts[at] = self.change_cluster(&command);
                 }
+                Order::Command(Some(graph), command)
+                    if matches!(*command, Command::CommitImport { .. })
+                        && self.lacks_names(graph) =>
+                {
+                    verdicts[at] = invalid(
+                        "the graph's string ids were dropped during its import; run it again",
+                    );
+                }
                 Order::Command(graph, command) => {
                     if let Some((places, commands)) =
                         graph.map(|id| by_graph.entry(id).or_default())
@@ -199,6 +209,24 @@ impl Catalogs {
         verdict
     }
 
+    /// Whether this is an unfinished import with string ids, whose companion does not hold them. The
+    /// companion is imported first, and can be dropped until the graph's own import has begun.
+    fn lacks_names(&self, id: GraphId) -> bool {
+        let layout = &self.root.state.layout;
+        let unfinished = self.graphs.get(&id).filter(|graph| graph.require_graph().is_err());
+        let Some(table) = unfinished.and_then(name_table).filter(|_| layout.uses(GUARDED_NAMES))
+        else {
+            return false;
+        };
+        let holds_table =
+            |it: &Catalog| it.require_graph().is_ok() && name_table(it) == Some(table);
+        layout.names.iter().any(|(name, &named)| {
+            named == id
+                && !name.starts_with(COMPANION_PREFIX)
+                && !self.named(&companion(name)).is_ok_and(holds_table)
+        })
+    }
+
     fn forget_aborted_imports(&mut self) {
         let before = self.graphs.len();
         self.graphs.retain(|_, graph| graph.state.schema().is_some());
@@ -209,6 +237,14 @@ impl Catalogs {
 
     fn drop_graph(&mut self, name: &str) -> Verdict {
         self.named(name)?;
+        if let Some(owner) = name.strip_prefix(COMPANION_PREFIX)
+            && self.root.state.layout.uses(GUARDED_NAMES)
+            && self.named(owner).is_ok_and(|graph| name_table(graph).is_some())
+        {
+            return invalid(format!(
+                "{name} holds the string ids of the graph {owner}: drop {owner} instead"
+            ));
+        }
         let names = &mut self.root.edit().names;
         for id in [name, &companion(name)].into_iter().filter_map(|name| names.remove(name)) {
             self.graphs.remove(&id);
@@ -234,6 +270,10 @@ impl Catalogs {
         let graph = self.root.state.layout.names.get(name).and_then(|id| self.graphs.get(id));
         graph.ok_or_else(|| Refusal::Invalid(shoal_protocol::Error::no_graph(name).to_string()))
     }
+}
+
+fn name_table(graph: &Catalog) -> Option<NameTable> {
+    graph.state.schema()?.names
 }
 
 fn companion(name: &str) -> String {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use shoal_catalog::*;
 use shoal_protocol::ServerId;
-use shoal_types::{Epoch, GraphId};
+use shoal_types::names::NameTable;
+use shoal_types::{Epoch, GraphId, Schema};
 
 use crate::rig::*;
 
@@ -115,4 +116,35 @@ fn a_swap_or_a_drop_acts_once_and_takes_the_companion_along() {
     assert_eq!(cluster.names(), [("a", 2)]);
     assert_eq!(cluster.write(1), Err(Refusal::NoGraph));
     assert_eq!(cluster.write(2), Ok(Epoch(2)));
+}
+
+#[test]
+fn a_graph_keeps_its_string_ids_wherever_a_drop_of_them_falls_in_its_import() {
+    let begin = |name: &str, id| {
+        let names = Some(NameTable { digest: 1, width: 8 });
+        let schema = Box::new(Schema { names, ..schema(id, 3) });
+        Order::BeginImport { name: name.into(), schema, fingerprint: 1 }
+    };
+    let commit = |id| {
+        Order::Command(Some(GraphId(id)), Box::new(Rig::imported(3, 3).import(id, &[0, 1, 2])))
+    };
+    for at in 0..=4 {
+        let mut cluster = Cluster::holding(&[]);
+        let mut orders = vec![begin(".a", 1), commit(1), begin("a", 2), commit(2)];
+        orders.insert(at, Order::Drop { name: ".a".into(), nonce: 100 });
+        let is_dropped = Vec::from_iter(orders.into_iter().map(|it| cluster.send(it)))[at].is_ok();
+        let is_readable = cluster.mirror.graphs[&GraphId(2)].newest() == Epoch::IMPORT;
+        assert_eq!(
+            (is_dropped, is_readable),
+            (at == 1 || at == 2, !is_dropped),
+            "dropped after {at}"
+        );
+
+        // The same import, run again, finishes the graph.
+        if is_dropped {
+            for order in [begin(".a", 3), commit(3), commit(2)] {
+                cluster.send(order).unwrap();
+            }
+        }
+    }
 }

@@ -63,7 +63,8 @@ impl Server {
     }
 
     /// Refuses to part a graph from the companion that holds its string ids. A companion that an
-    /// unfinished import left without its graph may be dropped.
+    /// unfinished import left without its graph may be dropped. The catalog checks a drop again, since an
+    /// import may begin meanwhile.
     async fn protect_string_ids(&self, order: &Order, deadline: Instant) -> Result<(), Error> {
         let owner = match order {
             Order::Swap { names, .. } => {
