@@ -26,6 +26,8 @@ pub struct Memory {
     pub needed_bytes: f64,
     /// What the trainers on its machine take, with their shared cache.
     pub trainers_bytes: f64,
+    /// What the server keeps free, and so cannot use for its replicas.
+    pub reserve_bytes: f64,
     /// How fast new edges and nodes raise the memory needed, just after the import.
     pub growth_bytes_per_day: f64,
     /// With a window, the memory needed once all the imported edges have expired.
@@ -40,18 +42,41 @@ pub struct Memory {
 impl Memory {
     pub(crate) fn of(scenario: &Scenario, batch: &Batch) -> Self {
         let Scenario { graph, load, servers, trainers, .. } = *scenario;
-        let held = |nodes: f64, edges: f64| {
-            let structure = nodes * NODE_BYTES + 2.0 * edges * ENTRY_BYTES;
-            let edge_data = 2.0 * edges * graph.edge_data_bytes;
-            scenario.share_held()
-                * (nodes * graph.row_bytes + (structure + edge_data) * (1.0 + UNMERGED))
-        };
-        let replicas_bytes = held(graph.nodes, graph.edges);
-        let needed_bytes = SPARE * replicas_bytes;
         let batches = BATCHES_HELD * f64::from(trainers.count.div_ceil(servers.count));
         let beside = load.cache_bytes + batches * batch.nodes * load.row_bytes;
         let trainers_bytes = if scenario.beside_servers { beside } else { 0.0 };
-        let limit_bytes = scenario.server_memory_bytes - trainers_bytes;
+        let total_bytes = scenario.server_memory_bytes as u64;
+        let machine = shoal_memory::Memory { total_bytes, available_bytes: None };
+        let free_bytes = scenario.server_memory_bytes - trainers_bytes;
+
+        // A server is full when its rows no longer fit, or when its lists and nodes alone make it refuse writes.
+        let row_reserve = machine.row_reserve_bytes() as f64;
+        let all = Self::within(scenario, graph.row_bytes, free_bytes - row_reserve);
+        let fixed = Self::within(scenario, 0.0, most_fixed_bytes(machine, free_bytes));
+        let write_reserve = machine.write_reserve_bytes(fixed.needed_bytes as u64) as f64;
+        let days = [all.days_until_full, fixed.days_until_full];
+        Self {
+            trainers_bytes,
+            reserve_bytes: row_reserve.max(write_reserve - (all.needed_bytes - fixed.needed_bytes)),
+            days_until_full: days.into_iter().flatten().reduce(f64::min),
+            longest_window_days: all
+                .longest_window_days
+                .zip(fixed.longest_window_days)
+                .map(|(a, b)| a.min(b)),
+            ..all
+        }
+    }
+
+    /// How replicas with rows of `row_bytes` grow towards `limit_bytes`.
+    fn within(scenario: &Scenario, row_bytes: f64, limit_bytes: f64) -> Self {
+        let Scenario { graph, load, .. } = *scenario;
+        let held = |nodes: f64, edges: f64| {
+            let structure = nodes * NODE_BYTES + 2.0 * edges * ENTRY_BYTES;
+            let edge_data = 2.0 * edges * graph.edge_data_bytes;
+            scenario.share_held() * (nodes * row_bytes + (structure + edge_data) * (1.0 + UNMERGED))
+        };
+        let replicas_bytes = held(graph.nodes, graph.edges);
+        let needed_bytes = SPARE * replicas_bytes;
 
         let edges_per_day = load.edges_per_s * DAY_S;
         let new_nodes = SPARE * held(edges_per_day * NODES_AN_EDGE, 0.0);
@@ -74,11 +99,19 @@ impl Memory {
         Self {
             replicas_bytes,
             needed_bytes,
-            trainers_bytes,
+            trainers_bytes: 0.0,
+            reserve_bytes: 0.0,
             growth_bytes_per_day,
             after_window_bytes,
             longest_window_days: longest_window_days.filter(|&days| graph.timed && days > 0.0),
             days_until_full,
         }
     }
+}
+
+/// The most lists and nodes that fit in `free_bytes` beside the reserve that they need.
+fn most_fixed_bytes(machine: shoal_memory::Memory, free_bytes: f64) -> f64 {
+    // The reserve grows more slowly than the lists, so each round comes closer.
+    (0..32)
+        .fold(free_bytes, |fixed, _| free_bytes - machine.write_reserve_bytes(fixed as u64) as f64)
 }

@@ -178,6 +178,7 @@ fn describe_memory(memory: &Memory) -> Vec<(&'static str, String)> {
     let (held, needed) = (size(memory.replicas_bytes), size(memory.needed_bytes));
     let mut lines =
         vec![("memory", format!("{held} a server; {needed} with room to stand in for a dead one"))];
+    lines.push(("", format!("{} more that a server keeps free", size(memory.reserve_bytes))));
     if memory.trainers_bytes > 0.0 {
         lines.push(("", format!("{} more for its trainers", size(memory.trainers_bytes))));
     }

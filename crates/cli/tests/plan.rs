@@ -63,6 +63,20 @@ fn writes_fill_memory_and_a_graph_may_never_fit() {
 }
 
 #[test]
+fn a_graph_fits_only_beside_the_reserve() {
+    // Wide rows meet the reserve that rows leave, and long lists the one that writes leave.
+    for (graph, too_little) in [("--edges 1e9 --dim 256", 1.1), ("--edges 400e9 --dim 1", 1.12)] {
+        let arguments = format!("--nodes 50e6 {graph} --servers 64 --trainers 1");
+        let needed = number(&plan(&arguments)["memory"]["needed_bytes"]);
+        let days = |share: f64| {
+            let plan = plan(&format!("{arguments} --server-memory {}", (needed * share) as u64));
+            number(&plan["memory"]["days_until_full"])
+        };
+        assert!(days(too_little) == 0.0 && days(1.15) > 0.0, "{graph}");
+    }
+}
+
+#[test]
 fn a_window_that_fits_stops_the_growth_and_edge_data_shortens_it() {
     let memory = |more: &str| plan(&format!("{L} {more}"))["memory"].clone();
     let longest = number(&memory("--time")["longest_window_days"]);

@@ -15,6 +15,20 @@ pub struct Memory {
 }
 
 impl Memory {
+    /// What a server's feature rows leave free for requests, compaction and the kernel's cache.
+    pub fn row_reserve_bytes(self) -> u64 {
+        (self.total_bytes / 10).clamp(160 << 20, 8 << 30).min(self.total_bytes / 2)
+    }
+
+    /// What a server's writes must leave free, when its lists and nodes take `fixed_bytes`.
+    ///
+    /// Requests need a little of it, compaction needs a second copy of the few stripes that it
+    /// rewrites, and the rest is for the writes that are under way.
+    pub fn write_reserve_bytes(self, fixed_bytes: u64) -> u64 {
+        let reserve = (32 << 20) + (fixed_bytes / 2).min(96 << 20) + fixed_bytes / 8;
+        reserve.min(self.total_bytes / 2)
+    }
+
     /// For callers whose behaviour must not depend on the machine.
     pub const AMPLE: Self = Self { total_bytes: u64::MAX, available_bytes: Some(u64::MAX) };
 

@@ -37,27 +37,18 @@ const GRANTED_BYTES: u64 = 16 << 20;
 const SCRUB_BYTES_PER_S: u64 = 128 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 
-/// The memory that rows leave for requests, compaction and the kernel's cache.
-fn reserve_bytes(memory: Memory) -> u64 {
-    (memory.total_bytes / 10).clamp(160 << 20, 8 << 30).min(memory.total_bytes / 2)
-}
-
 /// What lists and nodes of `fixed_bytes` may still grow into, and how much of that writes must leave free.
-///
-/// Requests need a little of the reserve, compaction needs a second copy of the few stripes that it
-/// rewrites, and the rest is for the writes that are under way.
 fn gauge(memory: Memory, free: u64, fixed_bytes: u64) -> Gauge {
     if let Some(granted) = GRANTED_BYTES.checked_sub(fixed_bytes) {
         return Gauge { free: free.max(granted), reserve: 0 };
     }
-    let reserve = (32 << 20) + (fixed_bytes / 2).min(96 << 20) + fixed_bytes / 8;
-    Gauge { free, reserve: reserve.min(memory.total_bytes / 2) }
+    Gauge { free, reserve: memory.write_reserve_bytes(fixed_bytes) }
 }
 
 /// The most memory that this server's replicas can have.
 pub(crate) fn memory_limit_bytes() -> u64 {
     let memory = Memory::now();
-    memory.total_bytes - reserve_bytes(memory)
+    memory.total_bytes - memory.row_reserve_bytes()
 }
 
 /// Divides `budget` in proportion to what each replica wants, and any surplus equally.
@@ -111,7 +102,7 @@ impl Budget {
     pub(super) fn divide(&self, memory: Memory) -> Vec<Arc<Replica>> {
         let replicas = self.replicas();
         let Some(available_bytes) = memory.available_bytes else { return replicas };
-        let reserve = reserve_bytes(memory);
+        let reserve = memory.row_reserve_bytes();
         if available_bytes < 2 * reserve {
             allocator::release_freed();
         }
