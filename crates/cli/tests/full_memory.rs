@@ -5,12 +5,14 @@
 mod common;
 
 use std::process::Output;
+use std::time::Duration;
 
 use common::*;
 use shoal_check::MemoryLimit;
-use shoal_client::{Client, Options, Source, Write};
+use shoal_client::{Call, Client, Options, Source, Write};
 use shoal_local::{Cluster, Plan};
 use shoal_protocol::Error;
+use shoal_protocol::limits::MEMORY_FULL;
 use shoal_protocol::status::ClusterStatus;
 use tempfile::TempDir;
 
@@ -56,6 +58,10 @@ impl SmallServers {
 
     /// Writes edges all over the graph, and sends them again until the outcome is known.
     fn write(&mut self) -> Result<(), Error> {
+        self.write_through(&self.client.clone(), &BRIEFLY)
+    }
+
+    fn write_through(&mut self, client: &Client, call: &Call) -> Result<(), Error> {
         self.time += 1;
         let ends = |step| Vec::from_iter((0..WRITE_EDGES).map(|edge| (edge + step) % NODES));
         let write = Write {
@@ -66,7 +72,7 @@ impl SmallServers {
             key: Some(&self.time.to_string()),
             ..Default::default()
         };
-        let mut outcome = self.client.write(&write, &BRIEFLY);
+        let mut outcome = client.write(&write, call);
         if matches!(outcome, Err(Error::WriteInDoubt { .. })) {
             self.assert_none_was_killed();
             outcome = self.client.write(&write, &CALL);
@@ -117,6 +123,12 @@ fn writes_are_refused_before_memory_is_full_and_go_on_once_edges_expire() {
             && servers.status().is_some_and(|it| !it.healthy && it.problems.iter().any(says_so))
     });
     servers.assert_every_write_is_read();
+    // The refusal does not wait for a deadline, even if there is none to speak of.
+    let options = Options { timeout: Duration::from_secs(3600), ..Options::default() };
+    let patient = Client::connect(servers.cluster.address(), options).unwrap();
+    eventually("a patient writer is refused", || {
+        servers.write_through(&patient, &CALL).is_err_and(|it| it.to_string().contains(MEMORY_FULL))
+    });
 
     servers.limits.drain(..).for_each(|limit| assert!(limit.lift() <= LIMIT_BYTES));
     servers.cluster.kill_all();

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use shoal_protocol::limits::MEMORY_FULL;
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, GRAPH_HEADER, MARK_HEADER, ServerId, majority, proto};
 use shoal_scheduler::Attempts;
@@ -35,6 +36,8 @@ const WAIT_FOR_CERTAINTY: Duration = Duration::from_millis(2100);
 /// After a late refusal, the other copies still have this long. Gateways that waited for the same
 /// election answer at nearly the same time.
 const WAIT_AFTER_REFUSAL: Duration = Duration::from_millis(300);
+/// While servers say that their memory is full, no further copy is sent this long after the call began.
+const WAIT_FOR_MEMORY: Duration = Duration::from_millis(1500);
 
 /// How long a server may be silent before another is sent the same call.
 #[derive(Clone, Copy)]
@@ -168,8 +171,10 @@ impl Cluster {
                     silent.iter().for_each(|&slow| lock(&process.health).strike(slow, now));
                     // A copy sent with no time to be answered could only add doubt.
                     let outcome = outcome.borrow();
-                    let useful = !outcome.is_refused()
-                        && (!outcome.any_failed() || deadline.left() > allowed / 4);
+                    let is_hopeless = outcome.is_refused()
+                        || (outcome.is_memory_full() && now >= began + WAIT_FOR_MEMORY);
+                    let useful =
+                        !is_hopeless && (!outcome.any_failed() || deadline.left() > allowed / 4);
                     (silent.len() < MAX_COPIES && useful).then(|| route.next(silent, now))?
                 };
                 let is_first = attempts.sent() == 0;
@@ -236,6 +241,10 @@ impl Outcome {
 
     fn any_failed(&self) -> bool {
         self.refusal.is_some() || self.transport.is_some()
+    }
+
+    fn is_memory_full(&self) -> bool {
+        self.refusal.as_ref().is_some_and(|error| error.to_string().contains(MEMORY_FULL))
     }
 
     fn note(&mut self, address: &str, status: &Status) {

@@ -23,6 +23,9 @@ pub const GATEWAY_HEADER: &str = "shoal-gateway";
 
 /// The words in a refusal for lack of disk or memory, by which gateways and importers recognize it.
 pub const NEARLY_FULL: &str = "is nearly full";
+/// Those words, if it is memory that is short. Unlike a disk, it is not freed by the next checkpoint, so a
+/// write does not wait for it.
+pub const MEMORY_FULL: &str = "the memory is nearly full";
 
 impl crate::proto::WriteRequest {
     /// The size of a write, or the error if that is over [`MAX_WRITE_BYTES`].

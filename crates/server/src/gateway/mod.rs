@@ -42,6 +42,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_catalog::{Ack, Births, Command, Commit, Outcome, Refusal, State, WriteId};
 use shoal_protocol::limits::MAX_WRITE_BYTES;
+use shoal_protocol::limits::MEMORY_FULL;
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::version::SETTLED_RACES;
 use shoal_protocol::{Error, ServerId};
@@ -184,8 +185,16 @@ impl Gateway {
             let work = move || (Split::new(&schema, &placed, resolved, &homes, settles), placed);
             let split;
             (split, write) = self.compute(bytes + zeros, work).await;
-            if let Some(ack) = self.commit(schema.graph, &split, settles, name, deadline).await? {
-                return Ok(ack);
+            match self.commit(schema.graph, &split, settles, name, deadline).await {
+                Ok(Some(ack)) => return Ok(ack),
+                Ok(None) => {}
+                // A key that has been committed needs no memory to be acknowledged again.
+                Err(full @ Error::Unavailable { .. })
+                    if full.to_string().contains(MEMORY_FULL) && Instant::now() < deadline =>
+                {
+                    return self.refuse(write, bytes, full, deadline).await;
+                }
+                Err(error) => return Err(error),
             }
             losses.note(began);
             if Instant::now() + RETRY >= deadline {

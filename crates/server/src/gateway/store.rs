@@ -8,6 +8,9 @@
 //! The parts of a write that fails stay on disk for a minute, so a writer that keeps trying would fill
 //! the servers that still have room. A write that needs a server whose disk was full therefore goes to
 //! the full servers first, and to the others only once enough of those have taken it.
+//!
+//! If a part cannot become durable because servers stay short of memory, the write is refused without
+//! waiting for its deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +20,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use shoal_catalog::{Receipt, State, WriteId};
-use shoal_protocol::limits::NEARLY_FULL;
+use shoal_protocol::limits::{MEMORY_FULL, NEARLY_FULL};
 use shoal_protocol::{Error, ServerId, majority};
 use shoal_types::{GraphId, PartitionId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -33,6 +36,8 @@ use crate::replicas::messages::{Store, Stored};
 const LINGER: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const MAX_RETRY: Duration = Duration::from_millis(320);
+/// A server that lacks memory for this long has measured it again, so it has not just overestimated a burst.
+const LASTING_SHORTAGE: Duration = Duration::from_millis(550);
 
 /// One server's share in a write.
 #[derive(Default)]
@@ -43,6 +48,8 @@ struct Holder {
     /// How long the next call to it waits.
     pause: Duration,
     problem: Option<String>,
+    /// Since when it has answered only that its memory is full.
+    short_since: Option<Instant>,
 }
 
 /// Returns the receipts for a commit by `state`'s layout, or names the partitions that are not ready.
@@ -113,6 +120,12 @@ pub(super) async fn store(
                 waiting.remove(partition);
             }
         }
+        if holders[&server].has_lasting_shortage() {
+            let starved = starved(state, split, &holders);
+            if !starved.is_empty() {
+                return Err(no_majority(starved, holders[&server].problem.clone()));
+            }
+        }
         if let Some(holder) = holders.get_mut(&server)
             && holder.touched.iter().any(|p| waiting.contains(p) && !holder.keeping_up.contains(p))
         {
@@ -126,7 +139,13 @@ pub(super) async fn store(
 }
 
 impl Holder {
+    fn has_lasting_shortage(&self) -> bool {
+        self.short_since.is_some_and(|since| since.elapsed() >= LASTING_SHORTAGE)
+    }
+
     fn hear(&mut self, server: ServerId, answer: Result<Stored, String>) {
+        let is_short = answer.as_ref().is_err_and(|problem| problem.contains(MEMORY_FULL));
+        self.short_since = is_short.then(|| self.short_since.unwrap_or_else(Instant::now));
         match answer {
             Ok(Stored { receipt, keeping_up }) => {
                 // Only the first answer came with parts. A later one may be from a later incarnation.
@@ -139,6 +158,14 @@ impl Holder {
             Err(problem) => self.problem = Some(problem),
         }
     }
+}
+
+/// The partitions whose parts cannot become durable without a server that stays short of memory.
+fn starved(state: &State, split: &Split, holders: &BTreeMap<ServerId, Holder>) -> Vec<PartitionId> {
+    let has_room = |server| !holders[&server].has_lasting_shortage();
+    let is_starved =
+        |&it: &PartitionId| state.placement(it).is_some_and(|it| !it.is_durable(has_room));
+    split.parts.keys().copied().filter(is_starved).collect()
 }
 
 /// Whether some part cannot become durable without one of these servers.
