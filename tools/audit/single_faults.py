@@ -191,7 +191,8 @@ class SingleFaults(BaseScenario):
     def fold(self, then=None):
         """Writes edges until a server begins a fold, and perhaps kills that server in it."""
         me, rng, before = self.me, self.rng, self.stripes()
-        for _ in range(40):
+        # A partition merges its lists after about half a million new entries of its own.
+        for _ in range(max(40, 15 * len(self.status["partitions"]))):
             me.send(me.compose([], rng.choices(me.ids, k=25_000), rng.choices(me.ids, k=25_000)))
             for _ in range(20):
                 if begun := self.stripes() - before:
