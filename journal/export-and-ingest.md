@@ -92,3 +92,11 @@ Three more things stood between an export and the same graph.
 
 A page asked 16,000 nodes for their next version, and the server read and checksummed all of each node's versions to find it. With 200 versions that is 200 times the work. Now the server reads only the rows that it sends, and
 each stretch of versions is as long as all before it, so counting past them adds up to about twice the versions, as long as a node has no more than a page of them.
+
+## Sequences on a graph that drops idle nodes
+
+The model-based test used to leave these out. Once it drew them, 187 of 600 seeds had a valid sequence refused, because a replica that was behind made a node seem nearly idle. A gateway now
+looks again, at the newest epoch, before it refuses.
+
+Reading that check showed a wrong answer too. It ignored nodes that were missing, although another write could create one before the commit, and it could then go idle part way through the sequence.
+A missing node now counts as active at the clock that its replica had. With that taken out, 500 random seeds still passed, so a scripted test plays the race.

@@ -35,8 +35,17 @@ const ID_TIME: Duration = Duration::from_nanos(250);
 /// How long a server that failed or was hedged past is asked only if no other can be.
 const SHUNNED: Duration = Duration::from_secs(1);
 
-/// An id's node, or else an epoch that does not hold the id.
-pub(super) type Answer = Result<Found, Epoch>;
+/// What the directory says of one id.
+pub(super) type Answer = Result<Found, Missing>;
+
+/// An id that has no node.
+#[derive(Clone, Copy)]
+pub(super) struct Missing {
+    /// An epoch that does not hold it.
+    pub epoch: Epoch,
+    /// If another write has created it since, then at this time or later.
+    pub clock: Time,
+}
 
 /// A node that exists.
 #[derive(Clone, Copy)]
@@ -104,7 +113,7 @@ impl Directory {
         let departure =
             || if with_activity { self.active_rounds.departure() } else { self.rounds.departure() };
         let mut open = by_shard(schema, ids);
-        let mut handles = vec![Err(at_least); ids.len()];
+        let mut handles = vec![Err(Missing { epoch: at_least, clock: Time::MIN }); ids.len()];
         let mut calls = FuturesUnordered::new();
         let mut patience = (*self.usual_wait.lock() * HEDGE_FACTOR).clamp(MIN_HEDGE, MAX_HEDGE);
         let work = ID_TIME * ids.len() as u32;
@@ -166,7 +175,8 @@ impl Directory {
                         Found { handle, active, exact_at: exact.map(|_| answer.epoch) }
                     };
                     for (&at, handle) in waiting.places.iter().zip(&answer.handles) {
-                        handles[at] = handle.map(&mut found).ok_or(answer.epoch);
+                        handles[at] =
+                            handle.map(&mut found).ok_or(Missing { epoch: answer.epoch, clock });
                     }
                     self.sizes.lock().hear(shard, answer.nodes);
                     open.remove(&shard);

@@ -163,7 +163,8 @@ impl Write {
     }
 
     /// Refuses a sequence that would keep a node which its records, written one by one, might have let
-    /// go idle. `active` has a time at which each of its nodes that exists had a row or an edge.
+    /// go idle. `active` has a time for each of its nodes: if the node exists at the commit, it has had a row
+    /// or an edge at that time or later.
     pub fn check_none_goes_idle(
         &self,
         schema: &Schema,

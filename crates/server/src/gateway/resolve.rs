@@ -12,6 +12,7 @@ use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
 use tokio::time::Instant;
 
 use super::fading::{self, Fading};
+use super::locate::Answer;
 use super::request::Write;
 use super::split::Split;
 use super::{Gateway, INLINE_BYTES, store};
@@ -83,7 +84,14 @@ impl Gateway {
                 .await);
         }
 
-        write.check_none_goes_idle(schema, answers.iter().flatten().map(|node| node.active))?;
+        let active = |answer: &Answer| answer.map_or_else(|it| it.clock, |node| node.active);
+        if let Err(refusal) = write.check_none_goes_idle(schema, answers.iter().map(active)) {
+            // A replica that is behind makes the nodes seem to have been idle for longer than they have.
+            if is_retry {
+                return Err(refusal);
+            }
+            return Box::pin(self.resolve(schema, write, bytes, true, deadline)).await;
+        }
         let (clock, is_quick) = (self.directory.clock(), !is_retry && bytes <= INLINE_BYTES);
         let fading = fading::among(schema, &state, clock, ids, &answers, is_quick);
         let zero_rows = (MAX_WRITE_BYTES - bytes) / schema.row_bytes().max(1);
@@ -94,7 +102,8 @@ impl Gateway {
         let mut found = Vec::with_capacity(ids.len());
         for (id, answer) in ids.iter().zip(answers) {
             let is_fading = fading.contains_key(id);
-            let look = answer.map_or_else(Some, |node| node.exact_at.filter(|_| is_fading));
+            let look =
+                answer.map_or_else(|it| Some(it.epoch), |node| node.exact_at.filter(|_| is_fading));
             first_look = first_look.into_iter().chain(look).min();
             let node = answer.ok().filter(|_| !is_fading || renewable.binary_search(id).is_err());
             found.push(node.map(|node| node.handle));

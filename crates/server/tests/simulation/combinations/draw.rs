@@ -151,9 +151,8 @@ impl Dice {
                 write.ids[at] = write.ids[0];
             }
         }
-        // Where nodes go idle, a gateway that is behind may refuse a sequence that the model takes.
         let has_all_times = graph.schema.timed.is_none() || write.row_time.len() == write.ids.len();
-        if graph.schema.drops_idle() || self.chance(if has_all_times { 30 } else { 90 }) {
+        if self.chance(if has_all_times { 30 } else { 90 }) {
             return write;
         }
         if self.chance(90) {

@@ -11,6 +11,7 @@ mod read;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use rand::SeedableRng;
@@ -18,8 +19,8 @@ use rand::rngs::StdRng;
 use shoal_catalog::{Ack, Command, Digest};
 use shoal_graph::Replica;
 use shoal_protocol::Error;
-use shoal_protocol::proto::WriteRequest;
-use shoal_types::{Epoch, Time};
+use shoal_protocol::proto::{Sequence, WriteRequest};
+use shoal_types::{Dtype, Epoch, GraphId, Schema, Time, Timed};
 use tokio::time::sleep;
 
 use self::draw::Dice;
@@ -38,6 +39,52 @@ fn every_write_that_is_acknowledged_is_applied_and_read_as_the_model_has_it() {
 #[test]
 fn so_is_every_sequence_and_every_write_with_several_rows_of_a_node() {
     check_writes(Dice::write_with_order);
+}
+
+#[test]
+fn a_sequence_does_not_keep_a_node_that_is_created_meanwhile_and_goes_idle_before_its_record() {
+    let timed = Timed {
+        window: Some(4),
+        row_step: 1,
+        drop_idle: true,
+        unit: None,
+        max_late: None,
+        max_jump: None,
+        first_clock: 0,
+    };
+    let schema = Schema { timed: Some(timed), ..Schema::plain(GraphId(7), 1, 0, Dtype::Float32) };
+    let mut graph = Graph::empty(Schema { imported_nodes: 1, ..schema });
+    graph.add_row(0, 0, Vec::new());
+    simulate(0, 1, graph.schema, async |world| {
+        world.import_with(None, |at, writer| read::write_partition(&graph, at, writer)).await;
+        let rows = |key: &str, ids: &[i64], times: &[Time]| {
+            let write = WriteRequest {
+                key: key.into(),
+                ids: ids.into(),
+                row_time: times.into(),
+                keep_rows: true,
+                sequence: Some(Sequence { edges_before: vec![0; ids.len()] }),
+                ..WriteRequest::default()
+            };
+            world.model.lock().sent.insert(Digest::of(key.as_bytes()), write.clone());
+            write
+        };
+        let (creation, sequence) =
+            (rows("creation", &[5], &[0]), rows("sequence", &[6, 5], &[10, 11]));
+        world.consensus.hold(|command| command.commit().is_some());
+        let follow = async {
+            world.until("the creation is stored", || world.consensus.is_holding()).await;
+            let release = async {
+                sleep(Duration::from_millis(300)).await;
+                world.consensus.release();
+            };
+            futures::join!(send(world, &sequence), release).0
+        };
+        let (created, followed) = futures::join!(send(world, &creation), follow);
+        // Written alone, the second record would create node 5 anew. As one write, it would keep the idle one.
+        let created = created.unwrap().position;
+        assert!(!followed.as_ref().is_ok_and(|ack| ack.position > created), "{followed:?}");
+    });
 }
 
 type DrawWrite = fn(&mut Dice, &Graph, String) -> WriteRequest;
@@ -120,7 +167,10 @@ impl Run {
             self.acknowledged.push((write, ack));
         }
         for (write, error) in refused {
-            let had_a_reason = passed.iter().any(|graph| graph.after(&write).is_err());
+            let is_to_split = error.to_string().contains("split it");
+            let had_a_reason = passed.iter().any(|graph| {
+                graph.after(&write).is_err() || (is_to_split && graph.may_split(&write))
+            });
             assert!(had_a_reason, "{} is valid, but was refused: {error}", write.key);
             self.world.give_up(&write);
         }

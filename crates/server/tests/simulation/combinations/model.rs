@@ -64,6 +64,7 @@ impl Graph {
     pub fn after(&self, write: &WriteRequest) -> Result<Self, &'static str> {
         self.check_shape(write)?;
         self.check_times(write)?;
+        self.check_none_goes_idle(write)?;
         let (mut next, width) = (self.clone(), self.schema.row_bytes());
         let edges = 0..write.src.len();
         let edge_time = |edge: usize| write.time.get(edge).map_or(Time::MIN, |&it| self.stamp(it));
@@ -132,6 +133,48 @@ impl Graph {
             write.time.iter().chain(&write.row_time).copied().fold(Time::MIN, Time::max),
         );
         Ok(next)
+    }
+
+    /// The records of a sequence on a graph that drops idle nodes, in order. Each is a time and its nodes.
+    fn records(&self, write: &WriteRequest) -> Vec<(Time, [i64; 2])> {
+        let Some(sequence) = write.sequence.as_ref().filter(|_| self.schema.drops_idle()) else {
+            return Vec::new();
+        };
+        let ends = write.src.iter().zip(&write.dst);
+        let edges = write.time.iter().zip(ends).map(|(&time, (&src, &dst))| (time, [src, dst]));
+        let mut records = Vec::from_iter(edges);
+        let rows = write.row_time.iter().zip(&write.ids).zip(&sequence.edges_before);
+        for ((&time, &id), &before) in rows.rev() {
+            records.insert(records.len().min(before as usize), (time, [id, id]));
+        }
+        records
+    }
+
+    /// One write cannot drop a node and create it anew, as the records of a sequence would one by one.
+    fn check_none_goes_idle(&self, write: &WriteRequest) -> Result<(), &'static str> {
+        let mut graph = Self::empty(self.schema);
+        let mut active = BTreeMap::from_iter(self.nodes.iter().map(|(&id, it)| (id, it.active)));
+        graph.clock = self.clock;
+        for (time, ids) in self.records(write) {
+            for id in ids {
+                if active.insert(id, graph.stamp(time)).is_some_and(|it| it < graph.horizon()) {
+                    return Err("a node goes idle part way through the sequence");
+                }
+            }
+            graph.move_clock(time);
+        }
+        Ok(())
+    }
+
+    /// Whether a sequence reaches so far that a node of it may go idle, for all that a gateway can know.
+    /// A node that is missing may be created by another write, as early as the clock.
+    pub fn may_split(&self, write: &WriteRequest) -> bool {
+        let records = self.records(write);
+        let [(first, _), ..] = records[..] else { return false };
+        let [.., (before_last, _), _] = records[..] else { return false };
+        let active = |id| self.nodes.get(&id).map_or(self.clock, |node| node.active);
+        let earliest = records.iter().flat_map(|it| it.1).map(active).fold(first, Time::min);
+        earliest < Self { clock: before_last, ..Self::empty(self.schema) }.horizon()
     }
 
     /// The places of a write's rows, in the order in which they take effect.
