@@ -6,7 +6,7 @@ Each later one reviewed and extended them.
 
 The fifth checked 280,799 answers through 328 faults at `96ad28d`. **No answer was wrong, and no acknowledged write was lost. It saw one server panic and
 three other limits missed, which are findings 12 to 15.** Findings 12 and 13 were then fixed. [A repeat](#the-repeat-after-the-fixes) at `7e5e3a8` checked 270,292 answers
-through 269 faults, and none was wrong. Findings 14 and 15 are open, and writes still wait too long when every server is short of memory.
+through 269 faults, and none was wrong. Finding 14 has since been fixed. Finding 15 is open, and the fault `squeeze` still counts as missed ([what followed](#after-the-repeat)).
 
 ```sh
 make audit                                                              # everything, with seed 1
@@ -38,7 +38,7 @@ Rehearsals with seed 60 on earlier builds are not counted. Neither is one run th
 13. **A server panicked when it could get no memory. Fixed by `3d36b72`.** The message was "out of memory", from `crates/graph/src/machine/words.rs:85`. The server then stopped, was started again and caught up, so no client was harmed.
     The audit lets such a server die, but not panic. It was seen once, with `--seed 61 --only exhaustion`.
     The server still stops, but now at once and with its usual message for a lack of memory. The repeat reached that line three times, and no server hung or reported a panic.
-14. **With `--drop-idle`, `shoal status` can count more nodes than there have ever been ids. Open.** It gave 43,067 where the epoch held 20,767. A node that is created anew seems to count again until
+14. **With `--drop-idle`, `shoal status` can count more nodes than there have ever been ids. [Fixed](#after-the-repeat).** It gave 43,067 where the epoch held 20,767. A node that is created anew seems to count again until
     compaction. [time.md](../docs/time.md) says that the count can be far too high, but the audit's bound is the number of ids. Both scenarios with large writes passed that bound in every run. `graph.ids()` was exact.
     The repeat saw it again in both, with 43,231 nodes for 22,314 and 34,896 for 21,141.
 15. **Three reads had a `lag` of over 5 s just after the catalog came back. Open.** The network had been whole for under a second, and `shoal status` had just said healthy. The `lag` was true.
@@ -87,6 +87,20 @@ All the misses are of kinds that were seen before, and `make audit` still does n
 - In the fault `squeeze`, 11 writes were refused as `Unavailable` after 4.4 to 4.6 s. No write was acknowledged for 5.6 s in `churn-three`, and for 6.7 s in `churn`. These are 13 of the misses.
 - Finding 14 showed in `large` and in `large-directed`.
 - `churn-cuts` saw no merge of its lists, so that fault was again not tested there.
+
+### After the repeat
+
+These changes were made by a developer, and are not part of an audit.
+
+**Finding 14.** A replica reported the slots that it had in use, and a node that is created anew takes a new slot. For a status, it now counts the nodes that exist at the status's epoch. A running count would have needed
+a table of every node's last activity, kept in order by each write. Counting the directory's ids would have been free, but would still have included idle nodes. With seed 62, `large` and `large-directed` then had no miss.
+
+**`squeeze`.** A gateway asked the full servers again until the write's deadline. It now gives up once they have measured their memory again, and the client sends no further copy after 1.5 s.
+The audit still counts such a refusal as a miss. It holds this fault to the limits for one faulty server, although every server is shown 1 MB of free memory, and [memory.md](../docs/memory.md#when-it-is-full) promises a refusal then.
+The rule has not been changed.
+
+**`churn-cuts`** saw no merge because none was due. A partition merges its lists after 524,288 new entries, and the fault stopped after two million entries in seven partitions.
+It now allows 15 writes for each partition, and at least the 40 that it did. With seed 61 it then saw a merge. It still stops at the first merge, and still counts a miss if there is none.
 
 ### Two second checks
 
