@@ -96,6 +96,7 @@ These changes were made by a developer, and are not part of an audit.
 a table of every node's last activity, kept in order by each write. Counting the directory's ids would have been free, but would still have included idle nodes. With seed 62, `large` and `large-directed` then had no miss.
 
 **`squeeze`.** A gateway asked the full servers again until the write's deadline. It now gives up once they have measured their memory again, and the client sends no further copy after 1.5 s.
+In one run on a crowded machine, 34 writes were refused after 2.0 to 2.3 s, and none was left in doubt. No write is acknowledged while the shortage lasts, which is 3 s and the time that the audit takes to read every row twice.
 The audit still counts such a refusal as a miss. It holds this fault to the limits for one faulty server, although every server is shown 1 MB of free memory, and [memory.md](../docs/memory.md#when-it-is-full) promises a refusal then.
 The rule has not been changed.
 
