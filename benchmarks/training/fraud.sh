@@ -14,7 +14,7 @@ for seed in 0 1 2; do
     shoal up --dir "$dir/cluster" --port "$port" >/dev/null
     shoal import --cluster "127.0.0.1:$port" --nodes "$dir/nodes.parquet" --edges "$dir/edges.parquet" &>/dev/null
     victim=$(python -c "import json; print(json.load(open('$dir/cluster/cluster.json'))['servers'][$seed]['pid'])")
-    python -m torch.distributed.run --standalone --nproc-per-node 4 "$example/train.py" "${where[@]}" --seed $seed $way |
+    python -m torch.distributed.run --standalone --nproc-per-node 4 "$example/train.py" "${where[@]}" --seed $seed --retry-for 0 $way |
       while read -r line; do
         if [[ $line == "pass 1:"* ]]; then python "$example/stream.py" "${where[@]}" >&2 & fi
         if [[ $line == "pass 2:"* ]]; then kill -9 "$victim"; fi

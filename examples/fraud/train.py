@@ -50,7 +50,7 @@ def train(args):
     graph = shoal.connect(args.cluster)
     fanouts = [0, 0] if args.no_neighbors else [15, 10]
     options = {"batch_size": args.batch_size, "locality": args.locality, "seed": args.seed}
-    options["dtype"] = args.dtype
+    options |= {"dtype": args.dtype, "balance": args.balance, "retry_for": args.retry_for}
     ids, labels = read_labels(args.data, test=False)
     loader = NeighborLoader(graph, fanouts, ids, labels=labels, shuffle=True, **options)
     ids, labels = read_labels(args.data, test=True)
@@ -62,7 +62,8 @@ def train(args):
     for number in range(1, args.passes + 1):
         for data in in_step(loader):
             optimizer.zero_grad()
-            F.binary_cross_entropy_with_logits(predict(model, data), data.y).backward()
+            loss = F.binary_cross_entropy_with_logits(predict(model, data), data.y)
+            (loss * data.loss_scale).backward()  # The scale is 1 without --balance.
             optimizer.step()
         auc = test_auc(model.module, test_loader)
         if dist.get_rank() == 0:
@@ -83,6 +84,10 @@ def main():
         default=False,
         choices=["community"],
         help="deal seeds out by partition, or by community too",
+    )
+    parser.add_argument("--balance", action="store_true", help="give slow ranks fewer seeds")
+    parser.add_argument(
+        "--retry-for", type=float, default=60, help="seconds for which to wait out a fault"
     )
     parser.add_argument("--dtype", help="have Shoal round the features, as to bfloat16")
     parser.add_argument("--no-neighbors", action="store_true", help="the same model, blind")

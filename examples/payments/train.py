@@ -48,6 +48,7 @@ def batches(graph, payments, with_time, **options):
         edge_label_time=column["day"] if with_time else None,
         disjoint=True,
         batch_size=256,
+        retry_for=60,
         **options,
     )
     for data in loader:

@@ -26,9 +26,8 @@ TEST_DRAWS = 8
 def make_loader(cluster, data, mask, seed, **options):
     if cluster is None:
         return torch_geometric.loader.NeighborLoader(data, FANOUTS, input_nodes=mask, **options)
-    return shoal.torch.NeighborLoader(
-        shoal.connect(cluster), FANOUTS, input_nodes=mask, labels=data.y, seed=seed, **options
-    )
+    options |= {"labels": data.y, "seed": seed, "retry_for": 60}
+    return shoal.torch.NeighborLoader(shoal.connect(cluster), FANOUTS, input_nodes=mask, **options)
 
 
 def read(path):

@@ -41,12 +41,15 @@ def deal(order: NDArray[np.int64], rank: int, world_size: int) -> Share:
 
 
 def deal_by_owner(
-    order: NDArray[np.int64], owners: NDArray[np.integer], rank: int, hosts: Sequence[Sequence[int]]
-) -> Share:
-    """Gives `rank` a share of `order` from few partitions, and from its own host's if it can.
+    order: NDArray[np.int64],
+    owners: NDArray[np.integer],
+    ranks: Sequence[int],
+    hosts: Sequence[Sequence[int]],
+) -> list[Share]:
+    """Gives each of `ranks` a share of `order` from few partitions, its own host's if it can.
 
     `owners` is the partition of each seed, and `hosts` lists the partitions on each rank's host.
-    The share keeps the order of `order`.
+    A share keeps the order of `order`.
     """
     world_size = len(hosts)
     by_owner = np.argsort(owners[order], kind="stable")
@@ -59,7 +62,8 @@ def deal_by_owner(
         return order[np.sort(places)]
 
     # Rank 0 is never short, so padding with its seeds puts no seed twice in one batch.
-    return _padded(share_of(rank), order, rank, world_size, spare=share_of(0))
+    spare = share_of(0)
+    return [_padded(share_of(rank), order, rank, world_size, spare) for rank in ranks]
 
 
 def by_community(

@@ -1,7 +1,6 @@
-"""A loader whose inputs are pairs of nodes, for `shoal.torch.LinkNeighborLoader`."""
+"""The inputs of a loader when they are pairs of nodes, for `shoal.torch.LinkNeighborLoader`."""
 
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -10,10 +9,10 @@ from numpy.typing import NDArray
 
 from . import _seeds
 from ._checks import Ids
+from ._inputs import Nodes, Request
 from ._times import Times
 from .errors import InvalidArgument
 from .graph import Graph, Snapshot
-from .loader import Loader, Request
 from .results import LoaderBatch
 
 
@@ -52,23 +51,27 @@ class LinkBatch(LoaderBatch):
     """Places in `n_id`: all the sources and then all the destinations, the positives first."""
 
 
-class LinkLoader(Loader):
-    """The sources of the pairs stand in for `input_nodes`, so `locality` goes by the source."""
+class Links(NamedTuple):
+    """What a loader is given in place of `input_nodes`."""
 
-    def __init__(
-        self,
-        graph: Graph | Snapshot,
-        fanouts: Sequence[int],
-        src: Ids,
-        dst: Ids,
-        negatives: Negatives | None,
-        **options: Any,
-    ) -> None:
-        super().__init__(graph, fanouts, src, **options)
-        self._dst, self._negatives = dst.copy(), negatives
-        self._sampling["just_before"] = self._times is not None
-        if negatives is not None and (self._times is not None or self._skips_unknown):
+    src: Ids
+    dst: Ids
+    negatives: Negatives | None
+
+
+class Pairs(Nodes):
+    """The sources of the pairs stand in for the seeds, so `locality` goes by the source."""
+
+    def __init__(self, graph: Graph | Snapshot, links: Links, **options: Any) -> None:
+        src, self._dst, negatives = links
+        super().__init__(graph, src, **options)
+        self._negatives = negatives
+        self.is_just_before = self._times is not None
+        if negatives is not None and (self._times is not None or self.skips_unknown):
             self._negatives = self._look_up(negatives, np.arange(len(negatives.ids)))
+
+    def fingerprints(self) -> Ids:
+        return super().fingerprints() * 0x2545F4914F6CDD1D + self._dst
 
     def _look_up(self, how: Negatives, places: Ids) -> Negatives:
         """Asks the graph about the negatives at these places, and leaves out those that it lacks.
@@ -83,13 +86,13 @@ class LinkLoader(Loader):
         created = np.empty(len(how.ids), np.int64) if how.created is None else how.created.copy()
         created[places] = _seeds.created(self.graph, ids, self._timeout)
         kept = created != _seeds.NEVER
-        if not (kept.all() or self._skips_unknown):
+        if not (kept.all() or self.skips_unknown):
             self.graph.created(how.ids[~kept][:1], timeout=self._timeout)  # Raises `UnknownNode`.
         order = np.argsort(created, kind="stable")
         return how._replace(created=created).select(order[kept[order]])
 
-    def _request(self, positions: Ids, seed: int) -> Request:
-        src, dst = [self._seeds[positions]], [self._dst[positions]]
+    def request(self, positions: Ids, seed: int) -> Request:
+        src, dst = [self.seeds[positions]], [self._dst[positions]]
         times = None if self._times is None else self._times[positions]
         if how := self._negatives:
             random = np.random.RandomState(divmod(seed, 2**32))
@@ -105,7 +108,7 @@ class LinkLoader(Loader):
             times = np.concatenate([np.resize(times, len(ends)) for ends in src + dst])
         return self._request_seeds(positions, np.concatenate(src + dst), times, seed)
 
-    def _keep_known(self, request: Request) -> Ids:
+    def keep_known(self, request: Request) -> Ids:
         """Keeps the pairs whose ends both exist.
 
         On the live graph, a negative may have gone idle, and may even have been created anew. A
@@ -115,18 +118,17 @@ class LinkLoader(Loader):
             self._negatives = self._look_up(how, np.flatnonzero(np.isin(how.ids, request.seeds)))
         pairs = request.positions
         times = None if self._times is None else np.tile(self._times[pairs], 2)
-        ends = np.concatenate([self._seeds[pairs], self._dst[pairs]])
+        ends = np.concatenate([self.seeds[pairs], self._dst[pairs]])
         return pairs[
             _seeds.exist(self.graph, ends, times, self._timeout).reshape(2, -1).all(axis=0)
         ]
 
-    def _assemble(self, fields: dict[str, Any], request: Request, padding: int) -> LinkBatch:
+    def assemble(self, fields: dict[str, Any], request: Request) -> LinkBatch:
         return LinkBatch(
             **fields,
             batch_size=len(request.positions),
             input_id=request.positions.copy(),
             y=None,
-            padding=padding,
             seed_time=request.times,
             skipped=request.skipped,
             ends=request.places,
@@ -134,7 +136,7 @@ class LinkLoader(Loader):
 
 
 def _draw(
-    random: np.random.RandomState, ids: Ids, weights: NDArray[np.float64] | None, among: Ids
+    random: "np.random.RandomState", ids: Ids, weights: NDArray[np.float64] | None, among: Ids
 ) -> Ids:
     """Draws one node for each of `among`, from that many of the first `ids`."""
     if len(among) == 0:

@@ -4,6 +4,7 @@
 //! buffers that leave, so this code knows neither NumPy's ABI nor PyTorch's. Input crosses as
 //! `bytes`, which no other thread can change while a call runs without the GIL.
 
+mod balance;
 mod call;
 mod client;
 mod loader;
@@ -16,6 +17,7 @@ mod native {
 
     #[pymodule_export]
     use crate::{
+        balance::{Balancer, pieces},
         client::{Client, Snapshot, Source},
         loader::Loader,
         names::Names,

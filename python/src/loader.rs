@@ -69,6 +69,10 @@ impl Loader {
     }
 
     fn take<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
-        results::batch(py, interruptibly(py, |interrupted| self.inner().take(interrupted))?)
+        let batch = interruptibly(py, |interrupted| self.inner().take(interrupted))?;
+        let fetch_us = batch.stats.fetch_time.as_micros();
+        let fields = results::batch(py, batch)?;
+        fields.as_any().get_item("stats")?.set_item("fetch_us", fetch_us)?;
+        Ok(fields)
     }
 }

@@ -16,7 +16,7 @@ def test_shares_are_equal_and_hold_each_seed_once(partitions):
         for ranks in range(1, 12):
             hosts = [[rank % 5, rank % 2] if count % 2 else [] for rank in range(ranks)]
             shares = [
-                _dealing.deal_by_owner(order, owners, rank, hosts)
+                _dealing.deal_by_owner(order, owners, [rank], hosts)[0]
                 if partitions
                 else _dealing.deal(order, rank, ranks)
                 for rank in range(ranks)
@@ -34,8 +34,8 @@ def test_locality_gives_each_partition_its_part_of_the_ranks(ranks):
     owners = np.repeat(np.arange(64, dtype=np.uint16), 300)
     order = _dealing.shuffled(len(owners), 0)
     ranks_at = Counter()
-    for rank in range(ranks):
-        homes = set(owners[_dealing.deal_by_owner(order, owners, rank, [[]] * ranks).positions])
+    for share in _dealing.deal_by_owner(order, owners, range(ranks), [[]] * ranks):
+        homes = set(owners[share.positions])
         assert len(homes) <= -(-64 // ranks) + 1
         ranks_at.update(homes)
     assert max(ranks_at.values()) <= -(-ranks // 64) + 1
@@ -47,9 +47,7 @@ def test_ranks_take_their_seeds_from_their_own_hosts(ranks):
     order = _dealing.shuffled(len(owners), 0)
     replicas = np.stack([_dealing.shuffled(64, copy) for copy in range(3)], axis=1)
     hosts = [sorted(set(replicas[rank % 64].tolist())) for rank in range(ranks)]
-    shares = [
-        owners[_dealing.deal_by_owner(order, owners, r, hosts).positions] for r in range(ranks)
-    ]
+    shares = [owners[p] for p, _ in _dealing.deal_by_owner(order, owners, range(ranks), hosts)]
     local = sum(np.isin(share, host).sum() for share, host in zip(shares, hosts, strict=True))
     # Of 200 ranks, 192 can be served whole by their hosts.
     assert local / len(owners) >= min(1, 192 / ranks)

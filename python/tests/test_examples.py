@@ -47,6 +47,7 @@ def test_neighbors_find_fraud_while_a_server_dies(fraud, spawn, tmp_path, locali
     cluster, where = fraud
     torchrun = ["-m", "torch.distributed.run", "--nproc-per-node", 2, "--master-port"]
     train = [FRAUD / "train.py", *where, "--passes", 6, "--batch-size", 128, *locality]
+    train += ["--retry-for", 0]  # Not even one read may fail.
     blind = spawn(*torchrun, free_ports(1), *train, "--no-neighbors")
     trainer = spawn(*torchrun, free_ports(1), *train)
     assert "pass 1" in trainer.stdout.readline()
@@ -70,7 +71,7 @@ def test_every_rank_gets_the_error_when_a_majority_is_lost(fraud, spawn):
     cluster, where = fraud
     # Without torchrun, which would end the other ranks as soon as one had failed.
     group = {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_ports(1)), "WORLD_SIZE": "3"}
-    train = [FRAUD / "train.py", *where, "--passes", 10_000, "--locality"]
+    train = [FRAUD / "train.py", *where, "--passes", 10_000, "--locality", "--retry-for", 0]
     ranks = [spawn(*train, stderr=-1, env=os.environ | group | {"RANK": r}) for r in "012"]
     assert "pass 1" in ranks[0].stdout.readline()
     cluster.kill(0, 1)

@@ -9,8 +9,9 @@ import pytest
 from cluster import PATIENCE, free_ports
 
 SCRIPT = """
-import json, sys, shoal, torch.distributed as dist
-from shoal.torch import NeighborLoader
+import json, sys, warnings, shoal, torch.distributed as dist
+from shoal.torch import NeighborLoader, _presence, _ranks
+_presence.SILENT_SECONDS = 600  # On a busy machine, a rank may be silent for long.
 address, port, rank = sys.argv[1], sys.argv[2], int(sys.argv[3])
 graph = shoal.connect(address, timeout=60)
 
@@ -37,11 +38,34 @@ result = {
 }
 unused_by_one = NeighborLoader(graph, [], range(6))
 if rank == 0:
-    from shoal.torch import _ranks
-    _ranks.PATIENCE_SECONDS = 0.2
     result["used by one"] = seeds(unused_by_one)
-    result["made by one"] = seeds(NeighborLoader(graph, [], range(6)))
 dist.barrier()
+
+# As in PyG's multi-node example, only rank 0 has loaders to evaluate with.
+if rank == 0:
+    validation, test = NeighborLoader(graph, [], range(4)), NeighborLoader(graph, [], range(3))
+    with warnings.catch_warnings(record=True) as caught:
+        result["made by one"] = seeds(validation), seeds(test), seeds(validation)
+    result["said"] = [str(warning.message) for warning in caught]
+dist.barrier()
+result["made afterwards"] = seeds(NeighborLoader(graph, [], range(8)))
+
+# Rank 1 takes rank 0's extra loader for the one that goes with its own.
+extra = NeighborLoader(graph, [], range(20, 24)) if rank == 0 else None
+out_of_order = NeighborLoader(graph, [], range(10))
+if rank == 0:
+    result["out of order"] = seeds(out_of_order)
+else:
+    dist.barrier()
+    print(json.dumps(result))
+    sys.exit(dist.destroy_process_group())
+dist.barrier()
+
+late = NeighborLoader(graph, [], range(5))
+_ranks.PATIENCE_SECONDS = 0.2
+result["given up"] = seeds(late)
+_ranks.PATIENCE_SECONDS, _presence.SILENT_SECONDS = 600, 3
+result["after the other has ended"] = seeds(late)
 print(json.dumps(result))
 dist.destroy_process_group()
 """
@@ -66,5 +90,17 @@ def test_every_seed_goes_to_one_rank_or_there_is_an_error(seen):
     assert seen["split"] == [[0, 2, 4, 6], [1, 3, 5]]
     for case in ("reordered", "seed"):
         assert all("rank= and world_size=" in message for message in seen[case])
-    for case in ("used by one", "made by one"):
+    for case in ("used by one", "out of order", "given up"):
         assert "rank=0, world_size=1" in seen[case][0]
+
+
+def test_a_loader_that_only_one_rank_makes_has_all_the_seeds(seen):
+    assert seen["made by one"][0] == [[0, 1, 2, 3], [0, 1, 2], [0, 1, 2, 3]]
+    assert seen["made afterwards"] == [[0, 2, 4, 6], [1, 3, 5, 7]]
+    assert seen["after the other has ended"][0] == [0, 1, 2, 3, 4]
+
+
+def test_a_rank_says_for_which_rank_it_waits_and_why(seen):
+    assert "rank 1 waits in a collective" in seen["said"][0][-1]
+    assert "rank 1 waits in a collective" in seen["used by one"][0]
+    assert "not made this loader: rank 1" in seen["given up"][0]

@@ -128,6 +128,8 @@ pub struct Stats {
     pub hedges: u64,
     /// Times that a [`Loader`](crate::Loader) found the batch stale and fetched it again.
     pub refetches: u64,
+    /// How long a [`Loader`](crate::Loader) took to fetch the batch, without its time in the queue.
+    pub fetch_time: std::time::Duration,
     /// The bytes that each server supplied.
     pub bytes_by_server: BTreeMap<ServerId, u64>,
 }

@@ -8,16 +8,22 @@ import torch
 from numpy.typing import ArrayLike
 from torch_geometric.data import Data
 
-from .._checks import Ids
+from .. import _checks
+from .._fetching import Totals
+from .._inputs import digest
+from .._plan import Job
 from ..errors import InvalidArgument
-from ..graph import Graph, Snapshot
-from ..loader import Loader, digest
+from ..graph import Graph, Snapshot, live_graph
+from ..loader import Loader
 from ..results import LoaderBatch
-from . import _arguments, _batches, _gpu, _ranks, _same_graph
+from . import _arguments, _balance, _batches, _gpu, _presence, _ranks, _same_graph
 
 
 class BaseLoader:
-    """Wraps a NumPy loader. A subclass makes that loader, and adds its own fields to each batch."""
+    """Tells a loader's plan about the other ranks, and makes a `Data` of each batch.
+
+    A subclass reads the inputs, and adds its own fields to each `Data`.
+    """
 
     data: Graph | Snapshot | Data
     """What the loader was given."""
@@ -57,31 +63,55 @@ class BaseLoader:
         self._is_bidirectional = _arguments.is_bidirectional(subgraph_type)
         self._delivery = _gpu.Delivery(pin_memory, device)
 
-    def _wrap(self, loader: Loader, options: dict[str, Any]) -> None:
-        self._loader = loader
-        self.batch_size, self.sampler = loader.batch_size, loader.sampler
-        self.dataset = range(len(loader._seeds))
-        self._comparison: _ranks.Comparison | None = None
-        self._is_told_its_rank = "rank" in options
-        self._publish()
-
-    def _options(self, given: dict[str, Any]) -> dict[str, Any]:
+    def _options(self, given: dict[str, Any], balance: Any) -> dict[str, Any]:
         """The arguments for the NumPy loader."""
         options = _arguments.loader_options(given)
+        self._is_balanced = _checks.flag("balance", balance)
+        if self._is_balanced and options.get("prefetch") is None:
+            options["prefetch"] = _balance.PREFETCH
         ranks = {name: options.pop(name, None) for name in ("rank", "world_size")}
         if (ranks["rank"] is None) != (ranks["world_size"] is None):
             raise InvalidArgument("rank and world_size go together: pass both or neither")
         return options if ranks["rank"] is None else options | ranks
 
+    def _wrap(self, loader: Loader, options: dict[str, Any]) -> None:
+        self._loader, plan = loader, loader.plan
+        self.batch_size, self.sampler = plan.batch_size, plan.sampler
+        self.dataset = range(len(plan.inputs))
+        self._comparison: _ranks.Comparison | None = None
+        self._given_job = (loader.rank, loader.world_size) if "rank" in options else None
+        self._is_on_its_own = "rank" in options and not (
+            self._is_balanced and loader.world_size > 1
+        )
+        self._publish()
+
     @property
     def rank(self) -> int:
         """This trainer's rank."""
-        return self._loader.rank if self._is_told_its_rank else _ranks.job()[0]
+        return (self._given_job or _presence.job())[0]
 
     @property
     def world_size(self) -> int:
         """The number of ranks."""
-        return self._loader.world_size if self._is_told_its_rank else _ranks.job()[1]
+        return (self._given_job or _presence.job())[1]
+
+    @property
+    def stats(self) -> dict[str, Any]:
+        """How the ranks have fared in their latest loop over this loader. It is not a collective.
+
+        `own`, `mean` and `slowest` each give a batch's mean number of `seeds`, the `fetch_ms` that
+        it took, and the `waited_ms` that the trainer waited for it. `slowest_rank` is the rank that
+        needed the most time for each seed. The other ranks' figures are up to a second old.
+        """
+        totals = self._comparison.totals() if self._comparison else {}
+        totals[self.rank] = own = self._loader.fetcher.totals
+        slowest = max(totals, key=lambda rank: totals[rank].fetching / max(totals[rank].seeds, 1))
+        return {
+            "own": Totals.means([own]),
+            "mean": Totals.means(list(totals.values())),
+            "slowest": Totals.means([totals[slowest]]),
+            "slowest_rank": slowest,
+        }
 
     @property
     def skipped(self) -> int:
@@ -117,41 +147,61 @@ class BaseLoader:
         """Makes the next loop resume at the first batch that had not been returned."""
         self._ready().load_state_dict(state)
 
-    def _inputs(self) -> Ids:
-        """A number for each input, by which ranks tell whether they have the same ones."""
-        seeds, times = self._loader._seeds, self._loader._times
-        return seeds if times is None else seeds * 0x369DEA0F31A53F85 + times
-
     def _complete(self, data: Data) -> None:
         """Adds the fields that are particular to the kind of loader."""
         raise NotImplementedError
 
     def _publish(self) -> None:
         """Shows the other ranks this loader's inputs, once there is a process group."""
-        if self._is_told_its_rank or self._comparison is not None or _ranks.job()[1] == 1:
+        if self._is_on_its_own or self._comparison is not None or _presence.job()[1] == 1:
             return
-        loader, inputs = self._loader, self._inputs()
-        if loader.sampler is not None:
-            inputs = inputs[loader._order(0)]
+        plan = self._loader.plan
+        inputs = plan.inputs.fingerprints()
+        if plan.sampler is not None:
+            inputs = inputs[plan.order(0)]
         names = ("batch_size", "shuffle", "drop_last", "locality", "seed")
-        settings = {"their inputs": digest(inputs)} | {n: getattr(loader, n) for n in names}
-        local = loader._live.local_partitions() if loader.locality else []
-        self._comparison = _ranks.Comparison(np.ascontiguousarray(inputs), settings, local)
+        settings = {"their inputs": digest(inputs), "balance": self._is_balanced}
+        settings |= {name: getattr(plan, name) for name in names}
+        local = live_graph(self.graph).local_partitions() if plan.locality else []
+        inputs = np.ascontiguousarray(inputs)
+        plan.job = Job(0, 1)  # `_ready` sets it, once the others have answered.
+        self._comparison = _ranks.Comparison(inputs, settings, local, self._loader.fetcher)
 
     def _ready(self) -> Loader:
-        """The NumPy loader, dealing for the ranks that exist now.
+        """The NumPy loader, planning for the ranks that exist now.
 
         A loader may be made before the process group is, as under Lightning.
         """
-        if not self._is_told_its_rank:
-            job, loader = _ranks.job(), self._loader
-            if self._comparison and (self._comparison.rank, self._comparison.world_size) != job:
-                self._comparison = None
-            self._publish()
-            loader._shares_seeds = self._comparison is None or self._comparison.is_shared()
-            loader._hosts = self._comparison.hosts if self._comparison and loader.locality else None
-            loader.rank, loader.world_size = job
+        if self._is_on_its_own:
+            return self._loader
+        job, plan = _presence.job(), self._loader.plan
+        if self._given_job not in (None, job):
+            raise InvalidArgument(
+                "with balance=True the ranks talk through torch.distributed: call"
+                " init_process_group, and leave rank and world_size out"
+            )
+        if self._comparison and (self._comparison.rank, self._comparison.world_size) != job:
+            self._comparison = None
+        self._publish()
+        if self._comparison is None:
+            plan.job = Job(*job)
+        elif plan.job[:2] != job:
+            plan.job = self._join(self._comparison)
         return self._loader
+
+    def _join(self, comparison: _ranks.Comparison) -> Job:
+        """Finds out what the other ranks have in place of this loader."""
+        job, verdict, loader = _presence.job(), comparison.verdict(), self._loader
+        if verdict == "own" and self._is_balanced:
+            raise InvalidArgument(
+                "balance=True moves seeds between the ranks: give every rank all the seeds"
+            )
+        if verdict != "shared":
+            return Job(*job, shares_inputs=False)
+        balance = None
+        if self._is_balanced:
+            balance = _balance.Balance(comparison.name, *job, loader.batch_size, loader.prefetch)
+        return Job(*job, hosts=comparison.hosts if loader.plan.locality else None, balance=balance)
 
     def _finish(self, batch: LoaderBatch) -> Any:
         data = _batches.to_data(batch)

@@ -11,9 +11,10 @@ from torch_geometric.sampler import NegativeSampling
 
 from .. import _checks, _seeds
 from .._checks import Ids
-from .._links import LinkLoader, Negatives
+from .._links import Links, Negatives
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot
+from ..loader import Loader
 from . import _arguments
 from ._base import BaseLoader
 from ._tensors import labels_tensor
@@ -26,8 +27,8 @@ class LinkNeighborLoader(BaseLoader):
     `src_index`, `dst_pos_index` and `dst_neg_index` instead. All of these are positions in `n_id`.
 
     Args:
-        data, num_neighbors, graph, subgraph_type, transform, pin_memory, device, **kwargs: As for
-            `NeighborLoader`.
+        data, num_neighbors, graph, subgraph_type, transform, pin_memory, device, balance, **kwargs:
+            As for `NeighborLoader`.
         edge_label_index: `[2, pairs]`, the ids at the ends of each pair. With a `Data`, the default
             is its edges.
         edge_label: One label for each pair. With binary negatives, labels that start at 0 are
@@ -56,6 +57,7 @@ class LinkNeighborLoader(BaseLoader):
         transform: Callable[[Data], Any] | None = None,
         pin_memory: bool = False,
         device: torch.device | str | int | None = None,
+        balance: bool = False,
         **kwargs: Any,
     ) -> None:
         super().__init__(data, graph, subgraph_type, transform, pin_memory, device)
@@ -63,15 +65,15 @@ class LinkNeighborLoader(BaseLoader):
             raise InvalidArgument("this loader has no argument labels: pass edge_label instead")
         if "input_time" in kwargs:
             raise InvalidArgument("this loader has no argument input_time: pass edge_label_time")
-        options = self._options(kwargs | {"input_time": edge_label_time})
+        options = self._options(kwargs | {"input_time": edge_label_time}, balance)
         lenient = bool(options.get("skip_unknown"))
         src, self._dst = self._read_pairs(edge_label_index, lenient)
         if neg_sampling_ratio:
             neg_sampling = {"mode": "binary", "amount": neg_sampling_ratio}
         self._negatives = self._read_negatives(neg_sampling, negatives, lenient)
         self._labels = self._read_labels(edge_label)
-        loader = LinkLoader(self.graph, num_neighbors, src, self._dst, self._negatives, **options)
-        self._wrap(loader, options)
+        links = Links(src, self._dst, self._negatives)
+        self._wrap(Loader(self.graph, num_neighbors, links, **options), options)
 
     def _read_pairs(self, given: Any, lenient: bool) -> tuple[Ids, Ids]:
         _arguments.refuse_types("edge_label_index", given, self.graph)
@@ -119,9 +121,6 @@ class LinkNeighborLoader(BaseLoader):
         if how and not how.is_binary:
             raise InvalidArgument("triplets have no labels: leave edge_label out")
         return labels + 1 if how and len(labels) and labels.min() == 0 else labels
-
-    def _inputs(self) -> Ids:
-        return super()._inputs() * 0x2545F4914F6CDD1D + self._dst
 
     def _complete(self, data: Data) -> None:
         ends, pairs = data.pop("ends"), data.pop("batch_size")

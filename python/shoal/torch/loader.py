@@ -18,7 +18,7 @@ class NeighborLoader(BaseLoader):
     """Yields `torch_geometric.data.Data` over the memory that each batch arrived in.
 
     Each has PyG's `x`, `edge_index`, `n_id`, `input_id`, `batch_size`, `num_sampled_nodes` and
-    `num_sampled_edges`, and `epoch`, `seed`, `lag`, `stats` and `padding` as in
+    `num_sampled_edges`, and `epoch`, `seed`, `lag`, `stats`, `padding` and `loss_scale` as in
     `shoal.LoaderBatch`. If the graph has them, `time`, `edge_attr` and `e_id` describe the edges.
 
     Args:
@@ -35,6 +35,9 @@ class NeighborLoader(BaseLoader):
         pin_memory: Whether to receive the tensors in pinned memory, if there is a GPU.
         device: Where to put the tensors. A GPU gets them on a side stream, while the last training
             step is still running, and before `transform` is applied.
+        balance: Whether ranks that get their batches slowly take fewer of each step's seeds. Each
+            gets from a quarter to one and a half of `batch_size`. Multiply each batch's mean loss
+            by `data.loss_scale`, and the step's gradient is the same as with equal batches.
         **kwargs: The other arguments of `shoal.Loader`, and those of PyG and of PyTorch's
             `DataLoader`. One that would change a batch in a way that Shoal does not support raises
             `InvalidArgument`. Without `rank` and `world_size`, the seeds are split among the ranks
@@ -54,17 +57,18 @@ class NeighborLoader(BaseLoader):
         transform: Callable[[Data], Any] | None = None,
         pin_memory: bool = False,
         device: torch.device | str | int | None = None,
+        balance: bool = False,
         **kwargs: Any,
     ) -> None:
         super().__init__(data, graph, subgraph_type, transform, pin_memory, device)
-        options = self._options(kwargs | {"input_time": input_time})
+        options = self._options(kwargs | {"input_time": input_time}, balance)
         _arguments.refuse_types("input_nodes", input_nodes, self.graph)
         if input_nodes is None and self._local is not None:
             input_nodes = torch.arange(self._local.num_nodes)
         loader = Loader(self.graph, num_neighbors, input_nodes, **options)
         self._labels = None if labels is None else labels_tensor("labels", labels)
         if self._labels is not None:
-            loader._check_labels(self._labels.shape)
+            loader.plan.inputs.check_labels(self._labels.shape)
         self._wrap(loader, options)
 
     def _complete(self, data: Data) -> None:

@@ -288,8 +288,12 @@ impl Worker {
         let ((orders, inbox), (outbox, results)) = (sync_channel(1), sync_channel(1));
         let work = move || {
             inbox.iter().try_for_each(|order| {
-                let result =
-                    shared.fetch_ahead(&order).inspect(|batch| shared.look_for_limit(batch));
+                let began = Instant::now();
+                let result = shared.fetch_ahead(&order).map(|mut batch| {
+                    shared.look_for_limit(&batch);
+                    batch.stats.fetch_time = began.elapsed();
+                    batch
+                });
                 outbox.send((order, result)).ok()
             })
         };

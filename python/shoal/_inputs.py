@@ -1,0 +1,127 @@
+"""A loader's inputs: how some of them become a request, and how the answer becomes a batch.
+
+Here the inputs are nodes. `_links` has those that are pairs of nodes.
+"""
+
+import hashlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from . import _checks, _seeds, _times
+from ._checks import Ids
+from ._times import Times
+from .errors import InvalidArgument
+from .graph import Graph, Snapshot
+from .results import LoaderBatch
+
+
+@dataclass(frozen=True)
+class Request:
+    """What one batch asks of the cluster."""
+
+    positions: Ids
+    """The inputs that the batch is about."""
+    seeds: Ids
+    """The nodes to sample from: each once, if they share a subgraph."""
+    places: Ids
+    """For each seed that the inputs called for, its place in `seeds`."""
+    times: Times | None
+    """The time of each of `seeds`."""
+    seed: int
+    skipped: int = 0
+
+
+class Nodes:
+    """Seed nodes, with their times and labels if they have any."""
+
+    is_just_before = False
+    """Whether a seed is read as of just before its time."""
+
+    def __init__(
+        self,
+        graph: Graph | Snapshot,
+        input_nodes: Any,
+        *,
+        input_time: Any,
+        labels: ArrayLike | None,
+        disjoint: bool,
+        skip_unknown: bool,
+        timeout: float | None,
+    ) -> None:
+        self.graph, self.skips_unknown = graph, skip_unknown
+        self._is_disjoint, self._timeout = disjoint, timeout
+        self.seeds, self._mask_length = _seeds.read_input_nodes(graph, input_nodes, skip_unknown)
+        self._times = None if input_time is None else self._read_times(input_time)
+        self._labels = None if labels is None else _checks.array("labels", labels)
+        if self._labels is not None:
+            self.check_labels(self._labels.shape)
+
+    def __len__(self) -> int:
+        return len(self.seeds)
+
+    def fingerprints(self) -> Ids:
+        """A number for each input, by which ranks tell whether they have the same ones."""
+        return self.seeds if self._times is None else self.seeds * 0x369DEA0F31A53F85 + self._times
+
+    def communities(self) -> NDArray[np.uint32]:
+        """Asks the graph for the community of each seed."""
+        communities = np.zeros(len(self), np.uint32)
+        for some in _seeds.pages(np.arange(len(self))):
+            if self.skips_unknown:
+                some = some[_seeds.exist(self.graph, self.seeds[some], None, self._timeout)]
+            communities[some] = self.graph.community(self.seeds[some], timeout=self._timeout)
+        return communities
+
+    def request(self, positions: Ids, seed: int) -> Request:
+        """The request for the inputs at these positions."""
+        times = None if self._times is None else self._times[positions]
+        return self._request_seeds(positions, self.seeds[positions], times, seed)
+
+    def keep_known(self, request: Request) -> Ids:
+        """The inputs of a request whose nodes exist."""
+        exists = _seeds.exist(self.graph, request.seeds, request.times, self._timeout)
+        return request.positions[exists[request.places]]
+
+    def assemble(self, fields: dict[str, Any], request: Request) -> LoaderBatch:
+        """The batch that has these fields, and those that the request gives."""
+        positions = request.positions
+        input_id = positions.copy() if self._mask_length is None else self.seeds[positions]
+        return LoaderBatch(
+            **_seeds.repeat_seeds(fields, request.places),
+            batch_size=len(positions),
+            input_id=input_id,
+            y=None if self._labels is None else self._labels[input_id],
+            seed_time=request.times,
+            skipped=request.skipped,
+        )
+
+    def check_labels(self, shape: Sequence[int]) -> None:
+        if self._mask_length is None:
+            entries, advice = len(self), "from labels for all nodes, pass labels[input_nodes]"
+        else:
+            entries, advice = self._mask_length, "with a mask, pass the labels of all nodes"
+        if tuple(shape[:1]) != (entries,):
+            raise InvalidArgument(
+                f"labels must have one entry for each of the {entries} in input_nodes, but has"
+                f" shape {tuple(shape)}: {advice}"
+            )
+
+    def _request_seeds(self, positions: Ids, seeds: Ids, times: Times | None, seed: int) -> Request:
+        if self._is_disjoint:
+            return Request(positions, seeds, np.arange(len(seeds)), times, seed)
+        return Request(positions, *_seeds.distinct(seeds), None, seed)
+
+    def _read_times(self, value: Any) -> Times:
+        """A time for each seed. With a mask, there may be one for each of its entries."""
+        given = _checks.array("input_time", value)
+        if self._mask_length is not None and given.shape == (self._mask_length,):
+            given = given[self.seeds]
+        return _times.times("input_time", given, len(self.seeds), self.graph.time_unit).copy()
+
+
+def digest(array: NDArray[Any]) -> str:
+    return hashlib.blake2b(np.ascontiguousarray(array).data, digest_size=8).hexdigest()

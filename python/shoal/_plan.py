@@ -1,0 +1,279 @@
+"""Plans a loader's passes: which inputs each step has, and where the next loop starts.
+
+`_dealing` gives each rank its share of a pass, and each batch's random seed is derived from its
+place in the run. So all of a loader's state is a place in the run. Whatever stops a pass (an error,
+Ctrl-C, `fork`, a restart), the loader recovers by fetching again from that place.
+
+With a `Balance`, the ranks pass inputs to each other within each step. A step as a whole still has
+the same inputs, so the state is the same with and without one.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Literal, NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _checks, _dealing, _native, _seeds
+from ._checks import Ids
+from ._inputs import Nodes, digest
+from .errors import InvalidArgument
+from .graph import live_graph
+
+
+class Timing(NamedTuple):
+    """What a rank measured of one batch, in seconds."""
+
+    fetching: float
+    """From asking for the batch until it had arrived."""
+    waiting: float
+    """How long the trainer waited for it."""
+    training: float | None
+    """How long the trainer had spent on the batch before, if this pass had one."""
+
+
+class Sizes(Protocol):
+    """How many inputs the ranks agree to take in the steps of one pass."""
+
+    def of(self, step: int) -> list[int]:
+        """The size of each rank's batch in a full step."""
+
+    def report(self, step: int, size: int, timing: Timing) -> None:
+        """Tells the others how this rank fared in a step."""
+
+
+class Balance(Protocol):
+    """A way for the ranks to agree on unequal batches."""
+
+    def begin(self, number: int, full_steps: int, length: int) -> Sizes:
+        """The sizes in the pass with this number, of whose `length` steps the first are full."""
+
+
+class Job(NamedTuple):
+    """The ranks that use a loader."""
+
+    rank: int
+    world_size: int
+    shares_inputs: bool = True
+    """False if each rank has been given inputs of its own."""
+    hosts: list[list[int]] | None = None
+    """The partitions on each rank's host, if the ranks have told each other."""
+    balance: Balance | None = None
+
+
+class Step(NamedTuple):
+    """One rank's part in one step."""
+
+    positions: Ids
+    """Its positions among the inputs."""
+    seed: int
+    padding: int = 0
+    weight: float | None = None
+    """What each input adds to `loss_scale`, if the batches are unequal."""
+
+
+class Place(NamedTuple):
+    """A place in a run."""
+
+    number: int
+    """The pass."""
+    step: int
+
+
+class Plan:
+    """The passes of one loader. The arguments are the loader's."""
+
+    def __init__(
+        self,
+        inputs: Nodes,
+        job: Job,
+        *,
+        batch_size: int,
+        shuffle: bool,
+        sampler: Iterable[int] | None,
+        drop_last: bool,
+        seed: int,
+        locality: bool | Literal["community"],
+    ) -> None:
+        self.inputs, self.job = inputs, job
+        self.batch_size = _checks.integer("batch_size", batch_size, 1)
+        self.shuffle = _checks.flag("shuffle", shuffle)
+        self.sampler: Any = sampler
+        if sampler is not None:
+            _seeds.check_sampler(sampler)
+            if shuffle:
+                raise InvalidArgument("sampler decides the order: leave shuffle out")
+        self.drop_last = _checks.flag("drop_last", drop_last)
+        self.seed = _checks.integer("seed", seed)
+        if not isinstance(locality, bool | np.bool_) and locality != "community":
+            raise InvalidArgument(f'locality must be True, False or "community", not {locality!r}')
+        self.locality = locality if isinstance(locality, str) else bool(locality)
+        self._communities = inputs.communities() if self.locality else None
+        # The hosts with which a resumed pass first began, by the number of that pass.
+        self._resumed_hosts: dict[int, list[list[int]] | None] = {}
+
+        self._next = Place(0, 0)  # Where the next loop starts.
+        self._place = self._next  # The first batch that the latest loop has not handed over.
+
+    def __len__(self) -> int:
+        """The number of steps in a pass."""
+        count = len(self.inputs if self.sampler is None else self.sampler)
+        return self.steps_for(-(-count // self.job.world_size) if self.job.shares_inputs else count)
+
+    def steps_for(self, share: int) -> int:
+        """The number of steps in which a rank takes `share` inputs."""
+        return share // self.batch_size if self.drop_last else -(-share // self.batch_size)
+
+    def next_pass(self) -> "Pass":
+        """The pass of the next loop, which has not begun until it is given to `begin`."""
+        number, job = self._next.number, self.job
+        order = self.order(number)
+        ranks = range(job.world_size) if job.balance else [job.rank]
+        shares = self._shares(order, number, ranks)
+        if job.balance is None:
+            return Pass(self, self._next, shares[0])
+        homes = [self._home(share) for share in shares]
+        return BalancedPass(self, self._next, shares, homes, job.balance)
+
+    def begin(self, planned: "Pass") -> bool:
+        """Begins a pass, unless the place of the next loop has changed since it was planned."""
+        if (planned.start, planned.seed) != (self._next, self.seed):
+            return False
+        self._place, self._next = self._next, Place(self._next.number + 1, 0)
+        return True
+
+    def advance(self, begun: "Pass", place: Place) -> None:
+        """Records how far a pass has come, unless a later loop has begun."""
+        if self._next == (begun.start.number + 1, 0):
+            self._place = place
+
+    def set_pass(self, number: int) -> None:
+        if _checks.integer("the number of a pass", number) != self._next.number:
+            self._next = self._place = Place(number, 0)
+
+    def state(self) -> dict[str, Any]:
+        return {
+            "pass": self._place.number,
+            "batch": self._place.step,
+            "seed": self.seed,
+            "deal": self._describe_deal(),
+            "hosts": self._hosts_in(self._place.number),
+        }
+
+    def restore(self, state: Mapping[str, Any]) -> None:
+        for name, ours in self._describe_deal().items():
+            if state["deal"][name] != ours:
+                raise InvalidArgument(
+                    f"the state is of a loader with other {name} ({state['deal'][name]}, not"
+                    f" {ours}): build this one alike, or start a whole pass with set_epoch()"
+                )
+        self.seed = state["seed"]
+        self._resumed_hosts = {state["pass"]: state["hosts"]} if state["batch"] else {}
+        self._next = self._place = Place(state["pass"], state["batch"])
+
+    def order(self, number: int) -> Ids:
+        """The positions of the inputs of all ranks in one pass."""
+        count, seed = len(self.inputs), _dealing.derive(self.seed, number)
+        if self.sampler is not None:
+            return _seeds.run_sampler(self.sampler, count, seed)
+        return _dealing.shuffled(count, seed) if self.shuffle else np.arange(count)
+
+    def _shares(self, order: Ids, number: int, ranks: Sequence[int]) -> list[_dealing.Share]:
+        """The inputs of some ranks in one pass."""
+        job, communities = self.job, self._communities
+        if not job.shares_inputs:
+            shares = [_dealing.Share(order, 0)]
+        elif communities is None:
+            shares = [_dealing.deal(order, rank, job.world_size) for rank in ranks]
+        else:
+            hosts = self._hosts_in(number) or [[]] * job.world_size
+            shares = _dealing.deal_by_owner(order, self._owners(communities), ranks, hosts)
+        if communities is None or self.locality != "community":
+            return shares
+        is_random = self.shuffle or self.sampler is not None
+        seeds = [_dealing.derive(self.seed, number, rank) if is_random else None for rank in ranks]
+        return [
+            _dealing.by_community(share, communities, self.batch_size, seed)
+            for share, seed in zip(shares, seeds, strict=True)
+        ]
+
+    def _home(self, share: _dealing.Share) -> int | None:
+        """The partition that most of a share belongs to, if the inputs are dealt by partition."""
+        if self._communities is None:
+            return None
+        owners = self._owners(self._communities[share.positions])
+        return int(np.bincount(owners, minlength=1).argmax())
+
+    def _owners(self, communities: NDArray[np.uint32]) -> NDArray[np.uint16]:
+        return (communities // live_graph(self.inputs.graph)._communities).astype(np.uint16)
+
+    def _hosts_in(self, number: int) -> list[list[int]] | None:
+        return self._resumed_hosts.get(number, self.job.hosts)
+
+    def _describe_deal(self) -> dict[str, Any]:
+        """The settings that decide which inputs a step holds, except the random seed."""
+        is_shared = self.job.shares_inputs
+        communities = self._communities if is_shared else None
+        return {
+            "input_nodes": digest(self.inputs.seeds) if is_shared else "each rank's own",
+            "batch_size": self.batch_size,
+            "shuffle": self.shuffle if self.sampler is None else "sampler",
+            "drop_last": self.drop_last,
+            "world_size": self.job.world_size,
+            "locality": f"{self.locality} {None if communities is None else digest(communities)}",
+        }
+
+
+class Pass:
+    """One rank's steps in one pass, each of which is the next batch of its share."""
+
+    def __init__(self, plan: Plan, start: Place, share: _dealing.Share) -> None:
+        self.start, self.seed, self.length = start, plan.seed, plan.steps_for(len(share.positions))
+        self._rank, self._batch_size, self._share = plan.job.rank, plan.batch_size, share
+
+    def step(self, number: int) -> Step:
+        """The step with this number, which is the same however often it is asked for."""
+        positions, padding = self._share
+        first, end = number * self._batch_size, (number + 1) * self._batch_size
+        seed = _dealing.derive(self.seed, self.start.number, self._rank, number)
+        return Step(positions[first:end], seed, padding if end >= len(positions) else 0)
+
+    def report(self, number: int, step: Step, timing: Timing) -> None:
+        """Takes note that a step's batch has been handed over."""
+
+
+class BalancedPass(Pass):
+    """A pass in which slow ranks leave the end of each batch to the others."""
+
+    def __init__(
+        self,
+        plan: Plan,
+        start: Place,
+        shares: list[_dealing.Share],
+        homes: list[int | None],
+        balance: Balance,
+    ) -> None:
+        super().__init__(plan, start, shares[plan.job.rank])
+        self._shares = shares
+        self._places = list(zip(homes, plan.job.hosts or [[]] * len(shares), strict=True))
+        self._count = sum(len(positions) - padding for positions, padding in shares)
+        self._full_steps = self._count // (len(shares) * plan.batch_size)
+        self._sizes = balance.begin(start.number, self._full_steps, self.length)
+
+    def step(self, number: int) -> Step:
+        even, first = super().step(number), number * self._batch_size
+        if number < self._full_steps:
+            sizes = self._sizes.of(number)
+            pieces = _native.pieces(sizes, self._batch_size, self._places, self._rank)
+            parts = [self._shares[of].positions[first + a : first + b] for of, a, b in pieces]
+            return Step(np.concatenate(parts), even.seed, 0, 1 / self._batch_size)
+        # In a last, smaller step each rank keeps its own inputs. It needs padding only if it has
+        # none, and that must not count towards the gradient.
+        own = even.positions[: len(even.positions) - even.padding]
+        if len(own) == 0:
+            return even._replace(weight=0.0)
+        ranks = len(self._shares)
+        return Step(own, even.seed, 0, ranks / (self._count - first * ranks))
+
+    def report(self, number: int, step: Step, timing: Timing) -> None:
+        self._sizes.report(number, len(step.positions), timing)
