@@ -6,10 +6,11 @@
 # Nine network namespaces in three zones each have a server and three trainers, and tc caps their
 # links in both directions. A tenth conducts and writes. Each CASE is one run:
 #
-#   unequal     two hosts have 45% and 60% of the others' bandwidth
-#   equal       all have the same
-#   zone-dead   as unequal, but one zone's servers are killed in the warm-up
-#   sudden      as equal, until one host's link drops to 40% in the middle of the balanced phase
+#   equal       all hosts have the same bandwidth
+#   inbound     two hosts receive at 45% and 60% of it
+#   both-ways   those two also send that slowly, so their servers hold up every trainer
+#   zone-dead   as inbound, but one zone's servers are killed in the warm-up
+#   sudden      as equal, until one host's inbound link drops to 40% in the balanced phase
 set -u
 [ $$ = 1 ] || exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
 machine=$(dirname "$0")/../full-size/machine.sh root=$2 out=$3 mbit=${MBIT:-600}
@@ -27,10 +28,10 @@ for n in {1..10}; do
     ip -n "host$n" link set lo up
 done
 
-cap() { # HOST PERCENT
-    local limit="root tbf rate $((mbit * $2 / 100))mbit burst 256k latency 50ms"
-    tc qdisc replace dev "host$1" $limit
-    tc -n "host$1" qdisc replace dev eth0 $limit
+cap() { # HOST PERCENT-IN PERCENT-OUT
+    local limit="root tbf burst 256k latency 50ms rate"
+    tc qdisc replace dev "host$1" $limit $((mbit * $2 / 100))mbit
+    tc -n "host$1" qdisc replace dev eth0 $limit $((mbit * $3 / 100))mbit
 }
 
 everywhere() {
@@ -55,14 +56,16 @@ everywhere stop
 number=0
 for case in "$@"; do
     rm -f "$root/output"
-    for n in {1..9}; do cap "$n" 100; done
-    [[ $case = equal || $case = sudden ]] || { cap 2 45; cap 6 60; }
+    for n in {1..9}; do cap "$n" 100 100; done
     case $case in
+    inbound | zone-dead) cap 2 45 100 && cap 6 60 100 ;;&
+    both-ways) cap 2 45 45 && cap 6 60 60 ;;
     zone-dead) { after throughput 3; cat "$root"/{1,4,7}/pids | xargs kill -KILL; } & ;;
-    sudden) { after balanced 15; cap 2 40; } & ;;
+    sudden) { after balanced 20; cap 2 40 100; } & ;;
     esac
-    everywhere run "$case-$((++number))" --seeds home --cache-pool 3 --edges-per-second 20000 \
-        --phases throughput,barrier,balanced --warm-up 15s --duration 30s --timeout 20s 2>&1 |
+    ((++number))
+    everywhere run "$case-$number" --seeds home --cache-pool 3 --edges-per-second 20000 \
+        --phases throughput,barrier,balanced --warm-up 15s --duration 45s --timeout 20s 2>&1 |
         tee "$root/output"
 done
 "$SHOAL" bench report --logs "$root" --out "$out"

@@ -22,6 +22,8 @@ struct Scenario {
     name: &'static str,
     /// The speed of a host's link, where 1 moves a full batch in 60 ms.
     speed: fn(usize, f64) -> f64,
+    /// The time that a batch's hops take however few seeds it has.
+    fixed_s: f64,
     /// The standard deviation of the logarithm of a batch's costs.
     noise: f64,
     pauses_per_host_s: f64,
@@ -60,6 +62,7 @@ fn main() {
     let usual = Scenario {
         name: "three slow hosts",
         speed: unequal,
+        fixed_s: 0.04,
         noise: 0.15,
         pauses_per_host_s: 0.0,
         train_s: 0.0,
@@ -68,6 +71,7 @@ fn main() {
         usual,
         Scenario { name: "the same, twice the noise", noise: 0.3, ..usual },
         Scenario { name: "the same, with pauses", pauses_per_host_s: 0.005, ..usual },
+        Scenario { name: "the same, with slow hops", fixed_s: 0.2, ..usual },
         Scenario { name: "equal hosts", speed: |_, _| 1.0, ..usual },
         Scenario {
             name: "a quarter at 40%",
@@ -119,7 +123,8 @@ fn simulate(scenario: Scenario, policy: Policy, seed: u64) -> f64 {
                     let normal = (0..12).map(|_| random.f64()).sum::<f64>() - 6.0;
                     mean * (scenario.noise * normal).exp()
                 };
-                let (hops_end, link_s) = (now + noisy(0.04 + 0.04 * cost), noisy(0.06 * cost));
+                let (hops_end, link_s) =
+                    (now + noisy(scenario.fixed_s + 0.04 * cost), noisy(0.06 * cost));
                 own.push(Batch { seeds, asked: now, hops_end, link_s, done: None });
             }
         }
