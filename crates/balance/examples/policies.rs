@@ -83,6 +83,13 @@ fn main() {
             speed: |host, now| if host == now as usize / 10 { 0.4 } else { 1.0 },
             ..usual
         },
+        Scenario {
+            name: "every host changes by up to 25% every second",
+            speed: |host, now| {
+                0.75 + 0.5 * fastrand::Rng::with_seed(host as u64 + 100 * now as u64).f64()
+            },
+            ..usual
+        },
         Scenario { name: "three slow hosts, 300 ms to train", train_s: 0.3, ..usual },
         Scenario { name: "three slow hosts, 600 ms to train", train_s: 0.6, ..usual },
     ];

@@ -71,3 +71,41 @@ impl Dealer {
         (deal, hands)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shoal_balance::Report;
+
+    use super::*;
+
+    #[test]
+    fn trainers_are_handed_the_seeds_that_the_log_says() {
+        let batch = |rank: u32, step: u64| {
+            let first = (step as i64 * 3 + i64::from(rank)) * i64::from(BATCH_SIZE);
+            Vec::from_iter(first..first + i64::from(BATCH_SIZE))
+        };
+        let mut dealer = Dealer::new(&[None; 3]);
+        let even = Hand { kept: BATCH_SIZE, taken: Vec::new(), kept_later: BATCH_SIZE };
+        let mut hands = vec![vec![even; 3]; IN_FLIGHT as usize];
+        for step in 0..20 {
+            for (rank, hand) in (0..).zip(&hands[step as usize]) {
+                let seeds = hand.kept + hand.taken.len() as u32;
+                let fetch_s = f64::from(seeds * if rank == 1 { 3 } else { 1 });
+                let report = Report { seeds, fetch_s, train_s_per_seed: 0.0 };
+                let spare = batch(rank, step + IN_FLIGHT).split_off(hand.kept_later as usize);
+                dealer.arrive(rank, step, Fetched { report, local_partitions: Vec::new(), spare });
+            }
+            let (deal, next) = dealer.meet(step);
+            for ((rank, pieces), hand) in (0..).zip(deal).zip(&next) {
+                let logged = pieces.into_iter().flat_map(|piece| {
+                    let of = batch(piece.of, step + IN_FLIGHT);
+                    piece.seeds.map(move |at| of[at as usize])
+                });
+                let own = &batch(rank, step + IN_FLIGHT)[..hand.kept as usize];
+                assert_eq!(Vec::from_iter(logged), [own, &hand.taken].concat());
+            }
+            hands.push(next);
+        }
+        assert!(hands[20][1].kept < BATCH_SIZE / 2);
+    }
+}

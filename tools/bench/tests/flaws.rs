@@ -105,6 +105,32 @@ fn a_sound_run_has_the_figures_worked_out_by_hand() {
 }
 
 #[test]
+fn a_balanced_phase_counts_seeds_and_names_the_slowest_trainer() {
+    // Trainer 1 gets each batch 40 ms after trainer 0, and has half of a batch's usual seeds.
+    let mut run = sound();
+    (run.conductor.plan.trainers, run.conductor.phases[0].kind) = (2, PhaseKind::Balanced);
+    let mut slow = TrainerLog { rank: 1, ..run.trainers[&0].clone() };
+    slow.phases[0].attempts.iter_mut().for_each(|one| one.done.0 += 40_000);
+    run.trainers.insert(1, slow);
+    let piece = |of, seeds| shoal_balance::Piece { of, seeds };
+    let deal = vec![vec![piece(0, 0..1024), piece(1, 512..1024)], vec![piece(1, 0..512)]];
+    run.deals = (0..100).map(|number| (number, deal.clone())).collect();
+
+    let report = serde_json::to_value(Report::new(&run)).unwrap();
+    assert_eq!(report["phases"][0]["delivered_per_s"], 20.0);
+    let trainers = &report["phases"][0]["trainers"];
+    assert_eq!(trainers["slowest_rank"], 1);
+    let pace = |rate: f64, seeds: f64, fetch: f64, own: f64, others: f64| {
+        serde_json::json!({
+            "batches_per_s": rate, "seeds": seeds, "fetch_ms": fetch,
+            "waited_for_batch_ms": own, "waited_for_others_ms": others,
+        })
+    };
+    assert_eq!(trainers["slowest"], pace(5.0, 512.0, 70.0, 100.0, 0.0));
+    assert_eq!(trainers["mean"], pace(10.0, 1024.0, 50.0, 80.0, 20.0));
+}
+
+#[test]
 fn each_kind_of_failed_read_is_quoted_once() {
     let mut run = sound();
     let errors = &mut run.trainers.get_mut(&0).unwrap().phases[0].errors;
