@@ -120,7 +120,38 @@ We then measured inside real servers. Each piece of a request took one of fourte
 | The cache counts hits and misses in only one request of four (`f706c43`, removed by `c6cc5a0`) | It saved about 7 ns a look-up, or 2 to 4% of a batch. But it followed a change in the popular rows too slowly, and failed two of the cache's tests. |
 | No look-up for handles far beyond the cache's capacity | Not built. Popular written nodes have just such handles, and get in only by being missed. |
 
-### What is left
+## A second search, which found a plateau
 
-Over sockets a quarter of the CPU is the kernel's, with no peak but its copy to the trainer. The write load takes one core, spread as thinly. A read as of a time makes two searches in every list
-and one among the versions of every row, and each step of those is a miss of its own.
+**The problem.** The main job still missed its targets on one machine, and whole runs differ too much to show a gain of a few percent.
+
+**The method.** All variants were built into one program, and every process chose among them by the clock, for 1.5 s each. So they shared a cluster and met the same
+noise. On Zen 5 that resolved about 1%. On the Zen 3 machine it resolved only 3%, and no variant stood out there. [variants.txt](../benchmarks/read-cpu/variants.txt) has every figure.
+
+**The guess.** A probe showed that these virtual machines translate addresses in pages of 4 KiB even where the guest has huge pages: 16,384 lines took 7 ns each side by
+side, 15 ns a page apart, and 45 ns sixteen pages apart. Over half of the time of finding rows is on the first prefetch of each row. So we expected that visiting fewer pages would pay.
+
+| batches/s over the unchanged code, on Zen 5 | same host | sockets | why |
+| --- | --- | --- | --- |
+| Each partition is read from one replica, which leaves a third of the pages | 1.00 | 1.03 | It made 0.95 over sockets on Zen 3, since the load is less even. |
+| The client sorts each request for rows | 0.97 | 0.96 | Finding rows fell from 16% of the CPU to 10%. But writing them to scattered places rose from 11% to 16%, and the sort took 2%. |
+| The same, and the server prefetches the pages that it will write to | 0.94 | | |
+| The client sorts each request for samples | 0.96 | | The answers must be put back in order. |
+| A draw does not look up its node's id | 1.01 | | This gives wrong batches. It shows that keeping the id beside the list's bounds would gain under 1%. |
+| 512 heads are found at once; rows go in groups of 8 | 1.02; 0.97 | | |
+| Longer time slices; fewer and larger writes and reads; whole-line copies in the client | 0.99 to 1.00 | | |
+
+None was kept. The page walks can be moved from the reads to the writes, but not avoided. A machine that really has huge pages would not pay for them, and we have not had one.
+
+**The timed variant did gain.** A row as of a time needs a search among its node's versions, which took 18% of the CPU. Each step had been a pass of its own, with a branch that the compiler had put back.
+The last three steps now share one pass and have no branch (`c16fd4e`). That made 1.10 times the batches. Leaving out the prefetch before the earlier steps lost nearly all of that.
+
+## What is left
+
+The profile of a same-host batch is now flat, apart from moving rows:
+
+| finding and copying rows | sampling | the client's labelling and packing | the write load | the benchmark's digest | the kernel, for reads |
+| --- | --- | --- | --- | --- | --- |
+| 27% | 19% | 15% | 11% | 10% | 9% |
+
+Over sockets the kernel takes 21% and the cache 10%. Three further changes were estimated from these profiles at 2 to 3% each, and not built: passing ids and places through shared memory, a filter
+before the cache's look-ups, and keeping samples packed until they are labelled. The first would also bring 8-bit batches down to 27% of the bytes, but only by bytes that never cross a network.
