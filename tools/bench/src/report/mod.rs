@@ -13,7 +13,7 @@ use serde::Serialize;
 use shoal_workload::Shape;
 use spread::Spread;
 
-use crate::logs::{Machine, Messages, Outcome, Run};
+use crate::logs::{Held, Machine, Messages, Outcome, Run};
 use crate::{PhaseKind, SeedKind, Size};
 
 /// All that is reported of one run. It displays as a summary, and serializes in full.
@@ -118,7 +118,10 @@ impl Report {
 
 /// Writes a line of CSV for each batch and write, for plotting waits through a fault.
 pub fn timeline(run: &Run, mut out: impl Write) -> std::io::Result<()> {
-    writeln!(out, "what,trainer,due_s,done_s,outcome,epoch")?;
+    writeln!(
+        out,
+        "what,trainer,due_s,done_s,outcome,epoch,nodes,edges,bytes,calls,hedges,rows_from_cache"
+    )?;
     for (rank, phase, attempt) in run.attempts() {
         let what = if attempt.done < phase.measured_from {
             "warm-up".to_owned()
@@ -126,9 +129,14 @@ pub fn timeline(run: &Run, mut out: impl Write) -> std::io::Result<()> {
             phase.kind.to_string()
         };
         let outcome = match &attempt.outcome {
-            Outcome::Held(held) => format!("ok,{}", held.epoch),
-            Outcome::Failed => "failed,".to_owned(),
-            Outcome::Skipped => "skipped,".to_owned(),
+            Outcome::Held(
+                held @ Held { epoch, nodes, edges, calls, hedges, rows_from_cache, .. },
+            ) => {
+                let bytes = held.bytes_received + held.bytes_sent;
+                format!("ok,{epoch},{nodes},{edges},{bytes},{calls},{hedges},{rows_from_cache}")
+            }
+            Outcome::Failed => "failed,,,,,,,".to_owned(),
+            Outcome::Skipped => "skipped,,,,,,,".to_owned(),
         };
         writeln!(
             out,
@@ -140,7 +148,7 @@ pub fn timeline(run: &Run, mut out: impl Write) -> std::io::Result<()> {
     for ack in run.acks() {
         writeln!(
             out,
-            "write,,{:.4},{:.4},ok,{}",
+            "write,,{:.4},{:.4},ok,{},,,,,,",
             ack.due.seconds(),
             ack.done.seconds(),
             ack.epoch

@@ -10,9 +10,11 @@
 
 mod server;
 mod summary;
+mod timetable;
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::thread::sleep;
@@ -22,16 +24,17 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use shoal_client::admin::Admin;
 use shoal_client::{At, Call, Client, Epoch, Options, Sample};
-use shoal_local::{Port, spawn_owned};
+use shoal_local::{Port, http_get, spawn_owned};
 use shoal_workload::{Graph, Shape, Spec, Timeline};
 
 use crate::server::Server;
+use crate::timetable::{SERVERS, Timetable};
 
-const SERVERS: usize = 8;
-const SAMPLES_A_TURNOVER: u32 = 20;
 const REPLAYED_BATCHES: u64 = 3;
-/// How long a machine waits for the others to start, to import, or to come back.
+/// How long a machine waits for the others to start and to import.
 const PATIENCE: Duration = Duration::from_secs(900);
+/// How long the servers have to be ready again, after all have been killed.
+const RESTART_PATIENCE: Duration = Duration::from_secs(120);
 /// After the load, the machines take their last steps this far apart, so that they take them together.
 const LAST_STEPS: Duration = Duration::from_secs(20);
 
@@ -42,8 +45,8 @@ enum Soak {
     /// Write turnovers.csv and judge it. OUT must have every machine's usage, and `shoal bench report`'s files.
     Summarize {
         out: PathBuf,
-        #[arg(long, default_value = "100s")]
-        turnover: humantime::Duration,
+        #[command(flatten)]
+        timetable: Timetable,
     },
 }
 
@@ -55,19 +58,17 @@ struct Run {
     data: PathBuf,
     /// The folder for the results.
     out: PathBuf,
-    #[arg(long, default_value = "1h")]
-    duration: humantime::Duration,
-    #[arg(long, default_value = "100s")]
-    turnover: humantime::Duration,
-    /// A server is killed after this many turnovers, and every second time its disk is wiped too.
-    #[arg(long, default_value_t = 4)]
-    turnovers_a_fault: u32,
+    #[command(flatten)]
+    timetable: Timetable,
     /// Divide M by this.
     #[arg(long, default_value_t = 1)]
     divisor: u64,
     /// The trainers beside each server.
     #[arg(long, default_value_t = 2)]
     trainers: usize,
+    /// Ask for batches at this rate, and not as fast as they come. Such a run says nothing of speed.
+    #[arg(long)]
+    batches_per_second: Option<f64>,
     /// The eight servers' addresses, on separate machines.
     #[arg(long, value_delimiter = ',', requires_all = ["here", "conductor"])]
     servers: Vec<String>,
@@ -85,7 +86,7 @@ struct Run {
 fn main() -> Result<()> {
     match Soak::parse() {
         Soak::Run(run) => run.perform(),
-        Soak::Summarize { out, turnover } => summary::summarize(&out, *turnover),
+        Soak::Summarize { out, timetable } => summary::summarize(&out, &timetable),
     }
 }
 
@@ -100,15 +101,15 @@ impl Run {
         fs::create_dir_all(&self.out)?;
         fs::create_dir_all(&self.data)?;
         let own = (0..SERVERS).filter(|&id| self.here.is_none_or(|here| here == id));
-        let start =
-            |id| Server::start(&self.shoal, &self.data, &self.servers, id, *self.turnover / 5);
+        let retention = *self.timetable.turnover / 5;
+        let start = |id| Server::start(&self.shoal, &self.data, &self.servers, id, retention);
         let mut servers = own.map(start).collect::<Result<Vec<_>>>()?;
 
         let (address, graph) = (self.servers.join(","), Graph::new(self.spec())?);
         if self.leads() {
             self.import(&address)?;
         }
-        let before = patiently(|| pinned_bytes(&address, &graph))?;
+        let before = patiently(PATIENCE, || pinned_bytes(&address, &graph))?;
         let mut roles = self.start_load(&address, servers.len())?;
         let began = first_write(&address)?;
         self.watch(&address, &mut servers, began)?;
@@ -117,14 +118,16 @@ impl Run {
             ran &= role.wait()?.success();
         }
 
-        let step =
-            |number| sleep((*self.duration + LAST_STEPS * number).saturating_sub(began.elapsed()));
+        let step = |number| {
+            sleep((*self.timetable.duration + LAST_STEPS * number).saturating_sub(began.elapsed()))
+        };
         let same_at_the_end = pinned_bytes(&address, &graph)? == before;
         step(1);
         servers.iter_mut().try_for_each(Server::kill)?;
         sleep(LAST_STEPS / 4);
         servers.iter_mut().try_for_each(Server::restart)?;
-        let same_after_restart = patiently(|| pinned_bytes(&address, &graph))? == before;
+        patiently(RESTART_PATIENCE, || self.servers.iter().try_for_each(|it| is_ready(it)))?;
+        let same_after_restart = pinned_bytes(&address, &graph)? == before;
         let replay = format!(
             "{REPLAYED_BATCHES} batches ({} bytes) at the epoch pinned at the start\n\
              the same bytes at the end: {same_at_the_end}\n\
@@ -141,7 +144,7 @@ impl Run {
             return Ok(());
         }
         let checked = self.bench("report").arg("--out").arg(&self.out).status()?;
-        summary::summarize(&self.out, *self.turnover)?;
+        summary::summarize(&self.out, &self.timetable)?;
         ensure!(checked.success(), "the run is flawed: its logs are in {}", self.data.display());
         Ok(fs::remove_dir_all(&self.data)?)
     }
@@ -158,7 +161,9 @@ impl Run {
 
     fn import(&self, address: &str) -> Result<()> {
         let admin = Admin::new(address, &Default::default())?;
-        patiently(|| admin.status()?.healthy.then_some(()).context("the cluster is not healthy"))?;
+        patiently(PATIENCE, || {
+            admin.status()?.healthy.then_some(()).context("the cluster is not healthy")
+        })?;
         let (Spec { nodes, edges, .. }, times) = (self.spec(), Timeline::TIMES_ALONE);
         let import = format!(
             "import --cluster {address} --generate payments --nodes {nodes} --edges {edges} --with-times=edges --row-step={} --window={} --drop-idle",
@@ -176,12 +181,15 @@ impl Run {
         let (Spec { nodes, edges, .. }, mut roles) = (self.spec(), Vec::new());
         let conductor = self.conductor.as_deref().unwrap_or_default();
         if self.leads() {
+            // The phase of waits has half of the throughput that it is given.
+            let paced = |rate: f64| format!("--phases waits --throughput {}", 2.0 * rate);
+            let phases = self.batches_per_second.map_or("--phases throughput".to_owned(), paced);
             let mut command = self.bench(&format!(
                 "conductor --listen {conductor} --cluster {address} --size M --nodes {nodes} --edges {edges} --window {edges} --drop-idle \
-                 --edges-per-second {} --trainers {} --writers {SERVERS} --duration {}s --phases throughput --warm-up 1s --timeout 30s --label bench",
-                (edges as f64 / self.turnover.as_secs_f64()) as u64,
+                 --edges-per-second {} --trainers {} --writers {SERVERS} --duration {}s {phases} --warm-up 1s --timeout 30s --label bench",
+                (edges as f64 / self.timetable.turnover.as_secs_f64()) as u64,
                 self.trainers * SERVERS,
-                self.duration.as_secs(),
+                self.timetable.duration.as_secs(),
             ));
             command.args(&self.more);
             roles.push(spawn_owned(command)?);
@@ -204,11 +212,9 @@ impl Run {
     fn watch(&self, address: &str, servers: &mut [Server], began: Instant) -> Result<()> {
         let name = self.here.map_or("usage.csv".to_owned(), |here| format!("usage-{here}.csv"));
         let mut csv = File::create(self.out.join(name))?;
-        writeln!(csv, "{}", summary::USAGE_COLUMNS)?;
+        writeln!(csv, "seconds,server,{},status_bytes,healthy,fault", server::USAGE_COLUMNS)?;
         let admin = Admin::new(address, &Default::default())?;
-        let between = SAMPLES_A_TURNOVER * self.turnovers_a_fault;
-        let due = (1..).map(|sample| (sample, *self.turnover * sample / SAMPLES_A_TURNOVER));
-        for (sample, due) in due.take_while(|(_, due)| *due <= *self.duration) {
+        for (sample, due) in self.timetable.samples() {
             sleep(due.saturating_sub(began.elapsed()));
             let status = admin.status().ok();
             let healthy = status.as_ref().is_some_and(|status| status.healthy);
@@ -217,11 +223,9 @@ impl Run {
                 let reported = status.iter().flat_map(|status| &status.servers);
                 let reported = reported.filter(|it| it.address == self.servers[id]);
                 let reported: u64 = reported.map(|it| it.memory_bytes).sum();
-                let number = sample / between;
-                let is_victim = sample.is_multiple_of(between)
-                    && number as usize % SERVERS == id
-                    && due < *self.duration;
-                let fault = if is_victim { server.harm(number.is_multiple_of(2))? } else { "" };
+                let fault = self.timetable.fault(sample, id);
+                fault.map(|fault| server.harm(fault)).transpose()?;
+                let fault = fault.map_or("", |fault| fault.name());
                 writeln!(csv, "{},{id},{usage},{reported},{healthy},{fault}", due.as_secs_f64())?;
             }
         }
@@ -232,19 +236,25 @@ impl Run {
 /// Waits for the first write to be committed, and gives that moment.
 fn first_write(address: &str) -> Result<Instant> {
     let client = connect(address)?;
-    patiently(|| {
+    patiently(PATIENCE, || {
         let newest = client.snapshot(At::Newest, &Call::default())?.epoch();
         ensure!(newest > Epoch::IMPORT, "nothing has been written");
         Ok(Instant::now())
     })
 }
 
-/// Tries something until it works, for as long as the other machines may need.
-fn patiently<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+fn is_ready(server: &str) -> Result<()> {
+    let address = server.to_socket_addrs()?.next().context("the name has no address")?;
+    ensure!(http_get(&address.to_string(), "/ready")?.0 == 200, "{server} is not ready");
+    Ok(())
+}
+
+/// Tries something until it works, or until `patience` has passed.
+fn patiently<T>(patience: Duration, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
     let began = Instant::now();
     loop {
         match attempt() {
-            Err(_) if began.elapsed() < PATIENCE => sleep(Duration::from_millis(200)),
+            Err(_) if began.elapsed() < patience => sleep(Duration::from_millis(200)),
             outcome => return outcome,
         }
     }

@@ -1,30 +1,37 @@
 //! One server on this machine: starting it, harming it, and measuring what it uses.
 
-use std::fmt;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use procfs::process::Process;
 use shoal_local::spawn_owned;
+
+use crate::timetable::Fault;
 
 pub struct Server {
     pub id: usize,
     command: Vec<String>,
     data: PathBuf,
     process: Child,
+    /// When its CPU time was last read, and how many ticks that was.
+    sampled: (Instant, u64),
 }
 
-/// In bytes. The memory is what the kernel counts.
-pub struct Usage {
-    resident: u64,
-    /// The part of `resident` that is neither a file nor shared with a trainer.
-    private: u64,
-    disk: u64,
-    /// The part of `disk` that holds the stored parts of writes.
-    parts: u64,
-}
+/// `private_bytes` is the part of the resident memory that is neither a file nor shared with a trainer. The
+/// four columns after `disk_bytes` are parts of it. `busy_cores` is the mean since the last sample.
+pub const USAGE_COLUMNS: &str =
+    "memory_bytes,private_bytes,disk_bytes,parts_bytes,rows_bytes,lists_bytes,log_bytes,busy_cores";
+
+/// The beginnings of the names of the files and folders that each of those four columns counts.
+const DISK_KINDS: [&[&str]; 4] = [
+    &["parts"],
+    &["rows.", "versions."],
+    &["starts.", "neighbors.", "edge-", "members.", "past-"],
+    &["log."],
+];
 
 impl Server {
     pub fn start(
@@ -43,7 +50,13 @@ impl Server {
             format!("--data={}", data.display()),
             format!("--retention={}ms", retention.as_millis()),
         ];
-        Ok(Self { id, process: spawn(&command, &data)?, command, data })
+        Ok(Self {
+            id,
+            process: spawn(&command, &data)?,
+            command,
+            data,
+            sampled: (Instant::now(), 0),
+        })
     }
 
     pub fn kill(&mut self) -> Result<()> {
@@ -54,21 +67,21 @@ impl Server {
 
     pub fn restart(&mut self) -> Result<()> {
         self.process = spawn(&self.command, &self.data)?;
+        self.sampled = (Instant::now(), 0);
         Ok(())
     }
 
-    /// Kills the server, perhaps wipes its disk, and starts it again. Returns the fault's name.
-    pub fn harm(&mut self, wipes: bool) -> Result<&'static str> {
+    /// Kills the server, perhaps wipes its disk, and starts it again.
+    pub fn harm(&mut self, fault: Fault) -> Result<()> {
         self.kill()?;
-        if wipes {
+        if fault == Fault::Wipe {
             fs::remove_dir_all(&self.data)?;
         }
-        self.restart()?;
-        Ok(if wipes { "wipe" } else { "kill" })
+        self.restart()
     }
 
-    /// Fails if the server has stopped by itself.
-    pub fn usage(&mut self) -> Result<Usage> {
+    /// The values of [`USAGE_COLUMNS`]. Fails if the server has stopped by itself.
+    pub fn usage(&mut self) -> Result<String> {
         if let Some(status) = self.process.try_wait()? {
             bail!(
                 "server {} stopped ({status}): see the log beside {}",
@@ -79,12 +92,15 @@ impl Server {
         let status = fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
         let kibibytes = |name| status.split_once(name)?.1.split_whitespace().next()?.parse().ok();
         let memory = |name| kibibytes(name).unwrap_or(0_u64) << 10;
-        Ok(Usage {
-            resident: memory("VmRSS:"),
-            private: memory("RssAnon:"),
-            disk: disk(&self.data),
-            parts: parts(&self.data),
-        })
+        let (resident, private) = (memory("VmRSS:"), memory("RssAnon:"));
+        let [parts, rows, lists, log] = DISK_KINDS.map(|names| disk_named(&self.data, names));
+
+        let stat = Process::new(self.process.id() as i32)?.stat()?;
+        let ticks = stat.utime + stat.stime;
+        let (since, before) = std::mem::replace(&mut self.sampled, (Instant::now(), ticks));
+        let cpu_s = (ticks - before) as f64 / procfs::ticks_per_second() as f64;
+        let (all, cores) = (disk(&self.data), cpu_s / since.elapsed().as_secs_f64());
+        Ok(format!("{resident},{private},{all},{parts},{rows},{lists},{log},{cores:.2}"))
     }
 }
 
@@ -92,12 +108,6 @@ impl Drop for Server {
     fn drop(&mut self) {
         // This fails only if the process has already gone.
         let _ = self.kill();
-    }
-}
-
-impl fmt::Display for Usage {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{},{},{},{}", self.resident, self.private, self.disk, self.parts)
     }
 }
 
@@ -115,10 +125,12 @@ fn disk(path: &Path) -> u64 {
     }
 }
 
-/// The bytes in every folder called `parts` under `path`.
-fn parts(path: &Path) -> u64 {
-    if path.ends_with("parts") {
-        return disk(path);
-    }
-    fs::read_dir(path).into_iter().flatten().flatten().map(|entry| parts(&entry.path())).sum()
+/// The bytes in every file and folder under `path` whose name begins with one of `names`.
+fn disk_named(path: &Path, names: &[&str]) -> u64 {
+    let of = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        let is_named = names.iter().any(|start| name.to_string_lossy().starts_with(start));
+        if is_named { disk(&entry.path()) } else { disk_named(&entry.path(), names) }
+    };
+    fs::read_dir(path).into_iter().flatten().flatten().map(of).sum()
 }

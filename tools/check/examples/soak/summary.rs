@@ -2,73 +2,77 @@
 //!
 //! From the third turnover on, each figure must stay within a tenth of its mean. Memory and disk are judged
 //! on every turnover. Speed is judged on those without a fault: a fault lasts from the kill until the
-//! cluster is healthy again.
+//! cluster is healthy again. A run that is short, lacks a sample or a fault, or has a flaw in its report fails.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::SAMPLES_A_TURNOVER;
+use crate::timetable::{SAMPLES_A_TURNOVER, SERVERS, Timetable};
 
-pub const USAGE_COLUMNS: &str =
-    "seconds,server,memory_bytes,private_bytes,disk_bytes,parts_bytes,status_bytes,healthy,fault";
 /// The turnovers in which the imported graph gives way to the written one.
 const SETTLING: usize = 2;
 const LIMIT: f64 = 0.1;
 
-/// Sizes are means over the turnover, of sums over the servers.
+/// The columns of `shoal bench report`'s timeline whose means are given for each turnover.
+const COUNTS: [&str; 6] = ["nodes", "edges", "bytes", "calls", "hedges", "rows_from_cache"];
+
+/// One line of a CSV file, by the names of its columns.
+struct Line<'a>(BTreeMap<&'a str, &'a str>);
+
 #[derive(Clone, Default)]
-struct Turnover {
-    memory: f64,
-    disk: f64,
-    parts: f64,
-    status: f64,
+struct Turnover<'a> {
+    /// For each figure of usage.csv, the mean over the turnover of its sum over the servers.
+    usage: BTreeMap<&'a str, f64>,
     /// The seconds that each batch took.
     waits: Vec<f64>,
+    /// The sums of [`COUNTS`] over those batches.
+    counts: [f64; COUNTS.len()],
     failed: u64,
-    fault: String,
+    fault: &'a str,
 }
 
-/// One line of usage.csv.
-struct Sample {
-    seconds: f64,
-    /// The columns from `memory_bytes` to `status_bytes`.
-    sizes: [f64; 5],
-    healthy: bool,
-    fault: String,
-}
-
-/// Writes turnovers.csv and verdict.txt. Fails if a figure was not within its limit, or a read failed.
-pub fn summarize(out: &Path, turnover: Duration) -> Result<()> {
-    let (samples, seconds) = (samples(out)?, turnover.as_secs_f64());
-    let count = samples.last().map_or(0, |last| (last.seconds / seconds) as usize);
+/// Writes turnovers.csv and verdict.txt. Fails if the run is not whole and right, or is not within its limits.
+pub fn summarize(out: &Path, timetable: &Timetable) -> Result<()> {
+    let (count, seconds) = (timetable.turnovers(), timetable.turnover.as_secs_f64());
     ensure!(count > SETTLING, "a run needs more than {SETTLING} turnovers");
+    let (usage, timeline) = (usage_files(out)?, fs::read_to_string(out.join("bench.csv"))?);
+    let mut samples = BTreeMap::<u32, Vec<Line>>::new();
+    for line in usage.iter().flat_map(|file| lines(file)) {
+        samples.entry(timetable.sample_at(line.number("seconds")?)).or_default().push(line);
+    }
     let mut turnovers = vec![Turnover::default(); count];
-    add_usage(&mut turnovers, &samples, seconds);
-    add_batches(&mut turnovers, &fs::read_to_string(out.join("bench.csv"))?, seconds)?;
+    add_usage(&mut turnovers, &samples)?;
+    add_batches(&mut turnovers, &timeline, seconds)?;
 
     let rate = |it: &Turnover| it.waits.len() as f64 / seconds;
     let p99 = |it: &Turnover| it.waits.get(it.waits.len() * 99 / 100).map_or(f64::NAN, |s| s * 1e3);
-    let mut csv = "turnover,memory_bytes,status_bytes,disk_bytes,parts_bytes,batches_per_s,p99_ms,failed,fault\n".to_owned();
+    let figures = Vec::from_iter(turnovers[0].usage.keys().copied().chain(COUNTS));
+    let mut csv = format!("turnover,fault,batches_per_s,p99_ms,failed,{}\n", figures.join(","));
     for (number, it) in (1..).zip(&turnovers) {
-        let Turnover { memory, status, disk, parts, failed, fault, .. } = it;
-        let sizes = format!("{memory:.0},{status:.0},{disk:.0},{parts:.0}");
-        writeln!(csv, "{number},{sizes},{:.1},{:.0},{failed},{fault}", rate(it), p99(it))?;
+        write!(csv, "{number},{},{:.1},{:.0},{}", it.fault, rate(it), p99(it), it.failed)?;
+        let counts = it.counts.map(|sum| sum / it.waits.len() as f64);
+        for value in it.usage.values().chain(&counts) {
+            write!(csv, ",{value:.*}", if *value < 1000.0 { 2 } else { 0 })?;
+        }
+        csv.push('\n');
     }
     fs::write(out.join("turnovers.csv"), csv)?;
 
     let all = || turnovers[SETTLING..].iter();
     let calm = || all().filter(|it| it.fault.is_empty());
+    let gigabytes = |it: &Turnover, name| it.usage.get(name).map_or(f64::NAN, |bytes| bytes / 1e9);
+    let shown = |it| gigabytes(it, "status_bytes") / gigabytes(it, "memory_bytes");
     let (mut verdict, mut passed) = (String::new(), true);
     for (name, values, aim) in [
-        ("memory, GB", Vec::from_iter(all().map(|it| it.memory / 1e9)), None),
-        ("disk, GB", all().map(|it| it.disk / 1e9).collect(), None),
+        ("memory, GB", Vec::from_iter(all().map(|it| gigabytes(it, "memory_bytes"))), None),
+        ("disk, GB", all().map(|it| gigabytes(it, "disk_bytes")).collect(), None),
         ("batches/s without a fault", calm().map(rate).collect(), None),
         ("p99 without a fault, ms", calm().map(p99).collect(), None),
-        ("status over the kernel", all().map(|it| it.status / it.memory).collect(), Some(1.0)),
+        ("status over the kernel", all().map(shown).collect(), Some(1.0)),
     ] {
         let mean = values.iter().sum::<f64>() / values.len() as f64;
         let [least, most] =
@@ -82,79 +86,110 @@ pub fn summarize(out: &Path, turnover: Duration) -> Result<()> {
     }
     let failed: u64 = turnovers.iter().map(|it| it.failed).sum();
     writeln!(verdict, "reads that failed: {failed}")?;
+    let mut flaws = flaws_of_report(out, timetable)?;
+    flaws.extend(first_gap(&samples, timetable));
+    flaws.iter().try_for_each(|flaw| writeln!(verdict, "FLAWED: {flaw}"))?;
     fs::write(out.join("verdict.txt"), &verdict)?;
     print!("{verdict}");
+    ensure!(flaws.is_empty(), "the run is flawed");
     ensure!(passed && failed == 0, "the run was not within its limits");
     Ok(())
 }
 
-/// The samples of all machines, in order of time.
-fn samples(out: &Path) -> Result<Vec<Sample>> {
-    let mut samples = Vec::new();
-    for file in fs::read_dir(out)? {
-        let file = file?;
-        if file.file_name().to_string_lossy().starts_with("usage") {
-            for line in fs::read_to_string(file.path())?.lines().filter(|it| *it != USAGE_COLUMNS) {
-                samples.push(sample(line).with_context(|| format!("not a sample: {line}"))?);
-            }
-        }
+/// What `shoal bench report` found wrong, such as a wrong batch or a backlog of writes, and whether the
+/// load ended early.
+fn flaws_of_report(out: &Path, timetable: &Timetable) -> Result<Vec<String>> {
+    let report: serde_json::Value = serde_json::from_slice(&fs::read(out.join("bench.json"))?)?;
+    let mut flaws: Vec<String> = serde_json::from_value(report["flaws"].clone())?;
+    let seconds = report["phases"][0]["seconds"].as_f64().unwrap_or_default();
+    if seconds < timetable.duration.as_secs() as f64 {
+        flaws.push(format!("the load lasted {seconds} s, and not {}", timetable.duration));
     }
-    samples.sort_by(|one, other| one.seconds.total_cmp(&other.seconds));
-    Ok(samples)
+    Ok(flaws)
 }
 
-fn sample(line: &str) -> Option<Sample> {
-    let [seconds, _, sizes @ .., healthy, fault] = &Vec::from_iter(line.split(','))[..] else {
-        return None;
-    };
-    let sizes: Vec<f64> = sizes.iter().map(|size| size.parse().ok()).collect::<Option<_>>()?;
-    Some(Sample {
-        seconds: seconds.parse().ok()?,
-        sizes: sizes.try_into().ok()?,
-        healthy: healthy.parse().ok()?,
-        fault: (*fault).to_owned(),
+/// The first moment at which a server's sample or its fault is missing.
+fn first_gap(samples: &BTreeMap<u32, Vec<Line>>, timetable: &Timetable) -> Option<String> {
+    timetable.samples().find_map(|(sample, due)| {
+        let found = samples.get(&sample).map_or(&[][..], Vec::as_slice);
+        let seen = found.iter().map(|line| (line.text("server").parse().ok(), line.text("fault")));
+        let planned = (0..SERVERS).map(|server| {
+            (Some(server), timetable.fault(sample, server).map_or("", |fault| fault.name()))
+        });
+        let is_whole = found.len() == SERVERS && BTreeSet::from_iter(seen) == planned.collect();
+        (!is_whole).then(|| format!("a server's sample or fault is missing at {due:?}"))
     })
 }
 
-fn add_usage(turnovers: &mut [Turnover], samples: &[Sample], seconds: f64) {
+fn usage_files(out: &Path) -> Result<Vec<String>> {
+    let mut files = Vec::new();
+    for file in fs::read_dir(out)? {
+        let file = file?;
+        if file.file_name().to_string_lossy().starts_with("usage") {
+            files.push(fs::read_to_string(file.path())?);
+        }
+    }
+    Ok(files)
+}
+
+fn lines(csv: &str) -> impl Iterator<Item = Line<'_>> {
+    let header = csv.lines().next().unwrap_or_default();
+    let lines = csv.lines().filter(move |&line| line != header);
+    lines.map(|line| Line(header.split(',').zip(line.split(',')).collect()))
+}
+
+impl<'a> Line<'a> {
+    fn text(&self, column: &str) -> &'a str {
+        self.0.get(column).copied().unwrap_or_default()
+    }
+
+    fn number(&self, column: &str) -> Result<f64> {
+        self.text(column).parse().with_context(|| format!("no {column} in {:?}", self.0))
+    }
+}
+
+fn add_usage<'a>(
+    turnovers: &mut [Turnover<'a>],
+    samples: &BTreeMap<u32, Vec<Line<'a>>>,
+) -> Result<()> {
     let mut fault = "";
-    for together in samples.chunk_by(|one, other| one.seconds == other.seconds) {
+    for (sample, together) in samples {
         // A sample ends its interval, and is taken just before that moment's fault.
-        let index = (together[0].seconds / seconds).ceil() as usize - 1;
+        let index = (sample.saturating_sub(1) / SAMPLES_A_TURNOVER) as usize;
         let Some(turnover) = turnovers.get_mut(index) else { break };
-        for Sample { sizes, .. } in together {
-            let [memory, _, disk, parts, status] =
-                sizes.map(|it| it / f64::from(SAMPLES_A_TURNOVER));
-            turnover.memory += memory;
-            turnover.disk += disk;
-            turnover.parts += parts;
-            turnover.status += status;
+        for line in together {
+            for &name in line.0.keys().filter(|it| it.ends_with("_bytes") || it.ends_with("_cores"))
+            {
+                let share = line.number(name)? / f64::from(SAMPLES_A_TURNOVER);
+                *turnover.usage.entry(name).or_default() += share;
+            }
         }
         if !fault.is_empty() {
-            fault.clone_into(&mut turnover.fault);
+            turnover.fault = fault;
         }
-        if let Some(harmed) = together.iter().find(|it| !it.fault.is_empty()) {
-            fault = &harmed.fault;
-        } else if together.iter().all(|it| it.healthy) {
+        if let Some(new) = together.iter().map(|it| it.text("fault")).find(|it| !it.is_empty()) {
+            fault = new;
+        } else if together.iter().all(|it| it.text("healthy") == "true") {
             fault = "";
         }
     }
+    Ok(())
 }
 
 /// Counts each batch in the turnover in which it ended. `timeline` is from `shoal bench report`.
 fn add_batches(turnovers: &mut [Turnover], timeline: &str, seconds: f64) -> Result<()> {
-    let mut lines = Vec::new();
-    for line in timeline.lines().skip(1) {
-        let [what, _, due, done, outcome, ..] = Vec::from_iter(line.split(','))[..] else {
-            continue;
-        };
-        lines.push((what == "write", due.parse::<f64>()?, done.parse::<f64>()?, outcome == "ok"));
-    }
-    let began = lines.iter().map(|&(_, due, ..)| due).fold(f64::INFINITY, f64::min);
-    for (_, due, done, is_ok) in lines.into_iter().filter(|&(is_write, ..)| !is_write) {
+    let began = lines(timeline)
+        .try_fold(f64::INFINITY, |first, line| line.number("due_s").map(|due| first.min(due)))?;
+    for line in lines(timeline).filter(|line| line.text("what") != "write") {
+        let (done, is_ok) = (line.number("done_s")?, line.text("outcome") == "ok");
         let index = ((done - began) / seconds) as usize;
         match turnovers.get_mut(index) {
-            Some(turnover) if is_ok => turnover.waits.push(done - due),
+            Some(turnover) if is_ok => {
+                turnover.waits.push(done - line.number("due_s")?);
+                for (sum, name) in turnover.counts.iter_mut().zip(COUNTS) {
+                    *sum += line.number(name)?;
+                }
+            }
             _ => turnovers[index.min(turnovers.len() - 1)].failed += u64::from(!is_ok),
         }
     }
