@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use shoal_memory::{fetch_ahead, fetched_ahead};
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::{Error, edge_data};
@@ -13,6 +14,9 @@ use zerocopy::IntoBytes;
 
 use crate::batch::EdgeValues;
 use crate::buffer::{Buffer, Element, Pool, Writers};
+
+/// The values of most nodes' edges take no more than this in one column.
+const FEW_BYTES: usize = 64;
 
 /// For each partition, the three columns of the edges drawn from it so far.
 #[derive(Default)]
@@ -77,10 +81,16 @@ impl EdgeCollector {
         let bytes: usize = left.iter().map(|values| values.len()).sum();
         let mut merged: Buffer<T> = pool.take(bytes / size_of::<T>(), Writers::Client)?;
         let mut room = merged.as_mut_bytes();
-        for (&node, &count) in nodes.iter().zip(counts) {
-            let values = left[owners.of(node).index()].split_off(..count as usize * width);
-            let values = values.expect("counts match the values");
-            room.split_off_mut(..values.len()).expect("it was made to fit").copy_from_slice(values);
+        for (node, &count) in fetched_ahead(nodes).zip(counts) {
+            let (from, bytes) = (&mut left[owners.of(node).index()], count as usize * width);
+            fetch_ahead(from, 0);
+            fetch_ahead(room, 0);
+            // A copy of a fixed size needs no call and no branch. Later nodes overwrite the excess.
+            match room.first_chunk_mut::<FEW_BYTES>().zip(from.first_chunk()) {
+                Some((to, values)) if bytes <= FEW_BYTES => *to = *values,
+                _ => room[..bytes].copy_from_slice(&from[..bytes]),
+            }
+            (*from, room) = (&from[bytes..], &mut room[bytes..]);
         }
         Ok(Some(merged))
     }

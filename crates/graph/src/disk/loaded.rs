@@ -2,7 +2,7 @@
 //!
 //! The memory is our own, so the kernel never reads it from the disk again, and reads need no checksum.
 
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::Path;
 
 use memmap2::MmapMut;
@@ -12,8 +12,8 @@ use super::folder::FileEntry;
 use crate::machine::prefetch;
 use crate::{Damage, StoreError};
 
-/// Zeros after the file's end, so that a word can be read from any byte of it.
-const PADDING: usize = 8;
+/// Zeros after the file's end, so that two words can be read from any byte of it.
+const PADDING: usize = 16;
 
 /// This much is read at a time, so that it is still in the processor's cache when it is checked.
 const PIECE_BYTES: usize = 256 << 10;
@@ -26,14 +26,11 @@ impl Loaded {
     /// Reads a file in `dir`. One that the manifest leaves out is empty.
     pub fn read(dir: &Path, entry: Option<&FileEntry>) -> Result<Self, StoreError> {
         let Some(entry) = entry else {
-            return Ok(Self { memory: MmapMut::map_anon(PADDING).map_err(StoreError::at(dir))? });
+            return Self::filled(0, |_| ()).map_err(StoreError::at(dir));
         };
         let (mut file, path) = (entry.open(dir)?, dir.join(&entry.name));
         let bytes = entry.bytes as usize;
-        let mut memory = MmapMut::map_anon(bytes + PADDING).map_err(StoreError::at(&path))?;
-        // This is only advice. If it fails, small pages still work but are slower.
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise(memmap2::Advice::HugePage);
+        let Self { mut memory } = Self::filled(bytes, |_| ()).map_err(StoreError::at(&path))?;
         let mut hasher = Xxh3Default::new();
         for piece in memory[..bytes].chunks_mut(PIECE_BYTES) {
             file.read_exact(piece).map_err(|error| Damage::new(&path, error))?;
@@ -48,12 +45,22 @@ impl Loaded {
         Ok(Self { memory })
     }
 
+    /// Makes this many bytes that no file holds. `fill` is given them as zeros, with the padding after them.
+    pub fn filled(bytes: usize, fill: impl FnOnce(&mut [u8])) -> io::Result<Self> {
+        let mut memory = MmapMut::map_anon(bytes + PADDING)?;
+        // This is only advice. If it fails, small pages still work but are slower.
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise(memmap2::Advice::HugePage);
+        fill(&mut memory);
+        Ok(Self { memory })
+    }
+
     #[inline(always)]
     pub fn bytes(&self) -> &[u8] {
         &self.memory[..self.memory.len() - PADDING]
     }
 
-    /// The file, and enough zeros after it to read a word from its end.
+    /// The file, and enough zeros after it to read two words from its end.
     #[inline(always)]
     pub fn padded(&self) -> &[u8] {
         &self.memory

@@ -1,6 +1,7 @@
 //! One node's list at one epoch: its entries in the stripe, and then those in its tail.
 
 use super::LiveStripe;
+use super::cuts::Cut;
 use super::search::Search;
 use super::stripe::Stripe;
 use super::tails::{Tail, TailRecord};
@@ -70,6 +71,12 @@ impl<'a> Place<'a> {
         List { in_stripe: len, len, ..list }
     }
 
+    /// Where its cut is, if it has one.
+    #[inline(always)]
+    pub fn cut(&self) -> Option<Cut<'a>> {
+        self.live.stripe.cuts.as_ref()?.of(self.node)
+    }
+
     /// Asks for what [`Place::newest`] reads.
     #[inline(always)]
     pub fn prefetch(&self, fetch: &mut Prefetcher<'_, 'a>) {
@@ -112,30 +119,21 @@ impl<'a> List<'a> {
         }
     }
 
-    /// Appends an entry's time, attributes and id.
+    /// Appends an entry's attributes and id.
     #[inline(always)]
-    pub fn edge(&self, position: u64, schema: &Schema, out: &mut EdgeData) {
+    pub fn values(&self, position: u64, schema: &Schema, out: &mut EdgeData) {
         match position.checked_sub(self.in_stripe) {
-            None => self.stripe.edge(self.start + position, schema, out),
-            Some(in_tail) => self.tail.tails.edge(self.tail.address(in_tail), schema, out),
-        }
-    }
-
-    /// Asks for what [`List::edge`] reads, which for an entry in the tail includes its neighbor.
-    #[inline(always)]
-    pub fn prefetch_entry(&self, position: u64, fetch: &mut Prefetcher<'_, 'a>) {
-        match position.checked_sub(self.in_stripe) {
-            None => self.stripe.prefetch_edge(self.start + position, fetch),
-            Some(in_tail) => fetch.add(self.tail.entry_word(in_tail)),
+            None => self.stripe.values(self.start + position, schema, out),
+            Some(in_tail) => self.tail.tails.values(self.tail.address(in_tail), schema, out),
         }
     }
 
     /// Asks for the first time, where every search begins, and for the last if one is `likely_late`.
     #[inline(always)]
     pub fn prefetch_ends(&self, likely_late: bool, fetch: &mut Prefetcher<'_, 'a>) {
-        let times = self.times_in_stripe();
-        fetch.add(times.first());
-        fetch.add(times.last().filter(|_| likely_late));
+        let byte = |position| self.stripe.entries.at(self.start + position).last_byte();
+        fetch.add(Some(byte(0)));
+        fetch.add(likely_late.then(|| byte(self.in_stripe.saturating_sub(1))));
         if self.in_stripe <= SHORT_ENTRIES {
             fetch.add(self.tail.entry_word(0));
         }
@@ -145,7 +143,7 @@ impl<'a> List<'a> {
     #[inline(always)]
     pub fn time(&self, position: u64) -> Time {
         match position.checked_sub(self.in_stripe) {
-            None => Time::from_le_bytes(self.times_in_stripe()[position as usize]),
+            None => self.stripe.entries.at(self.start + position).time(),
             Some(in_tail) => self.tail.tails.time(self.tail.address(in_tail)),
         }
     }
@@ -164,7 +162,7 @@ impl<'a> List<'a> {
     /// Begins [`List::count_before`], for a caller that takes the steps of many searches in turn.
     #[inline(always)]
     pub fn search(&self, time: Time) -> Search<'a> {
-        Search::new(self.times_in_stripe(), time)
+        Search::new(&self.stripe.entries, self.start..self.start + self.in_stripe, time)
     }
 
     /// The answer of a search that has no step left. It goes on into the tail if it must.
@@ -180,10 +178,5 @@ impl<'a> List<'a> {
                 if self.time(probe) < search.time { (probe + 1, high) } else { (low, probe) };
         }
         low
-    }
-
-    #[inline(always)]
-    fn times_in_stripe(&self) -> &'a [[u8; 8]] {
-        self.stripe.times(self.start..self.start + self.in_stripe)
     }
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use super::LiveStripe;
 use super::list::List;
-use super::stripe::NARROW_BYTES;
+use super::stripe::{NARROW_BYTES, data_bytes};
 use super::writer::{ListsWriter, Plan};
 use crate::disk::folder::FileSet;
 use crate::machine::prefetch;
@@ -188,8 +188,11 @@ impl<'a> Merge<'a> {
                 for position in range.start..end {
                     let address = list.tail.address(position - list.in_stripe);
                     self.neighbors.push(tails.neighbor(address));
-                    if schema.has_edge_data() {
-                        tails.edge(address, schema, &mut self.edges);
+                    if schema.timed.is_some() {
+                        self.edges.times.push(tails.time(address));
+                    }
+                    if data_bytes(schema) > 0 {
+                        tails.values(address, schema, &mut self.edges);
                     }
                 }
                 writer.push(self.neighbors.iter().copied(), &self.edges)?;

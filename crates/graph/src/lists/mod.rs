@@ -12,10 +12,14 @@
 //! | `writer` | writing stripes, for an import or a merge |
 //! | `list` | one node's list at one epoch |
 //! | `stripe`, `past` | a stripe's columns, and its degrees at earlier epochs |
+//! | `entries` | a stripe's neighbors and their times, side by side in memory |
+//! | `cuts` | where the window was last found to begin in each list |
 //! | `tails` | the entries written since a stripe was made |
 //! | `search` | finding a time in many lists at once |
 
 pub(crate) mod appender;
+pub(crate) mod cuts;
+pub(crate) mod entries;
 pub(crate) mod list;
 pub(crate) mod merge;
 mod past;
@@ -97,7 +101,7 @@ impl Lists {
 
     /// The memory that the stripes take, without their tails.
     pub fn stripe_bytes(&self) -> u64 {
-        self.stripes.iter().map(|live| live.stripe.bytes()).sum()
+        self.stripes.iter().map(|live| live.stripe.memory_bytes()).sum()
     }
 }
 

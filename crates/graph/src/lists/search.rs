@@ -5,32 +5,40 @@
 //! three or four steps at any degree if the times are spread evenly. In case they are not, every second
 //! step after the first few halves the range, so no search takes more than O(log degree) steps.
 
+use std::ops::Range;
+
+use super::entries::Entries;
 use crate::Time;
 use crate::machine::LINE_BYTES;
-
-const LINE_TIMES: usize = LINE_BYTES / size_of::<Time>();
 
 /// A search interpolates for this many steps, and then falls back on binary search.
 const GUESSES: u32 = 4;
 
+/// For each size of an entry, how many entries fit into 256 bytes. A division would cost more than a step.
+const IN_256_BYTES: [u64; 17] =
+    [0, 256, 128, 85, 64, 51, 42, 36, 32, 28, 25, 23, 21, 19, 18, 17, 16];
+
 #[derive(Clone, Copy)]
 pub(crate) struct Search<'a> {
-    times: &'a [[u8; 8]],
+    entries: &'a Entries,
     pub time: Time,
+    /// The position of the list's first entry.
+    start: u64,
     /// The times before `low` are earlier than the one sought, and those from `high` on are not.
-    low: usize,
-    high: usize,
-    probe: usize,
+    low: u64,
+    high: u64,
+    probe: u64,
     steps: u32,
 }
 
 impl<'a> Search<'a> {
     /// Reads the line of the first time. Unless that has the answer, the first step reads the last.
     #[inline(always)]
-    pub fn new(times: &'a [[u8; 8]], time: Time) -> Self {
-        let mut search = Self { times, time, low: 0, high: times.len(), probe: 0, steps: 0 };
-        if !times.is_empty() {
-            search.read_line(0);
+    pub fn new(entries: &'a Entries, Range { start, end }: Range<u64>, time: Time) -> Self {
+        let mut search =
+            Self { entries, time, start, low: start, high: end, probe: start, steps: 0 };
+        if start < end {
+            search.read_line(start);
         }
         if search.low < search.high {
             search.probe = search.high - 1;
@@ -41,7 +49,7 @@ impl<'a> Search<'a> {
     /// How many of the times are earlier than the one sought, once no step is left.
     #[inline(always)]
     pub fn found(&self) -> u64 {
-        self.low as u64
+        self.low - self.start
     }
 
     /// Whether a step is left.
@@ -50,10 +58,10 @@ impl<'a> Search<'a> {
         self.low < self.high
     }
 
-    /// The time whose line the next step reads.
+    /// A byte of the line that the next step reads.
     #[inline(always)]
-    pub fn next_probe(&self) -> Option<&'a [u8; 8]> {
-        self.times.get(self.probe)
+    pub fn next_probe(&self) -> &'a u8 {
+        self.entries.at(self.probe).last_byte()
     }
 
     /// Takes a step, if there is one, and says whether another is left.
@@ -73,19 +81,20 @@ impl<'a> Search<'a> {
         } else {
             self.time.abs_diff(before) as f64 / after.abs_diff(before) as f64
         };
-        let guess = ((self.high - self.low) as f64 * share) as usize;
+        let guess = ((self.high - self.low) as f64 * share) as u64;
         self.probe = self.low.saturating_add(guess).min(self.high - 1);
         true
     }
 
     /// Narrows the range by all the times that share a cache line with the one at `probe`.
     #[inline(always)]
-    fn read_line(&mut self, probe: usize) {
-        let in_line = (&raw const self.times[probe]).addr() % LINE_BYTES / size_of::<Time>();
-        let first = probe.saturating_sub(in_line).max(self.low);
-        let end = (probe + LINE_TIMES - in_line).min(self.high);
-        let line = self.times[first..end].iter();
-        let earlier = line.filter(|time| Time::from_le_bytes(**time) < self.time).count();
+    fn read_line(&mut self, probe: u64) {
+        let (entry_at, stride) = (self.entries.finder(), self.entries.stride());
+        let fitting = |bytes: usize| (bytes as u64 * IN_256_BYTES[stride]) >> 8;
+        let before = std::ptr::from_ref(entry_at(probe).last_byte()).addr() % LINE_BYTES + 1;
+        let first = (probe + 1).saturating_sub(fitting(before).max(1)).max(self.low);
+        let end = (probe + 1 + fitting(LINE_BYTES - before)).min(self.high);
+        let earlier = (first..end).filter(|&at| entry_at(at).time() < self.time).count() as u64;
         if earlier > 0 {
             self.low = first + earlier;
         }
@@ -95,8 +104,8 @@ impl<'a> Search<'a> {
     }
 
     #[inline(always)]
-    fn at(&self, position: usize) -> Time {
-        Time::from_le_bytes(self.times[position])
+    fn at(&self, position: u64) -> Time {
+        self.entries.at(position).time()
     }
 }
 
@@ -108,8 +117,8 @@ mod tests {
 
     /// The answer, and how many steps it took.
     fn search(times: &[Time], time: Time) -> (u64, u32) {
-        let times: Vec<_> = times.iter().map(|time| time.to_le_bytes()).collect();
-        let mut search = Search::new(&times, time);
+        let entries = Entries::of(&Vec::from_iter(times.iter().map(|&time| (0, time))), 4);
+        let mut search = Search::new(&entries, 0..times.len() as u64, time);
         while search.step() {}
         (search.found(), search.steps)
     }

@@ -7,10 +7,12 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::cuts::Cuts;
+use super::entries::Entries;
 use super::past::Past;
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
 use crate::disk::loaded::Loaded;
-use crate::machine::Prefetcher;
+use crate::machine::prefetch;
 use crate::nodes::life::Readable;
 use crate::retention::Retention;
 use crate::{Damage, EdgeData, Epoch, Handle, Repeats, Schema, StoreError, Time};
@@ -47,39 +49,21 @@ pub(crate) struct Stripe {
     pub past: Past,
     /// Where each list starts among the entries, and then where the last one ends.
     starts: Loaded,
-    neighbors: Loaded,
-    times: Loaded,
+    pub entries: Entries,
+    /// Only in a graph with a window.
+    pub cuts: Option<Cuts>,
     /// Each entry's id and then its attributes, as far as the graph has them.
     data: Loaded,
     /// Each list again, by ascending handle, if the graph merges repeats.
     members: Loaded,
     mask: u64,
     data_bytes: usize,
-}
-
-/// The eight bytes that begin with an entry's neighbor, and which of their bits are the neighbor's.
-#[derive(Clone, Copy)]
-pub(crate) struct Word<'a> {
-    bytes: &'a [u8; 8],
-    mask: u64,
-}
-
-impl Word<'_> {
-    pub const NONE: Self = Self { bytes: &[0; 8], mask: 0 };
-
-    #[inline(always)]
-    pub fn address(&self) -> *const u8 {
-        self.bytes.as_ptr()
-    }
-
-    #[inline(always)]
-    pub fn neighbor(&self) -> Handle {
-        Handle(u64::from_le_bytes(*self.bytes) & self.mask)
-    }
+    /// The size of its files.
+    pub bytes: u64,
 }
 
 /// The width of an entry's id and attributes together.
-pub(super) fn data_bytes(schema: &Schema) -> usize {
+pub(crate) fn data_bytes(schema: &Schema) -> usize {
     usize::from(schema.edge_ids) * size_of::<i64>() + schema.attr_bytes()
 }
 
@@ -88,6 +72,10 @@ pub(crate) fn entry_bytes(schema: &Schema, width: u8) -> u64 {
     let copies = if schema.repeats == Repeats::Merge { 2 } else { 1 };
     let time_bytes = if schema.timed.is_some() { size_of::<Time>() } else { 0 };
     (copies * usize::from(width) + time_bytes + data_bytes(schema)) as u64
+}
+
+fn total_bytes<const N: usize>(columns: [&Loaded; N]) -> u64 {
+    columns.iter().map(|column| column.bytes().len() as u64).sum()
 }
 
 impl Stripe {
@@ -110,49 +98,53 @@ impl Stripe {
         files: &[FileEntry],
     ) -> Result<Self, StoreError> {
         let load = |kind| Loaded::read(dir, layout.files.find(kind, files));
-        let stripe = Self {
-            layout: layout.clone(),
-            past: Past::new(load(Kind::PastStarts)?, load(Kind::PastDegrees)?),
-            starts: load(Kind::Starts)?,
-            neighbors: load(Kind::Neighbors)?,
-            times: load(Kind::EdgeTimes)?,
-            data: load(Kind::EdgeData)?,
-            members: load(Kind::Members)?,
-            mask: u64::MAX >> (64 - 8 * layout.width),
-            data_bytes: data_bytes(schema),
-        };
-        if stripe.is_sound(schema) {
-            Ok(stripe)
-        } else {
-            let path = dir.join(layout.files.of(Kind::Starts));
-            Err(Damage::new(&path, "the columns of its stripe do not agree").into())
-        }
-    }
+        let past = Past::new(load(Kind::PastStarts)?, load(Kind::PastDegrees)?);
+        let (starts, neighbors) = (load(Kind::Starts)?, load(Kind::Neighbors)?);
+        let (times, data, members) =
+            (load(Kind::EdgeTimes)?, load(Kind::EdgeData)?, load(Kind::Members)?);
+        let (width, data_bytes) = (usize::from(layout.width), data_bytes(schema));
 
-    /// Whether every list lies inside every column, so that no read can fail.
-    fn is_sound(&self, schema: &Schema) -> bool {
-        let starts = self.starts.numbers().iter().map(|start| u64::from_le_bytes(*start));
-        let width = usize::from(self.layout.width);
+        // Every list must lie inside every column, so that no read can fail.
+        let bounds = starts.numbers().iter().map(|start| u64::from_le_bytes(*start));
+        let count = bounds.clone().next_back().unwrap_or_default();
         let holds = |column: &Loaded, is_used: bool, bytes: usize| {
-            self.entries().checked_mul(if is_used { bytes as u64 } else { 0 })
+            count.checked_mul(if is_used { bytes as u64 } else { 0 })
                 == Some(column.bytes().len() as u64)
         };
-        starts.len() == self.layout.nodes as usize + 1
-            && starts.is_sorted()
-            && holds(&self.neighbors, true, width)
-            && holds(&self.times, schema.timed.is_some(), size_of::<Time>())
-            && holds(&self.data, true, self.data_bytes)
-            && holds(&self.members, schema.repeats == Repeats::Merge, width)
-            && self.past.is_sound(self.layout.nodes)
+        let is_sound = bounds.len() == layout.nodes as usize + 1
+            && bounds.is_sorted()
+            && holds(&neighbors, true, width)
+            && holds(&times, schema.timed.is_some(), size_of::<Time>())
+            && holds(&data, true, data_bytes)
+            && holds(&members, schema.repeats == Repeats::Merge, width)
+            && past.is_sound(layout.nodes);
+        if !is_sound {
+            let path = dir.join(layout.files.of(Kind::Starts));
+            return Err(Damage::new(&path, "the columns of its stripe do not agree").into());
+        }
+
+        let bytes = total_bytes([&starts, &neighbors, &times, &data, &members]) + past.bytes();
+        let entries =
+            Entries::new(neighbors, width, times.numbers()).map_err(StoreError::at(dir))?;
+        let (window, latest) =
+            (schema.timed.and_then(|it| it.window), entries.latest.unwrap_or(layout.horizon));
+        Ok(Self {
+            layout: layout.clone(),
+            cuts: window.map(|window| Cuts::new(layout.nodes, window, latest)),
+            mask: u64::MAX >> (64 - 8 * width),
+            past,
+            starts,
+            entries,
+            data,
+            members,
+            data_bytes,
+            bytes,
+        })
     }
 
     #[inline(always)]
     pub fn epoch(&self) -> Epoch {
         self.layout.files.epoch
-    }
-
-    pub fn entries(&self) -> u64 {
-        self.starts.numbers().last().map_or(0, |end| u64::from_le_bytes(*end))
     }
 
     /// Whether it holds anything that none of the `readable` epochs needs.
@@ -163,10 +155,12 @@ impl Stripe {
             || (self.past.bytes() > 0 && *kept != readable.epochs.up_to(self.epoch()))
     }
 
-    /// The memory that it takes, which is also the size of its files.
-    pub fn bytes(&self) -> u64 {
-        let columns = [&self.starts, &self.neighbors, &self.times, &self.data, &self.members];
-        columns.iter().map(|column| column.bytes().len() as u64).sum::<u64>() + self.past.bytes()
+    /// The memory that it takes.
+    pub fn memory_bytes(&self) -> u64 {
+        total_bytes([&self.starts, &self.data, &self.members])
+            + self.entries.bytes()
+            + self.past.bytes()
+            + self.cuts.as_ref().map_or(0, Cuts::bytes)
     }
 
     #[inline(always)]
@@ -190,46 +184,19 @@ impl Stripe {
     }
 
     #[inline(always)]
-    pub fn prefetch_neighbor(&self, position: u64) {
-        self.neighbors.prefetch(self.offset(position));
-    }
-
-    #[inline(always)]
     pub fn neighbor(&self, position: u64) -> Handle {
-        Handle(self.neighbors.word_at(self.offset(position)) & self.mask)
+        self.entries.at(position).neighbor()
     }
 
-    /// A function from a position, up to the number of entries, to where its neighbor is.
+    /// The first byte of what [`Stripe::values`] reads. This does not read it.
     #[inline(always)]
-    pub fn neighbor_words<'a>(&'a self) -> impl Fn(u64) -> Word<'a> {
-        let (bytes, width, mask) =
-            (self.neighbors.padded(), usize::from(self.layout.width), self.mask);
-        let last = bytes.len().checked_sub(size_of::<u64>()).expect("it is padded");
-        move |position| {
-            let bytes = bytes[last.min(position as usize * width)..].first_chunk();
-            Word { bytes: bytes.expect("it is padded"), mask }
-        }
+    pub fn values_byte(&self, position: u64) -> Option<&u8> {
+        self.data.bytes().get(position as usize * self.data_bytes)
     }
 
-    /// The times of some entries, or nothing if the graph has no times.
+    /// Appends an entry's attributes and id.
     #[inline(always)]
-    pub fn times(&self, positions: Range<u64>) -> &[[u8; 8]] {
-        let positions = positions.start as usize..positions.end as usize;
-        self.times.numbers().get(positions).unwrap_or_default()
-    }
-
-    /// Asks for what [`Stripe::edge`] reads.
-    #[inline(always)]
-    pub fn prefetch_edge<'a>(&'a self, position: u64, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(self.times.numbers::<8>().get(position as usize));
-        fetch.add(self.data.bytes().get(position as usize * self.data_bytes));
-    }
-
-    /// Appends an entry's time, attributes and id.
-    #[inline(always)]
-    pub fn edge(&self, position: u64, schema: &Schema, out: &mut EdgeData) {
-        let time = self.times.numbers().get(position as usize);
-        out.times.extend(time.map(|time| Time::from_le_bytes(*time)));
+    pub fn values(&self, position: u64, schema: &Schema, out: &mut EdgeData) {
         let mut data = self.data(position..position + 1);
         if schema.edge_ids {
             let (id, attrs) = data.split_first_chunk().expect("the data begin with the id");
@@ -245,10 +212,6 @@ impl Stripe {
         &self.data.bytes()[start..end]
     }
 
-    pub(super) fn neighbor_bytes(&self, positions: Range<u64>) -> &[u8] {
-        &self.neighbors.bytes()[self.offset(positions.start)..self.offset(positions.end)]
-    }
-
     #[inline(always)]
     pub(super) fn member(&self, position: u64) -> Handle {
         Handle(self.members.word_at(self.offset(position)) & self.mask)
@@ -258,8 +221,8 @@ impl Stripe {
     #[inline(always)]
     pub(super) fn prefetch_seek(&self, positions: &Range<u64>, is_first: bool) {
         if is_first && positions.end - positions.start <= SCAN_ENTRIES {
-            self.prefetch_neighbor(positions.start);
-            self.prefetch_neighbor(positions.end);
+            prefetch(self.entries.at(positions.start).first_byte());
+            prefetch(self.entries.at(positions.end).first_byte());
         } else {
             self.members.prefetch(self.offset(positions.start.midpoint(positions.end)));
         }

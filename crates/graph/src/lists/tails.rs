@@ -128,11 +128,17 @@ impl Tails {
         self.entries.get(address + 1) as Time
     }
 
-    /// Appends an entry's time, attributes and id.
+    /// The first word of an entry. This does not read it.
+    #[inline(always)]
+    pub fn word(&self, address: u64) -> Option<&AtomicU64> {
+        self.entries.word(address)
+    }
+
+    /// Appends an entry's attributes and id.
     #[inline]
-    pub fn edge(&self, address: u64, schema: &Schema, out: &mut EdgeData) {
-        let mut words = (address + 1..address + self.entry_words).map(|at| self.entries.get(at));
-        out.times.extend(schema.timed.and_then(|_| words.next()).map(|word| word as Time));
+    pub fn values(&self, address: u64, schema: &Schema, out: &mut EdgeData) {
+        let first = address + 1 + u64::from(schema.timed.is_some());
+        let mut words = (first..address + self.entry_words).map(|at| self.entries.get(at));
         out.ids.extend(schema.edge_ids.then(|| words.next()).flatten().map(|word| word as i64));
         let end = out.attrs.len() + schema.attr_bytes();
         words.for_each(|word| out.attrs.extend_from_slice(&word.to_le_bytes()));

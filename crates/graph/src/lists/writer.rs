@@ -129,16 +129,17 @@ impl ListsWriter {
     pub fn copy(&mut self, from: &Stripe, positions: Range<u64>) -> Result<(), StoreError> {
         let (open, width) = (&mut self.open, self.plan.width);
         open.entries += positions.end - positions.start;
-        if from.layout.width == width {
-            open.neighbors.write(from.neighbor_bytes(positions.clone()))?;
-        } else {
-            write_handles(
-                &mut open.neighbors,
-                width,
-                positions.clone().map(|at| from.neighbor(at)),
-            )?;
+        let mut entries = positions.clone().map(from.entries.finder());
+        match from.entries.as_in_file(positions.clone(), width.into()) {
+            Some(bytes) => open.neighbors.write(bytes)?,
+            None => {
+                let neighbors = positions.clone().map(from.entries.finder());
+                write_handles(&mut open.neighbors, width, neighbors.map(|it| it.neighbor()))?;
+            }
         }
-        open.times.write(from.times(positions.clone()).as_flattened())?;
+        if self.plan.schema.timed.is_some() {
+            entries.try_for_each(|entry| open.times.write(&entry.time().to_le_bytes()))?;
+        }
         open.data.write(from.data(positions))
     }
 

@@ -175,7 +175,7 @@ impl Replica {
         let widths = old.iter().map(|live| live.stripe.layout.width);
         let width =
             widths.chain(filled.iter().map(|it| width_for(it.neighbor_bits))).fold(0, u8::max);
-        let bytes = old.iter().map(|live| live.stripe.bytes()).sum::<u64>()
+        let bytes = old.iter().map(|live| live.stripe.bytes).sum::<u64>()
             + filled.iter().map(|it| it.entries * entry_bytes(&self.schema, width)).sum::<u64>();
         // A stripe is split into even parts once it has doubled.
         let parts = bytes / self.state.load().layout.stripe_bytes;

@@ -146,7 +146,7 @@ impl<'a> Schedule<'a> {
         let stripes = stripes.map(move |(index, (live, &(_, progress)))| Turn {
             stripe: Some(index),
             progress,
-            size: size(live.stripe.bytes()),
+            size: size(live.stripe.bytes),
         });
         stripes.chain([Turn {
             stripe: None,
@@ -163,7 +163,7 @@ impl<'a> Schedule<'a> {
     fn run(&self, first: usize) -> Range<usize> {
         let mut bytes = 0;
         let small = self.state.lists.stripes[first..].iter().take_while(|live| {
-            bytes += live.stripe.bytes();
+            bytes += live.stripe.bytes;
             bytes < self.state.layout.stripe_bytes
         });
         first..first + small.count().max(1)

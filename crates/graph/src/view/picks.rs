@@ -1,12 +1,14 @@
 //! Reading the entries that were picked from a block of lists.
 //!
 //! Whether an entry lies in its stripe or in its tail is as random as the draw, so picking does not branch on
-//! that. Every pick first gets a word of the stripe, and those that lie in tails are corrected afterwards.
+//! that. Every pick first gets an entry of the stripe, and those that lie in tails are corrected afterwards.
 
 use super::spans::Span;
-use crate::lists::stripe::Word;
+use crate::lists::entries::Entry;
+use crate::lists::stripe::data_bytes;
+use crate::lists::tails::Tails;
 use crate::machine::{prefetch, prefetch_all};
-use crate::{EdgeData, Handle, Schema};
+use crate::{EdgeData, Handle, Schema, Time};
 
 /// The most picks that wait to be read. Their lines stay in the core's own cache.
 const CAPACITY: usize = 2048;
@@ -25,12 +27,16 @@ pub(super) struct Picks<'a> {
     schema: &'a Schema,
     neighbors: &'a mut Vec<Handle>,
     edges: Option<&'a mut EdgeData>,
-    /// The first `count` say where each pick's neighbor is, unless that is in a tail.
-    words: Vec<Word<'a>>,
+    /// The first `count` say where each pick's entry is, unless that is in a tail.
+    entries: Vec<Entry<'a>>,
     count: usize,
-    /// The first `noted_count` are the picks that need more: those in tails, or all if there are `edges`.
+    /// The first `noted_count` are the picks that need more: those in tails, or all if their
+    /// attributes or ids are wanted.
     noted: Vec<Pick>,
     noted_count: usize,
+    wants_values: bool,
+    /// For each pick in a tail, its place among those that wait and its address.
+    in_tails: Vec<(u16, &'a Tails, u64)>,
 }
 
 impl<'a> Picks<'a> {
@@ -42,8 +48,19 @@ impl<'a> Picks<'a> {
         edges: Option<&'a mut EdgeData>,
     ) -> Self {
         let (edges, room) = (edges.filter(|_| schema.has_edge_data()), expected.clamp(1, CAPACITY));
-        let (words, noted) = (vec![Word::NONE; room], vec![Pick::default(); room]);
-        Self { schema, neighbors, edges, words, count: 0, noted, noted_count: 0 }
+        let (entries, noted) = (vec![Entry::NONE; room], vec![Pick::default(); room]);
+        let (wants_values, in_tails) = (edges.is_some() && data_bytes(schema) > 0, Vec::new());
+        Self {
+            schema,
+            neighbors,
+            edges,
+            entries,
+            count: 0,
+            noted,
+            noted_count: 0,
+            wants_values,
+            in_tails,
+        }
     }
 
     /// Picks `count` entries of the list of `block[span]`. The `i`th is at `position(i)`.
@@ -56,8 +73,8 @@ impl<'a> Picks<'a> {
         position: impl Fn(usize) -> u64,
     ) {
         let mut done = 0;
-        while self.count + count - done > self.words.len() {
-            let fit = self.words.len() - self.count;
+        while self.count + count - done > self.entries.len() {
+            let fit = self.entries.len() - self.count;
             self.add_fitting(&block[span], span, fit, |at| position(done + at));
             self.read(block);
             done += fit;
@@ -73,13 +90,13 @@ impl<'a> Picks<'a> {
         count: usize,
         position: impl Fn(usize) -> u64,
     ) {
-        let (word_at, start, in_stripe) =
-            (list.stripe.neighbor_words(), list.start, list.in_stripe);
-        let noted_from = if self.edges.is_some() { 0 } else { in_stripe };
+        let (entry_at, start, in_stripe) =
+            (list.stripe.entries.finder(), list.start, list.in_stripe);
+        let noted_from = if self.wants_values { 0 } else { in_stripe };
         let (noted, mut more) = (&mut self.noted[self.noted_count..][..count], 0);
-        for (at, word) in self.words[self.count..][..count].iter_mut().enumerate() {
+        for (at, entry) in self.entries[self.count..][..count].iter_mut().enumerate() {
             let position = position(at);
-            *word = word_at(start + position.min(in_stripe));
+            *entry = entry_at(start + position.min(in_stripe));
             noted[more] = Pick { place: (self.count + at) as u16, span: span as u16, position };
             more += usize::from(position >= noted_from);
         }
@@ -89,30 +106,85 @@ impl<'a> Picks<'a> {
 
     /// Appends the entries that have been picked from this block.
     #[inline(never)]
-    pub fn read(&mut self, block: &[Span]) {
-        let words = &self.words[..std::mem::take(&mut self.count)];
-        let (start, (first, later)) =
-            (self.neighbors.len(), words.split_at(words.len().min(AHEAD)));
-        first.iter().for_each(|word| prefetch(word.address()));
-        self.neighbors.extend(words.iter().zip(later).map(|(word, later)| {
-            prefetch(later.address());
-            word.neighbor()
-        }));
-        self.neighbors.extend(words[later.len()..].iter().map(Word::neighbor));
-
-        let (neighbors, schema) = (&mut self.neighbors[start..], self.schema);
+    pub fn read(&mut self, block: &[Span<'a>]) {
+        let entries = &self.entries[..std::mem::take(&mut self.count)];
+        let noted = &self.noted[..std::mem::take(&mut self.noted_count)];
         let list_of = |pick: &Pick| &block[usize::from(pick.span)].list;
-        for noted in self.noted[..std::mem::take(&mut self.noted_count)].chunks(CAPACITY / 4) {
-            prefetch_all(noted, |pick, fetch| list_of(pick).prefetch_entry(pick.position, fetch));
-            for pick in noted {
-                let list = list_of(pick);
-                if pick.position >= list.in_stripe {
-                    neighbors[usize::from(pick.place)] = list.neighbor(pick.position);
-                }
-                if let Some(edges) = &mut self.edges {
-                    list.edge(pick.position, schema, edges);
+        let neighbors = extend(self.neighbors, entries.len());
+        let times = self.edges.as_mut().filter(|_| self.schema.timed.is_some());
+        let times = times.map_or(&mut [][..], |edges| extend(&mut edges.times, entries.len()));
+        if times.is_empty() {
+            read_neighbors(entries, neighbors);
+        } else {
+            read_with_times(entries, neighbors, times);
+        }
+
+        self.in_tails.clear();
+        for pick in noted {
+            let list = list_of(pick);
+            if let Some(position) = pick.position.checked_sub(list.in_stripe) {
+                self.in_tails.push((pick.place, list.tail.tails, list.tail.address(position)));
+            }
+        }
+        for group in self.in_tails.chunks(CAPACITY / 4) {
+            prefetch_all(group, |&(_, tails, address), fetch| fetch.add(tails.word(address)));
+            for &(place, tails, address) in group {
+                neighbors[usize::from(place)] = tails.neighbor(address);
+                if let Some(time) = times.get_mut(usize::from(place)) {
+                    *time = tails.time(address);
                 }
             }
         }
+
+        let Some(edges) = self.edges.as_mut().filter(|_| self.wants_values) else { return };
+        for group in noted.chunks(CAPACITY / 4) {
+            prefetch_all(group, |pick, fetch| {
+                let list = list_of(pick);
+                fetch.add(list.stripe.values_byte(list.start + pick.position.min(list.in_stripe)));
+            });
+            group.iter().for_each(|pick| list_of(pick).values(pick.position, self.schema, edges));
+        }
     }
+}
+
+/// Makes a vector longer by `count`, and returns the new part.
+#[inline(always)]
+fn extend<T: Clone + Default>(values: &mut Vec<T>, count: usize) -> &mut [T] {
+    let start = values.len();
+    values.resize(start + count, T::default());
+    &mut values[start..]
+}
+
+#[inline(never)]
+fn read_neighbors(entries: &[Entry], neighbors: &mut [Handle]) {
+    let fetch = |entry: &Entry| prefetch(entry.first_byte());
+    read_ahead(entries, neighbors.iter_mut(), fetch, |entry, to| *to = entry.neighbor());
+}
+
+#[inline(never)]
+fn read_with_times(entries: &[Entry], neighbors: &mut [Handle], times: &mut [Time]) {
+    let fetch = |entry: &Entry| {
+        prefetch(entry.first_byte());
+        prefetch(entry.last_byte());
+    };
+    read_ahead(entries, neighbors.iter_mut().zip(times), fetch, |entry, (neighbor, time)| {
+        (*neighbor, *time) = (entry.neighbor(), entry.time());
+    });
+}
+
+/// Calls `read` with each entry and its output, [`AHEAD`] entries after it has called `fetch` with it.
+#[inline(always)]
+fn read_ahead<T>(
+    entries: &[Entry],
+    mut outputs: impl Iterator<Item = T>,
+    fetch: impl Fn(&Entry),
+    read: impl Fn(&Entry, T),
+) {
+    let (first, later) = entries.split_at(entries.len().min(AHEAD));
+    first.iter().for_each(&fetch);
+    for ((entry, later), output) in entries.iter().zip(later).zip(outputs.by_ref()) {
+        fetch(later);
+        read(entry, output);
+    }
+    entries[later.len()..].iter().zip(outputs).for_each(|(entry, output)| read(entry, output));
 }

@@ -7,9 +7,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
 
 use super::View;
+use crate::lists::cuts::Cut;
 use crate::lists::list::{List, Place};
 use crate::lists::search::Search;
 use crate::machine::{Subset, prefetch_all};
+use crate::nodes::When;
 use crate::{NodeId, ReadError, Time};
 
 /// The most nodes in a block.
@@ -24,6 +26,14 @@ pub(super) struct Span<'a> {
     pub len: u64,
 }
 
+impl Span<'_> {
+    /// Makes it the rest of its list, from a position on.
+    #[inline(always)]
+    fn begin_at(&mut self, first: u64) {
+        (self.first, self.len) = (first, self.list.len - first);
+    }
+}
+
 /// Finds the spans of one request.
 pub(super) struct Spans<'a> {
     view: &'a View,
@@ -34,6 +44,7 @@ pub(super) struct Spans<'a> {
     /// Where each node's list and id are.
     places: Vec<(Place<'a>, &'a AtomicU64)>,
     found: Vec<Span<'a>>,
+    cuts: Vec<Option<Cut<'a>>>,
     /// The searches for the start of each span, and then those for the end of each.
     searches: Vec<Search<'a>>,
 }
@@ -42,8 +53,8 @@ impl<'a> Spans<'a> {
     /// Fails if the bounds reach below the horizon. A graph without times ignores them.
     pub fn new(view: &'a View, until: &'a [Time], window: Option<i64>) -> Result<Self, ReadError> {
         let until = if view.state.schema.timed.is_some() { until } else { &[] };
-        let (places, found, searches) = Default::default();
-        let spans = Self { view, until, window, places, found, searches };
+        let (places, found, cuts, searches) = Default::default();
+        let spans = Self { view, until, window, places, found, cuts, searches };
         let has_expired = until.iter().any(|&until| spans.since(until) < view.when.horizon);
         if has_expired { Err(ReadError::TimeExpired) } else { Ok(spans) }
     }
@@ -51,8 +62,10 @@ impl<'a> Spans<'a> {
     /// The spans of up to [`BLOCK`] slots, which begin at the request's node number `first`.
     pub fn find(&mut self, first: usize, slots: &[u32]) -> &[Span<'a>] {
         self.find_lists(slots);
-        if self.view.when.horizon > Time::MIN || !self.until.is_empty() {
+        if !self.until.is_empty() {
             self.cut_to_times(first);
+        } else if self.view.when.horizon > Time::MIN {
+            self.cut_to_window();
         }
         &self.found
     }
@@ -85,30 +98,49 @@ impl<'a> Spans<'a> {
         }
     }
 
+    /// Cuts each span down to the graph's window. Most lists remember where that begins.
+    #[inline(never)]
+    fn cut_to_window(&mut self) {
+        let When { horizon, clock, .. } = self.view.when;
+        let Self { places, found, searches, cuts, .. } = self;
+        cuts.clear();
+        cuts.extend(places.iter().map(|(place, _)| place.cut()));
+        prefetch_all(&*cuts, |cut, fetch| fetch.add(cut.map(|cut| cut.word)));
+        let mut unknown = Subset::<BLOCK>::default();
+        for (at, (span, cut)) in found.iter_mut().zip(&*cuts).enumerate() {
+            let (expired, is_certain) = cut.map_or((0, false), |cut| cut.expired(horizon));
+            unknown.add_if(!is_certain, at);
+            span.begin_at(expired.min(span.list.len));
+        }
+
+        prefetch_all(unknown.iter(), |at, fetch| found[at].list.prefetch_ends(false, fetch));
+        searches.clear();
+        searches.extend(unknown.iter().map(|at| found[at].list.search(horizon)));
+        take_steps(searches);
+        for (at, search) in unknown.iter().zip(&*searches) {
+            let span = &mut found[at];
+            span.begin_at(span.list.finish(search));
+            cuts[at].inspect(|cut| cut.note(&span.list, span.first, clock));
+        }
+    }
+
     /// Cuts each span down to the entries within its bounds on time.
     #[inline(never)]
     fn cut_to_times(&mut self, first: usize) {
-        let (count, horizon) = (self.found.len(), self.view.when.horizon);
-        let until = self.until.get(first..first + count).unwrap_or_default();
-        prefetch_all(&self.found, |span, fetch| span.list.prefetch_ends(!until.is_empty(), fetch));
+        let count = self.found.len();
+        let until = &self.until[first..first + count];
+        prefetch_all(&self.found, |span, fetch| span.list.prefetch_ends(true, fetch));
         self.searches.clear();
-        for (at, span) in self.found.iter().enumerate() {
-            let since = until.get(at).map_or(horizon, |&until| self.since(until));
-            self.searches.push(span.list.search(since));
+        for (span, &until) in self.found.iter().zip(until) {
+            self.searches.push(span.list.search(self.since(until)));
         }
         // No entry has the greatest time, so it does no harm that the sum saturates.
         let ends = self.found.iter().zip(until);
         self.searches.extend(ends.map(|(span, until)| span.list.search(until.saturating_add(1))));
-
-        let mut open = Subset::<{ 2 * BLOCK }>::default();
-        self.searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.is_open(), at));
-        while !open.is_empty() {
-            prefetch_all(open.iter(), |at, fetch| fetch.add(self.searches[at].next_probe()));
-            open.retain(|at| self.searches[at].step());
-        }
+        take_steps(&mut self.searches);
         let (starts, ends) = self.searches.split_at(count);
-        for (at, (span, start)) in self.found.iter_mut().zip(starts).enumerate() {
-            let end = ends.get(at).map_or(span.len, |end| span.list.finish(end));
+        for ((span, start), end) in self.found.iter_mut().zip(starts).zip(ends) {
+            let end = span.list.finish(end);
             span.first = span.list.finish(start).min(end);
             span.len = end - span.first;
         }
@@ -116,5 +148,16 @@ impl<'a> Spans<'a> {
 
     fn since(&self, until: Time) -> Time {
         self.window.map_or(Time::MIN, |window| until.saturating_sub(window))
+    }
+}
+
+/// Takes the steps of some searches in turn, until none has any left.
+#[inline(always)]
+fn take_steps(searches: &mut [Search]) {
+    let mut open = Subset::<{ 2 * BLOCK }>::default();
+    searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.is_open(), at));
+    while !open.is_empty() {
+        prefetch_all(open.iter(), |at, fetch| fetch.add(Some(searches[at].next_probe())));
+        open.retain(|at| searches[at].step());
     }
 }

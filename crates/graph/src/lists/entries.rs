@@ -1,0 +1,172 @@
+//! A stripe's neighbors in memory, each with its time beside it if the graph has times.
+//!
+//! A sampled entry is a cache miss, and its time in a column of its own would be a second. So the two files
+//! are interleaved as they are loaded. A time is kept as its distance from the stripe's earliest, in as few
+//! bytes as the latest needs. An entry is at least eight bytes, so that both of its ends can be read as words.
+
+use std::io;
+use std::ops::Range;
+
+use crate::disk::loaded::Loaded;
+use crate::{Handle, Time};
+
+const WORD_BYTES: usize = size_of::<u64>();
+
+pub(crate) struct Entries {
+    memory: Loaded,
+    packing: Packing,
+    /// The latest of their times.
+    pub latest: Option<Time>,
+}
+
+/// How the entries of one stripe are laid out.
+struct Packing {
+    /// The bytes that each takes.
+    stride: usize,
+    /// Which bits of an entry's first word are its neighbor.
+    mask: u64,
+    /// Where its last word begins, and how many bits of that come before the time.
+    last_word: usize,
+    time_shift: u32,
+    earliest: Time,
+}
+
+/// Where an entry is. It has not been read.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry<'a> {
+    bytes: &'a [u8; 2 * WORD_BYTES],
+    packing: &'a Packing,
+}
+
+impl<'a> Entry<'a> {
+    pub const NONE: Self = Self { bytes: &[0; _], packing: &Packing::untimed(1) };
+
+    #[inline(always)]
+    pub fn first_byte(&self) -> &'a u8 {
+        &self.bytes[0]
+    }
+
+    /// The last byte of an entry that has a time. It may be in the next cache line.
+    #[inline(always)]
+    pub fn last_byte(&self) -> &'a u8 {
+        &self.bytes[self.packing.last_word.min(WORD_BYTES) + WORD_BYTES - 1]
+    }
+
+    #[inline(always)]
+    pub fn neighbor(&self) -> Handle {
+        Handle(self.word(0) & self.packing.mask)
+    }
+
+    /// Its time, in a graph that has times.
+    #[inline(always)]
+    pub fn time(&self) -> Time {
+        let Packing { last_word, time_shift, earliest, .. } = *self.packing;
+        earliest.wrapping_add_unsigned(self.word(last_word.min(WORD_BYTES)) >> time_shift)
+    }
+
+    #[inline(always)]
+    fn word(&self, at: usize) -> u64 {
+        u64::from_le_bytes(*self.bytes[at..].first_chunk().expect("it has two words"))
+    }
+}
+
+impl Packing {
+    const fn untimed(width: usize) -> Self {
+        let mask = u64::MAX >> (64 - 8 * width);
+        Self { stride: width, mask, last_word: 0, time_shift: 0, earliest: 0 }
+    }
+}
+
+impl Entries {
+    /// Takes a column of neighbors of `width` bytes each, and one that is empty or has a time for each.
+    pub fn new(neighbors: Loaded, width: usize, times: &[[u8; 8]]) -> io::Result<Self> {
+        let (times, untimed) =
+            (times.iter().map(|time| Time::from_le_bytes(*time)), Packing::untimed(width));
+        if times.len() == 0 {
+            return Ok(Self { memory: neighbors, packing: untimed, latest: None });
+        }
+        let (earliest, latest) = (times.clone())
+            .fold((Time::MAX, Time::MIN), |(least, most), it| (least.min(it), most.max(it)));
+        let time_bytes = (latest.abs_diff(earliest) | 1).ilog2() as usize / 8 + 1;
+        let stride = WORD_BYTES.max(width + time_bytes);
+        let time_shift = 8 * (WORD_BYTES - (stride - width)) as u32;
+        let packing =
+            Packing { stride, last_word: stride - WORD_BYTES, time_shift, earliest, ..untimed };
+        // Each store may reach into the next entry, which is written after it.
+        let memory = Loaded::filled(times.len() * stride, |padded| {
+            for (at, time) in times.enumerate() {
+                let entry = &mut padded[at * stride..][..2 * WORD_BYTES];
+                entry[..WORD_BYTES].copy_from_slice(&neighbors.word_at(at * width).to_le_bytes());
+                entry[width..][..WORD_BYTES]
+                    .copy_from_slice(&time.abs_diff(earliest).to_le_bytes());
+            }
+        })?;
+        Ok(Self { memory, packing, latest: Some(latest) })
+    }
+
+    /// The bytes from one entry to the next.
+    #[inline(always)]
+    pub fn stride(&self) -> usize {
+        self.packing.stride
+    }
+
+    /// The memory that they take.
+    pub fn bytes(&self) -> u64 {
+        self.memory.bytes().len() as u64
+    }
+
+    /// The entry at a position. The position just after the last entry may be given too.
+    #[inline(always)]
+    pub fn at(&self, position: u64) -> Entry<'_> {
+        self.finder()(position)
+    }
+
+    /// [`Entries::at`] for use in a loop.
+    #[inline(always)]
+    pub fn finder<'a>(&'a self) -> impl Fn(u64) -> Entry<'a> {
+        let (bytes, packing, stride) = (self.memory.padded(), &self.packing, self.packing.stride);
+        let last = bytes.len().checked_sub(2 * WORD_BYTES).expect("it is padded");
+        move |position| {
+            let bytes = bytes[last.min(position as usize * stride)..].first_chunk();
+            Entry { bytes: bytes.expect("it is padded"), packing }
+        }
+    }
+
+    /// Some entries as they lie in a file of neighbors of this width, if that is how they lie in memory.
+    #[inline]
+    pub fn as_in_file(&self, positions: Range<u64>, width: usize) -> Option<&[u8]> {
+        let bytes = positions.start as usize * width..positions.end as usize * width;
+        (self.latest.is_none() && self.stride() == width).then(|| &self.memory.bytes()[bytes])
+    }
+
+    #[cfg(test)]
+    pub fn of(entries: &[(u64, Time)], width: usize) -> Self {
+        let bytes = entries.iter().flat_map(|it| it.0.to_le_bytes().into_iter().take(width));
+        let fill = |memory: &mut [u8]| memory.iter_mut().zip(bytes).for_each(|(to, it)| *to = it);
+        let neighbors = Loaded::filled(entries.len() * width, fill).unwrap();
+        let times = Vec::from_iter(entries.iter().map(|it| it.1.to_le_bytes()));
+        Self::new(neighbors, width, &times).unwrap()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn entries_come_back_at_any_width_and_any_range_of_times(
+            entries in prop::collection::vec(any::<(u64, Time)>(), 0..40),
+            width in 1..=8usize,
+            shift in 0..64,
+        ) {
+            let narrowed = |&(neighbor, time): &(u64, Time)| (neighbor >> (64 - 8 * width), time >> shift);
+            let entries = Vec::from_iter(entries.iter().map(narrowed));
+            let packed = Entries::of(&entries, width);
+            let read = (0..entries.len() as u64).map(|at| packed.at(at));
+            prop_assert_eq!(Vec::from_iter(read.map(|it| (it.neighbor().0, it.time()))), entries);
+        }
+    }
+}
