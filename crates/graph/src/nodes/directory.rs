@@ -10,10 +10,16 @@ use parking_lot::RwLock;
 
 use super::imported::ImportedDirectory;
 use super::life::Life;
+use crate::machine::prefetch_all;
 use crate::{Epoch, Handle, NodeId, Time, mix};
 
 /// The hash table is in this many pieces, so that nobody waits long while one grows or is saved.
 pub(super) const PIECES: usize = 256;
+
+/// The most ids for which the pieces are locked at a time.
+const TOGETHER: usize = 4096;
+/// How many imported ids are prefetched for at a time.
+const PREFETCHED: usize = 256;
 
 /// A life, without its id.
 #[derive(Clone, Copy)]
@@ -37,6 +43,16 @@ struct Piece {
 }
 
 impl Piece {
+    /// The last life of an id that had begun by an epoch.
+    #[inline(always)]
+    fn get(&self, id: NodeId, epoch: Epoch) -> Option<Life> {
+        let entry = match self.latest.get(&id)? {
+            latest if latest.born <= epoch => latest,
+            _ => self.earlier.get(&id)?.iter().rfind(|entry| entry.born <= epoch)?,
+        };
+        Some(entry.of(id))
+    }
+
     /// An estimate, which takes each id in `earlier` to have one life there.
     fn bytes(&self) -> usize {
         table_bytes(&self.latest) + table_bytes(&self.earlier) + self.earlier.len() * Life::BYTES
@@ -59,37 +75,52 @@ impl Directory {
         Self { imported, pieces: (0..PIECES).map(|_| RwLock::default()).collect() }
     }
 
-    #[inline]
-    pub fn prefetch(&self, id: NodeId) {
-        self.imported.prefetch(id);
-    }
-
-    /// The node that has an id at an epoch whose window has this horizon.
-    pub fn get(&self, id: NodeId, epoch: Epoch, horizon: Time) -> Option<Life> {
-        if let Some(handle) = self.imported.get(id) {
-            return Some(Life { id, handle, born: Epoch::IMPORT, active: Time::MAX });
+    /// Calls `each` with the node that has each id, at an epoch whose window has this horizon.
+    pub fn get_each(
+        &self,
+        ids: &[NodeId],
+        (epoch, horizon): (Epoch, Time),
+        mut each: impl FnMut(Option<Life>),
+    ) {
+        let mut lives = Vec::with_capacity(ids.len().min(TOGETHER));
+        for ids in ids.chunks(TOGETHER) {
+            for ids in ids.chunks(PREFETCHED) {
+                prefetch_all(ids, |&id, fetch| fetch.add(self.imported.first_bucket(id)));
+                lives.extend(ids.iter().map(|&id| {
+                    let handle = self.imported.get(id)?;
+                    Some(Life { id, handle, born: Epoch::IMPORT, active: Time::MAX })
+                }));
+            }
+            let written = ids.iter().zip(&lives).filter(|(_, life)| life.is_none());
+            let pieces = self.lock(written.map(|(&id, _)| id), RwLock::read);
+            for (&id, life) in ids.iter().zip(&mut lives).filter(|(_, life)| life.is_none()) {
+                let piece = pieces[piece_of(id)].as_ref().expect("it was locked");
+                *life = piece.get(id, epoch).filter(|life| life.exists_at(epoch, horizon));
+            }
+            drop(pieces);
+            lives.drain(..).for_each(&mut each);
         }
-        let piece = self.piece(id).read();
-        let entry = match piece.latest.get(&id)? {
-            latest if latest.born <= epoch => latest,
-            _ => piece.earlier.get(&id)?.iter().rfind(|entry| entry.born <= epoch)?,
-        };
-        Some(entry.of(id)).filter(|life| life.exists_at(epoch, horizon))
     }
 
     /// Adds a life that is later than any other of its id.
     pub fn insert(&self, Life { id, handle, born, active }: Life) {
-        let mut piece = self.piece(id).write();
+        let mut piece = self.pieces[piece_of(id)].write();
         if let Some(earlier) = piece.latest.insert(id, Entry { handle, born, active }) {
             // Few ids have more than one earlier life, so the list gets no room to spare.
             piece.earlier.entry(id).or_insert_with(|| Vec::with_capacity(1)).push(earlier);
         }
     }
 
-    /// Notes that the node with this id got a row or an edge.
-    pub fn note_active(&self, id: NodeId, time: Time) {
-        if let Some(entry) = self.piece(id).write().latest.get_mut(&id) {
-            entry.active = entry.active.max(time);
+    /// Notes that the node with each of these ids got a row or an edge.
+    pub fn note_active(&self, activity: &[(NodeId, Time)]) {
+        for activity in activity.chunks(TOGETHER) {
+            let mut pieces = self.lock(activity.iter().map(|&(id, _)| id), RwLock::write);
+            for &(id, time) in activity {
+                let piece = pieces[piece_of(id)].as_mut().expect("it was locked");
+                if let Some(entry) = piece.latest.get_mut(&id) {
+                    entry.active = entry.active.max(time);
+                }
+            }
         }
     }
 
@@ -120,7 +151,20 @@ impl Directory {
         (self.imported.0.bytes().len() + written) as u64
     }
 
-    fn piece(&self, id: NodeId) -> &RwLock<Piece> {
-        &self.pieces[mix(id.0 as u64) as usize % PIECES]
+    /// Locks the pieces that hold some ids, in ascending order. Taking a lock waits for the cache misses
+    /// before it, so with a lock for each id no two look-ups would overlap.
+    fn lock<'a, Guard>(
+        &'a self,
+        ids: impl Iterator<Item = NodeId>,
+        lock: impl Fn(&'a RwLock<Piece>) -> Guard,
+    ) -> [Option<Guard>; PIECES] {
+        let mut is_needed = [false; PIECES];
+        ids.for_each(|id| is_needed[piece_of(id)] = true);
+        std::array::from_fn(|piece| is_needed[piece].then(|| lock(&self.pieces[piece])))
     }
+}
+
+#[inline(always)]
+fn piece_of(id: NodeId) -> usize {
+    mix(id.0 as u64) as usize % PIECES
 }

@@ -37,9 +37,11 @@ impl ImportedDirectory {
     /// What the table takes for each id.
     pub const ID_BYTES: u64 = (LINE_BYTES / MEAN_IDS) as u64;
 
+    /// Where the search for an id begins. This does not read it.
     #[inline]
-    pub fn prefetch(&self, id: NodeId) {
-        self.0.prefetch(home(id, self.0.numbers::<LINE_BYTES>().len()) * LINE_BYTES);
+    pub fn first_bucket(&self, id: NodeId) -> Option<&[u8; LINE_BYTES]> {
+        let buckets = self.0.numbers();
+        buckets.get(home(id, buckets.len()))
     }
 
     pub fn get(&self, id: NodeId) -> Option<Handle> {

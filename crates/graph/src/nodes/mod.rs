@@ -169,7 +169,7 @@ impl Nodes {
             self.directory.insert(Life { id, handle, born, active });
         }
         if self.drops_idle {
-            record.active_ids.iter().for_each(|&(id, time)| self.directory.note_active(id, time));
+            self.directory.note_active(&record.active_ids);
             record.lists.iter().take(AHEAD).for_each(|&slot| self.slots.prefetch_life(slot));
             for (at, (&slot, &time)) in record.lists.iter().zip(&record.edges.times).enumerate() {
                 self.slots.prefetch_life(*record.lists.get(at + AHEAD).unwrap_or(&slot));

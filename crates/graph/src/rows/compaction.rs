@@ -33,6 +33,9 @@ const JOINED_FILES: usize = 4;
 const SMALL_FILE_BYTES: u64 = 4 << 20;
 const MANY_FILES: usize = 64;
 
+/// How many rows lie between the prefetch of one and its saving.
+const ROWS_AHEAD: usize = 8;
+
 /// A change to the row files that has been written, and takes effect once its manifest is committed.
 #[must_use]
 pub(crate) struct NewFile {
@@ -57,10 +60,14 @@ impl RowStore {
         let mut writer = RowFileWriter::new(set.create(Kind::Versions), self.shape);
         for keys in keys.chunks(self.own_lease().rows_at_a_time() / 8 + 1) {
             let lease = self.own_lease();
-            keys.iter().for_each(|key| self.index.prefetch_history(key.slot));
-            for &key in keys {
-                let history = self.index.history(key.slot);
-                let (_, version) = history.find(key.stamp).expect("unsaved rows are not pruned");
+            self.index.prefetch_histories(keys.iter().map(|key| key.slot));
+            let version_of = |key: &Key| {
+                let found = self.index.history(key.slot).find(key.stamp);
+                found.expect("unsaved rows are not pruned").1
+            };
+            let versions = Vec::from_iter(keys.iter().map(version_of));
+            for (at, (&key, &version)) in keys.iter().zip(&versions).enumerate() {
+                versions.get(at + ROWS_AHEAD).inspect(|later| lease.prefetch_checked(later));
                 writer
                     .push(key, lease.checked(key.slot, version)?.expect("nor are they evicted"))?;
             }
@@ -92,12 +99,20 @@ impl RowStore {
         {
             let (keys, lease) = (file.keys(block.clone())?, self.own_lease());
             let is_live = |key: &Key| self.index.history(key.slot).find(key.stamp).is_some();
-            let live: Vec<_> = keys.iter().map(is_live).collect();
+            let mut live = Vec::with_capacity(keys.len());
+            for keys in keys.chunks(GROUP) {
+                self.index.prefetch_histories(keys.iter().map(|key| key.slot));
+                live.extend(keys.iter().map(is_live));
+            }
             drop(lease);
             if live.contains(&true) {
-                let versions = keys.into_iter().zip(file.cells(block, &mut buffer)?).zip(live);
-                for ((key, cell), _) in versions.filter(|(_, is_live)| *is_live) {
-                    writer.push(key, cell)?;
+                buffer.resize(block.len() * self.shape.cell_bytes, 0);
+                file.read(block.start, &mut buffer)?;
+                let cells = block.zip(buffer.chunks_exact(self.shape.cell_bytes));
+                for ((key, (location, cell)), _) in
+                    keys.into_iter().zip(cells).zip(live).filter(|it| it.1)
+                {
+                    writer.push(key, file.check(location, cell)?)?;
                     moved.push(key);
                 }
                 pace(buffer.len());
@@ -129,7 +144,7 @@ impl RowStore {
             let newest = keys.iter().map(|key| key.stamp.epoch()).max().unwrap_or_default();
             self.publish_file(&mut self.ledger.lock(), FileUse { file, live: 0, newest });
             for (first, keys) in (start..).step_by(GROUP).zip(keys.chunks(GROUP)) {
-                keys.iter().for_each(|key| self.index.prefetch_history(key.slot));
+                self.index.prefetch_histories(keys.iter().map(|key| key.slot));
                 let mut ledger = self.ledger.lock();
                 for (location, key) in (first..).zip(keys) {
                     let history = self.index.history(key.slot);
@@ -203,12 +218,19 @@ impl RowStore {
             (ledger.nodes, ledger.readable.clone())
         };
         while self.evict_replaced(kept.horizon(), &kept) {}
+        // Nearly every version is asked about at one of these few epochs.
+        let horizons = kept.pins().iter().copied().chain([kept.horizon()]);
+        let horizons = Vec::from_iter(horizons.map(|epoch| (epoch, horizon_at(epoch))));
+        let horizon_at = &|epoch| match horizons.binary_search_by_key(&epoch, |it| it.0) {
+            Ok(at) => horizons[at].1,
+            Err(_) => horizon_at(epoch),
+        };
         let mut pinned = vec![0; kept.pins().len()];
         let mut slots = (0..nodes).filter(|&slot| self.index.has_old_versions(slot)).peekable();
         while slots.peek().is_some() {
             let (mut group, lease): (Vec<_>, _) =
                 (slots.by_ref().take(GROUP).collect(), self.own_lease());
-            group.iter().for_each(|&slot| self.index.history(slot).prefetch());
+            self.index.prefetch_histories(group.iter().copied());
             for (count, &pin) in pinned.iter_mut().zip(kept.pins()) {
                 let histories = group.iter().map(|&slot| self.index.history(slot));
                 *count +=

@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
 
 use super::version::{Stamp, Version};
-use crate::machine::{Frame, Prefetcher, Words};
+use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
 use crate::{Epoch, NodeId};
 
 /// A head has room for epochs below this. A row that is written later is found through its history.
@@ -121,6 +121,14 @@ impl<'a> History<'a> {
         }
     }
 
+    #[inline(always)]
+    fn stamp(&self, at: u32) -> Stamp {
+        match self.array.length {
+            0 => Stamp::new(Epoch::IMPORT, 0),
+            _ => Stamp(self.index.records.get(2 * self.array.record(at))),
+        }
+    }
+
     pub fn versions(self) -> impl Iterator<Item = Version> {
         (0..self.len()).map(move |at| self.get(at))
     }
@@ -132,7 +140,7 @@ impl<'a> History<'a> {
     /// How many versions had been written by `epoch`.
     #[inline(always)]
     pub fn count_at(&self, epoch: Epoch) -> u32 {
-        count_while(self.len(), |at| self.get(at).stamp.epoch() <= epoch)
+        count_while(self.len(), |at| self.stamp(at).epoch() <= epoch)
     }
 
     /// Begins to look for the last version that has a time up to `time`, or else the first version.
@@ -149,15 +157,8 @@ impl<'a> History<'a> {
 
     /// The place and the state of a version, unless it has been dropped.
     pub fn find(&self, stamp: Stamp) -> Option<(u32, Version)> {
-        let at = count_while(self.len(), |at| self.get(at).stamp <= stamp).checked_sub(1)?;
+        let at = count_while(self.len(), |at| self.stamp(at) <= stamp).checked_sub(1)?;
         Some((at, self.get(at))).filter(|(_, version)| version.stamp == stamp)
-    }
-
-    /// Starts to fetch the newest records, where every search begins.
-    #[inline(always)]
-    pub fn prefetch(&self) {
-        let last = self.array.record(self.array.length.saturating_sub(1));
-        self.index.records.prefetch(2 * last);
     }
 
     /// Asks for the version at a place.
@@ -255,9 +256,16 @@ impl Index {
         self.heads.prefetch(2 * u64::from(slot));
     }
 
-    #[inline(always)]
-    pub fn prefetch_history(&self, slot: u32) {
-        self.arrays.prefetch(slot.into());
+    /// Fetches the histories of a few hundred nodes into the cache together, from either end.
+    pub fn prefetch_histories(&self, slots: impl Iterator<Item = u32> + Clone) {
+        prefetch_all(slots.clone(), |slot, fetch| self.prefetch_node(slot, fetch));
+        let arrays = slots.map(|slot| self.array(slot)).filter(|array| array.length > 0);
+        prefetch_all(arrays, |array, fetch| {
+            let [first, last] = [0, array.length - 1].map(|at| array.record(at));
+            fetch.add(self.records.word(2 * first));
+            fetch.add(self.records.word(2 * last));
+            fetch.add(self.times.word(last));
+        });
     }
 
     /// Where a node's head is, for a prefetch.

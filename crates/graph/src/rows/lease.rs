@@ -14,7 +14,7 @@ use std::sync::Arc;
 use super::file::Cell;
 use super::store::{Ledger, RowStore, frame_checksum};
 use super::version::Version;
-use crate::machine::Frame;
+use crate::machine::{Frame, LINE_BYTES, prefetch};
 use crate::retention::Retention;
 use crate::{Damage, Epoch};
 
@@ -32,6 +32,14 @@ impl Lease {
     pub(super) fn row(&self, frame: Frame) -> &[u8] {
         // SAFETY: the frame was in the index during this lease, so it is not freed until the lease ends.
         unsafe { self.store.frames.get(frame) }
+    }
+
+    /// Starts to fetch what [`Lease::checked`] reads. The processor sees the pattern in a long row.
+    #[inline]
+    pub(super) fn prefetch_checked(&self, version: &Version) {
+        let Some(frame) = version.frame else { return };
+        self.store.checksums.prefetch(frame.number().into());
+        self.row(frame).iter().step_by(LINE_BYTES).take(8).for_each(|byte| prefetch(byte));
     }
 
     /// The row in a version's frame, if it has one, checked against the checksum that it was stored with.

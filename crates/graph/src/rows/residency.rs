@@ -176,6 +176,8 @@ impl RowStore {
     pub(super) fn evict_replaced(&self, in_use: Epoch, wanted: &Retention) -> bool {
         let ledger = &mut *self.ledger.lock();
         let until = in_use.min(ledger.saved);
+        let due = ledger.replaced.iter().take(GROUP).take_while(|it| it.2 <= until);
+        self.index.prefetch_histories(due.map(|it| it.0));
         for _ in 0..GROUP {
             let Some(&(slot, stamp, by)) = ledger.replaced.front().filter(|it| it.2 <= until)
             else {

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::file::{Cell, Key, RowFile, Shape};
 use super::index::{Array, Heap, Index};
+use super::residency::GROUP;
 use super::version::{Location, Stamp, Step, Version};
 use crate::disk::folder::{FileEntry, Folder, Kind};
 use crate::machine::{Frame, Frames, Vacant, Words};
@@ -232,7 +233,7 @@ impl RowStore {
         let mut newest = Epoch::IMPORT;
         for block in file.blocks().filter(|_| has_keys) {
             let keys = file.keys(block.clone())?;
-            keys.iter().for_each(|key| self.index.prefetch_history(key.slot));
+            self.index.prefetch_histories(keys.iter().map(|key| key.slot));
             for (location, Key { slot, stamp, time }) in block.zip(keys) {
                 if slot >= ledger.nodes || stamp.epoch() > ledger.saved {
                     return Err(file.damage("it holds a row that the replica cannot have"));
@@ -296,14 +297,16 @@ impl RowStore {
         let vacant = self.frames.take(rows.len(), Frame::MAX);
         assert_eq!(vacant.len(), rows.len(), "checkpoints keep frames free for written rows");
         let fill = |(vacant, row): (Vacant, &NewRow)| {
-            self.index.prefetch_head(row.slot);
-            self.index.prefetch_history(row.slot);
             (vacant.fill(row.bytes), Cell::new(row.id, row.bytes).digest)
         };
         let filled: Vec<_> = vacant.into_iter().zip(rows).map(fill).collect();
 
         let ledger = &mut *self.ledger.lock();
-        for (&NewRow { slot, id, creates, time, .. }, (frame, digest)) in rows.iter().zip(filled) {
+        for (at, (frame, digest)) in filled.into_iter().enumerate() {
+            if at.is_multiple_of(GROUP) {
+                self.index.prefetch_histories(rows[at..].iter().take(GROUP).map(|row| row.slot));
+            }
+            let NewRow { slot, id, creates, time, .. } = rows[at];
             if creates {
                 self.keep_only(ledger, slot, |_| false);
             }
@@ -323,7 +326,7 @@ impl RowStore {
 
     /// Drops all the rows of nodes that no lease can see any more. They must be saved.
     pub fn forget(&self, slots: &[u32]) {
-        for slots in slots.chunks(super::residency::GROUP) {
+        for slots in slots.chunks(GROUP) {
             let ledger = &mut *self.ledger.lock();
             slots.iter().for_each(|&slot| self.keep_only(ledger, slot, |_| false));
         }

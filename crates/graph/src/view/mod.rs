@@ -23,9 +23,6 @@ use crate::rows::Lease;
 use crate::state::State;
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
 
-/// How many ids ahead the directory is prefetched.
-const AHEAD: usize = 16;
-
 /// A thread keeps room for this many slots between calls.
 const KEPT_SLOTS: usize = 1 << 16;
 
@@ -107,13 +104,9 @@ impl View {
         ids: &[NodeId],
         mut each: impl FnMut(Option<(Handle, Time)>),
     ) {
-        let directory = &*self.state.nodes.directory;
-        for (at, &id) in ids.iter().enumerate() {
-            directory.prefetch(*ids.get(at + AHEAD).unwrap_or(&id));
-            each(
-                directory.get(id, epoch, self.when.horizon).map(|life| (life.handle, life.active)),
-            );
-        }
+        self.state.nodes.directory.get_each(ids, (epoch, self.when.horizon), |life| {
+            each(life.map(|life| (life.handle, life.active)));
+        });
     }
 
     /// The id of each node.
