@@ -135,3 +135,22 @@ async fn a_file_is_deleted_only_once_none_of_its_parts_is_needed() {
     store.sweep(|_| false);
     assert_eq!((held(&store), files(dir.path()).len()), (vec![], 0));
 }
+
+#[tokio::test]
+async fn a_few_needed_parts_move_on_so_that_their_file_can_go_but_only_once_they_are_synced() {
+    let dir = tempfile::tempdir().unwrap();
+    open(dir.path()).0.put((0..10).map(part).collect()).await.unwrap();
+    let ((store, watched), first) = (open(dir.path()), files(dir.path()));
+    let disk: Arc<dyn Disk> = watched.clone();
+    assert!(store.sweep(|_| true).is_empty());
+    let sparse = || store.sweep(|name| name.write.begun == Time(7)).pop().unwrap();
+
+    watched.fails.store(true, Ordering::Relaxed);
+    store.vacate(sparse(), &disk).await;
+    assert_eq!((held(&store).len(), files(dir.path())), (10, first.clone()));
+
+    watched.fails.store(false, Ordering::Relaxed);
+    store.vacate(sparse(), &disk).await;
+    assert!(!first[0].exists());
+    assert_eq!([held(&store), held(&open(dir.path()).0)], [[7], [7]]);
+}

@@ -54,7 +54,7 @@ use self::lineage::LineageFile;
 pub use self::live::Threads;
 pub use self::memory::Budget;
 pub(crate) use self::memory::memory_limit_bytes;
-pub use self::parts::{Appender, PartName, PartStore, SealedPart};
+pub use self::parts::{Appender, PartName, PartStore, SealedPart, SparseFile};
 pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
 use self::slot::Slot;
 pub use self::space::Space;

@@ -107,9 +107,11 @@ impl Replicas {
                 Some(&epoch) if epoch <= state.log.base() => false,
                 Some(epoch) => checkpoints.get(&partition).is_none_or(|saved| saved < epoch),
                 None => write.begun >= state.fence,
-            });
+            })
         };
-        self.ports.disk.run(job).await;
+        for file in self.ports.disk.run(job).await {
+            self.parts.vacate(file, &self.ports.disk).await;
+        }
     }
 }
 

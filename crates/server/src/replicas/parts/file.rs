@@ -92,7 +92,8 @@ pub(super) struct PartFile {
     pub file: Arc<File>,
     /// Up to the end of the last whole record.
     pub bytes: u64,
-    pub names: Vec<PartName>,
+    /// The name and the size of each.
+    pub parts: Vec<(PartName, u64)>,
 }
 
 impl PartFile {
@@ -105,14 +106,14 @@ impl PartFile {
             let _ = std::fs::remove_file(&path);
             return Err(error);
         }
-        Ok(Self { path, file: Arc::new(file), bytes: Checked::<Header>::BYTES, names: Vec::new() })
+        Ok(Self { path, file: Arc::new(file), bytes: Checked::<Header>::BYTES, parts: Vec::new() })
     }
 
     /// Opens an earlier run's file, and gives `found` each record up to the first torn one.
     pub fn open(path: PathBuf, mut found: impl FnMut(PartName, Place)) -> io::Result<Self> {
         let file = Arc::new(File::open(&path)?);
         let length = file.metadata()?.len();
-        let mut this = Self { path, file, bytes: Checked::<Header>::BYTES, names: Vec::new() };
+        let mut this = Self { path, file, bytes: Checked::<Header>::BYTES, parts: Vec::new() };
         match Checked::<Header>::read(&this.file, 0) {
             Some(header) if header.magic != MAGIC || header.version.get() != VERSION => {
                 return Err(io::Error::other(format!(
@@ -172,7 +173,7 @@ impl PartFile {
         let name = PartName { write, partition: PartitionId(record.partition.get()) };
         let (offset, length) = (self.bytes + Checked::<Record>::BYTES, record.length.get());
         self.bytes = offset + u64::from(length);
-        self.names.push(name);
+        self.parts.push((name, length.into()));
         (name, Place { file: self.file.clone(), offset, length, checksum: record.checksum.get() })
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! Parts are appended to one file, and all that arrive during one fsync share the next. After a
 //! failure or a restart the store starts a new file, because a failed fsync may have lost pages
-//! that a second one would report as safe. Nothing is rewritten. A file is deleted whole once none
-//! of its parts is needed, which takes minutes at most.
+//! that a second one would report as safe. A file is never changed. It is deleted whole once none
+//! of its parts is needed, or once the few that are have been stored again.
 //!
 //! A part can be read as soon as it is queued, since a replica applies it only once it is
 //! committed, and so durable elsewhere. A slow disk therefore delays receipts, but not epochs. A
@@ -41,6 +41,9 @@ const CALL_BYTES: usize = 32 << 10;
 /// No further call joins a sync of this size.
 const GROUP_BYTES: usize = 16 << 20;
 
+/// A file is sparse if the parts that are still needed take no more than one byte in this many.
+const SPARSE: u64 = 4;
+
 /// What one write changes in one partition is stored under this name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartName {
@@ -76,6 +79,12 @@ struct Put {
     parts: Vec<(PartName, SealedPart)>,
     room: OwnedSemaphorePermit,
     done: oneshot::Sender<Result<(), String>>,
+}
+
+/// A closed file that only a few parts keep from being deleted.
+pub struct SparseFile {
+    path: PathBuf,
+    needed: Vec<PartName>,
 }
 
 /// The parts on this server's disk.
@@ -186,13 +195,45 @@ impl PartStore {
         self.file_bytes.store(bytes.min(FILE_BYTES), Ordering::Relaxed);
     }
 
-    /// Deletes the closed files that hold no needed part. Blocks.
-    pub fn sweep(&self, is_needed: impl Fn(PartName) -> bool) {
-        let is_needless = |file: &mut PartFile| !file.names.iter().any(|&name| is_needed(name));
-        let needless: Vec<PartFile> = self.closed.lock().extract_if(.., is_needless).collect();
-        for file in needless {
+    /// Deletes the closed files that hold no needed part, and returns those that hold few. Blocks.
+    pub fn sweep(&self, is_needed: impl Fn(PartName) -> bool) -> Vec<SparseFile> {
+        let mut sparse = Vec::new();
+        self.delete_where(|file| {
+            let needed = file.parts.iter().filter(|(name, _)| is_needed(*name));
+            let (needed, bytes): (Vec<_>, Vec<u64>) = needed.copied().unzip();
+            let is_needless = needed.is_empty();
+            if !is_needless && bytes.iter().sum::<u64>() * SPARSE <= file.bytes {
+                sparse.push(SparseFile { path: file.path.clone(), needed });
+            }
+            is_needless
+        });
+        sparse
+    }
+
+    /// Stores a file's needed parts again, and deletes it once they are synced. Otherwise it stays.
+    ///
+    /// A writer that has waited too long sends a second copy of its write, and only one is committed. The
+    /// parts of the other are needed for a minute, which on a busy cluster would hold up nearly every file.
+    pub async fn vacate(
+        self: &Arc<Self>,
+        SparseFile { path, needed }: SparseFile,
+        disk: &Arc<dyn Disk>,
+    ) {
+        let store = self.clone();
+        let read = move || needed.into_iter().map(|name| Some((name, store.get(name)?))).collect();
+        if let Some(parts) = disk.run(read).await
+            && self.put(parts).await.is_ok()
+        {
+            let store = self.clone();
+            disk.run(move || store.delete_where(|file| file.path == path)).await;
+        }
+    }
+
+    fn delete_where(&self, mut test: impl FnMut(&PartFile) -> bool) {
+        let chosen: Vec<PartFile> = self.closed.lock().extract_if(.., |file| test(file)).collect();
+        for file in chosen {
             let mut index = self.index.lock();
-            for name in &file.names {
+            for (name, _) in &file.parts {
                 if index.get(name).is_some_and(|place| place.is_in(&file)) {
                     index.remove(name);
                 }
@@ -269,7 +310,7 @@ impl Appender {
             Err(error) => {
                 // Delete an empty file, or a full disk would collect one for each write that it
                 // refuses.
-                if file.names.is_empty() {
+                if file.parts.is_empty() {
                     disk.run(|| file.delete()).await;
                 } else {
                     self.store.closed.lock().push(file);
