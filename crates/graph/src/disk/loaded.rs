@@ -5,11 +5,10 @@
 use std::io::{self, Read};
 use std::path::Path;
 
-use memmap2::MmapMut;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::folder::FileEntry;
-use crate::machine::prefetch;
+use crate::machine::{Mapping, prefetch};
 use crate::{Damage, StoreError};
 
 /// Zeros after the file's end, so that two words can be read from any byte of it.
@@ -19,7 +18,7 @@ const PADDING: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
 
 pub(crate) struct Loaded {
-    memory: MmapMut,
+    memory: Mapping,
 }
 
 impl Loaded {
@@ -47,10 +46,7 @@ impl Loaded {
 
     /// Makes this many bytes that no file holds. `fill` is given them as zeros, with the padding after them.
     pub fn filled(bytes: usize, fill: impl FnOnce(&mut [u8])) -> io::Result<Self> {
-        let mut memory = MmapMut::map_anon(bytes + PADDING)?;
-        // This is only advice. If it fails, small pages still work but are slower.
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise(memmap2::Advice::HugePage);
+        let mut memory = Mapping::new(bytes + PADDING)?;
         fill(&mut memory);
         Ok(Self { memory })
     }

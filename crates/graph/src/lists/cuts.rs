@@ -11,18 +11,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::list::List;
 use crate::Time;
-use crate::machine::Words;
 
 /// A cut is one word: the count of expired entries, and below it the two times, of this many bits each.
 const TIME_BITS: u32 = 20;
 const LAST_TICK: u64 = (1 << TIME_BITS) - 1;
 const MOST_EXPIRED: u64 = u64::MAX >> (2 * TIME_BITS);
 
-/// The cuts of one stripe's lists.
-pub(crate) struct Cuts {
-    words: Words,
-    nodes: u32,
-    /// Coarse times are *ticks* of `1 << shift` since `origin`.
+/// How the cuts of one stripe make times coarse: to steps of `1 << shift` since `origin`.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Ticks {
     origin: Time,
     shift: u32,
 }
@@ -30,34 +27,21 @@ pub(crate) struct Cuts {
 /// Where one list's cut is.
 #[derive(Clone, Copy)]
 pub(crate) struct Cut<'a> {
-    cuts: &'a Cuts,
     pub word: &'a AtomicU64,
+    pub ticks: Ticks,
 }
 
-impl Cuts {
-    /// Cuts for the horizons that lie within two windows of `latest`. At others, every read searches.
-    pub fn new(nodes: u32, window: i64, latest: Time) -> Self {
-        let (words, reach) = (Words::default(), window.max(1).saturating_mul(2));
-        words.reserve(nodes.into());
+impl Ticks {
+    /// Ticks that tell apart the horizons within two windows of `latest`. At others, every read searches.
+    pub fn new(window: i64, latest: Time) -> Self {
+        let reach = window.max(1).saturating_mul(2);
         let shift = ((reach.unsigned_abs() * 2).ilog2() + 1).saturating_sub(TIME_BITS);
-        Self { words, nodes, origin: latest.saturating_sub(reach), shift }
+        Self { origin: latest.saturating_sub(reach), shift }
     }
 
-    /// The memory that they take.
-    pub fn bytes(&self) -> u64 {
-        u64::from(self.nodes) * size_of::<u64>() as u64
-    }
-
-    /// The cut of the stripe's `node`th slot. A node that was created later has none.
+    /// The tick of a time, which is never zero. If one time has a lower tick than another, it is earlier.
     #[inline(always)]
-    pub fn of(&self, node: u32) -> Option<Cut<'_>> {
-        let word = self.words.word(node.into()).filter(|_| node < self.nodes)?;
-        Some(Cut { cuts: self, word })
-    }
-
-    /// It is never zero. If one time has a lower tick than another, it is earlier.
-    #[inline(always)]
-    fn tick(&self, time: Time) -> u64 {
+    fn of(self, time: Time) -> u64 {
         (time.max(self.origin).abs_diff(self.origin) >> self.shift).min(LAST_TICK - 1) + 1
     }
 }
@@ -66,7 +50,7 @@ impl Cut<'_> {
     /// How many of the list's stored entries are before `horizon`, and whether that is certain.
     #[inline(always)]
     pub fn expired(self, horizon: Time) -> (u64, bool) {
-        let (word, tick) = (self.word.load(Relaxed), self.cuts.tick(horizon));
+        let (word, tick) = (self.word.load(Relaxed), self.ticks.of(horizon));
         let (before, after) = (word >> TIME_BITS & LAST_TICK, word & LAST_TICK);
         (word >> (2 * TIME_BITS), (before < tick) & (tick < after))
     }
@@ -79,9 +63,9 @@ impl Cut<'_> {
     }
 
     fn set(self, expired: u64, before: Option<Time>, after: Time) {
-        let before = before.map_or(0, |time| self.cuts.tick(time));
+        let before = before.map_or(0, |time| self.ticks.of(time));
         let word =
-            (expired << TIME_BITS | before) << TIME_BITS | self.cuts.tick(after.saturating_add(1));
+            (expired << TIME_BITS | before) << TIME_BITS | self.ticks.of(after.saturating_add(1));
         // Cuts only advance, so that readers of an old epoch do not undo those of the newest.
         if expired <= MOST_EXPIRED && word > self.word.load(Relaxed) {
             self.word.store(word, Relaxed);
@@ -103,8 +87,8 @@ mod tests {
             step in -2..3_i64,
         ) {
             let [window, latest, before, after, any] = numbers.map(|it| -> i64 { it >> shift });
-            let cuts = Cuts::new(1, window.saturating_abs(), latest);
-            let cut = cuts.of(0).unwrap();
+            let ticks = Ticks::new(window.saturating_abs(), latest);
+            let cut = Cut { word: &AtomicU64::new(0), ticks };
             prop_assert!(!cut.expired(any).1);
             cut.set(7, Some(before), after);
             for horizon in [any, before.saturating_add(step), after.saturating_add(step)] {
@@ -117,8 +101,8 @@ mod tests {
     #[test]
     fn a_cut_serves_until_the_next_entry_expires_whatever_the_unit_of_time() {
         for day in [1, 86_400, 86_400_000_000_000] {
-            let cuts = Cuts::new(1, 30 * day, 20_000 * day);
-            let cut = cuts.of(0).unwrap();
+            let ticks = Ticks::new(30 * day, 20_000 * day);
+            let cut = Cut { word: &AtomicU64::new(0), ticks };
             cut.set(3, Some(19_970 * day), 19_975 * day);
             cut.set(2, Some(19_960 * day), 19_970 * day);
             assert_eq!([19_971, 19_974].map(|it| cut.expired(it * day)), [(3, true); 2]);

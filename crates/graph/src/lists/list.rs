@@ -1,8 +1,11 @@
 //! One node's list at one epoch: its entries in the stripe, and then those in its tail.
 
+use std::ops::Range;
+
 use super::LiveStripe;
 use super::cuts::Cut;
 use super::search::Search;
+use super::starts::Bounds;
 use super::stripe::Stripe;
 use super::tails::{Tail, TailRecord};
 use crate::machine::Prefetcher;
@@ -28,7 +31,7 @@ pub(crate) struct List<'a> {
 pub(crate) struct Place<'a> {
     live: &'a LiveStripe,
     node: u32,
-    bounds: &'a [[u8; 8]; 2],
+    bounds: Bounds<'a>,
     record: &'a TailRecord,
 }
 
@@ -39,7 +42,7 @@ impl LiveStripe {
         Place {
             live: self,
             node,
-            bounds: self.stripe.bounds(node),
+            bounds: self.stripe.starts.bounds(node),
             record: self.tails.record(node),
         }
     }
@@ -56,7 +59,7 @@ impl<'a> Place<'a> {
     #[inline(always)]
     pub fn newest(&self) -> List<'a> {
         let (stripe, tail) = (&*self.live.stripe, self.live.tails.with(self.record));
-        let [start, end] = self.bounds.map(u64::from_le_bytes);
+        let Range { start, end } = self.bounds.positions();
         List { stripe, tail, start, in_stripe: end - start, len: end - start + tail.count() }
     }
 
@@ -74,14 +77,14 @@ impl<'a> Place<'a> {
     /// Where its cut is, if it has one.
     #[inline(always)]
     pub fn cut(&self) -> Option<Cut<'a>> {
-        self.live.stripe.cuts.as_ref()?.of(self.node)
+        self.live.stripe.starts.cut(self.node)
     }
 
     /// Asks for what [`Place::newest`] reads.
     #[inline(always)]
     pub fn prefetch(&self, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(Some(&self.bounds[0]));
-        fetch.add(Some(&self.bounds[1]));
+        fetch.add(Some(self.bounds.start));
+        fetch.add(Some(self.bounds.end));
         fetch.add(Some(self.record));
     }
 

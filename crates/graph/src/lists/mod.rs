@@ -13,7 +13,7 @@
 //! | `list` | one node's list at one epoch |
 //! | `stripe`, `past` | a stripe's columns, and its degrees at earlier epochs |
 //! | `entries` | a stripe's neighbors and their times, side by side in memory |
-//! | `cuts` | where the window was last found to begin in each list |
+//! | `starts`, `cuts` | where each list starts, and where the window was last found to begin in it |
 //! | `tails` | the entries written since a stripe was made |
 //! | `search` | finding a time in many lists at once |
 
@@ -24,6 +24,7 @@ pub(crate) mod list;
 pub(crate) mod merge;
 mod past;
 pub(crate) mod search;
+mod starts;
 pub(crate) mod stripe;
 pub(crate) mod tails;
 pub(crate) mod writer;

@@ -7,9 +7,10 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use super::cuts::Cuts;
+use super::cuts::Ticks;
 use super::entries::Entries;
 use super::past::Past;
+use super::starts::Starts;
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
 use crate::disk::loaded::Loaded;
 use crate::machine::prefetch;
@@ -47,11 +48,8 @@ pub(crate) struct StripeLayout {
 pub(crate) struct Stripe {
     pub layout: StripeLayout,
     pub past: Past,
-    /// Where each list starts among the entries, and then where the last one ends.
-    starts: Loaded,
+    pub starts: Starts,
     pub entries: Entries,
-    /// Only in a graph with a window.
-    pub cuts: Option<Cuts>,
     /// Each entry's id and then its attributes, as far as the graph has them.
     data: Loaded,
     /// Each list again, by ascending handle, if the graph merges repeats.
@@ -112,7 +110,7 @@ impl Stripe {
                 == Some(column.bytes().len() as u64)
         };
         let is_sound = bounds.len() == layout.nodes as usize + 1
-            && bounds.is_sorted()
+            && bounds.clone().is_sorted()
             && holds(&neighbors, true, width)
             && holds(&times, schema.timed.is_some(), size_of::<Time>())
             && holds(&data, true, data_bytes)
@@ -128,12 +126,12 @@ impl Stripe {
             Entries::new(neighbors, width, times.numbers()).map_err(StoreError::at(dir))?;
         let (window, latest) =
             (schema.timed.and_then(|it| it.window), entries.latest.unwrap_or(layout.horizon));
+        let ticks = window.map(|window| Ticks::new(window, latest));
         Ok(Self {
             layout: layout.clone(),
-            cuts: window.map(|window| Cuts::new(layout.nodes, window, latest)),
+            starts: Starts::new(bounds, ticks).map_err(StoreError::at(dir))?,
             mask: u64::MAX >> (64 - 8 * width),
             past,
-            starts,
             entries,
             data,
             members,
@@ -157,30 +155,23 @@ impl Stripe {
 
     /// The memory that it takes.
     pub fn memory_bytes(&self) -> u64 {
-        total_bytes([&self.starts, &self.data, &self.members])
+        total_bytes([&self.data, &self.members])
             + self.entries.bytes()
             + self.past.bytes()
-            + self.cuts.as_ref().map_or(0, Cuts::bytes)
+            + self.starts.bytes()
     }
 
     #[inline(always)]
     pub fn prefetch_positions(&self, node: u32) {
-        self.starts.prefetch(node as usize * 8);
-        self.starts.prefetch(node as usize * 8 + 8);
+        let bounds = self.starts.bounds(node);
+        prefetch(bounds.start);
+        prefetch(bounds.end);
     }
 
     /// Where the list of the stripe's `node`th slot is. A node that was created later has none.
     #[inline(always)]
     pub fn positions(&self, node: u32) -> Range<u64> {
-        let [start, end] = self.bounds(node).map(u64::from_le_bytes);
-        start..end
-    }
-
-    /// The place that holds both ends of [`Stripe::positions`]. This does not read it.
-    #[inline(always)]
-    pub fn bounds(&self, node: u32) -> &[[u8; 8]; 2] {
-        let from = self.starts.numbers().get(node as usize..).unwrap_or_default();
-        from.first_chunk().unwrap_or(&[[0; 8]; 2])
+        self.starts.bounds(node).positions()
     }
 
     #[inline(always)]

@@ -8,9 +8,11 @@
 #[cfg(target_os = "linux")]
 pub(crate) mod direct;
 mod frames;
+mod mapping;
 mod words;
 
 pub(crate) use frames::{Frame, Frames, Vacant};
+pub(crate) use mapping::{Mapping, SharedWords};
 pub use shoal_memory::Memory;
 pub(crate) use shoal_memory::{Prefetcher, Subset, prefetch_all};
 pub(crate) use words::Words;

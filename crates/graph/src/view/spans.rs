@@ -7,7 +7,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
 
 use super::View;
-use crate::lists::cuts::Cut;
 use crate::lists::list::{List, Place};
 use crate::lists::search::Search;
 use crate::machine::{Subset, prefetch_all};
@@ -44,7 +43,6 @@ pub(super) struct Spans<'a> {
     /// Where each node's list and id are.
     places: Vec<(Place<'a>, &'a AtomicU64)>,
     found: Vec<Span<'a>>,
-    cuts: Vec<Option<Cut<'a>>>,
     /// The searches for the start of each span, and then those for the end of each.
     searches: Vec<Search<'a>>,
 }
@@ -53,8 +51,8 @@ impl<'a> Spans<'a> {
     /// Fails if the bounds reach below the horizon. A graph without times ignores them.
     pub fn new(view: &'a View, until: &'a [Time], window: Option<i64>) -> Result<Self, ReadError> {
         let until = if view.state.schema.timed.is_some() { until } else { &[] };
-        let (places, found, cuts, searches) = Default::default();
-        let spans = Self { view, until, window, places, found, cuts, searches };
+        let (places, found, searches) = Default::default();
+        let spans = Self { view, until, window, places, found, searches };
         let has_expired = until.iter().any(|&until| spans.since(until) < view.when.horizon);
         if has_expired { Err(ReadError::TimeExpired) } else { Ok(spans) }
     }
@@ -102,13 +100,10 @@ impl<'a> Spans<'a> {
     #[inline(never)]
     fn cut_to_window(&mut self) {
         let When { horizon, clock, .. } = self.view.when;
-        let Self { places, found, searches, cuts, .. } = self;
-        cuts.clear();
-        cuts.extend(places.iter().map(|(place, _)| place.cut()));
-        prefetch_all(&*cuts, |cut, fetch| fetch.add(cut.map(|cut| cut.word)));
+        let Self { places, found, searches, .. } = self;
         let mut unknown = Subset::<BLOCK>::default();
-        for (at, (span, cut)) in found.iter_mut().zip(&*cuts).enumerate() {
-            let (expired, is_certain) = cut.map_or((0, false), |cut| cut.expired(horizon));
+        for (at, (span, (place, _))) in found.iter_mut().zip(&*places).enumerate() {
+            let (expired, is_certain) = place.cut().map_or((0, false), |cut| cut.expired(horizon));
             unknown.add_if(!is_certain, at);
             span.begin_at(expired.min(span.list.len));
         }
@@ -120,7 +115,7 @@ impl<'a> Spans<'a> {
         for (at, search) in unknown.iter().zip(&*searches) {
             let span = &mut found[at];
             span.begin_at(span.list.finish(search));
-            cuts[at].inspect(|cut| cut.note(&span.list, span.first, clock));
+            places[at].0.cut().inspect(|cut| cut.note(&span.list, span.first, clock));
         }
     }
 

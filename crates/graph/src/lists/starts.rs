@@ -1,0 +1,69 @@
+//! Where each of a stripe's lists starts, with its [cut](super::cuts) in the same cache line.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::cuts::{Cut, Ticks};
+use crate::machine::SharedWords;
+
+static NO_LIST: AtomicU64 = AtomicU64::new(0);
+
+pub(crate) struct Starts {
+    /// For each list, and then for the end of the last: its start, and in a graph with a window its cut.
+    words: SharedWords,
+    /// How many words that is for each.
+    step: usize,
+    nodes: u32,
+    ticks: Ticks,
+}
+
+/// Where one list's start and end are. They have not been read.
+#[derive(Clone, Copy)]
+pub(crate) struct Bounds<'a> {
+    pub start: &'a AtomicU64,
+    pub end: &'a AtomicU64,
+}
+
+impl Bounds<'_> {
+    #[inline(always)]
+    pub fn positions(self) -> Range<u64> {
+        self.start.load(Relaxed)..self.end.load(Relaxed)
+    }
+}
+
+impl Starts {
+    /// Takes each list's start and then the end of the last. There are `ticks` if the graph has a window.
+    pub fn new(
+        starts: impl ExactSizeIterator<Item = u64>,
+        ticks: Option<Ticks>,
+    ) -> io::Result<Self> {
+        let (step, nodes) = (1 + usize::from(ticks.is_some()), starts.len() as u32 - 1);
+        let words = SharedWords::new(starts.len() * step)?;
+        words.iter().step_by(step).zip(starts).for_each(|(word, start)| word.store(start, Relaxed));
+        Ok(Self { words, step, nodes, ticks: ticks.unwrap_or_default() })
+    }
+
+    /// The memory that they take.
+    pub fn bytes(&self) -> u64 {
+        size_of_val(&*self.words) as u64
+    }
+
+    /// The bounds of the stripe's `node`th slot. A node that was created later has an empty list.
+    #[inline(always)]
+    pub fn bounds(&self, node: u32) -> Bounds<'_> {
+        let first = node as usize * self.step;
+        match self.words.get(first..=first + self.step) {
+            Some([start, .., end]) => Bounds { start, end },
+            _ => Bounds { start: &NO_LIST, end: &NO_LIST },
+        }
+    }
+
+    /// The cut of that slot, unless the graph has no window or the node was created later.
+    #[inline(always)]
+    pub fn cut(&self, node: u32) -> Option<Cut<'_>> {
+        let word = self.words.get(2 * node as usize + 1);
+        Some(Cut { word: word.filter(|_| self.step == 2 && node < self.nodes)?, ticks: self.ticks })
+    }
+}
