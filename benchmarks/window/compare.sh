@@ -15,9 +15,13 @@ case $case in
     "$shoal" up --dir "$dir/cluster" --servers 8
     cluster=(--cluster "$(python3 -c 'import json, sys; print(json.load(sys.stdin)["address"])' <"$dir/cluster/cluster.json")")
     "$shoal" import "${cluster[@]}" --generate payments "${graph[@]}"
-    "$shoal" bench --size M "${graph[@]}" "${cluster[@]}" --logs "$dir/logs" --check-later --trainers 1 --phases waits \
-      --throughput 2 --warm-up 1s --duration 39s --edges-per-second $((edges / 20))
-    "$shoal" "${job[@]}" "${cluster[@]}" --logs "$dir/logs"
+    # A writer that falls behind stops when its time is up, so the edges are counted and not assumed.
+    rate=$((edges / 20 < 2000000 ? edges / 20 : 2000000))
+    while held=$("$shoal" status "${cluster[@]}" | grep -oP '[0-9,]+(?= edges)' | head -1 | tr -d ,) && ((held < 3 * edges)); do
+      "$shoal" bench --size M "${graph[@]}" "${cluster[@]}" --logs "$dir/logs" --check-later --trainers 1 --phases waits \
+        --throughput 2 --warm-up 1s --duration $(((3 * edges - held) / rate + 1))s --edges-per-second $rate || break
+    done
+    ((held >= 3 * edges)) && "$shoal" "${job[@]}" "${cluster[@]}" --logs "$dir/logs"
     ;;
 esac >"$dir/log" 2>&1 || { tail -5 "$dir/log"; exit 1; }
 [ -z "${REPORTS:-}" ] || cp "$dir/report.json" "$REPORTS/$case-$3.json"

@@ -47,12 +47,13 @@ impl Ticks {
 }
 
 impl Cut<'_> {
-    /// How many of the list's stored entries are before `horizon`, and whether that is certain.
+    /// How many of the list's stored entries are known to be before `horizon`, and whether it is certain that no more are.
     #[inline(always)]
     pub fn expired(self, horizon: Time) -> (u64, bool) {
         let (word, tick) = (self.word.load(Relaxed), self.ticks.of(horizon));
         let (before, after) = (word >> TIME_BITS & LAST_TICK, word & LAST_TICK);
-        (word >> (2 * TIME_BITS), (before < tick) & (tick < after))
+        let is_behind = before < tick;
+        ((word >> (2 * TIME_BITS)) * u64::from(is_behind), is_behind & (tick < after))
     }
 
     /// Notes that a search found this many expired entries in a list, at an epoch with this clock.
@@ -93,6 +94,7 @@ mod tests {
             cut.set(7, Some(before), after);
             for horizon in [any, before.saturating_add(step), after.saturating_add(step)] {
                 let (expired, is_certain) = cut.expired(horizon);
+                prop_assert!(expired == 0 || before < horizon);
                 prop_assert!(!is_certain || (expired == 7 && before < horizon && horizon <= after));
             }
         }

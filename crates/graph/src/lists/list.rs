@@ -131,15 +131,20 @@ impl<'a> List<'a> {
         }
     }
 
-    /// Asks for the first time, where every search begins, and for the last if one is `likely_late`.
+    /// Asks for the time at which a search from this position begins.
     #[inline(always)]
-    pub fn prefetch_ends(&self, likely_late: bool, fetch: &mut Prefetcher<'_, 'a>) {
-        let byte = |position| self.stripe.entries.at(self.start + position).last_byte();
-        fetch.add(Some(byte(0)));
-        fetch.add(likely_late.then(|| byte(self.in_stripe.saturating_sub(1))));
-        if self.in_stripe <= SHORT_ENTRIES {
-            fetch.add(self.tail.entry_word(0));
+    pub fn prefetch_first(&self, from: u64, fetch: &mut Prefetcher<'_, 'a>) {
+        fetch.add(Some(self.stripe.entries.at(self.start + from.min(self.in_stripe)).last_byte()));
+        if self.in_stripe <= from + SHORT_ENTRIES {
+            fetch.add(self.tail.entry_word(from.saturating_sub(self.in_stripe)));
         }
+    }
+
+    /// Asks for the last time in the stripe, which a search reads next.
+    #[inline(always)]
+    pub fn prefetch_last(&self, fetch: &mut Prefetcher<'_, 'a>) {
+        let last = self.start + self.in_stripe.saturating_sub(1);
+        fetch.add(Some(self.stripe.entries.at(last).last_byte()));
     }
 
     /// The time of an entry, in a graph that has times.
@@ -157,21 +162,26 @@ impl<'a> List<'a> {
         if time == Time::MIN {
             return 0;
         }
-        let mut search = self.search(time);
+        let mut search = self.search(0, time);
         while search.step() {}
         self.finish(&search)
     }
 
-    /// Begins [`List::count_before`], for a caller that takes the steps of many searches in turn.
+    /// Begins [`List::count_before`], for a caller that takes the steps of many searches in turn. The
+    /// entries before the position `from` must be earlier than `time`.
     #[inline(always)]
-    pub fn search(&self, time: Time) -> Search<'a> {
-        Search::new(&self.stripe.entries, self.start..self.start + self.in_stripe, time)
+    pub fn search(&self, from: u64, time: Time) -> Search<'a> {
+        Search::new(
+            &self.stripe.entries,
+            self.start + from.min(self.in_stripe)..self.start + self.in_stripe,
+            time,
+        )
     }
 
     /// The answer of a search that has no step left. It goes on into the tail if it must.
     #[inline(always)]
     pub fn finish(&self, search: &Search) -> u64 {
-        let (mut low, mut high) = (search.found(), self.len);
+        let (mut low, mut high) = (search.found() - self.start, self.len);
         if low < self.in_stripe || low == high || self.time(low) >= search.time {
             return low;
         }

@@ -22,8 +22,6 @@ const IN_256_BYTES: [u64; 17] =
 pub(crate) struct Search<'a> {
     entries: &'a Entries,
     pub time: Time,
-    /// The position of the list's first entry.
-    start: u64,
     /// The times before `low` are earlier than the one sought, and those from `high` on are not.
     low: u64,
     high: u64,
@@ -35,8 +33,7 @@ impl<'a> Search<'a> {
     /// Reads the line of the first time. Unless that has the answer, the first step reads the last.
     #[inline(always)]
     pub fn new(entries: &'a Entries, Range { start, end }: Range<u64>, time: Time) -> Self {
-        let mut search =
-            Self { entries, time, start, low: start, high: end, probe: start, steps: 0 };
+        let mut search = Self { entries, time, low: start, high: end, probe: start, steps: 0 };
         if start < end {
             search.read_line(start);
         }
@@ -46,10 +43,10 @@ impl<'a> Search<'a> {
         search
     }
 
-    /// How many of the times are earlier than the one sought, once no step is left.
+    /// The position of the first time that is not earlier than the one sought, once no step is left.
     #[inline(always)]
     pub fn found(&self) -> u64 {
-        self.low - self.start
+        self.low
     }
 
     /// Whether a step is left.

@@ -33,9 +33,6 @@ const JOINED_FILES: usize = 4;
 const SMALL_FILE_BYTES: u64 = 4 << 20;
 const MANY_FILES: usize = 64;
 
-/// How many rows lie between the prefetch of one and its saving.
-const ROWS_AHEAD: usize = 8;
-
 /// A change to the row files that has been written, and takes effect once its manifest is committed.
 #[must_use]
 pub(crate) struct NewFile {
@@ -63,14 +60,10 @@ impl RowStore {
             self.index.prefetch_histories(keys.iter().map(|key| key.slot));
             let version_of = |key: &Key| {
                 let found = self.index.history(key.slot).find(key.stamp);
-                found.expect("unsaved rows are not pruned").1
+                (key.slot, found.expect("unsaved rows are neither pruned nor evicted").1)
             };
             let versions = Vec::from_iter(keys.iter().map(version_of));
-            for (at, (&key, &version)) in keys.iter().zip(&versions).enumerate() {
-                versions.get(at + ROWS_AHEAD).inspect(|later| lease.prefetch_checked(later));
-                writer
-                    .push(key, lease.checked(key.slot, version)?.expect("nor are they evicted"))?;
-            }
+            lease.check_all(&versions, |at, cell| writer.push(keys[at], cell))?;
             drop(lease);
             pace(keys.len() * self.shape.cell_bytes);
         }

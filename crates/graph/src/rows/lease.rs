@@ -18,6 +18,9 @@ use crate::machine::{Frame, LINE_BYTES, prefetch};
 use crate::retention::Retention;
 use crate::{Damage, Epoch};
 
+/// How many rows lie between the prefetch of one and its check.
+const ROWS_AHEAD: usize = 8;
+
 /// The right to read the rows of one epoch. While it is held, the store frees nothing that it replaces.
 #[derive(Clone)]
 pub(crate) struct Lease {
@@ -34,12 +37,21 @@ impl Lease {
         unsafe { self.store.frames.get(frame) }
     }
 
-    /// Starts to fetch what [`Lease::checked`] reads. The processor sees the pattern in a long row.
-    #[inline]
-    pub(super) fn prefetch_checked(&self, version: &Version) {
-        let Some(frame) = version.frame else { return };
-        self.store.checksums.prefetch(frame.number().into());
-        self.row(frame).iter().step_by(LINE_BYTES).take(8).for_each(|byte| prefetch(byte));
+    /// Calls `each` with the place and the [checked](Lease::checked) row of each of some slots' versions,
+    /// which must all be in memory.
+    pub(super) fn check_all<E: From<Damage>>(
+        &self,
+        versions: &[(u32, Version)],
+        mut each: impl FnMut(usize, Cell) -> Result<(), E>,
+    ) -> Result<(), E> {
+        versions.iter().enumerate().try_for_each(|(at, &(slot, version))| {
+            if let Some(frame) = versions.get(at + ROWS_AHEAD).and_then(|later| later.1.frame) {
+                self.store.checksums.prefetch(frame.number().into());
+                // In a longer row the processor sees the pattern, and fetches the rest.
+                self.row(frame).iter().step_by(LINE_BYTES).take(8).for_each(|byte| prefetch(byte));
+            }
+            each(at, self.checked(slot, version)?.expect("the row is in memory"))
+        })
     }
 
     /// The row in a version's frame, if it has one, checked against the checksum that it was stored with.

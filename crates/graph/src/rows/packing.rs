@@ -4,6 +4,7 @@
 //! removed pin, a few long-lived rows would hold it at its peak for good. So when the rows have needed
 //! clearly less for a while, those above that need are copied into the free frames below it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -50,8 +51,9 @@ impl RowStore {
     }
 
     /// Moves these nodes' rows to frames with numbers up to `limit`, as far as any are free.
-    fn move_below(self: &Arc<Self>, limit: u32, slots: impl Iterator<Item = u32>) {
+    fn move_below(self: &Arc<Self>, limit: u32, slots: Range<u32>) {
         let lease = self.own_lease();
+        self.index.prefetch_histories(slots.clone());
         let is_high = |it: &Version| it.frame.is_some_and(|frame| frame.number() > limit);
         let high = |slot| {
             let versions = self.index.history(slot).versions();

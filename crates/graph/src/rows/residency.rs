@@ -303,10 +303,16 @@ impl RowStore {
         let group = (HUGE_PAGE_BYTES / self.shape.cell_bytes).max(1) as u32;
         for first in (0..nodes).step_by(group as usize) {
             let (lease, mut bytes) = (self.own_lease(), 0);
-            for slot in first..nodes.min(first.saturating_add(group)) {
-                for version in self.index.history(slot).versions() {
-                    bytes += lease.checked(slot, version)?.map_or(0, |cell| cell.row.len() as u64);
-                }
+            let end = nodes.min(first.saturating_add(group));
+            for first in (first..end).step_by(GROUP) {
+                let slots = first..end.min(first.saturating_add(GROUP as u32));
+                self.index.prefetch_histories(slots.clone());
+                let of_slot = |slot| self.index.history(slot).versions().map(move |it| (slot, it));
+                let in_memory = slots.flat_map(of_slot).filter(|(_, it)| it.frame.is_some());
+                lease.check_all(&Vec::from_iter(in_memory), |_, cell| {
+                    bytes += cell.row.len() as u64;
+                    Ok::<_, Damage>(())
+                })?;
             }
             drop(lease);
             pace(bytes);

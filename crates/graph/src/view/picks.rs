@@ -8,7 +8,7 @@ use crate::lists::entries::Entry;
 use crate::lists::stripe::data_bytes;
 use crate::lists::tails::Tails;
 use crate::machine::{prefetch, prefetch_all};
-use crate::{EdgeData, Handle, Schema, Time};
+use crate::{EdgeData, Handle, Schema};
 
 /// The most picks that wait to be read. Their lines stay in the core's own cache.
 const CAPACITY: usize = 2048;
@@ -110,14 +110,22 @@ impl<'a> Picks<'a> {
         let entries = &self.entries[..std::mem::take(&mut self.count)];
         let noted = &self.noted[..std::mem::take(&mut self.noted_count)];
         let list_of = |pick: &Pick| &block[usize::from(pick.span)].list;
-        let neighbors = extend(self.neighbors, entries.len());
+        let (start, (first, later)) =
+            (self.neighbors.len(), entries.split_at(entries.len().min(AHEAD)));
+        first.iter().for_each(|entry| prefetch(entry.first_byte()));
+        self.neighbors.extend(entries.iter().zip(later).map(|(entry, later)| {
+            prefetch(later.first_byte());
+            entry.neighbor()
+        }));
+        self.neighbors.extend(entries[later.len()..].iter().map(Entry::neighbor));
+        let neighbors = &mut self.neighbors[start..];
+        // The times are read in a loop of their own, since more misses overlap in a shorter one.
         let times = self.edges.as_mut().filter(|_| self.schema.timed.is_some());
-        let times = times.map_or(&mut [][..], |edges| extend(&mut edges.times, entries.len()));
-        if times.is_empty() {
-            read_neighbors(entries, neighbors);
-        } else {
-            read_with_times(entries, neighbors, times);
-        }
+        let times = times.map_or(&mut [][..], |edges| {
+            let start = edges.times.len();
+            edges.times.extend(entries.iter().map(Entry::time));
+            &mut edges.times[start..]
+        });
 
         self.in_tails.clear();
         for pick in noted {
@@ -145,46 +153,4 @@ impl<'a> Picks<'a> {
             group.iter().for_each(|pick| list_of(pick).values(pick.position, self.schema, edges));
         }
     }
-}
-
-/// Makes a vector longer by `count`, and returns the new part.
-#[inline(always)]
-fn extend<T: Clone + Default>(values: &mut Vec<T>, count: usize) -> &mut [T] {
-    let start = values.len();
-    values.resize(start + count, T::default());
-    &mut values[start..]
-}
-
-#[inline(never)]
-fn read_neighbors(entries: &[Entry], neighbors: &mut [Handle]) {
-    let fetch = |entry: &Entry| prefetch(entry.first_byte());
-    read_ahead(entries, neighbors.iter_mut(), fetch, |entry, to| *to = entry.neighbor());
-}
-
-#[inline(never)]
-fn read_with_times(entries: &[Entry], neighbors: &mut [Handle], times: &mut [Time]) {
-    let fetch = |entry: &Entry| {
-        prefetch(entry.first_byte());
-        prefetch(entry.last_byte());
-    };
-    read_ahead(entries, neighbors.iter_mut().zip(times), fetch, |entry, (neighbor, time)| {
-        (*neighbor, *time) = (entry.neighbor(), entry.time());
-    });
-}
-
-/// Calls `read` with each entry and its output, [`AHEAD`] entries after it has called `fetch` with it.
-#[inline(always)]
-fn read_ahead<T>(
-    entries: &[Entry],
-    mut outputs: impl Iterator<Item = T>,
-    fetch: impl Fn(&Entry),
-    read: impl Fn(&Entry, T),
-) {
-    let (first, later) = entries.split_at(entries.len().min(AHEAD));
-    first.iter().for_each(&fetch);
-    for ((entry, later), output) in entries.iter().zip(later).zip(outputs.by_ref()) {
-        fetch(later);
-        read(entry, output);
-    }
-    entries[later.len()..].iter().zip(outputs).for_each(|(entry, output)| read(entry, output));
 }

@@ -108,9 +108,11 @@ impl<'a> Spans<'a> {
             span.begin_at(expired.min(span.list.len));
         }
 
-        prefetch_all(unknown.iter(), |at, fetch| found[at].list.prefetch_ends(false, fetch));
+        // A cut that is out of date is seldom more than an entry or two behind, so the search begins there.
+        let doubtful = || unknown.iter().map(|at| &found[at]);
+        prefetch_all(doubtful(), |span, fetch| span.list.prefetch_first(span.first, fetch));
         searches.clear();
-        searches.extend(unknown.iter().map(|at| found[at].list.search(horizon)));
+        searches.extend(doubtful().map(|span| span.list.search(span.first, horizon)));
         take_steps(searches);
         for (at, search) in unknown.iter().zip(&*searches) {
             let span = &mut found[at];
@@ -124,14 +126,18 @@ impl<'a> Spans<'a> {
     fn cut_to_times(&mut self, first: usize) {
         let count = self.found.len();
         let until = &self.until[first..first + count];
-        prefetch_all(&self.found, |span, fetch| span.list.prefetch_ends(true, fetch));
+        prefetch_all(&self.found, |span, fetch| {
+            span.list.prefetch_first(0, fetch);
+            span.list.prefetch_last(fetch);
+        });
         self.searches.clear();
         for (span, &until) in self.found.iter().zip(until) {
-            self.searches.push(span.list.search(self.since(until)));
+            self.searches.push(span.list.search(0, self.since(until)));
         }
         // No entry has the greatest time, so it does no harm that the sum saturates.
         let ends = self.found.iter().zip(until);
-        self.searches.extend(ends.map(|(span, until)| span.list.search(until.saturating_add(1))));
+        self.searches
+            .extend(ends.map(|(span, until)| span.list.search(0, until.saturating_add(1))));
         take_steps(&mut self.searches);
         let (starts, ends) = self.searches.split_at(count);
         for ((span, start), end) in self.found.iter_mut().zip(starts).zip(ends) {
