@@ -48,6 +48,9 @@ and a mark on each part to say which it was. One rule does for both: a part is n
 epochs names it, or while it is younger than the catalog's fence. The catalog cuts the log only below
 checkpoints. So the store needs no marks, no clock and no knowledge of placement, and deletes whole files.
 
+**A few parts that held up whole files.** A write that is overdue is sent to a second gateway, so its parts are stored twice, and one set is never committed. Nobody can tell that until the fence
+has passed, a minute later, and one such part kept its whole file. [lasting.md](lasting.md#stored-parts) has what that cost. When no more than a quarter of a file is needed, those parts are now stored again and the file goes.
+
 **What the first version got wrong.** Both were found by reading it again, not by a test.
 
 - A part became readable only once it was written, behind whatever sync was under way. On a slow disk
