@@ -43,6 +43,39 @@ Dropping the middle is safe because positions in a draw count from the start of 
 A draw over a range of times makes two searches, and a hub of five million entries must cost about what one of five thousand does. Halving takes 22 dependent misses against 12. So a step guesses the place from the times at both ends and reads a whole
 cache line, which takes about four steps when times are even. After four guesses every second step halves, which keeps O(log degree) for any times. Thirty-two lists take their steps in turn, so that the misses overlap.
 
+## A window that costs little to read
+
+The main job on a windowed graph made two thirds of a plain graph's batches. A profile of M had three causes of about equal size: the search for the window's start in every list, a second cache miss for each sampled entry's time, and
+carrying the times to the trainer together with compaction. The figures below are shares of a profile, in units in which a whole plain batch is 200 ([profiles](../benchmarks/window/compare/profiles.txt)). They are hints from single runs on two machines, and [the benchmark](../benchmarks/window#windowed-and-aged-graphs-beside-a-young-one) has the result.
+
+| finding the window's start | |
+| --- | --- |
+| Search every list, as before | 22, and more in prefetches |
+| The applier counts each list's expired entries (reasoned about) | It needs all of a stripe's entries in order of time, which is a sort in every merge, and readers of older epochs would still search. |
+| Guess the place from the stripe's range of times (reasoned about) | It saves a step or two for a hub, nothing for a short list, and nothing if times are uneven. |
+| Readers remember what they found, in an array of its own | 4, and a cache miss for each node |
+| The same, beside the list's start | 3 |
+| **The same, and a search begins at the place that is out of date** | Not profiled by itself. |
+
+What a reader leaves is one word: a count, and the coarse times on either side. It proves itself for any horizon between those times, so it needs no epoch, no lock and no upkeep. At the benchmark's pace a window turns over in eight minutes,
+and we estimate that a quarter of the look-ups still search. With a window of days hardly any would.
+
+| reading a sampled entry and its time | |
+| --- | --- |
+| A plain graph, for comparison | 12 |
+| A column of times, as before | 27, and more in prefetches |
+| Both in one word, if they fit (reasoned about) | The search would not change, but microseconds or wide handles do not fit. |
+| Side by side, in one loop that prefetches both ends of an entry | 19 |
+| The same, with one prefetch | 18 |
+| A loop that only fetches, and then one that reads | 14 |
+| **The plain graph's loop, and then one for the times** | 14 |
+
+The last four ran in one server, which chose among them at random for each block. The files did not change: they are interleaved as they are loaded. Two ideas for aged graphs gained nothing in the same run. A loop that only fetches
+took 13 for plain entries against 12, and prefetching the spines of long tails took 0.9 against 0.7.
+
+**What is left.** Times travel as 8 bytes each, so a batch on the same host moves 12 MB and not 7. That is about 11 of the 200. Sending them as 4 would save about 3, and only for units as coarse as milliseconds, so we did not add a second format.
+Compaction also rewrites three times the bytes, since an entry on disk is 12 bytes and not 4.
+
 ## Checked once, and the price
 
 A line used to carry its own checksum, because the kernel might read a mapped page again at any time. In the server's own memory, an entry takes 4 bytes in place of 4.6, and a draw checks nothing. The handler for lost pages and the
