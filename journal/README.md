@@ -51,6 +51,7 @@ in the history, at the commit that its entry names.
 | [communities](communities.md) | Each rank takes seeds from its own host, and on request each batch from one community. |
 | [gpu](gpu.md) | Batches arrive in pinned memory, and go to a GPU on a side stream. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |
+| [balance](balance.md) | Slow ranks leave some of each step's seeds to the others, by how long their batches take to fetch. |
 | [time](time.md) | A late edge gets the time at which it arrived, so the past never changes, and each version of a row is fetched once. |
 | [loader](loader.md) | How a loader fetches ahead, how far, and how it never goes back. |
 | [read-kernels](read-kernels.md), [read-path](read-path.md) | The inner loops, and where a batch's CPU goes. |

@@ -71,6 +71,9 @@ fails every waiting batch within one deadline. Python decides which seeds make a
 of the arguments and the pass. So the whole state is two numbers, and an error, Ctrl-C, a `fork` and
 `load_state_dict` are all mended by starting to fetch from them again.
 
+On the Python side, one object plans a pass (`_plan.py`) and one fetches it (`_fetching.py`). Before, a single class did both, the loader for links overrode four of its methods, and the
+PyTorch loaders read and set seven of its private members. Now the inputs are an object of their own, and the PyTorch loaders tell the plan only who the ranks are.
+
 Worker processes, as in PyTorch, were not built: they would copy each 90 MB batch once more, to escape a GIL
 that the client does not hold. Nor does a loader fetch across the end of a pass, which would save one batch's
 wait a pass and break the rule that a pass starts from what `graph` has seen.
@@ -110,6 +113,17 @@ does not exist yet, so every rank got every seed. And PyG's examples split the s
   pass, so `DistributedSampler` needs no special case.
 
 A loader that all ranks make but only rank 0 loops over would still see a share. So the end of a pass checks that the others have begun theirs.
+
+## A loader on one rank
+
+PyG's multi-node example makes its evaluation loaders on rank 0 alone, while the others wait in a barrier. Rank 0 then waited ten minutes for them to make the same loader, and failed.
+
+- *Take all the seeds after a short timeout.* Ranks often start a minute apart, and then every rank would silently train on all the seeds.
+- *Find out whether the others can still come.* This is what we do. A thread publishes each rank's count of collectives once a second. A rank that is ahead in that count, and lacks the loader,
+  is waiting for this one, so waiting for it cannot end. A rank that has exited says nothing, so 30 seconds of silence count too. Saying goodbye at exit would be quicker, but the store may have ended with rank 0 by then.
+
+The lone rank then withdraws its loader, so that later ones are matched correctly. If the other ranks have an equal loader at another place in their order, that is an error, since it would repeat seeds.
+The count is private in PyTorch, and has been tried with gloo only. Without it, and if the others have made no loader at all, the ten minutes still apply. The same statuses say which rank holds up a collective, and carry `loader.stats`.
 
 ## Repeated seeds
 
