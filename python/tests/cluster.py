@@ -1,5 +1,6 @@
 """Real servers, started as a user starts them."""
 
+import atexit
 import json
 import os
 import random
@@ -8,7 +9,7 @@ import socket
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import shoal
@@ -27,16 +28,20 @@ def run(*argv, **options):
 
 
 def free_ports(count):
-    """The first of `count` free ports in a row, below those that the kernel hands out."""
+    """The first of `count` free ports in a row, below those that the kernel hands out.
+
+    As in `shoal.local`, whoever holds a number's UDP port has the right to its TCP port. So no
+    other test takes one of these before its server has started, or while that server is down.
+    """
     for _ in range(100):
         first = random.SystemRandom().randrange(10_000, 30_000)
-        try:
-            with ExitStack() as held:
-                for port in range(first, first + count):
-                    held.enter_context(socket.create_server(("127.0.0.1", port)))
-        except OSError:
-            continue
-        return first
+        with ExitStack() as claims, suppress(OSError):
+            for port in range(first, first + count):
+                claim = claims.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+                claim.bind(("127.0.0.1", port))
+                socket.create_server(("127.0.0.1", port)).close()
+            atexit.register(claims.pop_all().close)
+            return first
     raise AssertionError("no free ports")
 
 
