@@ -20,8 +20,7 @@ struct Drawn {
 }
 
 impl Draws {
-    /// Has the owners sample neighbors for a batch that has `earlier` edges so far, and returns how
-    /// many more edges it got.
+    /// Has the owners sample neighbors for a batch that has `earlier` edges so far.
     pub fn fetch(
         &mut self,
         session: &mut Session,
@@ -29,7 +28,7 @@ impl Draws {
         fanout: Fanout,
         earlier: usize,
         values: &mut EdgeCollector,
-    ) -> Result<usize, Stop> {
+    ) -> Result<(), Stop> {
         let schema = &session.cluster.schema;
         self.0.resize_with(schema.partitions as usize, Drawn::default);
         for drawn in &mut self.0 {
@@ -54,7 +53,12 @@ impl Draws {
             total += neighbors.len() - before;
             Ok(())
         })?;
-        if total > room { Err(Error::too_large().into()) } else { Ok(total) }
+        if total > room { Err(Error::too_large().into()) } else { Ok(()) }
+    }
+
+    /// How many edges were drawn.
+    pub fn edges(&self) -> usize {
+        self.0.iter().map(|drawn| drawn.neighbors.len()).sum()
     }
 
     /// The draws in the order of the nodes that were dealt.

@@ -1,10 +1,12 @@
-//! The last step of a request: each node's id and row, into the arrays that the caller gets.
+//! The last step of a request, which puts each node's id and row into the arrays that the caller gets.
 //!
-//! A row comes by the cheapest of three ways. A server on this host writes it in place. Failing
-//! that, the cache may have it. Failing that, it comes over the network.
+//! A row comes by the cheapest of three ways. If a server on this host holds its partition, that server
+//! writes it in place. Otherwise the cache may have it. Failing that, it comes over the network.
+
+use std::os::fd::BorrowedFd;
 
 use prefetch_index::prefetch_index;
-use shoal_cache::{Piece, Price, Visit};
+use shoal_cache::{Cache, Piece, Price, Visit};
 use shoal_memory::{Matrix, fetch_ahead, fetched_ahead};
 use shoal_protocol::Error;
 use shoal_protocol::frames::Malformed;
@@ -23,6 +25,9 @@ use crate::process::lock;
 /// How many nodes ahead the place of an id is prefetched.
 const AHEAD: usize = 32;
 
+/// The id of each node, and the matrix of their rows.
+type Fetched = (Buffer<i64>, Buffer<u8>);
+
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
 pub struct Fetcher {
@@ -32,96 +37,136 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    /// The ids of `nodes`, and their rows if `features`.
+    /// The ids of `nodes`, and their newest rows if `features`.
     pub fn fetch(
         &mut self,
         session: &mut Session,
         nodes: &[Handle],
         features: bool,
-    ) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
-        self.fetch_as_of(session, nodes, features, None::<fn(usize) -> Time>)
+    ) -> Result<Fetched, Stop> {
+        let Self { pieces, visit, .. } = self;
+        Filling::run(session, pieces, nodes, features, |filling| {
+            let (session, lookups) = (&*filling.session, filling.remote_rows());
+            let map = session.cluster.map.load();
+            let reading = (&map.lineage, session.epoch);
+            let options = &session.cluster.options;
+            match session.caching().for_request(&session.schema, options, reading, lookups) {
+                None => filling.ask_servers(None),
+                Some(cache) => {
+                    filling.take_cached(&cache, visit)?;
+                    filling.ask_servers(None)?;
+                    filling.x.publish();
+                    cache.keep(visit, filling.ids, filling.x);
+                    Ok(())
+                }
+            }
+        })
     }
 
-    /// As [`Fetcher::fetch`]. With `time_at`, the row at each place is as of that place's time.
+    /// The ids of `nodes`, and the row of each as of the time that `time_at` gives for its place.
     pub fn fetch_as_of(
         &mut self,
         session: &mut Session,
         nodes: &[Handle],
+        time_at: impl Fn(usize) -> Time,
+    ) -> Result<Fetched, Stop> {
+        let Self { pieces, past, .. } = self;
+        Filling::run(session, pieces, nodes, true, |filling| {
+            let Filling { session, pieces, remote, ids, x, .. } = filling;
+            let map = session.cluster.map.load();
+            let (reading, options) = ((&map.lineage, session.epoch), &session.cluster.options);
+            let open = || session.caching().for_past_rows(&session.schema, options, reading);
+            let cache = if remote.is_empty() { None } else { open() };
+            pieces.fill_beside(&mut past.times, time_at);
+            past.reduce(session, pieces, remote, cache.as_deref(), (ids, x))?;
+            filling.ask_servers(Some(&past.times))?;
+            past.complete(cache.as_deref(), filling.ids, filling.x);
+            Ok(())
+        })
+    }
+}
+
+/// The arrays of one request, while they are being filled.
+struct Filling<'f, 's> {
+    session: &'f mut Session<'s>,
+    /// The nodes that have not been filled in yet.
+    pieces: &'f mut Pieces,
+    /// The partitions whose rows are wanted, and that no server on this host holds.
+    remote: &'f [PartitionId],
+    ids: &'f mut [i64],
+    x: &'f Matrix<'f>,
+    /// The bytes of a row of `x`, which is 0 if only ids are wanted.
+    row_bytes: usize,
+    work: Work,
+    /// The shared memory behind `x`, if a server on this host is to write into it.
+    file: Option<BorrowedFd<'f>>,
+}
+
+impl Filling<'_, '_> {
+    /// Makes the arrays for `nodes`, and has `fill` fill them.
+    fn run(
+        session: &mut Session,
+        pieces: &mut Pieces,
+        nodes: &[Handle],
         features: bool,
-        time_at: Option<impl Fn(usize) -> Time>,
-    ) -> Result<(Buffer<i64>, Buffer<u8>), Stop> {
-        let (schema, process) = (session.schema, session.process);
-        let row_bytes = if features { schema.row_bytes() } else { 0 };
+        fill: impl FnOnce(&mut Filling) -> Result<(), Stop>,
+    ) -> Result<Fetched, Stop> {
+        let (work, row_bytes) =
+            if features { (Work::Rows, session.schema.row_bytes()) } else { (Work::Ids, 0) };
         if nodes.len().saturating_mul(row_bytes) > MAX_BATCH_ROW_BYTES {
             return Err(Error::too_large().into());
         }
-        self.pieces.deal(schema.partitions, (0..).zip(fetched_ahead(nodes)));
+        pieces.deal(session.schema.partitions, (0..).zip(fetched_ahead(nodes)));
         // A partition must confirm the epoch even if all its rows come from the cache.
-        session.touch(&self.pieces.nodes);
-        let has_rows =
-            |partition: &PartitionId| features && !self.pieces.nodes[partition.index()].is_empty();
-        let remote: Vec<_> = session.remote_partitions().into_iter().filter(has_rows).collect();
-        let any_local = features && self.count(&remote) < nodes.len();
+        session.touch(&pieces.nodes);
+        let mut remote = session.remote_partitions();
+        remote.retain(|partition| features && !pieces.nodes[partition.index()].is_empty());
+        let any_local = features && pieces.count(&remote) < nodes.len();
         let writers = if any_local { Writers::Servers } else { Writers::Client };
-        let mut ids = process.buffers.take(nodes.len(), Writers::Client)?;
-        let mut x = process.buffers.take(nodes.len() * row_bytes, writers)?;
+        let mut ids = session.process.buffers.take(nodes.len(), Writers::Client)?;
+        let mut rows = session.process.buffers.take(nodes.len() * row_bytes, writers)?;
 
-        let (matrix, file) = x.fill(row_bytes);
-        let (options, map) = (&session.cluster.options, session.cluster.map.load_full());
-        let reading = (&map.lineage, session.epoch);
-        let is_past = time_at.is_some();
-        let open_past = || session.caching().for_past_rows(&schema, options, reading);
-        let past_cache = (is_past && !remote.is_empty()).then(open_past).flatten();
-        let past_cache = past_cache.as_deref();
-        if let Some(time_at) = time_at {
-            self.pieces.fill_beside(&mut self.past.times, time_at);
-            let arrays = (&mut *ids, &matrix);
-            self.past.reduce(session, &mut self.pieces, &remote, past_cache, arrays)?;
-        }
-        let lookups = if is_past { 0 } else { self.count(&remote) };
-        let cache = session.caching().for_request(&schema, options, reading, lookups);
-        let cache = cache.as_deref();
-        if let Some(cache) = cache {
-            catch_up(&Invalidations { cache, partitions: &remote }, session)?;
-            cache.begin(&mut self.visit, session.epoch, lookups);
-            let map = session.cluster.map.load();
-            for &partition in &remote {
-                let nodes = &mut self.pieces.nodes[partition.index()];
-                let places = &mut self.pieces.places[partition.index()];
-                let price =
-                    Price::of_crowding(lock(&process.health).crowding(map.replicas(partition)));
-                let piece = Piece { partition, price, nodes, places };
-                cache.serve(&mut self.visit, piece, &mut ids, &matrix);
-            }
-            let hits = lookups - self.count(&remote);
-            session.stats.rows_from_cache = hits as u64;
-            session.caching().observe(lookups, hits);
-        }
-        let Pieces { nodes, places } = &self.pieces;
-        let task = Task {
-            confirm: true,
-            times: is_past.then_some(&self.past.times),
-            in_place: file.map(|file| (file, &places[..])),
-            ..Task::new(if features { Work::Rows } else { Work::Ids }, nodes)
+        let outcome = {
+            let ((x, file), ids, remote) = (rows.fill(row_bytes), &mut *ids, &remote);
+            fill(&mut Filling { session, pieces, remote, ids, x: &x, row_bytes, work, file })
         };
-        let outcome = session.round(task, &mut |chunk| {
-            let places = &places[chunk.partition.index()][chunk.nodes.clone()];
-            scatter(&chunk, places, row_bytes, &mut ids, &matrix)
-        });
-        if let (Some(cache), Ok(())) = (cache, &outcome) {
-            matrix.publish();
-            cache.keep(&self.visit, &ids, &matrix);
-        }
-        if is_past && outcome.is_ok() {
-            self.past.complete(past_cache, &mut ids, &matrix);
-        }
-        drop(matrix);
-        x.filled(std::mem::take(&mut session.stragglers))?;
-        outcome.map(|()| (ids, x))
+        rows.filled(std::mem::take(&mut session.stragglers))?;
+        outcome.map(|()| (ids, rows))
     }
 
-    fn count(&self, partitions: &[PartitionId]) -> usize {
-        partitions.iter().map(|partition| self.pieces.nodes[partition.index()].len()).sum()
+    /// How many of the rows that are still missing would have to cross the network.
+    fn remote_rows(&self) -> usize {
+        self.pieces.count(self.remote)
+    }
+
+    /// Fills in the rows of remote partitions that the cache has.
+    fn take_cached(&mut self, cache: &Cache, visit: &mut Visit) -> Result<(), Stop> {
+        let lookups = self.remote_rows();
+        catch_up(&Invalidations { cache, partitions: self.remote }, self.session)?;
+        cache.begin(visit, self.session.epoch, lookups);
+        let map = self.session.cluster.map.load();
+        for &partition in self.remote {
+            let nodes = &mut self.pieces.nodes[partition.index()];
+            let places = &mut self.pieces.places[partition.index()];
+            let crowding = lock(&self.session.process.health).crowding(map.replicas(partition));
+            let piece = Piece { partition, price: Price::of_crowding(crowding), nodes, places };
+            cache.serve(visit, piece, self.ids, self.x);
+        }
+        let hits = lookups - self.remote_rows();
+        self.session.stats.rows_from_cache = hits as u64;
+        self.session.caching().observe(lookups, hits);
+        Ok(())
+    }
+
+    /// Fills in all that is still missing. The servers on this host write their rows in place.
+    fn ask_servers(&mut self, times: Option<&[Vec<Time>]>) -> Result<(), Stop> {
+        let Pieces { nodes, places } = &*self.pieces;
+        let in_place = self.file.map(|file| (file, &places[..]));
+        let task = Task { confirm: true, times, in_place, ..Task::new(self.work, nodes) };
+        self.session.round(task, &mut |chunk| {
+            let places = &places[chunk.partition.index()][chunk.nodes.clone()];
+            scatter(&chunk, places, self.row_bytes, self.ids, self.x)
+        })
     }
 }
 

@@ -13,9 +13,13 @@ use shoal_protocol::limits::MAX_BATCH_NODES;
 use shoal_types::Handle;
 use wide::u32x8;
 
+use super::draws::Draws;
+use super::edges::Edges;
 use crate::Buffer;
 use crate::buffer::{Pool, Writers};
 
+/// The number of nodes whose samples are labelled at a time, so that they stay in the CPU cache.
+const MERGED_NODES: usize = 256;
 /// How many nodes ahead the table is prefetched.
 const AHEAD: usize = 64;
 const WAYS: usize = 8;
@@ -37,6 +41,8 @@ pub struct Labels {
     /// The first `count` are the batch's. The rest is room.
     nodes: Vec<Handle>,
     count: usize,
+    /// How many of them have had their neighbors sampled.
+    expanded: usize,
     table: Option<Buffer<Bucket>>,
     /// The handles that the table has no room for, which stand in for seeds that are unknown.
     others: HashMap<Handle, u32>,
@@ -46,18 +52,42 @@ pub struct Labels {
 }
 
 impl Labels {
-    pub fn clear(&mut self) {
+    /// Starts a batch that has only its seeds, which must be distinct.
+    pub fn begin(&mut self, seeds: &[Handle], pool: &Arc<Pool>) -> Result<(), Error> {
         self.last_reserved = std::mem::take(&mut self.reserved);
-        (self.count, self.table) = (0, None);
+        (self.count, self.expanded, self.table) = (0, 0, None);
         self.others.clear();
+        self.reserve(seeds.len(), pool)?;
+        self.label(seeds, &mut Vec::new());
+        Ok(())
     }
 
+    /// Labels what the nodes of the last hop have drawn. `neighbors` is working memory.
+    pub fn grow(
+        &mut self,
+        draws: &Draws,
+        edges: &mut Edges,
+        neighbors: &mut Vec<Handle>,
+        pool: &Arc<Pool>,
+    ) -> Result<(), Error> {
+        self.reserve(draws.edges(), pool)?;
+        let (mut merged, end) = (draws.merged(), self.count);
+        for first in (std::mem::replace(&mut self.expanded, end)..end).step_by(MERGED_NODES) {
+            neighbors.clear();
+            let nodes = &self.nodes[first..end.min(first + MERGED_NODES)];
+            merged.take(nodes, &mut edges.counts, neighbors);
+            self.label(neighbors, &mut edges.neighbors);
+        }
+        Ok(())
+    }
+
+    /// The batch's nodes, by label.
     pub fn nodes(&self) -> &[Handle] {
         &self.nodes[..self.count]
     }
 
     /// Makes room to label this many `more`.
-    pub fn reserve(&mut self, more: usize, pool: &Arc<Pool>) -> Result<(), Error> {
+    fn reserve(&mut self, more: usize, pool: &Arc<Pool>) -> Result<(), Error> {
         let mut room = self.count + more + 1;
         self.reserved = self.reserved.max(room);
         if self.nodes.len() < room {
@@ -84,7 +114,7 @@ impl Labels {
 
     /// Appends the label of each of `nodes`, giving the next one to each that has none. The labels
     /// mean nothing once there are more than [`MAX_BATCH_NODES`] nodes.
-    pub fn label(&mut self, nodes: &[Handle], labels: &mut Vec<u32>) {
+    fn label(&mut self, nodes: &[Handle], labels: &mut Vec<u32>) {
         let table = &mut **self.table.as_mut().expect("room was reserved");
         let (known, mut count, start) = (&mut self.nodes[..], self.count, labels.len());
         nodes.iter().take(AHEAD).for_each(|node| prefetch(table, Some(node)));

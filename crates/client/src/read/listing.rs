@@ -9,7 +9,7 @@ use shoal_types::{Epoch, Fanout, Handle, PartitionId, Time};
 use super::fetch::Fetcher;
 use super::reader::Reader;
 use super::session::{Session, Stop};
-use super::task::{Chunk, Sink, Task};
+use super::task::Chunk;
 use crate::buffer::Buffer;
 
 /// Some entries of each of a run of lists.
@@ -71,8 +71,7 @@ impl Reader<'_> {
         self.read(&[], Wanted::Exactly(epoch), |steps| {
             let record_bytes = size_of::<Time>() + steps.session.schema.row_bytes();
             let mut all = Versions::default();
-            ask_one(
-                &mut steps.session,
+            steps.session.ask_one(
                 partition,
                 nodes,
                 Work::Versions { from, limit },
@@ -114,7 +113,7 @@ fn entries(
     limit: u32,
 ) -> Result<Entries, Stop> {
     let (schema, mut all) = (session.cluster.schema, Entries::default());
-    ask_one(session, partition, nodes, work, &mut |Chunk { nodes, body, .. }| {
+    session.ask_one(partition, nodes, work, &mut |Chunk { nodes, body, .. }| {
         let (mut counts, mut neighbors) = (Vec::new(), Vec::new());
         reads::take_drawn(body, Fanout(limit), nodes.len(), &mut counts, &mut neighbors)?;
         let edges = if matches!(work, Work::Lists { .. }) { neighbors.len() } else { 0 };
@@ -126,17 +125,4 @@ fn entries(
         Ok(())
     })?;
     Ok(all)
-}
-
-/// Runs a round that has work for one partition alone.
-pub fn ask_one(
-    session: &mut Session,
-    partition: PartitionId,
-    nodes: &[Handle],
-    work: Work,
-    sink: &mut Sink,
-) -> Result<(), Stop> {
-    let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
-    pieces[partition.index()] = nodes.to_vec();
-    session.round(Task { confirm: true, ..Task::new(work, &pieces) }, sink)
 }

@@ -11,8 +11,8 @@
 //! that the caller gets. It also confirms the epoch with a majority of each partition that the
 //! batch touched.
 //!
-//! When each seed has a subgraph of its own, [`subgraphs`] does the sampling. For a batch as of a
-//! time, [`past_rows`] adds a round to the fetch.
+//! [`sample`] runs these steps for every kind of batch. The nodes are numbered by [`labels`], or by [`subgraphs`]
+//! when each seed has a subgraph of its own. For a batch as of a time, [`past_rows`] adds a round to the fetch.
 //!
 //! Each step is a [task](task), which the [session](session) sends to the servers in one round of
 //! calls. The calling thread does all of it, so nothing is handed between threads. The
@@ -28,6 +28,7 @@ mod listing;
 mod past_rows;
 mod pieces;
 mod reader;
+mod sample;
 mod session;
 mod steps;
 mod subgraphs;

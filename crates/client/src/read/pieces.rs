@@ -1,7 +1,7 @@
 //! Groups nodes by the partition that owns them.
 
-use shoal_memory::fetch_ahead;
-use shoal_types::{Handle, Owners};
+use shoal_memory::{fetch_ahead, fetched_ahead};
+use shoal_types::{Handle, Owners, PartitionId};
 
 /// Some nodes, by partition, each in the order given.
 #[derive(Default)]
@@ -30,12 +30,22 @@ impl Pieces {
         }
     }
 
+    /// How many nodes these partitions have.
+    pub fn count(&self, partitions: &[PartitionId]) -> usize {
+        partitions.iter().map(|partition| self.nodes[partition.index()].len()).sum()
+    }
+
     /// Replaces `column` with a value for each node, looked up by the node's position in the input.
-    pub fn fill_beside<T>(&self, column: &mut Vec<Vec<T>>, value_at: impl Fn(usize) -> T) {
+    pub fn fill_beside<'c, T>(
+        &self,
+        column: &'c mut Vec<Vec<T>>,
+        value_at: impl Fn(usize) -> T,
+    ) -> &'c [Vec<T>] {
         column.resize_with(self.places.len(), Vec::new);
         for (values, places) in column.iter_mut().zip(&self.places) {
             values.clear();
-            values.extend(places.iter().map(|&place| value_at(place as usize)));
+            values.extend(fetched_ahead(places).map(|place| value_at(place as usize)));
         }
+        column
     }
 }

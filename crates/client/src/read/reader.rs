@@ -71,11 +71,8 @@ impl<'a> Reader<'a> {
             kind,
         ));
         let admitted = process.admission.admit(shape, &self.deadline)?;
-        self.read(sample.seeds, wanted, |steps| match sample.subgraphs {
-            Subgraphs::Shared => steps.sample(&fanouts, sample.seed, sample.features),
-            Subgraphs::Disjoint | Subgraphs::AsOf(..) => steps.sample_subgraphs(sample, &fanouts),
-        })
-        .inspect(|batch| admitted.delivered(batch.n_id.len()))
+        self.read(sample.seeds, wanted, |steps| steps.sample(sample, &fanouts))
+            .inspect(|batch| admitted.delivered(batch.n_id.len()))
     }
 
     pub fn features(self, ids: &[i64], wanted: Wanted) -> Result<Rows, Error> {

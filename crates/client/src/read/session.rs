@@ -126,6 +126,19 @@ impl<'a> Session<'a> {
         self.run(&task, sink)
     }
 
+    /// Runs a round that has work for one partition alone.
+    pub fn ask_one(
+        &mut self,
+        partition: PartitionId,
+        nodes: &[Handle],
+        work: Work,
+        sink: &mut Sink,
+    ) -> Result<(), Stop> {
+        let mut pieces = vec![Vec::new(); self.cluster.schema.partitions as usize];
+        pieces[partition.index()] = nodes.to_vec();
+        self.round(Task { confirm: true, ..Task::new(work, &pieces) }, sink)
+    }
+
     /// Runs a round that the scheduler has begun by itself, and whose calls ask only for reports.
     pub fn ask(&mut self, work: Work) -> Result<(), Stop> {
         let pieces = vec![Vec::new(); self.cluster.schema.partitions as usize];

@@ -1,25 +1,20 @@
-//! The steps of a request, each a round of calls.
+//! A request's working memory, and its simpler steps. Each step is a round of calls.
 
-use shoal_memory::fetched_ahead;
-use shoal_protocol::limits::{MAX_BATCH_NODES, MAX_IDS};
+use shoal_protocol::limits::MAX_IDS;
 use shoal_protocol::reads::{self, Work};
 use shoal_protocol::{Error, handles};
-use shoal_types::{Epoch, Fanout, Handle, NodeId};
+use shoal_types::{Epoch, Handle, NodeId, Time};
 
 use super::draws::Draws;
 use super::edge_values::EdgeCollector;
 use super::edges::Edges;
 use super::fetch::Fetcher;
-use super::invalidations::Invalidations;
 use super::labels::Labels;
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::subgraphs::Forest;
 use super::task::{Chunk, Task};
-use crate::batch::{Batch, Rows};
-
-/// The number of nodes whose samples are labelled at a time, so that they stay in the CPU cache.
-const MERGED_NODES: usize = 256;
+use crate::batch::Rows;
 
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
@@ -31,12 +26,15 @@ pub struct Scratch {
     pub pieces: Pieces,
     pub fetcher: Fetcher,
     pub draws: Draws,
-    labels: Labels,
-    /// Some of a hop's neighbors, in the batch's order.
-    neighbors: Vec<Handle>,
+    /// The seed and the time of each node in a hop's pieces, if each seed node has a subgraph of its own.
+    pub seeds: Vec<Vec<u64>>,
+    pub times: Vec<Vec<Time>>,
+    pub labels: Labels,
+    pub forest: Forest,
+    /// The handles that are being worked on: some of a hop's neighbors, or some that have been located.
+    pub handles: Vec<Handle>,
     pub edges: Edges,
     pub edge_values: EdgeCollector,
-    pub forest: Forest,
 }
 
 pub struct Steps<'a> {
@@ -45,49 +43,6 @@ pub struct Steps<'a> {
 }
 
 impl Steps<'_> {
-    pub fn sample(&mut self, fanouts: &[Fanout], seed: u64, features: bool) -> Result<Batch, Stop> {
-        let Scratch { given, labels, edges, edge_values, .. } = &mut *self.scratch;
-        let schema = &self.session.cluster.schema;
-        edge_values.reset(schema);
-        labels.clear();
-        labels.reserve(given.len(), &self.session.process.buffers)?;
-        labels.label(given, &mut edges.neighbors);
-        edges.clear();
-        let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![given.len()], Vec::new());
-        let mut first = 0;
-        let partitions = &self.session.remote_partitions();
-        let map = self.session.cluster.map.load_full();
-        let cache =
-            self.session.caching().in_use((&map.lineage, self.session.epoch)).filter(|_| features);
-        let cache = cache.as_deref();
-        let invalidations = cache.map(|cache| Invalidations { cache, partitions });
-        for (hop, &fanout) in (1..).zip(fanouts) {
-            let invalidations = invalidations.as_ref().filter(|_| hop == fanouts.len());
-            let reached = self.scratch.labels.nodes().len();
-            num_sampled_edges.push(self.hop(first, seed, fanout, invalidations)?);
-            num_sampled_nodes.push(self.scratch.labels.nodes().len() - reached);
-            first = reached;
-        }
-
-        let Scratch { labels, fetcher, edges, edge_values, .. } = &mut *self.scratch;
-        let (n_id, x) = fetcher.fetch(&mut self.session, labels.nodes(), features)?;
-        let edge_index = edges.index(&self.session.process.buffers)?;
-        let buffers = &self.session.process.buffers;
-        Ok(Batch {
-            edges: edge_values.finish(schema, labels.nodes(), &edges.counts, buffers)?,
-            batch: None,
-            n_id,
-            edge_index,
-            x: features.then_some(x),
-            num_sampled_nodes,
-            num_sampled_edges,
-            epoch: self.session.epoch,
-            seed,
-            lag: self.session.lag(),
-            stats: std::mem::take(&mut self.session.stats),
-        })
-    }
-
     pub fn rows(&mut self) -> Result<Rows, Stop> {
         let Scratch { given, fetcher, .. } = &mut *self.scratch;
         let (_, x) = fetcher.fetch(&mut self.session, given, true)?;
@@ -148,7 +103,7 @@ impl Steps<'_> {
     }
 
     fn look_up(&mut self, work: Work) -> Result<(), Stop> {
-        let Scratch { given, unlocated, pieces, neighbors: located, .. } = &mut *self.scratch;
+        let Scratch { given, unlocated, pieces, handles: located, .. } = &mut *self.scratch;
         let nodes = unlocated.iter().map(|&(place, id)| (place, Handle::unlocated(id)));
         pieces.deal(self.session.cluster.schema.partitions, nodes);
         self.session.round(
@@ -163,35 +118,5 @@ impl Steps<'_> {
                 Ok(())
             },
         )
-    }
-
-    /// Expands the nodes from label `first` on, and says how many edges that made.
-    fn hop(
-        &mut self,
-        first: usize,
-        seed: u64,
-        fanout: Fanout,
-        invalidations: Option<&Invalidations>,
-    ) -> Result<usize, Stop> {
-        let Scratch { pieces, draws, labels, neighbors, edges, edge_values, .. } =
-            &mut *self.scratch;
-        let partitions = self.session.cluster.schema.partitions;
-        let frontier = &labels.nodes()[first..];
-        pieces.deal(partitions, (0..).zip(fetched_ahead(frontier)));
-        let task = Task { invalidations, ..Task::new(Work::Draw { seed, fanout }, &pieces.nodes) };
-        let total =
-            draws.fetch(&mut self.session, task, fanout, edges.neighbors.len(), edge_values)?;
-        labels.reserve(total, &self.session.process.buffers)?;
-        let (mut merged, end) = (draws.merged(), labels.nodes().len());
-        for first in (first..end).step_by(MERGED_NODES) {
-            neighbors.clear();
-            let nodes = &labels.nodes()[first..end.min(first + MERGED_NODES)];
-            merged.take(nodes, &mut edges.counts, neighbors);
-            labels.label(neighbors, &mut edges.neighbors);
-        }
-        if labels.nodes().len() > MAX_BATCH_NODES {
-            return Err(Error::too_large().into());
-        }
-        Ok(total)
     }
 }

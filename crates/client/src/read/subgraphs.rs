@@ -1,4 +1,4 @@
-//! A batch in which each seed has a subgraph of its own, as of a time or not.
+//! Numbers the nodes of a batch in which each seed has a subgraph of its own.
 //!
 //! A node of the graph may be in many of the subgraphs, and is a node of the batch once for each. Nodes
 //! are expanded in the order of their labels, so those that one subgraph gains in a hop are next to each
@@ -6,18 +6,10 @@
 
 use std::ops::Range;
 
-use shoal_protocol::Error;
-use shoal_protocol::limits::MAX_BATCH_NODES;
-use shoal_protocol::reads::Work;
-use shoal_types::{Fanout, Handle, NodeId, Time, subgraph_seed};
+use shoal_types::Handle;
 
 use super::draws::Draws;
 use super::edges::Edges;
-use super::session::Stop;
-use super::steps::{Scratch, Steps};
-use super::task::Task;
-use crate::batch::{Batch, Sample, Subgraphs, TimeRules};
-use crate::buffer::Writers;
 
 /// The subgraphs of a batch so far.
 #[derive(Default)]
@@ -29,14 +21,21 @@ pub struct Forest {
     gained: Vec<Range<usize>>,
     subgraphs: usize,
     table: Table,
-    neighbors: Vec<Handle>,
-    /// What is sent beside a hop's pieces.
-    seeds: Vec<Vec<u64>>,
-    times: Vec<Vec<Time>>,
 }
 
 impl Forest {
-    fn begin(&mut self, seeds: &[Handle]) {
+    /// The batch's nodes, by label.
+    pub fn nodes(&self) -> &[Handle] {
+        &self.nodes
+    }
+
+    /// By label, the number of the seed in whose subgraph each node is.
+    pub fn subgraph_of(&self) -> &[u32] {
+        &self.subgraph_of
+    }
+
+    /// Starts a batch that has only its seeds.
+    pub fn begin(&mut self, seeds: &[Handle]) {
         seeds.clone_into(&mut self.nodes);
         self.subgraphs = seeds.len();
         self.subgraph_of.clear();
@@ -45,9 +44,9 @@ impl Forest {
         self.gained.extend((0..seeds.len()).map(|seed| seed..seed + 1));
     }
 
-    /// Labels what the nodes of the last hop have drawn.
-    fn grow(&mut self, draws: &Draws, edges: &mut Edges) {
-        let Self { nodes, subgraph_of, gained, subgraphs, table, neighbors, .. } = self;
+    /// Labels what the nodes of the last hop have drawn. `neighbors` is working memory.
+    pub fn grow(&mut self, draws: &Draws, edges: &mut Edges, neighbors: &mut Vec<Handle>) {
+        let Self { nodes, subgraph_of, gained, subgraphs, table } = self;
         let (mut merged, last_hop) = (draws.merged(), gained.len() - *subgraphs);
         for subgraph in 0..*subgraphs {
             neighbors.clear();
@@ -103,84 +102,5 @@ impl Table {
             }
             at = (at + 1) & ((1 << self.bits) - 1);
         }
-    }
-}
-
-impl Steps<'_> {
-    /// Samples a subgraph for each seed.
-    pub fn sample_subgraphs(&mut self, sample: &Sample, fanouts: &[Fanout]) -> Result<Batch, Stop> {
-        let (until, time_rules) = match sample.subgraphs {
-            Subgraphs::AsOf(times, rules) => {
-                (Some(self.check_times(sample.seeds, times, rules)?), rules)
-            }
-            Subgraphs::Shared | Subgraphs::Disjoint => (None, TimeRules::default()),
-        };
-        let seed_of = |(at, &id): (usize, &i64)| {
-            subgraph_seed(sample.seed, NodeId(id), until.as_ref().map(|until| until[at]))
-        };
-        let seeds: Vec<u64> = sample.seeds.iter().enumerate().map(seed_of).collect();
-
-        let Scratch { given, pieces, draws, edges, edge_values, forest, fetcher, .. } =
-            &mut *self.scratch;
-        let session = &mut self.session;
-        let (schema, buffers) = (&session.cluster.schema, &session.process.buffers);
-        forest.begin(given);
-        edges.clear();
-        edge_values.reset(schema);
-        let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![given.len()], Vec::new());
-        let mut first = 0;
-        for &fanout in fanouts {
-            pieces.deal(
-                schema.partitions,
-                (first as u32..).zip(forest.nodes[first..].iter().copied()),
-            );
-            let subgraph = |label: usize| forest.subgraph_of[label] as usize;
-            pieces.fill_beside(&mut forest.seeds, |label| seeds[subgraph(label)]);
-            if let Some(until) = &until {
-                pieces.fill_beside(&mut forest.times, |label| until[subgraph(label)]);
-            }
-            let task = Task {
-                seeds: Some(&forest.seeds),
-                times: until.is_some().then_some(&forest.times),
-                time_rules,
-                ..Task::new(Work::Draw { seed: sample.seed, fanout }, &pieces.nodes)
-            };
-            num_sampled_edges.push(draws.fetch(
-                session,
-                task,
-                fanout,
-                edges.neighbors.len(),
-                edge_values,
-            )?);
-            first = forest.nodes.len();
-            forest.grow(draws, edges);
-            num_sampled_nodes.push(forest.nodes.len() - first);
-            if forest.nodes.len() > MAX_BATCH_NODES {
-                return Err(Error::too_large().into());
-            }
-        }
-
-        let (n_id, x) = match &until {
-            Some(until) if sample.features => {
-                let time_at = |label: usize| until[forest.subgraph_of[label] as usize];
-                fetcher.fetch_as_of(session, &forest.nodes, true, Some(time_at))?
-            }
-            _ => fetcher.fetch(session, &forest.nodes, sample.features)?,
-        };
-        let mut batch = buffers.take::<i64>(forest.nodes.len(), Writers::Client)?;
-        batch.iter_mut().zip(&forest.subgraph_of).for_each(|(wide, &seed)| *wide = seed.into());
-        Ok(Batch {
-            n_id,
-            edge_index: edges.index(buffers)?,
-            x: sample.features.then_some(x),
-            edges: edge_values.finish(schema, &forest.nodes, &edges.counts, buffers)?,
-            batch: Some(batch),
-            num_sampled_nodes,
-            num_sampled_edges,
-            epoch: session.epoch,
-            seed: sample.seed,
-            lag: session.lag(),
-            stats: std::mem::take(&mut session.stats),
-        })
     }
 }

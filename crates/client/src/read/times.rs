@@ -5,7 +5,6 @@ use shoal_protocol::Error;
 use shoal_protocol::reads::{self, Work};
 use shoal_types::{Handle, PartitionId, Schema, Time, Timed};
 
-use super::listing::ask_one;
 use super::past_rows::row_starts;
 use super::session::Stop;
 use super::steps::{Scratch, Steps};
@@ -82,7 +81,7 @@ impl Steps<'_> {
     pub fn rows_as_of(&mut self, ids: &[i64], times: &[Time]) -> Result<Rows, Stop> {
         self.check_times(ids, times, ROWS_ALONE)?;
         let Scratch { given, fetcher, .. } = &mut *self.scratch;
-        let (_, x) = fetcher.fetch_as_of(&mut self.session, given, true, Some(|at| times[at]))?;
+        let (_, x) = fetcher.fetch_as_of(&mut self.session, given, |at| times[at])?;
         let stats = std::mem::take(&mut self.session.stats);
         Ok(Rows { x, epoch: self.session.epoch, lag: self.session.lag(), stats })
     }
@@ -99,15 +98,9 @@ impl Steps<'_> {
     /// The epoch's clock, which every partition knows.
     pub fn clock(&mut self, partition: PartitionId) -> Result<Time, Stop> {
         let (any, mut clock) = ([Handle::imported(0)], Time::MIN);
-        ask_one(
-            &mut self.session,
-            partition,
-            &any,
-            Work::Clock,
-            &mut |Chunk { mut body, .. }| {
-                reads::take_array(&mut body, 1).map(|time| clock = Time::from_le_bytes(time[0]))
-            },
-        )?;
+        self.session.ask_one(partition, &any, Work::Clock, &mut |Chunk { mut body, .. }| {
+            reads::take_array(&mut body, 1).map(|time| clock = Time::from_le_bytes(time[0]))
+        })?;
         Ok(clock)
     }
 
