@@ -47,10 +47,14 @@ fn assert_reported(old: &[u8], new: &[u8], words: &str) {
     let client = service.client();
     let ack = service.write(&client, service.nth_write(0));
     client.snapshot(At::Epoch(ack.epoch), &CALL).unwrap().pin("marker", &CALL).unwrap();
+    // A member that lacked the entry could be sent the changed one, if server 0 won the next election.
+    for server in service.cluster.servers() {
+        let log = server.data.join("catalog/log");
+        eventually("every member has logged the pin", || {
+            std::fs::read(&log).unwrap().windows(6).any(|it| it == b"marker")
+        });
+    }
     let data = service.cluster.servers()[0].data.clone();
-    eventually("server 0 has logged the pin", || {
-        std::fs::read(data.join("catalog/log")).unwrap().windows(6).any(|it| it == b"marker")
-    });
     service.cluster.kill(0);
     let replicas = replica_folders(&data);
     rewrite_log(&data, old, new);
