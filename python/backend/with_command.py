@@ -13,11 +13,15 @@ from pathlib import Path
 import maturin
 
 SCRIPTS = Path("target/wheel-data/scripts")
+# The workspace builds other programs too, which only developers need.
+PROGRAMS = ["shoal", "shoal-tools"]
 
 
 def with_command(build):
     def hook(*args, **kwargs):
-        SCRIPTS.mkdir(parents=True, exist_ok=True)
+        # Whatever an earlier build left there would go into the wheel too.
+        shutil.rmtree(SCRIPTS, ignore_errors=True)
+        SCRIPTS.mkdir(parents=True)
         for program in build_programs():
             shutil.copy(program, SCRIPTS)
         return build(*args, **kwargs)
@@ -26,8 +30,9 @@ def with_command(build):
 
 
 def build_programs():
-    """Returns the paths of `shoal` and `shoal-tools`, wherever cargo has been told to put them."""
+    """Returns the paths of the `PROGRAMS`, wherever cargo has been told to put them."""
     cargo = ["cargo", "build", "--release", "--message-format=json-render-diagnostics"]
+    cargo += [f"--bin={program}" for program in PROGRAMS]
     lines = subprocess.run(cargo, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     return filter(None, (json.loads(line).get("executable") for line in lines))
 
