@@ -7,10 +7,10 @@
 //! catalog.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use shoal_catalog::{State, States};
 use shoal_protocol::ClusterMap;
 use shoal_types::{Epoch, GraphId};
@@ -32,6 +32,9 @@ struct Shared {
     seats: watch::Sender<Seats>,
     /// Empty, unless this mirrors the root catalog.
     graphs: RwLock<BTreeMap<GraphId, Mirror>>,
+    /// The mirrors of graphs that the latest state lacks, for as long as anything holds them. A member
+    /// whose state has diverged may leave out a graph that exists, and its holders may never notice.
+    absent: Mutex<BTreeMap<GraphId, Weak<Shared>>>,
     /// Pairs of an epoch and an instant, both ascending. The epoch was still the newest at that
     /// instant or later.
     confirmations: RwLock<VecDeque<(Epoch, Instant)>>,
@@ -44,11 +47,12 @@ impl Mirror {
     }
 
     fn with_seats(seats: watch::Sender<Seats>) -> Self {
-        let (state, map, graphs, confirmations) = Default::default();
-        Self(Arc::new(Shared { state, map, seats, graphs, confirmations }))
+        let (state, map, graphs, absent, confirmations) = Default::default();
+        Self(Arc::new(Shared { state, map, seats, graphs, absent, confirmations }))
     }
 
-    /// The mirror of a graph's catalog. It stops changing once the graph has been dropped.
+    /// The mirror of a graph's catalog. It stops changing once the graph has been dropped, and is the
+    /// same one for as long as it is held.
     pub fn graph(&self, id: GraphId) -> Option<Self> {
         self.0.graphs.read().get(&id).cloned()
     }
@@ -106,13 +110,21 @@ impl Mirror {
     /// Publishes new states. The graphs go first, so that whoever waits for a revision of the root
     /// finds them at that revision too.
     pub(super) fn show(&self, states: &States) {
-        let mut graphs = self.0.graphs.write();
-        graphs.retain(|id, _| states.graphs.contains_key(id));
+        let (mut graphs, mut absent) = (self.0.graphs.write(), self.0.absent.lock());
+        absent.retain(|_, mirror| mirror.strong_count() > 0);
+        graphs.retain(|&id, mirror| {
+            let exists = states.graphs.contains_key(&id);
+            absent.extend((!exists).then(|| (id, Arc::downgrade(&mirror.0))));
+            exists
+        });
         for (&id, state) in &states.graphs {
-            let new = || Self::with_seats(self.0.seats.clone());
-            graphs.entry(id).or_insert_with(new).show_one(state.clone());
+            let mirror = graphs.entry(id).or_insert_with(|| {
+                let held = absent.remove(&id).and_then(|mirror| mirror.upgrade());
+                held.map_or_else(|| Self::with_seats(self.0.seats.clone()), Self)
+            });
+            mirror.show_one(state.clone());
         }
-        drop(graphs);
+        drop((graphs, absent));
         self.show_one(states.root.clone());
     }
 
@@ -176,5 +188,32 @@ fn map_of(state: &State) -> ClusterMap {
         lineage: layout.lineage.clone(),
         servers: layout.roster().map(|(id, server)| (id, server.address.clone())).collect(),
         placement: placements.map(|placement| placement.replicas.clone()).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GRAPH: GraphId = GraphId(7);
+
+    fn with_graph_at(revision: u64) -> States {
+        let mut state = State::default();
+        state.revision = revision;
+        let mut states = States::default();
+        states.graphs.insert(GRAPH, Arc::new(state));
+        states
+    }
+
+    /// A member whose state has diverged may leave a graph out, until the mirror follows another.
+    #[test]
+    fn the_mirror_of_a_graph_that_was_left_out_for_a_moment_goes_on_changing() {
+        let root = Mirror::new(Vec::new());
+        root.show(&with_graph_at(1));
+        let held = root.graph(GRAPH).unwrap();
+        root.show(&States::default());
+        assert!(root.graph(GRAPH).is_none());
+        root.show(&with_graph_at(3));
+        assert_eq!(held.state().revision, 3);
     }
 }
