@@ -54,6 +54,10 @@ That test then failed in 38 of 96 runs on a busy machine, and it was right to. W
 sent a second copy, to the paused server, which left the outcome in doubt although a gateway had refused the write. Now a second server must answer a ping before it gets a copy. That costs one round trip,
 and only after the first gateway has been silent or has failed. A refusal that comes late also leaves the other copies 0.3 s, since gateways that waited for one election answer together. The unchanged test passed 96 of 96 times.
 
+A review found two holes in that. A ping to a paused server fails after six seconds, when the connection gives up, and the client took any end of the ping as leave to send the copy.
+And a write that was refused for lack of memory waited for that ping, although it would not have sent another copy. Now a failed ping is a failed attempt that adds no doubt, and a call ends
+as soon as it is worth no further copy and no server holds one. Those rules are now a state machine without I/O, `Progress`, apart from the loop that sends.
+
 ## What is left
 
 - A write that cannot create a node is still refused if that node goes idle, and then fails with `UnknownNode`, which is true.

@@ -4,6 +4,7 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::process::Output;
 use std::time::Duration;
 
@@ -63,6 +64,17 @@ impl SmallServers {
 
     fn write_through(&mut self, client: &Client, call: &Call) -> Result<(), Error> {
         self.time += 1;
+        let mut outcome = self.send(client, call);
+        if matches!(outcome, Err(Error::WriteInDoubt { .. })) {
+            self.assert_none_was_killed();
+            outcome = self.send(&self.client, &CALL);
+        }
+        self.assert_none_was_killed();
+        outcome.map(|()| self.acknowledged += 1)
+    }
+
+    /// Sends the write of the present time once.
+    fn send(&self, client: &Client, call: &Call) -> Result<(), Error> {
         let ends = |step| Vec::from_iter((0..WRITE_EDGES).map(|edge| (edge + step) % NODES));
         let write = Write {
             src: &ends(0),
@@ -72,13 +84,23 @@ impl SmallServers {
             key: Some(&self.time.to_string()),
             ..Default::default()
         };
-        let mut outcome = client.write(&write, call);
-        if matches!(outcome, Err(Error::WriteInDoubt { .. })) {
-            self.assert_none_was_killed();
-            outcome = self.client.write(&write, &CALL);
+        client.write(&write, call).map(drop)
+    }
+
+    /// A new client, whose calls have no deadline to speak of.
+    fn patient_client(&self) -> Client {
+        let options = Options { timeout: Duration::from_secs(3600), ..Options::default() };
+        Client::connect(self.cluster.address(), options).unwrap()
+    }
+
+    fn fill_memory(&mut self) {
+        // Compaction makes room for a few more writes after the first refusal.
+        let mut refusals = 0;
+        while refusals < 4 {
+            let refusal = self.write().err().map(|error| error.to_string());
+            refusals +=
+                usize::from(refusal.is_some_and(|it| it.contains("the memory is nearly full")));
         }
-        self.assert_none_was_killed();
-        outcome.map(|_| self.acknowledged += 1)
     }
 
     fn assert_none_was_killed(&self) {
@@ -110,12 +132,7 @@ fn limit(cluster: &Cluster) -> Vec<MemoryLimit> {
 #[test]
 fn writes_are_refused_before_memory_is_full_and_go_on_once_edges_expire() {
     let mut servers = SmallServers::start();
-    // Compaction makes room for a few more writes after the first refusal.
-    let mut refusals = 0;
-    while refusals < 4 {
-        let refusal = servers.write().err().map(|error| error.to_string());
-        refusals += usize::from(refusal.is_some_and(|it| it.contains("the memory is nearly full")));
-    }
+    servers.fill_memory();
     assert!(servers.acknowledged > 50, "only {} MB fitted", servers.acknowledged);
     eventually("the status says so", || {
         let says_so = |problem: &String| problem.contains("the memory is nearly full");
@@ -124,8 +141,7 @@ fn writes_are_refused_before_memory_is_full_and_go_on_once_edges_expire() {
     });
     servers.assert_every_write_is_read();
     // The refusal does not wait for a deadline, even if there is none to speak of.
-    let options = Options { timeout: Duration::from_secs(3600), ..Options::default() };
-    let patient = Client::connect(servers.cluster.address(), options).unwrap();
+    let patient = servers.patient_client();
     eventually("a patient writer is refused", || {
         servers.write_through(&patient, &CALL).is_err_and(|it| it.to_string().contains(MEMORY_FULL))
     });
@@ -141,6 +157,27 @@ fn writes_are_refused_before_memory_is_full_and_go_on_once_edges_expire() {
     servers.client.move_clock(servers.time, &CALL).unwrap();
     eventually("the cluster is healthy", || servers.status().is_some_and(|it| it.healthy));
     eventually("writes are accepted again", || servers.write().is_ok());
+}
+
+#[test]
+fn a_paused_server_that_was_not_sent_the_write_leaves_no_doubt_about_its_refusal() {
+    let mut servers = SmallServers::start();
+    servers.fill_memory();
+    // A new client's first write always goes to the same server. Only a pause of that one may leave doubt.
+    let (mut harmless, mut turns) = (BTreeSet::new(), (0..3).cycle());
+    eventually("two servers can each be paused with no doubt left", || {
+        let paused = turns.find(|server| !harmless.contains(server)).unwrap();
+        let client = servers.patient_client();
+        servers.time += 1;
+        servers.cluster.pause(paused);
+        let outcome = servers.send(&client, &CALL);
+        servers.cluster.resume(paused);
+        if matches!(&outcome, Err(it @ Error::Unavailable { .. }) if it.to_string().contains(MEMORY_FULL))
+        {
+            harmless.insert(paused);
+        }
+        harmless.len() == 2
+    });
 }
 
 #[test]

@@ -22,7 +22,7 @@ use tokio::time::sleep_until;
 use tonic::{Request, Status};
 
 use crate::channels::Channels;
-use crate::control::never_connected;
+use crate::progress::never_connected;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const NEXT_SERVER_AFTER: Duration = Duration::from_millis(500);

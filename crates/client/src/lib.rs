@@ -43,6 +43,7 @@ mod net;
 mod options;
 mod past;
 mod process;
+mod progress;
 mod read;
 mod route;
 mod scan;

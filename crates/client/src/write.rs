@@ -9,9 +9,10 @@ use shoal_protocol::limits::{GATEWAY_HEADER, MAX_MESSAGE_BYTES};
 use shoal_protocol::{Error, ServerId, proto};
 use shoal_types::{Epoch, Position, Time, Timed};
 
-use crate::control::{Failed, Hedging};
+use crate::control::Plan;
 use crate::options::Deadline;
 use crate::process::lock;
+use crate::progress::Failed;
 use crate::snapshot::checked_name;
 use crate::write_router::Trip;
 use crate::{Call, Client, Mark};
@@ -177,12 +178,7 @@ impl Client {
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
         };
         let bytes = request.checked_size()?;
-        // A write that is too far ahead of the clock now may not be a moment later.
         let has_times = !(write.time.is_empty() && write.row_time.is_empty());
-        let is_final = |error: &Error| match error {
-            Error::InvalidArgument(_) => !has_times,
-            error => !matches!(error, Error::UnknownNode { .. }),
-        };
         // The key makes it safe to send the write through a second server while the first has it.
         let (process, deadline, sent) =
             (self.cluster.process.get(), self.deadline(call), Instant::now());
@@ -191,12 +187,10 @@ impl Client {
             router.begin(&self.cluster.map.load());
             (router.gateway(bytes), router.overdue_after())
         };
-        let hedging = Hedging::for_bytes(bytes).at_least(overdue.min(deadline.timeout / 2));
+        let plan = Plan::write(has_times, bytes, overdue.min(deadline.timeout / 2), planned);
         let (acknowledged_by, reply) = self
             .cluster
-            .call(deadline, hedging, planned, is_final, request, async |mut graph, request| {
-                graph.write(request).await
-            })
+            .call(deadline, plan, request, async |mut graph, request| graph.write(request).await)
             .map_err(|Failed { error, in_doubt }| match error {
                 Error::WriteInDoubt { .. } | Error::Interrupted => error,
                 // This copy changed nothing, but another may yet be committed.

@@ -170,14 +170,14 @@ pub struct Channel {
 }
 
 impl Channel {
-    /// Waits until the server answers a trivial request, or the connection fails. A server that is
-    /// paused or cut off does neither.
-    pub async fn ping(mut self) {
+    /// Waits until the server answers a trivial request. If the server is paused or cut off, the
+    /// connection takes some seconds to fail.
+    pub async fn ping(mut self) -> Result<(), tonic::Status> {
         let mut request = Request::new(Body::empty());
         *request.uri_mut() = Uri::from_static("/health");
-        if std::future::poll_fn(|context| self.poll_ready(context)).await.is_ok() {
-            let _ = self.call(request).await;
-        }
+        let failed = |error| tonic::Status::from_error(Box::new(error));
+        std::future::poll_fn(|context| self.poll_ready(context)).await.map_err(failed)?;
+        self.call(request).await.map(drop).map_err(failed)
     }
 }
 

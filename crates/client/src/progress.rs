@@ -1,0 +1,209 @@
+//! What is known of a gRPC call that has not succeeded so far, and whether to go on with it.
+//!
+//! This does no I/O. A call is over once it is worth no further copy and no server holds one. A refusal
+//! may end it sooner. But if another copy of a write might not get the same refusal, the servers that hold
+//! one are waited for briefly, so that the outcome is known.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use shoal_protocol::limits::MEMORY_FULL;
+use shoal_protocol::{Error, ServerId, majority};
+use tonic::Status;
+
+/// Once a copy is refused, the others have until this long after the call began. A silent server may
+/// never answer, and a caller is better served by an outcome in doubt than by its whole timeout spent.
+const WAIT_FOR_CERTAINTY: Duration = Duration::from_millis(2100);
+/// After a late refusal, the other copies still have this long. Gateways that waited for the same
+/// election answer at nearly the same time.
+const WAIT_AFTER_REFUSAL: Duration = Duration::from_millis(300);
+/// While servers say that their memory is full, no further copy is sent this long after the call began.
+const WAIT_FOR_MEMORY: Duration = Duration::from_millis(1500);
+
+/// What a call does.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    /// It changes nothing.
+    Question,
+    /// It makes or removes a pin.
+    Pin,
+    /// It writes edges or rows.
+    Write { has_times: bool },
+}
+
+impl Kind {
+    /// Whether one unanswered copy leaves the call's outcome in doubt.
+    pub fn is_change(self) -> bool {
+        !matches!(self, Self::Question)
+    }
+
+    /// Whether this refusal of one copy proves that no other copy has any effect.
+    fn is_settled_by(self, refusal: &Error) -> bool {
+        match (self, refusal) {
+            // The node may be created a moment later, and the clock may catch up with the write's times.
+            (Self::Write { .. }, Error::UnknownNode { .. }) => false,
+            (Self::Write { has_times }, Error::InvalidArgument(_)) => !has_times,
+            _ => true,
+        }
+    }
+}
+
+/// A call that got no answer, or an error.
+pub struct Failed {
+    pub error: Error,
+    /// Some copy of the call may have had its effect.
+    pub in_doubt: bool,
+}
+
+/// The copies of one call, and how they have failed.
+pub struct Progress {
+    kind: Kind,
+    /// How many servers the cluster has.
+    servers: usize,
+    began: Instant,
+    /// The time from `began` to the call's deadline.
+    allowed: Duration,
+    /// The servers that have been sent a copy and have not answered.
+    holders: BTreeSet<ServerId>,
+    /// The most telling error that a server sent.
+    refusal: Option<Error>,
+    /// When `refusal` arrived, if it is one that a new attempt would get too.
+    refused_at: Option<Instant>,
+    /// The last failure on the way to or from a server.
+    transport: Option<String>,
+    /// The addresses at which another graph or history answers. One may merely have been reused.
+    foreign: BTreeSet<String>,
+    /// Whether a copy that has failed may have had its effect all the same.
+    in_doubt: bool,
+}
+
+impl Progress {
+    pub fn new(kind: Kind, servers: usize, began: Instant, allowed: Duration) -> Self {
+        let (holders, refusal, refused_at, transport, foreign, in_doubt) = Default::default();
+        Self {
+            kind,
+            servers,
+            began,
+            allowed,
+            holders,
+            refusal,
+            refused_at,
+            transport,
+            foreign,
+            in_doubt,
+        }
+    }
+
+    /// Whether another copy could still succeed. One that could not would only add doubt.
+    pub fn wants_copy(&self, now: Instant) -> bool {
+        let elapsed = now - self.began;
+        let any_failed = self.refusal.is_some() || self.transport.is_some();
+        let is_too_late = any_failed && elapsed >= self.allowed - self.allowed / 4;
+        let stays_full = elapsed >= WAIT_FOR_MEMORY
+            && self.refusal.as_ref().is_some_and(|error| error.to_string().contains(MEMORY_FULL));
+        !(self.refused_at.is_some() || is_too_late || stays_full)
+    }
+
+    /// Whether there is nothing left to wait for.
+    pub fn is_over(&self, now: Instant) -> bool {
+        (self.holders.is_empty() && !self.wants_copy(now))
+            || self.is_ended_by_refusal(now)
+            || self.foreign.len() >= majority(self.servers)
+    }
+
+    /// Whether the call is refused, and the servers that hold a copy cannot help or have had their time.
+    fn is_ended_by_refusal(&self, now: Instant) -> bool {
+        let (Some(refusal), Some(at)) = (&self.refusal, self.refused_at) else { return false };
+        let has_waited = now >= self.began + WAIT_FOR_CERTAINTY && now >= at + WAIT_AFTER_REFUSAL;
+        self.in_doubt || self.kind.is_settled_by(refusal) || has_waited
+    }
+
+    /// Notes that a server is sent a copy.
+    pub fn sent(&mut self, server: ServerId) {
+        self.holders.insert(server);
+    }
+
+    /// Notes that a server has failed to answer its copy, or the ping that comes before a copy.
+    pub fn failed(&mut self, server: ServerId, address: &str, status: &Status, now: Instant) {
+        let had_copy = self.holders.remove(&server);
+        match Error::from_status(status) {
+            None => {
+                self.in_doubt |= had_copy && !never_connected(status);
+                self.transport = Some(format!("{address}: {}", status.message()));
+            }
+            Some(Error::WriteInDoubt { cause, .. }) => {
+                self.in_doubt = true;
+                self.transport = Some(format!("{address}: {cause}"));
+            }
+            Some(error @ Error::OtherHistory(_)) => {
+                self.foreign.insert(address.to_owned());
+                self.refusal.get_or_insert(error);
+            }
+            Some(_) if self.refused_at.is_some() => {}
+            Some(Error::Unavailable { partitions, .. })
+                if partitions.is_empty() && self.refusal.is_some() => {}
+            Some(error @ Error::Unavailable { .. }) => self.refusal = Some(error),
+            Some(error) => (self.refusal, self.refused_at) = (Some(error), Some(now)),
+        }
+    }
+
+    /// What the caller is told, after this many tries.
+    pub fn conclude(self, tries: usize, timeout: Duration) -> Failed {
+        let error = self.refusal.unwrap_or_else(|| {
+            let last = self.transport.map(|last| format!("; the last failure was at {last}"));
+            Error::unavailable(format!(
+                "no server answered within {timeout:?} (tries: {tries}{}): run `shoal status` to see why",
+                last.unwrap_or_default()
+            ))
+        });
+        Failed { error, in_doubt: self.in_doubt || !self.holders.is_empty() }
+    }
+}
+
+pub(crate) fn never_connected(status: &Status) -> bool {
+    std::iter::successors(std::error::Error::source(status), |error| error.source())
+        .any(|error| error.is::<tonic::ConnectError>())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+    const FIRST: ServerId = ServerId(0);
+    const SECOND: ServerId = ServerId(1);
+
+    /// A write that the first server has been sent.
+    fn write(began: Instant) -> Progress {
+        let mut progress = Progress::new(Kind::Write { has_times: false }, 3, began, HOUR);
+        progress.sent(FIRST);
+        progress
+    }
+
+    #[test]
+    fn a_broken_connection_adds_doubt_only_if_it_carried_a_copy() {
+        for has_copy in [false, true] {
+            let now = Instant::now();
+            let mut progress = write(now);
+            progress.failed(FIRST, "first", &Error::unavailable("overloaded").into(), now);
+            if has_copy {
+                progress.sent(SECOND);
+            }
+            progress.failed(SECOND, "second", &Status::unknown("keep-alive timed out"), now);
+            assert_eq!(progress.conclude(2, HOUR).in_doubt, has_copy);
+        }
+    }
+
+    #[test]
+    fn while_memory_stays_full_a_write_waits_only_for_the_servers_that_hold_it() {
+        let (began, full) = (Instant::now(), Error::unavailable(MEMORY_FULL).into());
+        let (mut progress, later) = (write(began), began + WAIT_FOR_MEMORY);
+        progress.failed(FIRST, "first", &full, began);
+        assert!(progress.wants_copy(began) && !progress.is_over(began));
+        progress.sent(SECOND);
+        assert!(!progress.wants_copy(later) && !progress.is_over(later));
+        progress.failed(SECOND, "second", &full, later);
+        assert!(progress.is_over(later));
+        assert!(!progress.conclude(2, HOUR).in_doubt);
+    }
+}
