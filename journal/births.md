@@ -53,3 +53,18 @@ The first soak with idle nodes reported 73 wrong batches. It was the oracle, whi
 
 Rows are never used again, because caches and old epochs know nodes by handle. Slots are, so that memory follows the living nodes. A slot is freed once no retained epoch, pin or open view can see its node. Its list needs no clearing, since whatever is left in it is outside
 the window. The price is a hash table from handle to slot, in such graphs only.
+
+## Counting the nodes that exist
+
+A node goes when the horizon passes it, and no write says so. So the slots in use are too high a count, as [an audit](audit.md#after-the-repeat) found. None of these options was timed.
+
+| option | verdict |
+| --- | --- |
+| Read every slot for each status. | This was built first, and a review rejected it. At 140 million nodes it reads 3.4 GB on each server, in the pool that also runs fsyncs, and 64 ranks that ask for `num_nodes` start 192 scans on each. After half a second it gave the stored count as if that were exact. |
+| Share one scan for each replica, at low priority. | The count would be stale or late, and the status would need a way to say which. |
+| Keep the number of nodes for each time of last activity. | Every edge would move two nodes within an ordered map, which has an entry for each node if times are in nanoseconds. |
+| Keep a count and the earliest activity for each block of 64 slots. | Chosen. |
+
+A block is read again only when it gets a node, or the horizon passes its earliest activity. An edge costs nothing, the memory is under a byte for each node, and the count is exact at every applied epoch,
+so a status reads one number. No format changed, since a replica counts once when it is opened. The worst case is a clock that moves so far at once that a node expires in every block, as it may if times are whole days.
+That one epoch then reads all the slots of its replica.

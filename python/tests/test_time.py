@@ -11,7 +11,7 @@ import pytest
 from scipy import stats
 
 import shoal
-from cluster import BIN, Cluster, run
+from cluster import BIN, Cluster, eventually, run
 from timed_graph import NODES, SPAN, TimedGraph, arrays
 
 DATA = TimedGraph()
@@ -213,6 +213,16 @@ def test_edge_attributes_of_another_type_are_refused_like_rows(start_cluster):
     graph.write(src=[1], dst=[2], edge_attr=[0.1])
     graph.write(src=[1], dst=[2], edge_attr=np.float32([0.2]))
     assert sorted(graph.sample([1], [-1]).edge_attr[:, 0]) == list(np.float32([0.1, 0.2, 1.0]))
+
+
+def test_a_count_that_includes_dropped_nodes_is_not_passed_off_as_exact(start_cluster):
+    cluster = start_cluster(5)
+    nodes = {"id": [1, 2], "time": [0, 0], "x": np.ones((2, 2), np.float32)}
+    edges = {"src": [1], "dst": [2], "time": [5]}
+    shoal.import_graph(cluster.address, nodes, edges, time="time", window=10, drop_idle=True)
+    eventually(lambda: cluster.status()["healthy"])
+    cluster.kill(*(it["server"] for it in cluster.status()["partitions"][0]["replicas"]))
+    eventually(lambda: "includes those that have been dropped" in str(cluster.status()["problems"]))
 
 
 def test_timestamps_keep_their_unit_and_have_limits(start_cluster):

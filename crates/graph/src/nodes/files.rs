@@ -39,6 +39,8 @@ impl Nodes {
             table: SlotTable::for_nodes(layout.totals.slots),
             directory: Arc::new(Directory::new(ImportedDirectory(load(Kind::Directory)?))),
             scanned: Arc::default(),
+            count: 0,
+            census: Arc::default(),
             timeline: moments.and_then(Timeline::new).ok_or_else(nonsense)?,
         };
         for id in load(Kind::Ids)?.numbers() {

@@ -9,8 +9,10 @@
 //! | `directory`, `imported` | from an id to a handle |
 //! | `slots` | from a handle to a slot, and from a slot to an id |
 //! | `life` | when a node exists |
+//! | `census` | how many nodes exist now, if idle ones are dropped |
 //! | `timeline` | the clock and the number of nodes at each epoch |
 
+mod census;
 mod directory;
 pub(crate) mod files;
 pub(crate) mod imported;
@@ -22,6 +24,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use self::census::Census;
 use self::directory::{Directory, PIECES};
 use self::life::{Life, Readable};
 use self::slots::{SlotTable, Slots, VACANT};
@@ -47,6 +50,10 @@ pub(crate) struct Nodes {
     table: SlotTable,
     pub directory: Arc<Directory>,
     pub timeline: Timeline,
+    /// How many nodes exist at this copy's epoch.
+    pub count: u64,
+    /// What keeps `count` up to date in a graph that drops idle nodes. It follows the newest copy.
+    census: Arc<Mutex<Census>>,
     /// In a graph that drops idle nodes, all those of the epoch that is being scanned, in order.
     scanned: Arc<Mutex<(Epoch, Arc<[Handle]>)>>,
 }
@@ -130,16 +137,6 @@ impl Nodes {
         imported.into_iter().chain(written.into_iter().flatten())
     }
 
-    /// How many nodes exist at an epoch. In a graph that drops idle nodes, this reads every slot.
-    pub fn count(&self, when: &When) -> u64 {
-        if self.drops_idle { self.existing(when).count() as u64 } else { when.rows }
-    }
-
-    fn existing(&self, when: &When) -> impl Iterator<Item = Life> {
-        let lives = (0..self.slot_count).map(|slot| self.slots.life(slot));
-        lives.filter(|life| life.exists_at(when.epoch, when.horizon))
-    }
-
     /// Appends up to `limit` of the nodes that exist at an epoch, after the first `from`, in order of row.
     pub fn scan(&self, when: &When, from: u64, limit: usize, nodes: &mut Vec<Handle>) {
         if !self.drops_idle {
@@ -147,7 +144,9 @@ impl Nodes {
         }
         let (epoch, mut all) = self.scanned.lock().clone();
         if epoch != when.epoch {
-            let mut handles = Vec::from_iter(self.existing(when).map(|life| life.handle));
+            let lives = (0..self.slot_count).map(|slot| self.slots.life(slot));
+            let lives = lives.filter(|life| life.exists_at(when.epoch, when.horizon));
+            let mut handles = Vec::from_iter(lives.map(|life| life.handle));
             handles.sort_unstable();
             all = handles.into();
         }
@@ -178,6 +177,16 @@ impl Nodes {
             record.active_slots.iter().for_each(|&(slot, time)| self.slots.note_active(slot, time));
         }
         self.timeline.push(Moment { epoch: record.epoch, clock: record.clock, nodes: rows });
+    }
+
+    /// Brings `count` up to the last epoch that was applied. `filled` gives the slots that have got a node
+    /// since the last call.
+    pub fn recount(&mut self, filled: impl Iterator<Item = u32>, schema: &Schema) {
+        let when = self.when(self.timeline.last().epoch, schema);
+        self.count = match self.drops_idle {
+            true => self.census.lock().advance(&self.slots, self.slot_count, filled, &when),
+            false => when.rows,
+        };
     }
 
     /// Puts a node in a slot that is vacant, or is the next that was never used.

@@ -48,6 +48,7 @@ impl Loader<'_> {
         if nodes.slot_count != layout.totals.slots {
             return Err(Damage::new(self.dir, "its log and its nodes do not agree").into());
         }
+        nodes.recount(0..nodes.slot_count, &self.manifest.schema);
         Ok(nodes)
     }
 

@@ -77,6 +77,8 @@ struct Applier {
 pub struct Stats {
     /// Imported and written. One that was dropped as idle counts until compaction has freed its slot.
     pub nodes: u64,
+    /// The nodes that exist at the last epoch applied.
+    pub existing_nodes: u64,
     /// In all its lists. One that has left the window counts until compaction has come upon it.
     pub entries: u64,
     /// Twice its share of the edges: the sum over all partitions, halved, is the graph's edges.
@@ -196,6 +198,7 @@ impl Replica {
             (self.rows.memory(), state.totals.entries.without(state.layout.expired));
         Stats {
             nodes: (state.totals.slots - state.vacant).into(),
+            existing_nodes: state.nodes.count,
             entries: entries.entries,
             edge_ends: entries.edge_ends(&self.schema),
             memory_bytes: self.fixed_bytes() + rows.wanted_bytes,

@@ -66,12 +66,6 @@ impl View {
         (self.state.totals.slots - self.state.vacant).into()
     }
 
-    /// How many of the partition's nodes exist at this epoch. If the graph drops idle nodes, this takes
-    /// time in proportion to [`View::stored_nodes`].
-    pub fn count_nodes(&self) -> u64 {
-        self.state.nodes.count(&self.when)
-    }
-
     /// The handle of each id that is of this partition's shard and exists at this epoch. Returns a time
     /// at or after which each of those has had a row or an edge, which matters if idle nodes are dropped.
     pub fn locate(&self, ids: &[NodeId], handles: &mut Vec<Option<Handle>>) -> Time {

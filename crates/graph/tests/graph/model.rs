@@ -259,7 +259,13 @@ impl Model {
             (entries.len() as u64, entries.iter().filter(|&&it| it).count() as u64);
         let nodes = self.handles.iter().filter(|&&node| self.exists(node, now)).count();
         assert_eq!((stats.nodes, stats.entries), (nodes as u64, count));
-        assert_eq!(stats.edge_ends, count + loops);
+        assert_eq!((stats.existing_nodes, stats.edge_ends), (nodes as u64, count + loops));
+    }
+
+    /// Compares the count of nodes, which must be exact whatever has been compacted.
+    pub fn check_count(&self, replica: &Replica) {
+        let nodes = self.handles.iter().filter(|&&node| self.exists(node, replica.applied()));
+        assert_eq!(replica.stats().existing_nodes, nodes.count() as u64);
     }
 
     /// Reads all of a view in every way. It panics at a wrong answer, and returns the first error.
@@ -268,7 +274,6 @@ impl Model {
         let (present, absent): (Vec<Handle>, Vec<Handle>) =
             self.handles.iter().partition(|&&node| self.exists(node, epoch));
         assert_eq!(view.clock(), self.clock(epoch));
-        assert_eq!(view.count_nodes(), present.len() as u64);
 
         let mut scanned = Vec::new();
         for from in (0..self.handles.len() as u64 + 7).step_by(7) {
@@ -471,6 +476,7 @@ impl Pair {
 }
 
 pub fn check_all(model: &Model, replica: &Replica) -> Result<(), ReadError> {
+    model.check_count(replica);
     let views = (1..=replica.applied().0).filter_map(|epoch| replica.view(Epoch(epoch)).ok());
     views.into_iter().try_for_each(|view| model.check(&view))
 }

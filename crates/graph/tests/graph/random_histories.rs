@@ -151,6 +151,7 @@ impl Run {
             assert_eq!(known, since >= self.opened_at);
             assert_eq!(changed, if known { model.writings(since, epoch) } else { Vec::new() });
         }
+        model.check_count(replica);
         self.held.iter().for_each(|view| model.check(view).unwrap());
         if model.schema.timed.is_none_or(|timed| timed.window.is_none()) {
             model.check_stats(replica.stats());

@@ -50,6 +50,30 @@ fn memory_and_disk_stay_level_while_the_graph_turns_over() {
 }
 
 #[test]
+fn the_count_of_nodes_is_exact_after_every_epoch_and_every_restart() {
+    let mut pair = Pair::with_stripes_of(8000, timed_schema(Some(WINDOW), true), &[5; 300], 3);
+    let mut has_left_out_stored_nodes = false;
+    for step in 1..=150 {
+        if step % 40 == 0 {
+            pair.wait(WINDOW / 2);
+        } else {
+            pair.write(9, 3, 60);
+        }
+        pair.model.check_count(&pair.replica);
+        let stats = pair.replica.stats();
+        has_left_out_stored_nodes |= stats.existing_nodes < stats.nodes;
+        pair.replica.retain(pair.replica.applied(), &[]);
+        pair.keep_up();
+        if step % 25 == 0 {
+            pair.replica.compact_fully(&mut |_| ()).unwrap();
+            pair.replica = Replica::open(pair.dir.path()).unwrap();
+        }
+        pair.model.check_count(&pair.replica);
+    }
+    assert!(has_left_out_stored_nodes);
+}
+
+#[test]
 fn everything_goes_once_the_clock_has_moved_on_though_nothing_is_written() {
     let mut pair = Pair::with_stripes_of(8000, timed_schema(Some(WINDOW), true), &[20; 60], 2);
     (0..5).for_each(|_| write(&mut pair, &[]));

@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shoal_replication::{Role, Waiting};
 use shoal_types::{Epoch, GraphId, PartitionId};
-use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::monitoring::{Vitals, resident_bytes};
 use crate::replicas;
@@ -15,8 +13,6 @@ use crate::server::Server;
 
 /// How long a report waits for replicas to apply an epoch, so that a status counts the last write.
 const SETTLE: Duration = Duration::from_millis(200);
-/// How long a replica may take to count its nodes. The report must still reach the status in time.
-const COUNTING: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -50,8 +46,7 @@ pub(crate) struct ReplicaReport {
     pub applied: Epoch,
     /// While it is being copied, the share of its bytes that has arrived.
     pub copied: Option<f64>,
-    /// In a graph that drops idle nodes this includes those that are still stored, unless the report is
-    /// one for a status.
+    /// The nodes that exist at `applied`.
     pub nodes: u64,
     pub entries: u64,
     /// The endpoints of edges that it holds. The sum over all partitions is twice the graph's
@@ -93,41 +88,19 @@ impl Server {
         }
     }
 
-    /// The report for a status, which shows the `wanted` graph at that epoch.
     pub(crate) async fn report_at(&self, wanted: Option<(GraphId, Epoch)>) -> Report {
         let deadline = Instant::now() + SETTLE;
         loop {
-            let mut report = self.report();
+            let report = self.report();
             let lacks = |it: &ReplicaReport| {
                 wanted.is_some_and(|(graph, epoch)| it.graph == graph && it.applied < epoch)
             };
             let settled = !report.replicas.iter().any(|replica| replica.serving && lacks(replica));
             if settled || Instant::now() >= deadline {
-                let counts = report.replicas.iter_mut().map(async |replica| {
-                    replica.nodes =
-                        self.count_live_nodes(replica, wanted).await.unwrap_or(replica.nodes);
-                });
-                join_all(Vec::from_iter(counts)).await;
                 return report;
             }
             sleep(SETTLE / 10).await;
         }
-    }
-
-    /// The nodes of a replica that have not been dropped as idle, if any can be and they are counted in time.
-    /// All partitions count at the `wanted` epoch if they have it, so that the sum is that epoch's.
-    async fn count_live_nodes(
-        &self,
-        report: &ReplicaReport,
-        wanted: Option<(GraphId, Epoch)>,
-    ) -> Option<u64> {
-        let graph = self.serving.get()?.graphs.get(report.graph)?;
-        let replica =
-            graph.replicas.serving(report.partition).filter(|it| it.schema().drops_idle())?;
-        let wanted =
-            wanted.filter(|it| it.0 == report.graph).and_then(|it| replica.view(it.1).ok());
-        let view = wanted.or_else(|| replica.view(replica.applied()).ok())?;
-        timeout(COUNTING, spawn_blocking(move || view.count_nodes())).await.ok()?.ok()
     }
 
     /// Why this server is not ready yet, if it is not. A rolling restart waits for this to be

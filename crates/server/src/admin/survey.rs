@@ -123,7 +123,8 @@ impl Survey {
             .zip(placements)
             .map(|(id, placed)| self.partition(id, placed))
             .collect();
-        let (nodes, edges) = self.counts(&partitions).unwrap_or((state.nodes, state.edges));
+        let counts = self.counts(&partitions);
+        let (nodes, edges) = counts.unwrap_or((state.nodes, state.edges));
         let seats = self.seats();
         let serves = |replica: &ReplicaStatus| replica.state == ReplicaState::Serving;
         let replicas_well = partitions.iter().flat_map(|partition| &partition.replicas).all(serves);
@@ -161,6 +162,10 @@ impl Survey {
             graphs: Vec::new(),
         };
         status.problems = advice::problems(&status, self);
+        if counts.is_none() && status.schema.is_some_and(|schema| schema.drops_idle()) {
+            let problem = "a partition is down or behind, so the count of nodes includes those that have been dropped";
+            status.problems.push(problem.into());
+        }
         status
     }
 
