@@ -92,13 +92,25 @@ All the misses are of kinds that were seen before, and `make audit` still does n
 
 These changes were made by a developer, and are not part of an audit.
 
-**Finding 14.** A replica reported the slots that it had in use, and a node that is created anew takes a new slot. For a status, it now counts the nodes that exist at the status's epoch. A running count would have needed
-a table of every node's last activity, kept in order by each write. Counting the directory's ids would have been free, but would still have included idle nodes. With seed 62, `large` and `large-directed` then had no miss.
+**Finding 14.** A replica reported the slots that it had in use, and a node that is created anew takes a new slot. It was first made to read all its slots for each status, and now [keeps a running count](births.md#counting-the-nodes-that-exist).
+Counting the directory's ids would have been free, but would still have included idle nodes. With the first of these and seed 62, `large` and `large-directed` had no miss.
 
 **`squeeze`.** A gateway asked the full servers again until the write's deadline. It now gives up once they have measured their memory again, and the client sends no further copy after 1.5 s.
 In one run on a crowded machine, 34 writes were refused after 2.0 to 2.3 s, and none was left in doubt. No write is acknowledged while the shortage lasts, which is 3 s and the time that the audit takes to read every row twice.
-The audit still counts such a refusal as a miss. It holds this fault to the limits for one faulty server, although every server is shown 1 MB of free memory, and [memory.md](../docs/memory.md#when-it-is-full) promises a refusal then.
-The rule has not been changed.
+The audit counted such a refusal as a miss. It held this fault to the limits for one faulty server, although every server is shown 1 MB of free memory, and [memory.md](../docs/memory.md#when-it-is-full) promises a refusal then.
+
+An independent reader, who had written neither the audit nor the fix, judged that rule wrong and specified one that is as strict. A developer then wrote it as specified:
+
+- The record has a window from each mount of the false `/proc/meminfo` until 1 s after its unmount.
+- Reads keep all their limits: none is `Unavailable`, and lag is at most 5 s.
+- Each write still ends within 3 s. The only new excuse is an `Unavailable` that overlaps a window, says "the memory is nearly full", and names only partitions that the write touches.
+  Those are its nodes' owners and the partitions that it asks where its ids live. The record cannot show where a node was to be created, so each node that never came to exist allows one more.
+- A refused write never appears. Acknowledgements remain allowed, and must be durable.
+- The limit of 3 s without an acknowledgement holds outside the mounts, counted from each unmount.
+- Each `squeeze` must cause one such refusal, and the status must show the problem.
+
+The checker's test of itself has seven more corrupted records. Among them are a late refusal, one outside a window and one with another cause.
+The same reader found the change to the flood that awaits a merge (`f060be9`), and the new assertion in `full_memory.rs`, as strict as before.
 
 **`churn-cuts`** saw no merge because none was due. A partition merges its lists after 524,288 new entries, and the fault stopped after two million entries in seven partitions.
 It now allows 15 writes for each partition, and at least the 40 that it did. With seed 61 it then saw a merge. It still stops at the first merge, and still counts a miss if there is none.

@@ -3,14 +3,15 @@
 import json
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
-from itertools import accumulate, pairwise
+from itertools import accumulate, chain, pairwise
 
 from clients import YOUNG
-from model import Model, Spec
+from model import Model, Spec, shard
 
 GRACE = 0.5  # past a deadline, as docs/checking.md allows
 AWAKE = 1.0  # of a lag or a failed call that is put down to a freeze, at most this may be left over
 READS = ("rows", "sample")
+MEMORY_FULL = "the memory is nearly full"
 
 
 def load(folder):
@@ -59,6 +60,7 @@ class Checker:
         for step in self.writes, self.contents, self.ends, self.forward, self.errors, self.faults:
             step()
         self.service()
+        self.squeezes()
         self.new_nodes()
         for event in self.of["problem"]:
             (self.wrong if event["safety"] else self.late)[event["what"]].append(event["detail"])
@@ -263,10 +265,42 @@ class Checker:
             self.counts["faults"] += fault["name"] != "rest"
             if not fault["single"]:
                 continue
-            inside = acks[bisect_left(acks, fault["t0"]) : bisect_right(acks, fault["t1"])]
-            gap = max(b - a for a, b in pairwise([fault["t0"], *inside, fault["t1"]]))
+            # No acknowledgement is owed while every server is shown that it has no memory.
+            mounts = sorted((e["t0"], e["unmounted"]) for e in self.shortages(fault))
+            ends, gap = [fault["t0"], *chain(*mounts), fault["t1"]], 0
+            for t0, t1 in zip(ends[::2], ends[1::2], strict=True):
+                inside = acks[bisect_left(acks, t0) : bisect_right(acks, t1)]
+                gap = max(gap, *(b - a for a, b in pairwise([t0, *inside, t1])))
             if gap > 3:
                 self.note(self.late, "no write for over 3 s", fault, f"{gap:.1f} s")
+
+    def shortages(self, event):
+        """The windows of `squeeze` that overlap an event. Each ends 1 s after its unmount."""
+        return [e for e in self.of["shortage"] if overlap(event, e)]
+
+    def refused_for_memory(self, write):
+        """Whether a write got the refusal that docs/memory.md promises during a shortage."""
+        if write.get("error") != "Unavailable" or MEMORY_FULL not in write["message"]:
+            return False
+        if not self.shortages(write):
+            return False
+        intent = self.intents[write["key"]]
+        nodes = {*intent["ids"], *intent["src"], *intent["dst"]}
+        touched = {shard(node, self.config["partitions"]) for node in nodes}
+        touched |= {self.owner.get(node) for node in nodes}
+        # A node that was never created has no owner, but the write had chosen a partition for it.
+        return len(set(write["partitions"]) - touched) <= len(nodes - self.owner.keys())
+
+    def squeezes(self):
+        """A shortage of memory must be felt by a writer, and shown by the status."""
+        refusals = list(filter(self.refused_for_memory, self.of["write"]))
+        if refusals:
+            self.counts["writes refused for lack of memory"] = len(refusals)
+        for fault in (e for e in self.of["fault"] if e["name"] == "squeeze"):
+            if not any(overlap(fault, write) for write in refusals):
+                self.note(self.late, "no write was refused for lack of memory", fault)
+            if not any(window["reported"] for window in self.shortages(fault)):
+                self.note(self.late, "the status did not show the lack of memory", fault)
 
     def mild(self, call):
         """Whether at most one server was faulty throughout a call."""
@@ -289,6 +323,8 @@ class Checker:
                 continue
             if took > 3:
                 self.note(self.late, "a writer waited over 3 s", write, f"{took:.1f} s")
+            elif self.refused_for_memory(write):
+                continue
             elif write.get("error") == "Unavailable" and write["timeout"] > 3:
                 self.note(self.late, "a write failed with one server faulty", write)
 
@@ -364,9 +400,48 @@ def prove_fallible(config, events):
     cases["a call outlasted"] = [*events, freeze, {**call, "t1": now + 9.6}]
     unknown = {"error": "UnknownNode", "unknown": [YOUNG[0]], "t1": now + 0.1}
     cases["an acknowledged node"] = [*events, {**call, **unknown}]
-    found = {}
-    for what, record in cases.items():
+
+    def findings(record):
         checker = Checker(config, record).run()
         late = [name for name, notes in checker.late.items() if "'victim'" in "".join(notes)]
-        found[what] = any(name.startswith(what) for name in [*checker.wrong, *late])
+        return [*checker.wrong, *late]
+
+    def noticed(what, record):
+        return any(name.startswith(what) for name in findings(record))
+
+    found = {what: noticed(what, record) for what, record in cases.items()}
+    true, corrupted = squeezed_records(base, now + 100)
+    is_excused = not findings(events + true)
+    for name, (what, record) in corrupted.items():
+        found[name] = is_excused and noticed(what, events + record)
     return found
+
+
+def squeezed_records(base, now):
+    """A faultless record of `squeeze`, and corruptions of it with what each must be taken for."""
+    node, partitions = next(iter(base.owner)), base.config["partitions"]
+    touched = {base.owner[node], shard(node, partitions)}
+    untouched = sorted(set(range(partitions)) - touched)[:1]
+    mine = {"client": "victim", "key": "victim:0"}
+    intent = {**mine, "op": "intent", "ids": [node], "src": [], "dst": []}
+    fault = {**mine, "op": "fault", "name": "squeeze", "single": True, "load": 0}
+    fault.update(t0=now - 1, t1=now + 8)
+    window = {"op": "shortage", "t0": now, "unmounted": now + 6, "t1": now + 7, "reported": True}
+    write = {**mine, "op": "write", "timeout": 5, "altered": False, "t0": now, "t1": now + 2}
+    write.update(error="Unavailable", message=MEMORY_FULL, partitions=sorted(touched))
+
+    def beside(**fields):
+        return [intent, fault, window, write, {**write, **fields}]
+
+    return beside(), {
+        "a late refusal": ("a writer waited", beside(t1=now + 3.1)),
+        "a refusal outside a window": ("a write failed", beside(t0=now + 7.1, t1=now + 7.9)),
+        "a refusal with another cause": ("a write failed", beside(message="overloaded")),
+        "a refusal by another partition": ("a write failed", beside(partitions=untouched)),
+        "no refusal": ("no write was refused", [intent, fault, window]),
+        "a silent status": ("the status", [intent, fault, {**window, "reported": False}, write]),
+        "a gap after the unmount": (
+            "no write for over",
+            [intent, {**fault, "t1": now + 9.1}, window, write],
+        ),
+    }

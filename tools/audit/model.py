@@ -16,6 +16,11 @@ def mix(x):
     return x ^ x >> 31
 
 
+def shard(node, partitions):
+    """The partition that is asked where an id lives. This alone is taken from the source."""
+    return (mix(node) >> 32) * partitions >> 32
+
+
 def positions(seed, node, degree, fanout):
     """The draw, as docs/draw.md gives it."""
     if fanout == -1 or degree <= fanout:

@@ -37,6 +37,7 @@ class BaseScenario:
         self.cluster = Cluster(folder, plan.get("size", 5), retention=RETENTION, **options)
         config = {"address": self.cluster.address, "spec": asdict(self.spec)}
         config.update(retention=RETENTION, heavy=plan.get("heavy", False))
+        config.update(partitions=plan["partitions"])
         (folder / "config.json").write_text(json.dumps(config))
         self.cluster.load(self.spec, plan["partitions"])
         self.me = self.client(folder, "auditor")

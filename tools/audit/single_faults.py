@@ -5,8 +5,10 @@ import re
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from checker import MEMORY_FULL
 from clients import PIN
 from scenario import BaseScenario
 
@@ -214,10 +216,26 @@ class SingleFaults(BaseScenario):
         """Memory seems to run out and return, so settled rows are let go and copied again."""
         real, fake = Path("/proc/meminfo"), self.folder / "meminfo"
         fake.write_text(re.sub(r"(MemAvailable: +)\d+", r"\g<1>1000", real.read_text()))
-        for command in [("mount", "--bind", fake), ("umount", "--lazy")] * 2:
-            run(*command, real, check=True)  # in this scenario's namespace alone
-            time.sleep(3)
+        for _ in range(2):
+            began = time.monotonic()
+            run("mount", "--bind", fake, real, check=True)  # in this scenario's namespace alone
+            with ThreadPoolExecutor(1) as pool:  # so that a slow status does not prolong the fault
+                reported = pool.submit(self.status_says, MEMORY_FULL, began + 3)
+                time.sleep(3)
+                self.look_over()
+                run("umount", "--lazy", real, check=True)
+                unmounted = time.monotonic()
+                time.sleep(3)
+            window = {"t0": began, "unmounted": unmounted, "t1": unmounted + 1}
+            self.me.log(op="shortage", reported=reported.result(), **window)
             self.look_over()
+
+    def status_says(self, words, deadline):
+        while time.monotonic() < deadline:
+            if any(words in problem for problem in self.cluster.status().get("problems", [])):
+                return True
+            time.sleep(0.2)
+        return False
 
     # Returns
 
