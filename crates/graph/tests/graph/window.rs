@@ -145,3 +145,12 @@ fn a_draw_that_reaches_below_the_horizon_is_refused() {
     assert_eq!(draw(view.horizon() + 7, Some(8)), Err(ReadError::TimeExpired));
     assert_eq!(draw(view.clock(), None), Err(ReadError::TimeExpired));
 }
+
+#[test]
+fn what_readers_remember_of_the_window_misleads_no_reader_of_a_later_or_an_earlier_epoch() {
+    let mut pair = Pair::with_stripes_of(8000, timed_schema(Some(WINDOW), false), &[20; 60], 5);
+    for _ in 0..25 {
+        pair.write(1, 1, 40);
+        pair.check_all();
+    }
+}
