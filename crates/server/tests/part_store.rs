@@ -154,3 +154,15 @@ async fn a_few_needed_parts_move_on_so_that_their_file_can_go_but_only_once_they
     assert!(!first[0].exists());
     assert_eq!([held(&store), held(&open(dir.path()).0)], [[7], [7]]);
 }
+
+#[tokio::test]
+async fn a_torn_second_copy_does_not_hide_the_first() {
+    let dir = tempfile::tempdir().unwrap();
+    open(dir.path()).0.put(vec![part(1)]).await.unwrap();
+    open(dir.path()).0.put(vec![part(1)]).await.unwrap();
+    let second = files(dir.path()).into_iter().max().unwrap();
+    let mut bytes = fs::read(&second).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&second, bytes).unwrap();
+    assert_eq!(held(&open(dir.path()).0), [1]);
+}

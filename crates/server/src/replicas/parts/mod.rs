@@ -121,7 +121,10 @@ impl PartStore {
         let mut index = HashMap::new();
         let open = |number: &u64| {
             PartFile::open(dir.join(number.to_string()), |name, place| {
-                index.insert(name, place);
+                // A second copy of a part may have been torn before it was synced.
+                if !index.contains_key(&name) || place.read().is_some() {
+                    index.insert(name, place);
+                }
             })
         };
         let closed = numbers.iter().map(open).collect::<io::Result<_>>()?;
