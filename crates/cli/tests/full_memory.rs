@@ -4,11 +4,11 @@
 
 mod common;
 
-use std::collections::BTreeSet;
 use std::process::Output;
 use std::time::Duration;
 
 use common::*;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use shoal_check::MemoryLimit;
 use shoal_client::{Call, Client, Options, Source, Write};
 use shoal_local::{Cluster, Plan};
@@ -64,33 +64,31 @@ impl SmallServers {
 
     fn write_through(&mut self, client: &Client, call: &Call) -> Result<(), Error> {
         self.time += 1;
-        let mut outcome = self.send(client, call);
+        let mut outcome = self.send(client, WRITE_EDGES, call);
         if matches!(outcome, Err(Error::WriteInDoubt { .. })) {
             self.assert_none_was_killed();
-            outcome = self.send(&self.client, &CALL);
+            outcome = self.send(&self.client, WRITE_EDGES, &CALL);
         }
         self.assert_none_was_killed();
         outcome.map(|()| self.acknowledged += 1)
     }
 
     /// Sends the write of the present time once.
-    fn send(&self, client: &Client, call: &Call) -> Result<(), Error> {
-        let ends = |step| Vec::from_iter((0..WRITE_EDGES).map(|edge| (edge + step) % NODES));
+    fn send(&self, client: &Client, edges: i64, call: &Call) -> Result<(), Error> {
+        let ends = |step| Vec::from_iter((0..edges).map(|edge| (edge + step) % NODES));
         let write = Write {
             src: &ends(0),
             dst: &ends(1),
-            time: &vec![self.time; WRITE_EDGES as usize],
-            edge_attr: &vec![1; WRITE_EDGES as usize * ATTRIBUTES * 4],
+            time: &vec![self.time; edges as usize],
+            edge_attr: &vec![1; edges as usize * ATTRIBUTES * 4],
             key: Some(&self.time.to_string()),
             ..Default::default()
         };
         client.write(&write, call).map(drop)
     }
 
-    /// A new client, whose calls have no deadline to speak of.
-    fn patient_client(&self) -> Client {
-        let options = Options { timeout: Duration::from_secs(3600), ..Options::default() };
-        Client::connect(self.cluster.address(), options).unwrap()
+    fn client_with(&self, timeout: Duration) -> Client {
+        Client::connect(self.cluster.address(), Options { timeout, ..Options::default() }).unwrap()
     }
 
     fn fill_memory(&mut self) {
@@ -101,6 +99,20 @@ impl SmallServers {
             refusals +=
                 usize::from(refusal.is_some_and(|it| it.contains("the memory is nearly full")));
         }
+    }
+
+    /// Tells every server of a limit that it is far beyond. Filling memory stops once two of them are full.
+    fn take_all_room(&mut self) {
+        self.limits.drain(..).for_each(|limit| assert!(limit.lift() <= LIMIT_BYTES));
+        let limit = Rlimit { current: Some(LIMIT_BYTES / 8), ..getrlimit(Resource::Rss) };
+        for server in 0..3 {
+            let process = Pid::from_raw(self.cluster.pid(server).unwrap() as i32);
+            prlimit(process, Resource::Rss, limit).unwrap();
+        }
+        eventually("every server has noticed", || {
+            let problems = self.status().map(|it| it.problems).unwrap_or_default();
+            problems.iter().filter(|problem| problem.contains(MEMORY_FULL)).count() == 3
+        });
     }
 
     fn assert_none_was_killed(&self) {
@@ -141,7 +153,7 @@ fn writes_are_refused_before_memory_is_full_and_go_on_once_edges_expire() {
     });
     servers.assert_every_write_is_read();
     // The refusal does not wait for a deadline, even if there is none to speak of.
-    let patient = servers.patient_client();
+    let patient = servers.client_with(Duration::from_secs(3600));
     eventually("a patient writer is refused", || {
         servers.write_through(&patient, &CALL).is_err_and(|it| it.to_string().contains(MEMORY_FULL))
     });
@@ -163,21 +175,20 @@ fn writes_are_refused_before_memory_is_full_and_go_on_once_edges_expire() {
 fn a_paused_server_that_was_not_sent_the_write_leaves_no_doubt_about_its_refusal() {
     let mut servers = SmallServers::start();
     servers.fill_memory();
-    // A new client's first write always goes to the same server. Only a pause of that one may leave doubt.
-    let (mut harmless, mut turns) = (BTreeSet::new(), (0..3).cycle());
-    eventually("two servers can each be paused with no doubt left", || {
-        let paused = turns.find(|server| !harmless.contains(server)).unwrap();
-        let client = servers.patient_client();
+    servers.take_all_room();
+    // A new client's first small write always goes to the same server. Only a pause of that one leaves doubt.
+    let outcomes = [0, 1, 2].map(|paused| {
+        let client = servers.client_with(PATIENCE);
         servers.time += 1;
         servers.cluster.pause(paused);
-        let outcome = servers.send(&client, &CALL);
+        let outcome = servers.send(&client, 100, &CALL);
         servers.cluster.resume(paused);
-        if matches!(&outcome, Err(it @ Error::Unavailable { .. }) if it.to_string().contains(MEMORY_FULL))
-        {
-            harmless.insert(paused);
-        }
-        harmless.len() == 2
+        outcome.unwrap_err()
     });
+    let is_refusal = |it: &&Error| {
+        matches!(it, Error::Unavailable { .. }) && it.to_string().contains(MEMORY_FULL)
+    };
+    assert!(outcomes.iter().filter(is_refusal).count() >= 2, "{outcomes:?}");
 }
 
 #[test]

@@ -198,8 +198,7 @@ mod tests {
     const GRAPH: GraphId = GraphId(7);
 
     fn with_graph_at(revision: u64) -> States {
-        let mut state = State::default();
-        state.revision = revision;
+        let state = State { revision, ..State::default() };
         let mut states = States::default();
         states.graphs.insert(GRAPH, Arc::new(state));
         states

@@ -99,7 +99,9 @@ pub(super) async fn store(
     while !waiting.is_empty() {
         let Ok(Some((server, answer))) = timeout_at(deadline, calls.next()).await else {
             let needed = holders.values().filter(|h| h.touched.iter().any(|p| waiting.contains(p)));
-            let problem = needed.filter_map(|holder| holder.problem.clone()).next();
+            // A full disk or memory is named first, since waiting longer would not cure it.
+            let problems = needed.filter_map(|holder| holder.problem.clone());
+            let problem = problems.min_by_key(|problem| !problem.contains(NEARLY_FULL));
             return Err(no_majority(waiting.into_iter().collect(), problem));
         };
         let Holder { touched, receipt, .. } = &holders[&server];
