@@ -55,7 +55,8 @@ class BaseScenario:
         (folder / "pinned").write_text(str(self.me.pins[PIN]))
         self.clients = [self.spawn(*part) for part in plan.get("cast", CAST)]
         self.serial, self.frozen = itertools.count(), {}
-        # Damage that nobody has read yet stays on the disk, so all of it goes to one server.
+        # Faults that damage files all hit this server. Damage stays unnoticed until it is read,
+        # so damage on two servers could add up to more than the cluster promises to survive.
         self.rotten = self.rng.choice(self.cluster.ids)
 
     def spawn(self, name, role, settings):
@@ -147,7 +148,7 @@ class BaseScenario:
             self.problem("1 the final graph is unreadable", event["message"], True)
         else:
             me.log(op="owners", owners=dict(zip(ids, me.graph.owner(ids).tolist(), strict=True)))
-            # An idle node is counted until it is compacted, as docs/time.md says.
+            # A server of an earlier release counts a dropped node until compaction frees it.
             ends = {
                 node
                 for key in acked | doubted
@@ -193,7 +194,7 @@ class BaseScenario:
         self.me.log(op=op, t0=began, t1=time.monotonic(), partitions=partitions)
 
     def write_to(self, partitions):
-        """Has a row of one of these partitions acknowledged."""
+        """Writes a row in one of these partitions, until a write is acknowledged."""
         nodes = [node for node, owner in self.owner.items() if owner in partitions]
         for _ in range(15):
             node = self.rng.choice(nodes)

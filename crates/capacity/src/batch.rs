@@ -20,8 +20,8 @@ const EDGE_BYTES: f64 = 5.5;
 /// servers, and the last uses nearly all.
 const CALLS_A_SERVER: f64 = 3.25;
 
-/// With home seeds, this is the extra share of a host's cache misses that its own server holds,
-/// compared with a random host.
+/// A trainer that takes its seeds from its own host's partition finds this much more of its uncached
+/// rows on that host than a trainer with random seeds does.
 const HOME_SHARE: f64 = 0.15;
 
 /// The measurements for one way of choosing seeds, at each size in [`MEASURED_AT`].
@@ -61,8 +61,8 @@ impl Batch {
         let nodes = load.batch_nodes.unwrap_or(saturating(curves.nodes, along).min(graph.nodes));
         let edges = saturating(curves.edges, along).max(nodes);
 
-        // Only merchants are popular, so do not assume that a cache does better on an even larger
-        // graph.
+        // The cache did better on the larger of the two measured graphs. That need not go on, so
+        // the curve is not extended past that size.
         let exponent = between(curves.hit_exponent, along.min(1.0));
         let cached = (load.cache_bytes / (graph.nodes * load.row_bytes)).min(1.0);
         let cache_hits = load.cache_hits.unwrap_or(cached.powf(exponent));

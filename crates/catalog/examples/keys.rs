@@ -15,7 +15,7 @@ mod rig;
 
 const ENTRIES_A_SECOND: u64 = 40;
 const WRITES_AN_ENTRY: u64 = 500;
-/// As a server does.
+/// A server takes a snapshot this often.
 const SNAPSHOT_EVERY: u64 = 4_096;
 const GRAPH: GraphId = GraphId(1);
 

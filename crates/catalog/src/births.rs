@@ -3,8 +3,9 @@
 //! A gateway chooses a partition for each node that its write creates, and the catalog assigns that
 //! partition's next row numbers when it commits the write. Which nodes are new is decided in `races`.
 //!
-//! In format version 8 a commit has [`Births`] instead, and is refused if any of those ids has been created
-//! since its gateway found them missing. All that is here but the row numbers serves that version.
+//! In the older format version 8, a commit lists its new nodes as [`Births`], and is refused if any of
+//! them has been created since its gateway found them missing. Apart from the row numbers, this module
+//! exists only for clusters that still use that version.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +17,8 @@ use crate::{Refusal, Time, WriteId};
 
 /// How long created ids are remembered. This is well over the lag of any replica that is serving.
 pub(crate) const MEMORY: Duration = Duration::from_secs(10);
-/// The most ids that are remembered. A write whose look-up is older than a forgotten id must look
-/// again.
+/// The most ids that are remembered. A write that looked up its nodes before a forgotten id was created
+/// must look them up again.
 pub(crate) const MOST_IDS: usize = 1 << 22;
 
 /// The nodes that one write creates.
@@ -59,7 +60,7 @@ pub(crate) struct Register {
 }
 
 impl Register {
-    /// The register of an import whose partitions have these numbers of nodes.
+    /// Begins the records for an import whose partitions have these numbers of nodes.
     pub fn new(rows: Vec<u64>) -> Self {
         Self { rows, ..Self::default() }
     }
@@ -68,7 +69,8 @@ impl Register {
         self.announced.insert((write, piece), ids.clone());
     }
 
-    /// The births of a write that is being committed, with the ids that were announced for it.
+    /// Puts together all the new nodes of a write that is being committed, including the ids that were
+    /// sent ahead of the commit.
     pub fn complete(&mut self, write: WriteId, births: &Births) -> Births {
         let pieces = (0..).map_while(|piece| self.announced.remove(&(write, piece)));
         let pieces = Vec::from_iter(pieces.chain([births.ids.clone()]));
@@ -119,7 +121,8 @@ impl Register {
         self.give_rows(&births.counts)
     }
 
-    /// Gives out rows for which there is room, and returns the first of each partition.
+    /// Assigns row numbers, and returns the first in each partition. The caller has checked that there
+    /// is room.
     pub fn give_rows(&mut self, counts: &[(PartitionId, u32)]) -> Vec<(PartitionId, u64)> {
         let give = |&(partition, count): &(PartitionId, u32)| {
             let rows = &mut self.rows[partition.index()];

@@ -17,7 +17,8 @@ const MAX_BOOKMARKS: usize = 10_000;
 pub struct BookmarkMove {
     /// The bookmark's name.
     pub name: String,
-    /// What the bookmark must hold. One that does not exist holds nothing.
+    /// The value that the bookmark must have before the write. It is empty for a bookmark that does not
+    /// exist yet.
     pub from: Vec<u8>,
     /// What it holds afterwards. Only the pipeline knows what that means.
     pub to: Vec<u8>,

@@ -16,9 +16,9 @@ pub struct WriteTimes {
     pub earliest: Time,
     /// The latest time that the writer gave.
     pub latest: Time,
-    /// Among new nodes that have an edge earlier than their first row, the latest time of such a
-    /// row. The write is valid only if the clock has passed it, since the row and the edge then
-    /// both get the clock's time.
+    /// Set if the write creates a node and gives it an edge that is earlier than its first row. It is
+    /// the latest time of such a row. The write is valid only if the clock has passed that time, since
+    /// the row and the edge then both get the clock's time.
     pub first_row_after_edge: Option<Time>,
 }
 

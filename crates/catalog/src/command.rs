@@ -59,7 +59,8 @@ pub enum Command {
     Start {
         /// The server that starts.
         server: ServerId,
-        /// The incarnation that it replaces, so that a dead process's late request changes nothing.
+        /// The server's previous incarnation. The command is refused if that is out of date, so a late
+        /// request from a dead process changes nothing.
         after: Incarnation,
         /// The zone that the process was started in.
         zone: Option<String>,
@@ -82,7 +83,7 @@ pub enum Command {
         /// True if it has none.
         short: bool,
     },
-    /// Marks a server as lost, draining or removed.
+    /// Marks a server as lost, as giving up its replicas (draining), or as removed.
     SetStanding {
         /// The server.
         server: ServerId,
@@ -151,8 +152,8 @@ pub enum Command {
         /// Chosen at random for the call, and the same in every copy of it.
         nonce: u64,
     },
-    /// Reports the epochs from which a server's replicas would restart, so that the log can be
-    /// truncated.
+    /// Reports the epochs that a server's replicas have saved to disk, so that the log before them can
+    /// be dropped.
     Checkpointed {
         /// The server that reports this.
         by: Receipt,
@@ -196,8 +197,9 @@ pub enum Command {
         /// At most [`Listing::COMMAND_NODES`].
         nodes: Arc<Vec<Unsettled>>,
     },
-    /// Has every write create these nodes in these partitions, until the write with this key is committed or
-    /// some seconds have passed. Gives [`Outcome::Homes`]. From format version 9.
+    /// Asks that any write that creates one of these nodes puts it in the given partition. This holds
+    /// until the write with this key is committed, or for some seconds. Gives [`Outcome::Homes`]. From
+    /// format version 9.
     Claim {
         /// As [`Commit::key`].
         key: Digest,
@@ -240,7 +242,7 @@ pub struct Commit {
     pub contents: Digest,
     /// The partitions that have a part.
     pub partitions: PartitionSet,
-    /// The servers that have synced *all* the parts that `layout` assigns to them.
+    /// The servers that have synced *all* of this write's parts for the partitions that they hold.
     pub receipts: Vec<Receipt>,
     /// The [`Layout::version`](crate::Layout::version) that the parts were sent out under. If one
     /// of the partitions has moved since, the commit is refused for good and the parts must be
@@ -248,7 +250,9 @@ pub struct Commit {
     pub layout: u64,
     /// The nodes that it creates, in format version 8.
     pub births: crate::Births,
-    /// Each node that it names, other than its births and its [`Listing`], has had a row or an edge at this time or later.
+    /// Every node that the write names has had a row or an edge at this time or later, apart from its
+    /// new nodes and those in its [`Listing`]. This tells the catalog that none of them has been
+    /// dropped as idle.
     pub active_since: shoal_types::Time,
     /// The edges in it.
     pub edges: u64,
@@ -299,7 +303,7 @@ pub enum Outcome {
     Started {
         /// The number that its receipts must carry.
         incarnation: Incarnation,
-        /// The newest epoch: its replicas answer nothing until they hold it.
+        /// The newest epoch. The server's replicas answer nothing until they have applied it.
         epoch: Epoch,
     },
     /// Where each partition is to be uploaded.
@@ -310,7 +314,7 @@ pub enum Outcome {
     Clock(shoal_types::Time),
     /// What the bookmark holds, which is nothing if it does not exist.
     Bookmark(Vec<u8>),
-    /// The claim holds, with these homes in place of the ones that it asked for.
+    /// The claim is accepted, except that these nodes must go to other partitions than it asked for.
     Homes(Homes),
     /// Every bookmark, as the writes up to this epoch left it.
     Bookmarks(Epoch, BTreeMap<String, Vec<u8>>),
@@ -322,7 +326,8 @@ pub enum Refusal {
     /// Too few of the receipts still count: a server has restarted, or a replica has moved.
     #[error("partitions {0:?} are not on a majority of their replicas; store them again")]
     NotDurable(Vec<u32>),
-    /// The attempt began before the fence, so its parts may have been dropped.
+    /// The write took too long between storing its parts and committing, so the parts may have been
+    /// deleted.
     #[error("the write took too long between storing and committing; store it again")]
     Fenced,
     /// A node has been created or dropped since the look-up, in a way that the write's parts do not allow for.
@@ -353,7 +358,7 @@ pub enum Refusal {
     /// The epoch is past retention and not pinned.
     #[error("epoch {0} is past retention and not pinned; use a newer one")]
     Expired(Epoch),
-    /// The sender's incarnation has been replaced by this one.
+    /// The sending server has restarted since, and this is its present incarnation.
     #[error("the server has started again since")]
     Superseded(Incarnation),
     /// The command makes no sense, or no longer does.

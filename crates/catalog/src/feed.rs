@@ -14,7 +14,7 @@ use crate::{EpochRecord, Layout, State, Time};
 
 /// No further epoch is added to an update that already has this many writes.
 const MAX_WRITES: usize = 5_000;
-/// This many existing nodes in a write's record count as one more write.
+/// In measuring the size of an update, this many nodes in a write's record count as much as one write.
 const NODES_A_WRITE: usize = 16;
 
 /// What a mirror has.
@@ -22,7 +22,7 @@ const NODES_A_WRITE: usize = 16;
 pub struct Cursor {
     /// Its [`State::revision`].
     pub revision: u64,
-    /// The [`Layout::leader`] that made that revision.
+    /// The [`Layout::leader`] tag of the leader that made that revision.
     pub leader: u64,
     /// The end of its log.
     pub newest: Epoch,
@@ -69,8 +69,8 @@ impl State {
         }
     }
 
-    /// What a mirror at `cursor` lacks, or the first part of that. None if the mirror is ahead,
-    /// or follows another history.
+    /// The update for a mirror at `cursor`. If the mirror is far behind, this is only the first part of
+    /// what it lacks. None if the mirror is ahead, or follows another history.
     pub fn update_for(&self, cursor: Cursor) -> Option<Update> {
         let mut writes = 0;
         let fits = |record: &&Arc<EpochRecord>| {

@@ -55,8 +55,9 @@ pub(crate) fn place(layout: &Layout, partitions: u32, servers: &[ServerId]) -> V
     spread.into_placements()
 }
 
-/// Gives other servers to the partitions of an unfinished import that have no majority up, and says
-/// whether there were any. The rest stay, since what has been uploaded to them is still of use.
+/// In an unfinished import, moves each partition that has no majority of its servers up to other
+/// servers. Returns whether any moved. The others stay, since what has been uploaded to them is still
+/// of use.
 pub(crate) fn replace_stranded(layout: &Layout, placements: &mut Vec<Placement>) -> bool {
     let up: Vec<ServerId> = servers(layout).into_iter().filter(|&id| is_up(layout, id)).collect();
     let mut spread = Spread::new(layout, placements.clone());
@@ -85,7 +86,8 @@ struct Copysets<'a> {
 }
 
 impl<'a> Copysets<'a> {
-    /// No two of the steps 0, 1 and 3 are the same distance apart, so no two servers meet twice.
+    /// Puts the servers on a ring, and makes each copyset of the servers at offsets 0, 1 and 3 from one
+    /// place. Those offsets are all different distances apart, so no two servers share two copysets.
     fn ring(layout: &'a Layout, count: usize, servers: &[ServerId]) -> Self {
         let length = servers.len();
         let steps = if length > REPLICAS { &[0, 1, 3] } else { &[0, 1, 2][..length] };

@@ -15,7 +15,8 @@ impl fmt::Display for ClusterId {
     }
 }
 
-/// Counts the starts of a server, from one. What it stored before its latest start may have been lost.
+/// The number of times that a server has started. A server may lose its disk at any restart, so what it
+/// stored under an earlier number is not relied on.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -52,7 +53,8 @@ fn micros(duration: Duration) -> u64 {
     duration.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
-/// Names one attempt to store a write. With a partition, it names a part.
+/// The name of one attempt to store a write. Together with a partition, it is the name of that
+/// partition's part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WriteId {
     /// The catalog time that the gateway knew when it began. The attempt can commit only until

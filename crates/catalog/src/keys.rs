@@ -54,12 +54,14 @@ struct Segment<B> {
     /// A hash table with linear probing, whose size is a power of two.
     #[serde(skip)]
     slots: B,
-    /// For each epoch, three `u64`s: the number of its first record, the epoch, and its catalog time.
+    /// Three `u64`s for each epoch: the index of its first record, the epoch's number, and its catalog
+    /// time.
     #[serde(skip)]
     epochs: B,
 }
 
-/// Serializing it leaves out the segments' bytes, which [`Keys::seal`] gives.
+/// The table of write keys. Serializing it leaves out the segments' bytes, which are saved separately
+/// by way of [`Keys::seal`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Keys {
     /// Oldest first.
@@ -125,7 +127,8 @@ impl Keys {
     }
 }
 
-/// Where a key's probing starts, and its tag. A digest's bytes are already a good hash.
+/// Returns the slot at which the search for a key starts, and a few more bits that the slot stores as a
+/// tag. A digest's bytes are already a good hash.
 fn hash(key: &[u8]) -> (usize, u32) {
     let words = key.as_chunks::<4>().0;
     (u32::from_le_bytes(words[0]) as usize, u32::from_le_bytes(words[1]) >> NUMBER_BITS)
@@ -164,7 +167,8 @@ impl<B: AsRef<[u8]>> Segment<B> {
         Time(self.epochs().last().map_or(0, |[_, _, at]| u64::from_le_bytes(*at)))
     }
 
-    /// The shortened contents of the latest write with this key, what became of it, and when.
+    /// Finds the latest write with this key. Returns the short hash of its contents, where it was
+    /// committed, and when.
     fn find(&self, key: Digest) -> Option<(&[u8], Remembered, Time)> {
         let (home, tag) = hash(&key.0);
         let slots = (home..home + self.slot_count()).map(|place| self.slot(place));

@@ -21,15 +21,14 @@ pub struct Layout {
     pub format: Option<u8>,
     /// The identities that the cluster had before each restore, oldest first.
     pub predecessors: Vec<ClusterId>,
-    /// The latest leaders, oldest first: the first revision of each, and its [`Entry::leader`].
-    ///
-    /// [`Entry::leader`]: crate::Entry::leader
+    /// The latest terms of leadership, oldest first. Each has the number of its first Raft entry, and
+    /// the random tag that its leader drew ([`Entry::leader`](crate::Entry::leader)).
     pub leaders: Vec<(u64, u64)>,
     /// Which history the graph's epochs belong to.
     pub lineage: Lineage,
     /// The cluster's graphs by name. Only the root catalog has them: see [`Catalogs`](crate::Catalogs).
     pub names: BTreeMap<String, GraphId>,
-    /// The roster of servers. Removed servers stay in it, so no id is ever used for two addresses.
+    /// Every server that has ever joined. Removed ones are kept, so no id is ever used for two addresses.
     pub servers: BTreeMap<ServerId, Server>,
     /// The graph, from the moment that its import is begun.
     pub graph: Option<Graph>,
@@ -46,9 +45,9 @@ pub struct Server {
     pub zone: Option<String>,
     /// How many times it has started.
     pub incarnation: Incarnation,
-    /// The format versions that the program of its latest start supports.
+    /// The format versions that the server's program supported when it last started.
     pub versions: Option<Versions>,
-    /// Whether it should hold anything.
+    /// Whether it is serving, lost, draining or removed.
     pub standing: Standing,
     /// When the leader stopped hearing from it, if it has.
     pub silent_since: Option<Time>,
@@ -82,7 +81,7 @@ impl Layout {
         self.format >= Some(format)
     }
 
-    /// The [`Entry::leader`](crate::Entry::leader) of the latest entry.
+    /// The random tag of the latest term of leadership.
     pub fn leader(&self) -> u64 {
         self.leaders.last().map_or(0, |&(_, leader)| leader)
     }

@@ -51,7 +51,7 @@ pub struct WriteRecord {
     pub partitions: PartitionSet,
     /// As [`Ack::clock`](crate::Ack::clock).
     pub clock: Option<shoal_types::Time>,
-    /// The handles of the nodes that it was to create.
+    /// How the commit resolved the nodes that the write might have had to create.
     pub nodes: Settlement,
 }
 
@@ -110,13 +110,14 @@ impl Log {
     }
 
     /// Whether the log holds every write to `partition` after `applied`. If not, a replica at that
-    /// epoch must copy a peer's segments.
+    /// epoch must copy a peer's files.
     pub fn covers(&self, partition: PartitionId, applied: Epoch) -> bool {
         self.last_cut.get(&partition).is_none_or(|&cut| cut <= applied)
     }
 
-    /// The records after `epoch` that the log holds, in order. They begin later than the next epoch
-    /// if that was cut: ask [`Log::covers`] whether it matters.
+    /// The records after `epoch` that the log holds, in order. The first may be later than the next
+    /// epoch, if older records have been removed. [`Log::covers`] says whether a partition has missed a
+    /// write that way.
     pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<EpochRecord>> + '_ {
         let skipped = epoch.0.saturating_sub(self.base.0).min(self.records.len() as u64);
         (skipped as usize..self.records.len()).map(|index| &self.records[index])

@@ -1,23 +1,28 @@
-//! Settles the races between writes that create the same node, and between a write and the window.
+//! Settles two races: between writes that create the same node, and between a write and the dropping of
+//! idle nodes.
 //!
-//! A gateway looks up a write's nodes some time before the commit. Meanwhile another write may create a node
-//! that was missing, or the clock may move on until a node that was found is idle. A large write on a busy
-//! graph meets both every time, so it must not be refused for that. Instead, its gateway lists each node whose
-//! fate is open as [`Unsettled`], and stores parts that are right in either case. At the commit, the [`Arbiter`]
-//! works out which of those nodes exist, and the log tells the replicas in a [`Settlement`].
+//! A gateway looks up a write's nodes some time before the commit. Meanwhile another write may create a
+//! node that was missing. Or the clock may move on until a node that was found has no row or edge left
+//! in the window, so that it is *idle* and is dropped. A large write on a busy graph meets both every
+//! time, so it must not be refused for that. Instead, its gateway lists each node that may or may not
+//! exist at the commit as [`Unsettled`], and stores parts that are right in either case. At the commit,
+//! the [`Arbiter`] works out which of those nodes exist, and the log tells the replicas in a
+//! [`Settlement`].
 //!
-//! The catalog holds no graph data. It needs only what the gateway saw, and the nodes that were listed by the
-//! commits since. Every write lists the nodes that it creates, so a node that was missing and has not been
-//! listed since is still missing. Every write also lists the nodes that are close to going idle, and says in
-//! [`Commit::active_since`](crate::Commit::active_since) how far from it the others were. So the arbiter
-//! knows whether any write can have kept such a node alive.
+//! The catalog holds no graph data. It needs only what the gateway saw, and the nodes that later
+//! commits listed. Every write lists the nodes that it creates, so a node that was missing and has not
+//! been listed since is still missing. Every write also lists the nodes that are close to going idle,
+//! and says in [`Commit::active_since`](crate::Commit::active_since) how recently all its other nodes
+//! were active. From that, the arbiter knows whether any write can have kept such a node alive without
+//! listing it.
 //!
-//! A node's edges are stored in the partition that its gateway chose, so a write can share a node only with
-//! writes that chose the same one. Writes at one gateway agree among themselves. A write that is likely to meet
-//! others first *claims* its choices here. It learns of any earlier choice, and later writes must follow its own.
+//! A new node's edges are stored in the partition that the gateway chose for it, its *home*. So two
+//! writes can both create a node only if they chose the same home. Writes at one gateway agree among
+//! themselves. A write that is likely to meet others first *claims* its homes here. It learns of any
+//! earlier choice, and later writes must follow its own.
 //!
-//! A write is refused if it chose another partition, if a node that it cannot create has gone, or if the
-//! arbiter cannot tell. Its gateway then looks again.
+//! A write is refused if it chose another home, if a node that it cannot create has been dropped, or if
+//! the arbiter cannot tell. Its gateway then looks up the nodes again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -28,13 +33,14 @@ use shoal_types::{Epoch, Handle, NodeId, Owners, PartitionId, Settlement, is_ali
 use crate::births::{MEMORY, MOST_IDS};
 use crate::{Digest, Time, WriteId};
 
-/// A node whose fate the commit of a write has to settle.
+/// A node that may or may not exist when a write is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unsettled {
     /// Its id.
     pub id: NodeId,
-    /// The partition and place of its [unborn](Handle::unborn) handle, if the write is able to create it.
-    /// Otherwise the parts name it by the handle in `found`.
+    /// If the write is able to create the node, its parts refer to it by a [placeholder
+    /// handle](Handle::unborn), and this is that handle's partition and index. Otherwise they use the
+    /// handle in `found`.
     pub unborn: Option<(PartitionId, u32)>,
     /// Its handle and the exact time of its latest row or edge, unless it was missing.
     pub found: Option<(Handle, shoal_types::Time)>,
@@ -57,7 +63,8 @@ pub struct Listing {
 impl Listing {
     /// The most nodes that fit in one command.
     pub const COMMAND_NODES: usize = 1 << 13;
-    /// The most unborn nodes that may turn out to exist in one epoch, since its record lists them all.
+    /// The most nodes in one epoch that writes expected to create and that turn out to exist. The
+    /// epoch's record lists them all, so this bounds its size.
     pub const MOST_EXISTING: usize = 1 << 18;
 }
 
@@ -69,11 +76,11 @@ pub type Homes = Vec<(NodeId, PartitionId)>;
 struct Recent {
     epoch: Epoch,
     at: Time,
-    /// The listed nodes that it created or refreshed, by ascending id.
+    /// The listed nodes that it created, or kept alive with a new row or edge, by ascending id.
     nodes: Arc<Vec<(NodeId, Handle)>>,
     /// The graph's clock before it. Each of `nodes` got a row or an edge at this time or later.
     clock: shoal_types::Time,
-    /// None of the nodes that it did not list had been seen with an earlier activity than this.
+    /// Every node that it named but did not list had been active at this time or later.
     active_since: shoal_types::Time,
 }
 
@@ -102,7 +109,8 @@ pub(crate) struct Ruling {
 pub(crate) struct Arbiter {
     /// The pieces of the listings of large writes that have not been committed yet.
     pieces: imbl::OrdMap<(WriteId, u32), Arc<Vec<Unsettled>>>,
-    /// The attempts that were refused here. A late copy of one must be refused too, though a claim has lapsed.
+    /// The attempts that were refused here. A late copy of one must be refused too, even if the claim
+    /// that it conflicted with has expired.
     refused: imbl::OrdSet<WriteId>,
     /// Oldest first.
     recent: VecDeque<Recent>,
@@ -130,8 +138,8 @@ impl Arbiter {
         pieces.iter().flat_map(|piece| piece.iter().copied()).collect()
     }
 
-    /// Holds the homes of the write with this key until it commits. Returns the ids that must have other
-    /// homes than it asked for, because they were claimed or created first.
+    /// Reserves the partitions that the write with this key chose for its new nodes, until it commits.
+    /// Returns the nodes that must go elsewhere, because another write claimed or created them first.
     pub fn claim(
         &mut self,
         key: Digest,
@@ -140,7 +148,8 @@ impl Arbiter {
         owners: Owners,
         now: Time,
     ) -> Homes {
-        // Such a write will be refused, and its homes may contradict nodes that exist.
+        // The write looked up its nodes too long ago, and will be refused. Its choices may contradict
+        // nodes that exist, so they are not reserved.
         if looked < self.forgotten {
             return Homes::new();
         }
@@ -297,8 +306,9 @@ enum Fate {
     Missing,
 }
 
-/// Whether a node exists now, if that can be told. `listed` is as from [`Arbiter::last_listed`], and
-/// `unlisted_since` is the least `active_since` of the same commits.
+/// Whether a node exists now, or `None` if that cannot be told. `listed` is what
+/// [`Arbiter::last_listed`] found for the node, and `unlisted_since` is the least `active_since` of the
+/// commits since the look-up.
 fn fate(
     node: &Unsettled,
     listed: Option<(Handle, shoal_types::Time)>,
@@ -309,13 +319,14 @@ fn fate(
     if let Some((handle, _)) = sightings.find(|&(_, active)| is_alive(active, horizon)) {
         return Some(Fate::Exists(handle));
     }
-    // The first write to refresh the node without listing it would have seen this activity, or an earlier one.
+    // Another write may have kept the node alive without listing it. If so, the first such write has an
+    // `active_since` that is no later than the activity known here.
     let may_be_refreshed = |(_, active)| unlisted_since.is_some_and(|since| since <= active);
     (listed.is_none() && !node.found.is_some_and(may_be_refreshed)).then_some(Fate::Missing)
 }
 
-/// Calls `each` with the place in `nodes`, and the value in `table`, of every id that both have. Both are
-/// in order of id.
+/// Joins two lists that are both sorted by id. For every id in both, calls `each` with its index in
+/// `nodes` and its value in `table`.
 fn for_common<T, V: Copy>(
     nodes: &[T],
     id: impl Fn(&T) -> NodeId,

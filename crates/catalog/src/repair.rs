@@ -27,10 +27,12 @@ const MAX_IMPROVING: usize = 1;
 /// The most moves that one plan begins.
 const MAX_MOVES: usize = 64;
 
-/// How long a move waits for a silent target, which may only be restarting.
+/// A move is cancelled once the server that is to get the replica has been silent this long. A shorter
+/// silence may be only a restart.
 const TARGET_PATIENCE: Duration = Duration::from_secs(30);
 
-/// The commands that bring the cluster nearer to three evenly spread replicas of everything.
+/// Returns commands that bring the cluster nearer to having three replicas of every partition, evenly
+/// spread.
 pub fn plan(state: &State, replace_after: Duration) -> Vec<Command> {
     let mut commands = give_up(state, replace_after);
     if state.newest() < Epoch::IMPORT {

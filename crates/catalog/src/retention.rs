@@ -28,8 +28,9 @@ pub(crate) struct Ages {
 }
 
 impl Ages {
-    /// Expires old epochs by raising the horizon. Call it before applying an entry's commits: they may
-    /// become visible long after the time in the entry, and must not be dated by it.
+    /// Expires the epochs that were replaced more than `retention` ago. Call it before applying an
+    /// entry's commits. Those may become visible long after the entry's time, so the epoch that they
+    /// replace must not be dated by it.
     pub(crate) fn advance(&mut self, state: &mut State, retention: Duration) {
         let (now, newest) = (state.now, state.newest());
         if self
@@ -48,7 +49,8 @@ impl Ages {
     }
 }
 
-/// The epoch from which each replica would restart, as its server's latest start reported it.
+/// The epoch from which each replica would restart. Only reports made since its server last started are
+/// kept.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Checkpoints(BTreeMap<(PartitionId, ServerId), Epoch>);
 

@@ -120,7 +120,7 @@ impl<'a> Spread<'a> {
         })
     }
 
-    /// A move to a server that has at least two replicas fewer than the one that gives it up.
+    /// Finds a move from one server to another that has at least two replicas fewer.
     fn even_out(&self, targets: &[ServerId]) -> Option<Step> {
         let mut targets = targets.to_vec();
         targets.sort_by_key(|&to| self.load(to));
@@ -139,7 +139,7 @@ impl<'a> Spread<'a> {
             let crowding = |server| self.in_zone_of(server, replicas, Some(from));
             self.load(from) >= self.load(to) + 2 && crowding(to) <= crowding(from)
         });
-        // The partition whose servers are busiest gains most. Its first replica moves last, because
+        // Choose the partition whose servers are busiest. Prefer not to move its first replica, because
         // trainers on that host may be taking their seeds from it.
         let (partition, _, from) = allowed.min_by_key(|&(_, replicas, from)| {
             let idlest = replicas.iter().map(|&id| self.load(id)).min();

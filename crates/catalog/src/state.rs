@@ -38,7 +38,7 @@ impl State {
         self.log.newest()
     }
 
-    /// The mark of the newest epoch.
+    /// Identifies the history that the newest epoch belongs to.
     pub fn mark(&self) -> Mark {
         self.layout.lineage.mark(self.newest())
     }
@@ -52,8 +52,9 @@ impl State {
 
     /// A hash that every member must get for the same log, whichever release it runs.
     ///
-    /// It covers only counters, so it is cheap. But every accepted write or change of the layout raises one
-    /// of them, so a member that has decided one command differently keeps a different hash.
+    /// It covers only counters, so it is cheap. But every accepted write or change of the layout raises
+    /// one of them. So if a member has ever decided a command differently from the others, its hash
+    /// differs from then on.
     pub fn fingerprint(&self) -> u64 {
         let (newest, layout) = (self.newest().0, self.layout.version);
         [newest, layout, self.horizon.0, self.nodes, self.edges]

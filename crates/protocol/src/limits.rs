@@ -17,14 +17,14 @@ pub const MAX_NAME_BYTES: usize = 256;
 /// Bytes in any gRPC message: the largest write, with room for what surrounds it.
 pub const MAX_MESSAGE_BYTES: usize = 4 * MAX_WRITE_BYTES;
 
-/// The header in which an acknowledgement suggests the server to send small writes through. A
-/// server that is already handling too many writes leaves it out.
+/// This header of an acknowledgement names the server to which the client should send its small
+/// writes. A server that is already handling too many writes leaves it out.
 pub const GATEWAY_HEADER: &str = "shoal-gateway";
 
 /// The words in a refusal for lack of disk or memory, by which gateways and importers recognize it.
 pub const NEARLY_FULL: &str = "is nearly full";
-/// Those words, if it is memory that is short. Unlike a disk, it is not freed by the next checkpoint, so a
-/// write does not wait for it.
+/// The words in a refusal for lack of memory. A write waits for disk space, which is soon freed once
+/// replicas have saved their changes. Memory is not freed so soon, so a write does not wait for that.
 pub const MEMORY_FULL: &str = "the memory is nearly full";
 
 impl crate::proto::WriteRequest {

@@ -3,7 +3,8 @@
 /// The settings of one member.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The address at which the others reach this server. It names its seat.
+    /// The address at which the other members reach this server. The group knows its members' places
+    /// (*seats*) by these addresses.
     pub address: String,
     /// The addresses of the first members, the same set on every founder. A server that is not
     /// among them waits until it is added.

@@ -42,7 +42,8 @@ impl Folder {
         let path = std::path::absolute(path.into())?;
         fs::create_dir_all(&path).map_err(|error| at(&path, error))?;
         sync_parent(&path).map_err(|error| at(&path, error))?;
-        // Copying a folder preserves neither of these. An image of the whole device does.
+        // A copy of a folder gets a new inode number and a new time of creation. An image of the whole
+        // device keeps both, and so goes unnoticed here.
         let metadata = fs::metadata(&path).map_err(|error| at(&path, error))?;
         let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         let disk_id = metadata.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64;

@@ -27,7 +27,8 @@ pub enum Error {
     Refused(String),
 }
 
-/// An error of Raft's that may say who leads. Not a `From`, which would make Raft's types public.
+/// An error from openraft that may name the leader. This is a trait and not a `From`, which would
+/// expose openraft's types to users of this crate.
 pub trait Redirecting: std::error::Error {
     /// Set only if nothing was appended to the log.
     fn redirection(&self) -> Option<&ForwardToLeader<Types>>;

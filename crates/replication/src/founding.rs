@@ -34,7 +34,8 @@ fn founders(member: &Member) -> BTreeSet<String> {
 
 /// Returns once this founder has a charter. For any other server it never returns.
 pub async fn found(member: &Member) {
-    // Other founders know whether the lost files held a group. A lone one must assume so.
+    // This disk was damaged. Other founders could say whether it held a group, but a lone founder must
+    // assume that it did.
     if member.store.was_damaged() && founders(member).len() == 1 {
         return wait_to_be_seated(member, Waiting::Reseating).await;
     }
@@ -48,7 +49,8 @@ pub async fn found(member: &Member) {
     member.store.note([Record::Identity(Identity { member: id, charter: None, disk_id })]);
     make_durable(member).await;
 
-    // A lone founder has nobody to ask. If its group exists and has grown, some member will call.
+    // A lone founder has nobody to ask whether its group exists already. It waits a little, since any
+    // other member would call it.
     if founders(member).len() == 1 {
         sleep(LISTENING).await;
     }

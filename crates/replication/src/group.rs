@@ -86,8 +86,8 @@ impl Group {
         self.member.status.borrow().clone()
     }
 
-    /// The term and index of the last entry in this server's log, unless it has none but the first.
-    /// Of two logs, the one with the greater pair holds more.
+    /// The term and index of the last entry in this server's log, or `None` if the log has only the
+    /// founding entry. Of two logs, the one with the greater pair is the more complete.
     pub fn last_entry(&self) -> Option<(u64, LogIndex)> {
         let last = self.member.store.contents().last_log_id().filter(|last| last.index > 0)?;
         Some((last.leader_id.term, LogIndex(last.index)))
@@ -131,7 +131,7 @@ impl Group {
         MembershipChange::begin(&self.member).await?.replace(old, new).await
     }
 
-    /// If this server leads, has another member take over. It gives that a second at most.
+    /// If this server leads, asks another member to take over, and waits at most a second for that.
     pub async fn hand_over(&self) {
         handover::give(&self.member).await;
     }

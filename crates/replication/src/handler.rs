@@ -1,7 +1,8 @@
 //! Answers the requests of other servers.
 //!
 //! Questions about this member's state are always answered. Raft's own calls are passed to Raft only if
-//! they are addressed to this member's id, and the member has found out what it may have forgotten.
+//! they are addressed to this member's id. After a restart they also wait until the member has asked
+//! the others what an old disk may have made it forget (see `rejoin`).
 
 use std::sync::Arc;
 
@@ -96,7 +97,8 @@ async fn serve(member: &Arc<Member>, envelope: Envelope, call: Call) -> Result<R
     Ok(Response::Raft { token, reply })
 }
 
-/// Until it has caught up, a member votes as if it held the best log that it heard of.
+/// A restarted member may have lost entries. Until it has caught up, it votes as if it held the longest
+/// log that the others told it of.
 fn check_required_log(member: &Member, request: &VoteRequest<Types>) -> Result<(), String> {
     let memory = member.memory.lock();
     if !memory.caught_up && request.last_log_id < memory.required_log {

@@ -34,7 +34,7 @@ pub async fn run(
         () = live_unless_halted(&member, admissions) => {}
     }
     member.memory.lock().loaded = false;
-    // First, so that Raft is not left waiting for a write.
+    // The store is closed first, so that Raft is not left waiting for a write.
     member.store.close().await;
     stop_raft(&member).await;
     wait_because(&member, Waiting::Stopped);
@@ -109,9 +109,11 @@ async fn start_raft(member: &Arc<Member>) -> Result<Raft, String> {
         backoff: Some("50ms 100ms 200ms ...200ms".into()),
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
-        // Until the log has reached its required log.
+        // Elections are enabled later, once this member's log is as long as any that it may have held
+        // before its restart.
         enable_elect: false,
-        // A follower's log may shrink: its required log makes that safe.
+        // A follower that returns with an old disk has a shorter log than before. That is safe because
+        // it votes as if it still had the longer one (see `rejoin`).
         allow_log_reversion: Some(true),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(snapshot_every),
         max_in_snapshot_log_to_keep: snapshot_every / 4,
@@ -164,7 +166,8 @@ async fn supervise(member: &Member, raft: &Raft) {
     }
 }
 
-/// Lets the member run for election once it has the required log, and serve once it has applied that log.
+/// After a restart, the *required log* is the longest log that this member may once have held. This
+/// lets the member run for election once it has that log again, and serve once it has applied it.
 fn track_catch_up(member: &Member, raft: &Raft, metrics: &Metrics) {
     let (required_log, caught_up, put_back_to) = {
         let memory = member.memory.lock();
@@ -180,8 +183,8 @@ fn track_catch_up(member: &Member, raft: &Raft, metrics: &Metrics) {
     if !caught_up && is_seated && metrics.last_applied >= required_log.max(*seats.log_id()) {
         member.memory.lock().caught_up = true;
     }
-    // If all members are copies, each must go on saying so until a majority has seen that and elected
-    // a leader. The slower ones would otherwise wait for a restore.
+    // If every member runs on a copy of its disk, each must go on reporting that until a leader has
+    // been elected. Otherwise the slower ones would see too few trusted disks, and wait for a restore.
     if caught_up && metrics.last_applied > put_back_to {
         let disk_id = member.store.disk_id();
         let is_copy = |identity: &&Identity| identity.disk_id != disk_id;
@@ -206,7 +209,8 @@ async fn watch_seat(member: &Member) {
     }
 }
 
-/// A member gives up its id only if a committed membership shows that the group no longer has it.
+/// Whether this server may take a new member id. If it has one already, it gives that up only when a
+/// committed membership shows that the group no longer has it.
 pub fn may_join(member: &Member, admission: &Admission) -> Result<(), String> {
     let contents = member.store.contents();
     let in_other_group = contents.charter().is_some_and(|charter| *charter != admission.charter);

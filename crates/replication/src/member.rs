@@ -46,18 +46,20 @@ pub struct Memory {
     pub loaded: bool,
     /// The end of the longest log that this member may once have held. `None` until it has found out.
     pub required_log: Option<LogId>,
-    /// The required log, if every voter was running on a copy of its disk when this member started.
+    /// Equal to `required_log` if every voter was running on a copy of its disk when this member
+    /// started, and otherwise `None`.
     pub put_back_to: Option<LogId>,
     /// Its state machine has reached the required log.
     pub caught_up: bool,
     pub raft: Option<Raft>,
-    /// The token kept for each asker.
+    /// The [token](crate::token) that this member puts in its replies to each other member.
     pub tokens: BTreeMap<MemberId, Token>,
     /// The last token seen from each peer.
     pub first_seen: BTreeMap<MemberId, (Token, FirstSeen<Option<Ballot>>)>,
-    /// Members at whose address somebody else answers.
+    /// Members whose address is now answered by a server with another member id, as after a lost disk.
     pub replaced: BTreeSet<MemberId>,
-    /// The address of the last member that called. An old disk may not know that address.
+    /// The address of the last member that called. After a restart on an old disk, this may be the only
+    /// way to find the present members.
     pub caller: Option<String>,
     pub partial_snapshot: Option<PartialSnapshot>,
 }

@@ -165,7 +165,8 @@ impl RaftNetworkV2<Types> for Peer {
         }
     }
 
-    /// This is also how a candidate learns the tokens before its ballot begins.
+    /// Asks whether a member would vote. The reply also gives the candidate that member's token, which
+    /// it must know before the real vote begins.
     async fn pre_vote(
         &mut self,
         request: VoteRequest<Types>,

@@ -15,7 +15,8 @@
 pub enum Heard {
     /// The voter sent its vote and the end of its log, and its disk is not a copy.
     Trusted,
-    /// It runs on a copy of its disk and has not caught up, or the disk is gone.
+    /// The voter's state cannot be relied on. It runs on a copy of its disk and has not caught up, or
+    /// its disk is gone.
     Forgetful,
     /// Nothing answered.
     Silent,

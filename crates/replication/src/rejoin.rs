@@ -51,9 +51,10 @@ pub async fn rejoin(member: &Member) {
     }
 }
 
-/// Asks again, for a member that sees no leader. The only member that had the required log may have died
-/// with entries that were never committed, or its own seat may have been taken away unannounced.
-/// Returns false if it has no seat any more, or must go on without its only partner.
+/// Asks the others again, when this member has seen no leader for a while. It may be waiting for
+/// entries that were never committed and died with the only member that had them. Or it may have been
+/// removed without being told. Returns false if it was removed, or if it was one of two members and the
+/// other has lost its disk.
 pub async fn reconsider(member: &Member) -> bool {
     let Some(mut survey) = Survey::new(member) else { return true };
     survey.explore(member).await;
@@ -124,7 +125,7 @@ impl Survey {
         self.members().max_by_key(|other| other.last_log_id).unwrap_or(&self.own)
     }
 
-    /// The voters of the best log's membership that were heard.
+    /// Of the voters that the longest log names, those that answered.
     fn voters(&self) -> impl Iterator<Item = &MemberState> {
         let membership = &self.best().membership;
         self.members().filter(|other| membership.voter_ids().any(|id| id == other.member))
@@ -136,8 +137,9 @@ impl Survey {
         logs.fold(Some(self.own.charter.first_entry().log_id), Option::max)
     }
 
-    /// Whether enough were heard of each configuration in the best log's membership. Every change
-    /// of voters passes through a joint one, so no earlier membership can still decide anything.
+    /// Whether enough voters have answered. The voters are those that the longest log names, and during
+    /// a change of members both the old and the new set need enough answers. Every change passes
+    /// through such a joint state, so no earlier set can still decide anything.
     fn judge(&self) -> Result<(), Waiting> {
         let membership = self.best().membership.membership();
         let own = self.own.member;
@@ -158,7 +160,8 @@ impl Survey {
             }
             let forgetful = answers.iter().filter(|answer| **answer == Heard::Forgetful).count()
                 + usize::from(self.own.is_copy && voters.contains(&own));
-            // While the group is being founded, the others have not heard of it yet.
+            // While the group is being founded, the other founders may not know of it yet. That does
+            // not mean that they have lost their disks.
             let has_begun = self.best().last_log_id.is_some_and(|last| last.index > 0);
             if 2 * forgetful > voters.len() && has_begun && !self.all_are_copies() {
                 return Err(Waiting::Restore);

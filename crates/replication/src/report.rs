@@ -45,7 +45,7 @@ pub fn stopped_leading(member: &Member) {
 
 /// Says what Raft is doing.
 pub fn running(member: &Member, metrics: &Metrics) {
-    // Raft's first metrics are blank, which would read as a lost seat.
+    // Raft's first metrics are blank, and would be mistaken for this member having been removed.
     if metrics.membership_config.log_id().is_none() {
         return;
     }
@@ -84,8 +84,8 @@ pub fn is_answering(metrics: &Metrics, id: MemberId) -> bool {
     id == metrics.id || answered.is_some_and(|at| at.elapsed() <= SILENCE)
 }
 
-/// Whether a member answers this leader, and holds nearly all of the log. It must hold the very
-/// last membership, or it would fall back on lost members if the leader were lost too.
+/// Whether a member answers this leader, and holds nearly all of the log. It must hold the latest list
+/// of members. With an older list, it would look for members that are gone if this leader died.
 pub fn is_keeping_up(metrics: &Metrics, id: MemberId) -> bool {
     let matched = metrics.replication.as_ref().and_then(|matched| *matched.get(&id)?);
     let holds_enough = matched >= *metrics.membership_config.log_id()

@@ -29,7 +29,8 @@ pub struct MembershipChange<'a> {
     _turn: tokio::sync::MutexGuard<'a, ()>,
 }
 
-/// While this member leads, finishes interrupted changes and seats wiped servers again.
+/// While this member leads, finishes any interrupted change of members, and adds servers that lost
+/// their disks back to the group.
 pub async fn tend(member: &Member, raft: &Raft) {
     loop {
         sleep(RETRY).await;
@@ -72,7 +73,7 @@ impl<'a> MembershipChange<'a> {
     pub async fn begin(member: &'a Member) -> Result<Self, Error> {
         let turn = member.changing_seats.lock().await;
         let raft = member.raft()?;
-        // A membership before a committed entry is committed too.
+        // Committing an empty entry also commits any earlier change of members.
         let barrier = decide(raft.write_blank()).await?.log_id;
         let current = member.store.contents().membership();
         if current.log_id().is_none_or(|id| id.index > barrier.index) {
@@ -176,7 +177,8 @@ impl<'a> MembershipChange<'a> {
         self.leave_joint().await
     }
 
-    /// Goes on from a joint configuration to its second half, dropping the voters who leave.
+    /// Finishes a change of members, by going from Raft's joint configuration to the new set of voters
+    /// alone.
     async fn leave_joint(&mut self) -> Result<(), Error> {
         let [old, new] = self.current.get_joint_config().as_slice() else { return Ok(()) };
         let mut nodes = self.nodes();

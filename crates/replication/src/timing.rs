@@ -29,8 +29,9 @@ pub fn write_call(bytes: usize) -> Duration {
     ms(1500 + bytes as u64 / 256)
 }
 
-/// How long an election is left undisturbed by one whose vote took `write` to store. With fixed
-/// timeouts alone, disks that are slow enough make every election overtake the one before.
+/// How long a member that has voted waits before it starts an election of its own, if storing the vote
+/// took `write`. With fixed timeouts alone, slow disks would make every election interrupt the one
+/// before.
 pub fn election(write: Duration) -> Duration {
     (3 * write).min(ms(5000))
 }
@@ -51,7 +52,8 @@ pub const SLOW_RETRY: Duration = ms(1000);
 /// A member without a leader for this long asks the others whether it has missed something.
 pub const LEADERLESS: Duration = ms(2500);
 
-/// How long a lone founder listens before it founds: long enough for an election to begin.
+/// How long a lone founder waits for a call before it creates a group. If its group exists already, the
+/// other members start an election within that time.
 pub const LISTENING: Duration = ms(1500);
 
 /// How long a proposal or a read may take before its outcome is called unknown.

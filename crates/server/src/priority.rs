@@ -2,8 +2,9 @@
 //! background work.
 //!
 //! Five more steps of niceness leave a thread about a third of its share, so nothing is starved
-//! outright. The kernel shares time by thread, and there is about one read thread for each core
-//! however large a crowd of trainers is. A few trainers may have up to four more for each core.
+//! outright. The kernel shares time by thread, so this works only because read threads are few: about
+//! one for each core, however many trainers there are. Only while trainers are few does each of
+//! their connections get a thread, up to four for each core.
 
 /// How much nicer than the async runtime the read threads are.
 pub(crate) const READS: i32 = 5;

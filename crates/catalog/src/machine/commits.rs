@@ -9,7 +9,8 @@ use crate::races::{Arbiter, Ruling};
 use crate::{Ack, Births, Commit, EpochRecord, Listing, Refusal, Unsettled, WriteRecord};
 
 impl Catalog {
-    /// `listing` is empty unless the command was [`Command::Settle`](crate::Command::Settle).
+    /// Commits one write. `listing` is empty unless the command was
+    /// [`Command::Settle`](crate::Command::Settle).
     pub(super) fn commit(
         &mut self,
         commit: &Commit,
@@ -62,7 +63,8 @@ impl Catalog {
         Ok(ack)
     }
 
-    /// The arbiter, once the cluster uses a format version that has one.
+    /// The part of the catalog that settles races between writes. It exists only from format version 9
+    /// on.
     pub(super) fn arbiter(&mut self) -> Option<&mut Arbiter> {
         let (is_in_use, newest) = (self.state.layout.uses(SETTLED_RACES), self.state.newest());
         is_in_use.then(|| self.arbiter.get_or_insert_with(|| Arbiter::after(newest)))
@@ -80,7 +82,8 @@ impl Catalog {
     ) -> Option<Ruling> {
         let clock = self.clock.unwrap_or(Time::MIN);
         let horizon = if schema.drops_idle() { schema.horizon(clock) } else { Time::MIN };
-        // Pieces are missing if an earlier copy of this commit took them, and was refused.
+        // A large listing arrives in pieces. They are missing if an earlier copy of this commit used
+        // them up and was refused.
         let is_whole =
             nodes.len() as u64 == listing.count && nodes.is_sorted_by(|a, b| a.id < b.id);
         if !is_whole || !is_alive(commit.active_since, horizon) {
@@ -92,8 +95,8 @@ impl Catalog {
             return None;
         }
         let ruling = arbiter.rule(commit.write, nodes, listing.looked, horizon, schema.owners())?;
-        // A row that is too late to be a node's first is fine for a node that exists. Only the gateway knows
-        // which node has it.
+        // A row whose time is later than the node's first edge is an error only if the node is new. The
+        // catalog does not know which node has that row, so the gateway must look again.
         let has_late_row = commit.times.is_some_and(|it| it.first_row_after_edge > Some(clock));
         let earlier = || record.writes.iter().map(|it| it.nodes.existing.len()).sum::<usize>();
         let fits = ruling.existing.is_empty()
@@ -101,7 +104,8 @@ impl Catalog {
         (fits && !(has_late_row && ruling.was_overtaken)).then_some(ruling)
     }
 
-    /// Gives rows to the nodes that a write creates. The clock must still be the one before the write.
+    /// Assigns row numbers to the nodes that a write creates. Call it before the write has moved the
+    /// clock.
     fn settle(
         &mut self,
         commit: &Commit,

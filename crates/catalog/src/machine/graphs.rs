@@ -79,8 +79,8 @@ impl Catalogs {
         States { root: state(&self.root), graphs: graphs.collect() }
     }
 
-    /// All the catalogs as bytes. Every part but the first holds write keys, and is the very same
-    /// buffer in each later snapshot until those keys expire.
+    /// All the catalogs as bytes. The first buffer has everything but the write keys. Each of the
+    /// others is a segment of keys, and later snapshots return that same buffer until its keys expire.
     pub fn snapshot(&mut self) -> Vec<Bytes> {
         let keys = Vec::from_iter(self.graphs.values_mut().flat_map(|graph| graph.keys.seal()));
         let mut rest = postcard::to_stdvec(self).expect("the catalog is plain data");
@@ -209,8 +209,9 @@ impl Catalogs {
         verdict
     }
 
-    /// Whether this is an unfinished import with string ids, whose companion does not hold them. The
-    /// companion is imported first, and can be dropped until the graph's own import has begun.
+    /// A graph with string ids keeps the strings in a second, hidden graph, which is imported first.
+    /// That one can still be dropped before the main import begins. This says whether an unfinished
+    /// import has lost its strings in that way.
     fn lacks_names(&self, id: GraphId) -> bool {
         let layout = &self.root.state.layout;
         let unfinished = self.graphs.get(&id).filter(|graph| graph.require_graph().is_err());

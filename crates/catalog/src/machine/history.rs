@@ -6,7 +6,8 @@ use shoal_types::{Epoch, GraphId, mix};
 use super::Catalog;
 use crate::{ClusterId, Outcome, Verdict};
 
-/// A mirror that has missed more elections than this is not checked for divergence.
+/// The catalog remembers this many leaders. It cannot tell whether a mirror that has missed more
+/// elections follows another history.
 const MAX_LEADERS: usize = 64;
 
 impl Catalog {
@@ -28,7 +29,8 @@ impl Catalog {
         self.edit().lineage = Lineage::imported(history_id(graph, leader), leader);
     }
 
-    /// Puts an epoch that is being committed on the present leader's branch.
+    /// Records that the present leader committed this epoch, so that it can later be told from an epoch
+    /// of the same number in another history.
     pub(super) fn extend_history(&mut self, epoch: Epoch) {
         let leader = self.state.layout.leader();
         if self.state.layout.lineage.last().nonce != leader {

@@ -76,7 +76,8 @@ impl Catalog {
             server.zone = zone.map(str::to_owned);
             hear(server);
         });
-        // Its disk may be an old one, or empty.
+        // A server that starts may have an old or empty disk, so what it reported as saved no longer
+        // counts.
         self.state.layout.held_by(id).for_each(|partition| self.checkpoints.forget(partition, id));
         Ok(Outcome::Started { incarnation, epoch: self.state.newest() })
     }
@@ -117,7 +118,8 @@ impl Catalog {
         Ok(Outcome::Done)
     }
 
-    /// Refuses a standing that this catalog's graph cannot afford. `false` if it would change nothing.
+    /// Refuses to drain or remove a server that this graph cannot do without. Returns `false` if the
+    /// server already has that standing.
     pub(super) fn allows_standing(
         &self,
         id: ServerId,
@@ -167,7 +169,7 @@ impl Catalog {
         for (&id, server) in &root.servers {
             let own = self.state.layout.servers.get(&id);
             let same_run = own.filter(|own| own.incarnation == server.incarnation);
-            // Each graph keeps a reserve of its own, and so judges for itself whether space is short.
+            // Each graph needs its own amount of free disk, so this flag is not copied from the root.
             let short_of_space = same_run.is_some_and(|own| own.short_of_space);
             let server = Server { short_of_space, ..server.clone() };
             if own == Some(&server) {

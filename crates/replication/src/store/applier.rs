@@ -26,7 +26,8 @@ impl Machine {
     }
 }
 
-/// One run of Raft's hold on the machine. The next run waits for it to be dropped.
+/// Openraft's access to the state machine. Raft may be restarted within a process, and the new one
+/// waits until this has been dropped.
 pub struct Applier {
     pub machine: OwnedMutexGuard<Machine>,
     pub store: Store,

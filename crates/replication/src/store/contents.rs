@@ -65,7 +65,7 @@ impl Contents {
         }
     }
 
-    /// The records that make these contents again, beside the snapshot.
+    /// The records from which these contents can be rebuilt, given the snapshot.
     pub fn records(&self) -> Vec<Record> {
         let entries = self.entries.range(self.snapshot_end().next_index()..);
         (self.identity.clone().map(Record::Identity).into_iter())

@@ -1,10 +1,10 @@
-//! The two files, `log` and `snapshot`, and what can be told from reading them.
+//! The formats of the two files, `log` and `snapshot`, and how damage to them is recognized.
 //!
-//! Both are sequences of frames: a length, a checksum of the length, a checksum of the payload,
-//! and the payload. The first frame names the format and its version. In `snapshot` one more
-//! follows. In `log` each further frame is one write's records, so a power loss can tear only the
-//! last. A bad last frame therefore leaves an *old* disk, which every start allows for. A bad
-//! frame with a good one after it is damage, and the whole disk counts as lost.
+//! Both are sequences of frames: a length, a checksum of the length, a checksum of the payload, and the
+//! payload. The first frame names the format and its version. In `snapshot` one more follows. In `log`
+//! each further frame holds the records of one write, so a power loss can tear only the last. A bad
+//! last frame is ignored, which makes the disk look a little older, and every start is prepared for an
+//! old disk. A bad frame with a good one after it is damage, and the whole disk counts as lost.
 
 use std::io;
 
@@ -142,7 +142,8 @@ fn join_log_to_snapshot(contents: &mut Contents) -> Result<(), Unreadable> {
     if !contents.entries.keys().zip(contents.purged.next_index()..).all(|(key, at)| *key == at) {
         return Err(Unreadable::Damaged("a gap in the log"));
     }
-    // Raft expects a vote no older than the log, which a snapshot ahead of the log file can upset.
+    // Raft expects the stored vote to be at least as new as the last entry. That may not hold if the
+    // snapshot is ahead of the log file.
     if let Some(last) = contents.last_log_id()
         && contents.vote.is_some_and(|vote| vote.leader_id < last.leader_id)
     {

@@ -60,7 +60,8 @@ impl RaftLogStorage<Types> for Store {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let is_new = self.contents().vote.is_none_or(|old| old.leader_id != vote.leader_id);
         self.note([Record::Vote(*vote)]);
-        // That a ballot has won is news, not a promise, so only a new ballot is waited for.
+        // A new vote is a promise, and must be on disk before it is sent. Learning that the same
+        // candidate has won promises nothing, so that is not waited for.
         if is_new {
             let began = Instant::now();
             self.sync().await?;
@@ -92,7 +93,8 @@ impl RaftLogStorage<Types> for Store {
         self.sync().await
     }
 
-    /// The file is cut at the snapshot by the next write, so this record itself never reaches it.
+    /// Drops the entries that a snapshot holds. The next write rewrites the log file without them, so
+    /// this record is never appended to it.
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
         let mut state = self.0.state.lock();
         state.contents.apply(Record::Purge(last));

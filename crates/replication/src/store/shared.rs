@@ -35,7 +35,8 @@ pub(super) struct State {
     pub damaged: bool,
     pub unwritten: Vec<Record>,
     pub waiting: Vec<Done>,
-    /// What the next write must replace. Nothing may be appended to files that were only read.
+    /// Which files the next write must rewrite whole. A file from before this start is always
+    /// rewritten, and never appended to.
     pub due: Due,
     pub failure: Option<String>,
     pub closed: bool,
@@ -103,8 +104,8 @@ impl Store {
         self.0.state.lock().damaged
     }
 
-    /// Whether the election of the last vote may still be under way, if the other members' disks
-    /// are as slow as this one was.
+    /// Whether the election that this member last voted in may still be under way. It assumes that the
+    /// other members take as long to store a vote as this one did.
     pub fn is_electing(&self) -> bool {
         self.0.state.lock().election_ends.is_some_and(|ends| Instant::now() < ends)
     }

@@ -25,7 +25,7 @@ struct Part {
 pub struct SnapshotFiles {
     /// The checksum of `snapshot`, once this process has written it.
     head: Option<u64>,
-    /// By file number, every part that the `snapshot` on disk may name.
+    /// The parts that the `snapshot` file on disk may refer to, by their file numbers.
     parts: BTreeMap<u32, Part>,
     /// How many parts have been scrubbed.
     scrubbed: usize,

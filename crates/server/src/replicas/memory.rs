@@ -2,7 +2,8 @@
 //!
 //! Rows may take what is available, less a reserve for everything else. That is worked out again twice a
 //! second, so when the neighbor lists grow, or another program does, rows give way and are read from disk.
-//! The lists and the nodes cannot give way, so the [headroom](super::headroom) is told what is left for them.
+//! Neighbor lists and the tables of node ids must stay in memory. What is left for them is reported to
+//! [`Headroom`], which refuses writes before it runs out.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
@@ -31,13 +32,14 @@ const WARMING_THREADS: u64 = 8;
 const WARMING_BYTES: u64 = 128 << 20;
 /// The bounds on [`Budget::unsaved_bytes`], which is otherwise a share of the reserve.
 const UNSAVED_BYTES: Range<u64> = 4 << 20..256 << 20;
-/// Lists and nodes may always take this much. It is less than the process needs for itself, so if memory
-/// is full, they are not the cause and refusing them would not help.
+/// Writes are never refused while the neighbor lists and the tables of ids are smaller than this. If
+/// memory is full even then, something else has filled it.
 const GRANTED_BYTES: u64 = 16 << 20;
 const SCRUB_BYTES_PER_S: u64 = 128 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 
-/// What lists and nodes of `fixed_bytes` may still grow into, and how much of that writes must leave free.
+/// How much memory is free for writes, and how much of it must stay free. `fixed_bytes` is the present
+/// size of the neighbor lists and the tables of ids.
 fn gauge(memory: Memory, free: u64, fixed_bytes: u64) -> Gauge {
     if let Some(granted) = GRANTED_BYTES.checked_sub(fixed_bytes) {
         return Gauge { free: free.max(granted), reserve: 0 };

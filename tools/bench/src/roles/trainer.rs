@@ -1,8 +1,8 @@
 //! A trainer: it asks for batches, records when they came and their digests, and drops them.
 //!
-//! Each batch in flight has a thread. Phases differ only in how many there are, and in when the
-//! next batch is due. Computing the digest does not count towards a batch's latency, but its CPU
-//! time is counted.
+//! Each batch in flight has a thread. A run has several phases, which differ only in the number of
+//! batches in flight and in when the next is due. Computing the digest does not count towards a
+//! batch's latency, but its CPU time is counted.
 
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -29,7 +29,7 @@ const OVERLOAD_IN_FLIGHT: u64 = 12;
 /// Keeps a trainer whose calls fail at once from filling its log.
 const REST_AFTER_ERROR: Duration = Duration::from_millis(20);
 
-/// Joins a run as a trainer. `home` is the partition that it wants for home seeds, if it cares.
+/// Joins a run as a trainer. If each trainer takes its seeds from one partition, this one asks for `home`.
 pub fn train(conductor: &str, home: Option<u32>, logs: &Path) -> Result<()> {
     let session = Session::join(conductor, Role::Trainer, home)?;
     let (plan, rank) = (&session.part.plan, session.part.rank);

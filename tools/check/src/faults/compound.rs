@@ -23,7 +23,7 @@ const OUTAGE: Duration = WRITE_TIMEOUT.saturating_add(Duration::from_secs(3));
 const SPELL: Duration = Duration::from_secs(4);
 /// With at least this many servers, the catalog survives losing two and can let one of them rejoin.
 const SERVERS_TO_SPARE_TWO: usize = 5;
-/// The least number of writes that a trap tempts the cluster to forget.
+/// At least this many writes are acknowledged while some servers are cut off and cannot learn of them.
 const BAIT: usize = 40;
 const STORM_BLOWS: usize = 12;
 
@@ -145,8 +145,9 @@ impl Rig<'_> {
         self.trap(ignorant, majority[0], &majority[1..])
     }
 
-    /// Writes are acknowledged while `ignorant` are cut off. Then `dead` die, `forgetful` returns with
-    /// an old or empty disk, and `ignorant` are reconnected: a majority, of which none knows of them.
+    /// Tries to make the cluster forget acknowledged writes. They are made while the `ignorant` servers
+    /// are cut off. Then the `dead` servers die, `forgetful` returns with an old or empty disk, and the
+    /// `ignorant` are reconnected. The live servers are now a majority, and none of them has the writes.
     fn trap(&mut self, ignorant: &[usize], forgetful: usize, dead: &[usize]) -> anyhow::Result<()> {
         self.back_up(forgetful)?;
         self.recorder.phase(&format!("servers {ignorant:?} cut off"), Service::Unknown);
