@@ -1,12 +1,8 @@
 """Redraws every plot from the raw results: `make plots`.
 
-For each folder here that holds reports of `shoal bench`, `plots/FOLDER.svg` compares their
-batches/s. Runs whose labels differ only in a final number are repeats of one bar.
-`plots/headline.svg` sets the `runs.csv` of the peers and the baseline beside that of `one-machine`.
-
-For each timeline, LABEL.csv or LABEL.csv.gz beside LABEL.json, `plots/FOLDER-LABEL.svg` shows waits
-and throughput over time. If there is a LABEL.events, each line of it, `UNIX_TIME what happened`, is
-marked.
+`main` lists the plots. In a bar chart, runs whose labels differ only in a final number are repeats
+of one bar. A timeline, LABEL.csv.gz beside LABEL.json, shows waits and throughput over time. Each
+line of LABEL.events, `UNIX_TIME what happened`, is marked on it.
 """
 
 import csv
@@ -22,7 +18,11 @@ from matplotlib.figure import Figure
 
 HERE = Path(__file__).parent
 BLUE, ORANGE, RED, GREY = "#0072b2", "#e69f00", "#d55e00", "#8c8c8c"
-HEADLINE = {"peers": GREY, "baseline": ORANGE, "one-machine": BLUE}
+HEADLINE = [
+    ("peers/runs.csv", "", GREY),
+    ("one-machine/first-version/baseline.csv", "Shoal's baseline, ", ORANGE),
+    ("one-machine/first-version/runs.csv", "Shoal, ", BLUE),
+]
 LOADS = {"throughput": "full", "barrier": "full", "waits": "half", "overload": "double"}
 # A fixed salt keeps a redrawn file the same, byte for byte.
 rcParams.update({"svg.hashsalt": "shoal", "svg.fonttype": "none", "font.size": 9})
@@ -81,12 +81,8 @@ def draw_bars(name: str, bars: list[tuple[str, list[float], str]]) -> None:
 
 
 def draw_timeline(path: Path) -> None:
-    label = path.name.removesuffix(".gz").removesuffix(".csv")
-    raw = path.read_bytes()
-    text = (gzip.decompress(raw) if path.suffix == ".gz" else raw).decode()
-    if not text.startswith("what,trainer,due_s,done_s,outcome"):
-        return
-    rows = list(csv.DictReader(text.splitlines()))
+    label = path.name.removesuffix(".csv.gz")
+    rows = list(csv.DictReader(gzip.decompress(path.read_bytes()).decode().splitlines()))
     due, done = (np.array([float(row[key]) for row in rows]) for key in ("due_s", "done_s"))
     write = np.array([row["what"] == "write" for row in rows])
     failed = np.array([row["outcome"] != "ok" for row in rows])
@@ -161,25 +157,21 @@ def draw_full_size() -> None:
 
 
 def main() -> None:
-    for folder in sorted(path for path in HERE.iterdir() if path.is_dir()):
-        bars = [(label, runs, BLUE) for label, runs in rates(folder).items()]
-        if len(bars) > 1 and folder.name not in [*HEADLINE, "full-size"]:
-            draw_bars(folder.name, bars)
-        for path in sorted([*folder.glob("*.csv"), *folder.glob("*.csv.gz")]):
-            draw_timeline(path)
-        for path in folder.glob("turnovers.csv"):
-            draw_turnovers(path)
-
     draw_full_size()
-    prefixes = {"peers": "", "baseline": "Shoal's baseline, ", "one-machine": "Shoal, "}
+    scaling = rates(HERE / "full-size/scaling")
+    draw_bars("scaling", [(label, runs, BLUE) for label, runs in scaling.items()])
     draw_bars(
         "headline",
         [
-            (prefixes[folder] + label, runs, color)
-            for folder, color in HEADLINE.items()
-            for label, runs in listed_rates(HERE / folder / "runs.csv").items()
+            (prefix + label, runs, color)
+            for table, prefix, color in HEADLINE
+            for label, runs in listed_rates(HERE / table).items()
         ],
     )
+    draw_timeline(HERE / "full-size/faults.csv.gz")
+    draw_timeline(HERE / "slowest-trainer/stragglers/second-faults.csv.gz")
+    draw_timeline(HERE / "slowest-trainer/stragglers/second-killed.csv.gz")
+    draw_turnovers(HERE / "lasting/soak/turnovers.csv")
 
 
 if __name__ == "__main__":

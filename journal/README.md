@@ -2,6 +2,7 @@
 
 The journal has one entry for each design decision. An entry opens with the problem, the decision and the result. It then gives the options with their
 numbers, and what failed. It tells how things stood when it was written. [docs/](../docs) says how they are now, and [benchmarks/](../benchmarks) has the figures to quote.
+Runs that later ones have replaced are in the history, and an entry gives the `git show` command that prints them.
 
 Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, and keep [the glossary](../docs/glossary.md) at hand. *M* and *L* are the benchmark's
 graphs, of 100 million and a billion edges. *Reasoned about* marks an option that was never built. An option that was built and lost is

@@ -53,7 +53,7 @@ The fear was wrong, since a batch's time grows less than its size. Following by 
 
 ## What balance cannot do
 
-[The runs over capped links](../benchmarks/balance) show two limits.
+[The runs over capped links](../benchmarks/slowest-trainer/balance) show two limits.
 
 - **The barrier costs a fifth even on equal hosts,** with two batches in flight: 39.0 against 48.4 batches/s, and 77% in the simulation. Each step waits for the unluckiest of all batches. So 80% is about the most that dealing can reach at that depth. A balanced loader fetches three ahead by default, but the benchmark keeps to two.
 - **Servers whose links are full delay every rank alike.** With one zone of three dead, all ranks needed 1.9 to 2.2 s for a batch, and there was nobody to give seeds to.

@@ -9,7 +9,7 @@ Nothing could ever be dropped.
 
 ## Where it goes
 
-Half of a payments graph's nodes were imported, merchants included, and the rest were created by their first edge ([benchmarks/window](../benchmarks/window#placing-new-nodes)).
+Half of a payments graph's nodes were imported, merchants included, and the rest were created by their first edge ([benchmarks/lasting](../benchmarks/lasting#placing-new-nodes)).
 
 | newcomers placed | edges cut | over a fresh import |
 | --- | --- | --- |
@@ -40,7 +40,7 @@ That was format version 8. Refusing such writes starved the large ones, and [the
 
 A reader finds its seeds before it has chosen its epoch. That was safe while a handle followed from an id. Now the first look-up returns only nodes that exist at every epoch the reader might choose, and the rest take a second round. Imported seeds never do.
 
-Handles have 40 bits. A stripe uses five bytes an entry once it names one that passes 32. Between processes such a handle takes eight bytes more, which [adds about 9%](../benchmarks/window#handles-of-more-than-32-bits) to the bytes of a batch with rows of 64 floats.
+Handles have 40 bits. A stripe uses five bytes an entry once it names one that passes 32. Between processes such a handle takes eight bytes more, which adds about 9% (`git show f4dec0a:benchmarks/window/README.md`) to the bytes of a batch with rows of 64 floats.
 
 ## Dropping idle nodes
 
@@ -49,7 +49,7 @@ A node exists while its latest row or edge is inside the window. Its owner and i
 We expected to need each node's activity *as of* each epoch. But a write is accepted only if its nodes exist: the commit carries the oldest activity that the gateway saw, and the catalog compares it with the horizon. So if a node's activity has moved on since some epoch,
 the node existed then, and one number for each node answers for all epochs.
 
-The first soak with idle nodes reported 73 wrong batches. It was the oracle, which had left out the times of imported rows ([benchmarks/window](../benchmarks/window#an-earlier-smaller-soak)).
+The first soak with idle nodes reported 73 wrong batches. It was the oracle, which had left out the times of imported rows (`git show f4dec0a:benchmarks/window/README.md`).
 
 Rows are never used again, because caches and old epochs know nodes by handle. Slots are, so that memory follows the living nodes. A slot is freed once no retained epoch, pin or open view can see its node. Its list needs no clearing, since whatever is left in it is outside
 the window. The price is a hash table from handle to slot, in such graphs only.

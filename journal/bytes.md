@@ -15,7 +15,7 @@ aim on L, with a cache of 2%, was 95 MB a batch for shuffled seeds, 60 MB for ho
 ## Where they go
 
 L in 64 partitions on one server, 1.5 batches a second for each trainer, 30 s of warm-up, the full write
-load, every batch checked ([raw](../benchmarks/bytes/full-size.tsv)). Five minutes of writes had come before,
+load, every batch checked (raw: `git show f4dec0a:benchmarks/bytes/full-size.tsv`). Five minutes of writes had come before,
 and had made a shuffled batch 1.7% larger.
 
 | MB a batch | shuffled | home, mean of eight |
@@ -68,7 +68,7 @@ save 0.4 MB, and sorted requests 0.2 MB. That is 1.5% together, for about 4 ms o
 
 **16-bit rows** halve the rest. The owner converts each row as it gathers it, and the cache holds what was sent, one cache for each type. Keeping a
 second, narrow copy on the servers would save the conversion, but take half as much memory again. The oracle rounds by arithmetic and the service by
-bits, and a test holds them to the same answers on three million values. [The runs](../benchmarks/read-cpu) have the examples' scores.
+bits, and a test holds them to the same answers on three million values. The runs (`git show f4dec0a:benchmarks/read-cpu/README.md`) have the examples' scores.
 
 What does save bytes is memory, and company. Three trainers that pool their caches leave 74 MB of rows and not
 91, or 44 and not 61 with home seeds. See also [halos.md](halos.md) and

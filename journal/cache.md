@@ -68,7 +68,7 @@ as written nodes replaced imported ones.
 
 A set remembers four misses. That is enough on L, where a batch brings each set about two. But where a batch is several times the cache, as on M, it wiped every list, so no node was ever seen twice.
 
-| rows fetched, over the old cache's on a fresh import ([raw](../benchmarks/window/cache-options.txt)) | L, fresh | L, doubled | M, fresh | M, doubled |
+| rows fetched, over the old cache's on a fresh import (raw: `git show f4dec0a:benchmarks/window/cache-options.txt`) | L, fresh | L, doubled | M, fresh | M, doubled |
 | --- | --- | --- | --- | --- |
 | before | 1 | 1.034 | 1 | 1.067 |
 | 64 counters of four bits for each set, as in TinyLFU | 1.007 | 1.035 | 1.006 | 1.027 |
@@ -77,12 +77,12 @@ A set remembers four misses. That is enough on L, where a batch brings each set 
 
 We expected the counters to win, and built them first. They take 3% of the cache from every graph, and gained nothing on L. A row at the margin is read only about three times as often as the average one, so counting tells them apart slowly.
 The rows that matter most are far more popular than that, and a sample of the misses finds them. The option that we kept takes no memory. It learns a little more slowly when the cache is large.
-We tried about thirty settings, on one graph with seed 1. The [measurement on real servers](../benchmarks/window#bytes-after-writes-have-doubled-the-nodes) has other sizes and more partitions, but the same generator.
+We tried about thirty settings, on one graph with seed 1. The [measurement on real servers](../benchmarks/lasting#bytes-after-writes-have-doubled-the-nodes) has other sizes and more partitions, but the same generator.
 
 Servers could also send each written node's degree with its row, which would rank it at once. We did not build that. It changes the wire, costs a look-up for every row, and could win at most the 2% that is left.
 
 One weakness remains. A client mostly bypasses a cache whose hits are under 4% after about 25 batches. If every node is a written one and a batch is eight times the cache, the cache may still be learning by then, and goes on at a sixteenth of the pace.
-That happened in the measurement of [wide handles](../benchmarks/window#handles-of-more-than-32-bits), where the cache could have saved about 5%.
+That happened in the measurement of wide handles (`git show f4dec0a:benchmarks/window/README.md`), where the cache could have saved about 5%.
 
 ## When the seeds move
 
@@ -99,7 +99,7 @@ an area poorly, and the rows of other communities were never in the way, since a
 | a community of another partition | 77%, 81% | 79%, 84% | **90%, 95%** |
 | another community of the same partition | 91%, 92% | 81%, 84% | **91%, 92%** |
 
-The steady traffic is the same in all three, to within 0.1 MB a batch ([raw](../benchmarks/cache)).
+The steady traffic is the same in all three, to within 0.1 MB a batch (raw: `git show f4dec0a:benchmarks/cache/README.md`).
 
 ## A cache that knows the coming batches
 

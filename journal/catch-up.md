@@ -45,10 +45,10 @@ waits 25 ms for it before asking a peer, and stops asking the moment that it com
 They now have no rate (`replicas/transfer.rs`). Each piece is asked of the next peer that has the file, and is followed by a pause if it took more than twice
 as long as that peer's quickest. We chose delay as the signal because it needs no setting and covers links, disks and cores alike. A
 setting for the link's speed, or the servers' own count of reads (both reasoned about), would each see only one of them. On an idle cluster, 1,164 MiB are now
-refilled in 1.1 to 1.2 s against 12.0 to 12.1 ([benchmarks/placement](../benchmarks/placement)). What the faster copy costs a busy cluster was not measured separately. Files are written in aligned pieces of 2 MiB,
+refilled in 1.1 to 1.2 s against 12.0 to 12.1 ([benchmarks/faults](../benchmarks/faults#refilling-a-server)). What the faster copy costs a busy cluster was not measured separately. Files are written in aligned pieces of 2 MiB,
 since Linux maps only such files in huge pages.
 
-**A copy yields to reads.** At full load a rebuild [cost 12.2% of the batches](../benchmarks/stragglers), half of that for the dead server. A copy's
+**A copy yields to reads.** At full load a rebuild cost 12.2% of the batches (`git show f4dec0a:benchmarks/stragglers/README.md`), half of that for the dead server. A copy's
 reading, writing and checking had the priority of writes. They now have that of compaction; only its calls do not. Four servers shared four cores
 that readers kept full, and one came back empty and copied 795 MB. Four runs of each, on a machine whose speed wandered:
 
@@ -59,7 +59,7 @@ that readers kept full, and one came back empty and copied 795 MB. Four runs of 
 
 The work is the same, and only spread out. So the price is that on servers with no idle time, a partition has two replicas for up to three times as long. A lower rate
 would have cost that on idle ones too. With over 16 readers a core, readers are as nice as upkeep or nicer, so the gain will be less. That was the case on the
-separate machines. A [second run](../benchmarks/stragglers#a-second-run-after-the-last-fixes) there lost 8.8% while rebuilding, 6.0% of it for the dead server. It was on other machines, so not all of the gain need be this.
+separate machines. A second run (`git show f4dec0a:benchmarks/stragglers/README.md`) there lost 8.8% while rebuilding, 6.0% of it for the dead server. It was on other machines, so not all of the gain need be this.
 
 Only steps of 256 KiB or more yield. At first all did, and on a machine with ten runnable threads for each core three tests of tiny moves ran out of time:
 a move is dozens of small steps in a row, and each waited for a core by itself.

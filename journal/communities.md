@@ -27,7 +27,7 @@ means nothing until the graph is imported again.
 
 ## What it saves
 
-MB of rows for one batch of L, replayed through the real partitioner and cache ([benchmarks/cache](../benchmarks/cache)):
+MB of rows for one batch of L, replayed through the real partitioner and cache (`git show f4dec0a:benchmarks/cache/README.md`):
 
 | seeds | in the batch | fetched by a lone trainer | fetched by three trainers beside a server |
 | --- | --- | --- | --- |

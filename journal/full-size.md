@@ -8,7 +8,7 @@
 
 ## Background
 
-64 servers of two cores, 200 trainers of one, and L. The final figures are in [benchmarks/first-full-size](../benchmarks/first-full-size). Those
+64 servers of two cores, 200 trainers of one, and L. The final figures are in `git show f4dec0a:benchmarks/first-full-size/README.md`. Those
 here are single short runs whose batches were not checked. 64 servers on one machine, and 16 on separate ones, had shown none of this.
 
 ## The writes fell behind
@@ -54,7 +54,7 @@ For the rest, the read now asks the replicas that have not spoken, in one small 
 the same: a majority of every partition, without the server that returned. So this can only add witnesses. The round ends as soon as a replica that it
 needs is late, refuses, or turns out to have returned too, and then the read begins again as before. That costs one hedge's delay at the end of a real trap, and never over half a second.
 In `a_read_does_not_begin_again_for_a_server_that_it_can_do_without`, 8 reads of 12 began again before, and none does now. This too was not run at full size.
-At [half the size](../benchmarks/half-size), the two changes took the p99 during a rebuild from 2.8 s to 1.6, and the worst batch from 4.8 s to 2.3.
+At half the size (`git show f4dec0a:benchmarks/half-size/README.md`), the two changes took the p99 during a rebuild from 2.8 s to 1.6, and the worst batch from 4.8 s to 2.3.
 
 ## Where the time goes
 

@@ -42,7 +42,7 @@ right. The graph grew from run to run, so bytes are for each node of a batch; it
 | boundary lists | 182; 159 | 158; 128 | 143; 154 | 101; 124 | 5 | 7.4 to 9.4 |
 | hub lists | 182; 161 | 158; 128 | 143; 153 | 102; 124 | 5 | 8.7 to 9.2 |
 
-Each is one run of 4 s on a busy machine, so the CPU is rough ([every run](../benchmarks/bytes/halos.tsv); three
+Each is one run of 4 s on a busy machine, so the CPU is rough (every run: `git show f4dec0a:benchmarks/bytes/halos.tsv`; three
 stalled, and were made again). A trainer's own CPU was 13 to 20 ms a batch throughout. Any halo makes a batch 80
 to 110 ms staler. One seed takes five rounds and 61 to 67 calls with any lists, and six rounds with rows.
 

@@ -56,7 +56,7 @@ for L at 450 MB/s, but needs a second upload path; shares do the same with none.
 
 We first emulated one, with `ulimit -m` and a script that kept paging out the colder half of each file. It was exact, and 39 times
 slower, on a busy machine: the script also threw out pages that a kernel would have kept. A machine that really has half
-is [7 times slower](../benchmarks/import/README.md#a-servers-memory), so the script is gone.
+is 7 times slower (`git show 429ff18:benchmarks/import/README.md`), so the script is gone.
 
 ## What went wrong
 

@@ -4,12 +4,12 @@
 
 **The decision.** Allocate with jemalloc, move rows together after a peak, report the kernel's own figure, and delete a part once every replica has checkpointed it.
 
-**The result.** Through 24 turnovers of M on eight machines, memory stayed within 7% of its mean, and `shoal status` within 1% of the kernel. Disk and speed missed their limit of 10%, and the full hour has not been run ([benchmarks/window](../benchmarks/window#the-soak)).
+**The result.** Through 24 turnovers of M on eight machines, memory stayed within 7% of its mean, and `shoal status` within 1% of the kernel. Disk and speed missed their limit of 10%, and the full hour has not been run ([benchmarks/lasting](../benchmarks/lasting#the-soak)).
 
 ## The allocator
 
 One run of ten minutes had all three allocators at once, each preloaded into two or three of the eight servers. The servers hold equal shares of M and see the same load.
-The table has each server's private memory beyond what its replicas account for, in MB ([raw](../benchmarks/memory#allocators)).
+The table has each server's private memory beyond what its replicas account for, in MB (raw: `git show f4dec0a:benchmarks/memory/README.md`).
 
 | servers that were not restarted | turnover 2 | 3 | 4 | 5 | 6 |
 | --- | --- | --- | --- | --- | --- |
@@ -56,7 +56,7 @@ Servers that were short of disk already dropped these, and now all do. In turnov
 
 ## The first hour failed, and found a bug
 
-Fourteen minutes into the first attempt, replicas on three servers [halted](applying.md) at about the same epoch, and one partition stopped taking writes for good ([raw](../benchmarks/window#the-first-attempt)).
+Fourteen minutes into the first attempt, replicas on three servers [halted](applying.md) at about the same epoch, and one partition stopped taking writes for good (raw: `git show f4dec0a:benchmarks/window/README.md`).
 Their peers applied the same epochs without trouble, so the three must have been reading another log of epochs. We take it that they all followed the fifth member of the catalog, whose state had diverged. A later fault wiped its disk, so we could not look.
 
 The other members' snapshots differed in one number. The arbiter's count of remembered nodes should have been zero, and was 84, -9 and -2. We first suspected the queue that it counts, but no random sequence of pushes and pops broke that.

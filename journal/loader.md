@@ -62,7 +62,7 @@ Ranks that are each bound to cores of their own get too small a share, since it 
 At a depth of eight, a quarter of the trainer's CPU went into zeroing new arrays. The pool kept 24 idle mappings, a batch has four, and batches
 finish in bursts. So it freed mappings that it then had to make again. A higher limit would keep that memory in every program that once held many batches.
 A limit that the loader sets would not help threads that call `sample`. So the pool raises its own limit by one each time that it has to make a mapping like one that it freed.
-[The counts](../benchmarks/training/new-arrays.txt) fall to nearly none by the third pass at any depth, where they stayed at 6 to 54 in 100 batches.
+The counts (`git show f4dec0a:benchmarks/training/new-arrays.txt`) fall to nearly none by the third pass at any depth, where they stayed at 6 to 54 in 100 batches.
 
 ## What is in Rust and what in Python
 

@@ -5,12 +5,12 @@
 **The decision.** Servers still gather rows into the trainer's array. A row now goes from where it lies to the array or the socket in one pass.
 
 **The result.** A miss. In three alternating, checked runs, `ad614cf` made a median of 132 batches/s with same-host reads against 140, which is within
-the noise. Over sockets it made 95.1 against 98.5, and was slower in every round ([runs](../benchmarks/read-cpu)). Three earlier, unchecked
+the noise. Over sockets it made 95.1 against 98.5, and was slower in every round (runs: `git show f4dec0a:benchmarks/read-cpu/README.md`). Three earlier, unchecked
 comparisons gave 118 against 132, 146 against 118, and 99 against 108 on the same host, and 81 against 93, 88 against 95, and 70 against 88 over sockets.
 
 ## Why the checksums' time did not come back
 
-When they went, loops that had not changed became slower: labelling, the digest and the draws. [A probe](../benchmarks/read-cpu/memory.c) suggests why.
+When they went, loops that had not changed became slower: labelling, the digest and the draws. A probe (`git show f4dec0a:benchmarks/read-cpu/memory.c`) suggests why.
 On 16 cores of Zen 3, memory moves about 105 GB/s in all. In ns for a row of 256 bytes:
 
 | | 1 thread | 16 threads |

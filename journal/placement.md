@@ -11,7 +11,7 @@ partition for each server.
 ## Where replicas go
 
 We expected to need several partitions for each server. So we first computed, for 64 servers, the busiest server's load over the mean when
-readers choose replicas well (`cargo run -p shoal-catalog --example placement`; raw figures in [benchmarks/placement](../benchmarks/placement)).
+readers choose replicas well (`cargo run -p shoal-catalog --example placement`; raw figures in `git show f4dec0a:benchmarks/placement/spread.csv`).
 This is arithmetic about what a placement allows, and not a measurement of what clients achieve.
 
 | placement | fatal pairs, of 2,016 | peers of a server | one server dead | four neighbors at a quarter of the speed | speeds from 1 to 2, worst of 200 |
@@ -47,7 +47,7 @@ Growing from 64 servers in four zones, with every planned move carried out:
 | 192 | 1.20, 2.00 | 1.00, 1.00 | 192, 765 |
 | 256 | 1.34, 1.33 | 1.00, 1.00 | 192, 768 |
 
-By this arithmetic, one partition for each server already lets reads double. [Measured](../benchmarks/placement) from 8 servers to 16, they rose only 1.4 to 1.65 times. More partitions give finer steps of memory and further growth. They cost a part for each
+By this arithmetic, one partition for each server already lets reads double. [Measured](../benchmarks/full-size/scaling) from 8 servers to 16, they rose only 1.4 to 1.65 times. More partitions give finer steps of memory and further growth. They cost a part for each
 partition in every write, a piece for each in every call, and more fatal pairs once replicas have moved. So they are for users who ask.
 The planner moves a replica only to a server with two fewer, and never into a zone that has the partition, so it can stop short: at 192 servers a few stay empty.
 

@@ -8,7 +8,7 @@ And 64 writers that shared 1% of their new nodes fell from 1,119 writes a second
 (`crates/catalog/src/races.rs`). This is format version 9.
 
 **The result.** The large writes commit (`crates/cli/tests/promises/races.rs`). With the old format the same test lost 66 attempts at one gateway, and never committed its first write.
-The 64 writers now keep 97% of their rate, against a target of 80%: 2,080 writes a second with shared nodes, and 2,144 without ([benchmarks/window](../benchmarks/window#writers-that-share-new-nodes)).
+The 64 writers now keep 97% of their rate, against a target of 80%: 2,080 writes a second with shared nodes, and 2,144 without ([benchmarks/writes](../benchmarks/writes#writers-that-share-new-nodes)).
 
 ## The options
 

@@ -66,7 +66,7 @@ for five in the C program, and the id would then be another random line, at 7 ns
 not the limit, as [we had thought](memory-bound.md). The draw and the look-up of rows were still waiting for misses, and prefetching further ahead gained nothing.
 
 **The decision.** Every chain of misses is followed one link at a time for a block of nodes, and each link is fetched by a loop that does nothing else.
-[The results](../benchmarks/read-cpu) are in the benchmarks, and [kernels.txt](../benchmarks/read-cpu/kernels.txt) has every figure below.
+`git show f4dec0a:benchmarks/read-cpu/README.md` prints the results, and `git show f4dec0a:benchmarks/read-cpu/kernels.txt` has every figure below.
 
 ### What limits a miss
 
@@ -125,7 +125,7 @@ We then measured inside real servers. Each piece of a request took one of fourte
 **The problem.** The main job still missed its targets on one machine, and whole runs differ too much to show a gain of a few percent.
 
 **The method.** All variants were built into one program, and every process chose among them by the clock, for 1.5 s each. So they shared a cluster and met the same
-noise. On Zen 5 that resolved about 1%. On the Zen 3 machine it resolved only 3%, and no variant stood out there. [variants.txt](../benchmarks/read-cpu/variants.txt) has every figure.
+noise. On Zen 5 that resolved about 1%. On the Zen 3 machine it resolved only 3%, and no variant stood out there. `git show f4dec0a:benchmarks/read-cpu/variants.txt` has every figure.
 
 **The guess.** A probe showed that these virtual machines translate addresses in pages of 4 KiB even where the guest has huge pages: 16,384 lines took 7 ns each side by
 side, 15 ns a page apart, and 45 ns sixteen pages apart. Over half of the time of finding rows is on the first prefetch of each row. So we expected that visiting fewer pages would pay.

@@ -95,7 +95,7 @@ to kernels and chunks below, then with the choice of replica put right too.
 So sockets gained about a tenth and a lone batch about as much, each in two rounds of three. **With same-host reads no gain shows.** The
 profiles had promised a tenth there too, which is less than these runs differ by.
 
-In [runs of a minute beside the peers](../benchmarks/one-machine), on another machine than before, only the lone batch's gain could be seen.
+In runs of a minute beside the peers (`git show f4dec0a:benchmarks/one-machine/README.md`), on another machine than before, only the lone batch's gain could be seen.
 
 **Kernels.** These are from two clusters run at once on the same 16 cores of Zen 5, in ms of CPU a batch. They are hints.
 

@@ -29,7 +29,7 @@ among its batches instead, which needs no ids and no cancel message, so the fram
 ## A few readers keep their threads
 
 The pool made reads over sockets slower. Between `f0fc90f` and its parent, the kernel's two copies went from 7.8% of the cores to 11.6%. With a
-thread for each connection again, the same code made 1.08, 1.09 and 1.18 times the batches ([raw](../benchmarks/read-cpu/transport.txt)).
+thread for each connection again, the same code made 1.08, 1.09 and 1.18 times the batches (raw: `git show f4dec0a:benchmarks/read-cpu/transport.txt`).
 Our reading is that Linux brings two threads that wake each other onto one core, where the bytes stay in the cache, and that a pool hides
 those pairs from it. No hardware counters confirm that, and it may matter only where trainers and servers share a machine.
 
@@ -72,7 +72,7 @@ backlog while the connection that has been idle longest is closed. Its client co
 Niceness protects writes from the readers' CPU, but not from their bytes. Each call could have 512 KiB in flight, all of it in the link's queue, and
 a write crosses that queue several times. On separate machines with full links, acknowledgements had become nearly twice as slow. The calls under
 way now share 4 MiB, and none gets less than a chunk. On a link shaped to 6 Gbit/s, with 24 trainers, the median acknowledgement went from 387, 369 and
-347 ms to 241, 210 and 181, and the batches/s stayed at 33 to 35 ([raw](../benchmarks/read-cpu/full-link.txt)). It has not been tried on separate machines.
+347 ms to 241, 210 and 181, and the batches/s stayed at 33 to 35 (raw: `git show f4dec0a:benchmarks/read-cpu/full-link.txt`). It has not been tried on separate machines.
 
 ## What went wrong
 

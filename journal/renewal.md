@@ -4,7 +4,7 @@
 
 **The decision.** An export records every bookmark as of its epoch, and the import gives them to the new graph. Each feed then runs against the new graph as it would after a crash. The names are swapped when it has caught up.
 
-**The result.** [The procedure](../docs/renewal.md) adds one call and one option. After it, a batch moves within 2% of the bytes that it does after an import of everything ([benchmarks/window](../benchmarks/window#bytes-after-writes-have-doubled-the-nodes)).
+**The result.** [The procedure](../docs/renewal.md) adds one call and one option. After it, a batch moves within 2% of the bytes that it does after an import of everything ([benchmarks/lasting](../benchmarks/lasting#bytes-after-writes-have-doubled-the-nodes)).
 
 ## Which writes does an export hold?
 

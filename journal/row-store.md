@@ -8,7 +8,7 @@ overwrite under a reader. Speed fell sevenfold when the files outgrew memory.
 comes from disk. A written row goes into a new frame, so bytes never change under a reader, and the server copies a row once: from its frame to the socket or the
 trainer's matrix. The same index answers "as of a time", and lets any row be absent from memory.
 
-**The result.** A partition of production size serves 11 s after a restart, and compaction does not slow its reads. With memory for half of its rows a server is exact, but [six times slower](../benchmarks/memory#memory-for-half-of-the-rows) ([benchmarks/memory](../benchmarks/memory)).
+**The result.** A partition of production size serves 11 s after a restart, and compaction does not slow its reads. With memory for half of its rows a server is exact, but [six times slower](../benchmarks/lasting#memory-for-half-of-the-rows) ([benchmarks/lasting](../benchmarks/lasting)).
 
 ## The shape
 

@@ -81,4 +81,4 @@ before overwriting it. They are used wherever rows are a whole number of cache l
 ## What it bought
 
 On those 8 cores, on M with writes: 92 batches/s and 5.4 MB over sockets, against 76 and 37 MB for sockets
-with a pooled cache. One run each; [benchmarks/one-machine](../benchmarks/one-machine) has the alternating runs on 16 cores.
+with a pooled cache. One run each; `git show f4dec0a:benchmarks/one-machine/README.md` has the alternating runs on 16 cores.

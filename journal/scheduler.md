@@ -8,7 +8,7 @@ connections to each server, the first of which is opened by `connect`.
 
 **The result.** A trainer's descriptors grow 1.5 times from 2 batches in flight to 12, where they grew 4.9 times. On 8 cold servers with TLS,
 all 28 trainers had a batch within 2.9 s, where they took up to 4.1 s and one read failed. [The simulator](simulation.md) runs the same
-code. The figures are in [benchmarks/read-path](../benchmarks/read-path).
+code. The figures are in `git show f4dec0a:benchmarks/read-path/README.md`.
 
 ## Where to cut
 

@@ -18,7 +18,7 @@ rows, and its successor lies in one of many files. Nearly every page of all of t
 
 All three were built. One of M's partitions took thirty minutes of its writes, with ten minutes of retention and a pin
 (`cargo bench -p shoal-graph --bench kernels -- soak`). Each ran once on a shared machine, so the times are only hints.
-The raw results are in [benchmarks/soak/one-partition.txt](../benchmarks/soak/one-partition.txt).
+The raw results are in `git show f4dec0a:benchmarks/soak/one-partition.txt`.
 
 | | memory over the goal: means of 3 minutes | worst moment | anonymous, MB | written, GB | compacting, s | reads at the end, ms |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -67,8 +67,8 @@ reads use, and not yet a size of machine at which they keep their speed.
 
 ## On a cluster
 
-In [thirty minutes of M](../benchmarks/soak) the servers ended at 23.9 GB in place of 37.2, against a goal of 28.6. Batches a second
-[did not change measurably](../benchmarks/writes#longer-runs-before-and-after-settling): we had hoped for a gain, but the runs differ by more than any. Three servers
+In thirty minutes of M (`git show f4dec0a:benchmarks/soak/README.md`) the servers ended at 23.9 GB in place of 37.2, against a goal of 28.6. Batches a second
+did not change measurably (`git show f4dec0a:benchmarks/writes/README.md`): we had hoped for a gain, but the runs differ by more than any. Three servers
 under `ulimit -m` gave 305 right batches while they outgrew it, and the one that we watched made its copies and gave them up.
 
 ## What a review found

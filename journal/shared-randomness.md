@@ -21,7 +21,7 @@ entries is drawn from in the usual way.
 
 ## Bytes
 
-A tenth of L with a tenth of the seeds, times ten, with writes ([raw](../benchmarks/bytes/draws.tsv)). Our cache is
+A tenth of L with a tenth of the seeds, times ten, with writes (raw: `git show f4dec0a:benchmarks/bytes/draws.tsv`). Our cache is
 slow to follow a seed that changes, so the last column is for the best of three that count every row's reads.
 
 | MB a batch | rows, shuffled | over the network, shuffled | home | rows left by the best cache, shuffled |

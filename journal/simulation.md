@@ -8,7 +8,7 @@ that shares no code with the scheduler checks each read against what the servers
 of the source, so the product has no switches for them.
 
 **The result.** It predicted the batches a second of two real runs within 14% and 1%, and it catches eleven planted bugs of eleven. It found one
-real bug, and one in a policy that we were about to ship. [benchmarks/read-path](../benchmarks/read-path) has the figures.
+real bug, and one in a policy that we were about to ship. [benchmarks/faults](../benchmarks/faults#simulated-reads) has the figures.
 
 ## The model
 
@@ -35,8 +35,8 @@ wrote, and no loader moved an epoch. Both now do.
 
 Each figure is the mean of two seeds, so a difference of a few percent means nothing. "Use" is the share of the servers' links that carried
 useful bytes; on the small machines the cores allow about 0.77. The runs were made as the scheduler changed, and each is beside the version of
-its moment (`policies-1.jsonl` to `policies-3.jsonl`). `python tools/simulator/variants.py policies` repeats them on the present one,
-and `policies-4.jsonl` has the first eleven of those.
+its moment (`git show f4dec0a:benchmarks/read-path/simulated/policies-1.jsonl`, and 2 and 3). `python tools/simulator/variants.py policies` repeats them on the present one,
+and [policies.jsonl](../benchmarks/faults/simulated/policies.jsonl) has the first eleven of those.
 
 | removed | with it | without |
 | --- | --- | --- |

@@ -11,7 +11,7 @@
 A batch makes about 200 calls and waits for the slowest, and a training step waits for the slowest of 200 batches. Every
 replica gives the same bytes, so any call can go to any of three. But a trainer on one core gets about one batch a second,
 so it knows little about any one server, and it is often itself the bottleneck, when every server looks slow.
-[benchmarks/stragglers](../benchmarks/stragglers) has the figures for what was kept.
+`git show f4dec0a:benchmarks/stragglers/README.md` has the figures for what was kept.
 
 ## Two policies
 

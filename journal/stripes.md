@@ -5,8 +5,8 @@ everything, and held up checkpoints meanwhile. A list stopped all three replicas
 
 **The decision.** The same two pieces for each list, but for one *stripe* of about 32 MiB at a time. Times and edge data are columns beside the neighbors. Stripes are read into the server's own memory and checked once.
 
-**The result.** On a partition of 1.25 billion entries, 13.0 to 13.5 entries are rewritten for each new one, and compaction moves the p99 of a read by 1% at most ([benchmarks/memory](../benchmarks/memory)).
-[benchmarks/window](../benchmarks/window) has a window that turns over 24 times on M, and the speed of windowed and aged graphs. The price is that the lists must fit in memory.
+**The result.** On a partition of 1.25 billion entries, 13.0 to 13.5 entries are rewritten for each new one, and compaction moves the p99 of a read by 1% at most ([benchmarks/lasting](../benchmarks/lasting)).
+[benchmarks/lasting](../benchmarks/lasting) has a window that turns over 24 times on M, and the speed of windowed and aged graphs. The price is that the lists must fit in memory.
 
 ## Options
 
@@ -46,7 +46,7 @@ cache line, which takes about four steps when times are even. After four guesses
 ## A window that costs little to read
 
 The main job on a windowed graph made two thirds of a plain graph's batches. A profile of M had three causes of about equal size: the search for the window's start in every list, a second cache miss for each sampled entry's time, and
-carrying the times to the trainer together with compaction. The figures below are shares of a profile, in units in which a whole plain batch is 200 ([profiles](../benchmarks/window/compare/profiles.txt)). They are hints from single runs on two machines, and [the benchmark](../benchmarks/window#windowed-and-aged-graphs-beside-a-young-one) has the result.
+carrying the times to the trainer together with compaction. The figures below are shares of a profile, in units in which a whole plain batch is 200 ([profiles](../benchmarks/lasting/window/profiles.txt)). They are hints from single runs on two machines, and [the benchmark](../benchmarks/lasting#windowed-and-aged-graphs-beside-a-young-one) has the result.
 
 | finding the window's start | |
 | --- | --- |

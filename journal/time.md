@@ -3,7 +3,7 @@
 **The problem.** A batch about an old payment held everything that had happened since, so a model learned from the future. **The decision.** An edge's time is when Shoal knew it. The catalog
 keeps one clock for each graph, and whatever is late gets the clock as its time. Each seed has its own subgraph, and the owners say which version of each row it needs.
 **The result.** The same nodes, edges and attributes as PyG's temporal sampler, at 2.3 to 2.6 times its batches a second. That was 46 to 60% of the plain job's nodes a second, and is 56 to 63% with [the staged kernels](read-kernels.md), against
-the 60% that we wanted. [benchmarks/time](../benchmarks/time) has the runs, and [docs/time.md](../docs/time.md) the rules.
+the 60% that we wanted. `git show f4dec0a:benchmarks/time/README.md` has the runs, and [docs/time.md](../docs/time.md) the rules.
 
 ## Where a late edge gets its time
 

@@ -8,11 +8,11 @@ has for the kernel's TLS. `protocol/src/tls/records.rs` frames the records, and 
 sent, or the frame that is read. What travels is plain TLS 1.3, after eight bytes that say "a reader follows".
 
 **The result.** A miss. In three checked runs TLS cost 10%, 14% and 26% of the batches/s, against a target of 8%. It cost `aad1a64` 17%, 21% and 18%,
-so no gain has been shown ([runs](../benchmarks/read-cpu)).
+so no gain has been shown (runs: `git show f4dec0a:benchmarks/read-cpu/README.md`).
 
 **Against plain rustls** they do pay. With the variants taking turns on one cluster, a batch of M took 207 ms of CPU with our records, 227 with
 rustls on *ring* and 236 with rustls on AWS-LC, on a processor without AVX-512. On Zen 5 it took 119, 136 and 130
-([raw](../benchmarks/read-cpu/transport.txt); those batches were not checked). That saves 9% over the better rustls on each, and the better library differs
+(raw: `git show f4dec0a:benchmarks/read-cpu/transport.txt`; those batches were not checked). That saves 9% over the better rustls on each, and the better library differs
 between them. We had agreed to delete the records unless they saved 5%, so they stay.
 
 ## Options

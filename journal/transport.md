@@ -11,7 +11,7 @@ and a runtime thread for each batch in flight, work on blocking threads, and (fo
 to keep freed memory.
 
 **The result.** M on 16 cores, sockets only, a 2% cache, the full write load, every batch checked;
-alternating runs of 12 s, each with its own cluster ([raw](../benchmarks/transport/runs.json)).
+alternating runs of 12 s, each with its own cluster (raw: `git show f4dec0a:benchmarks/transport/runs.json`).
 
 | | frames | gRPC |
 | --- | --- | --- |

@@ -15,7 +15,7 @@ disk, and 9.4 cores. The profile had no peak. It was wake-ups, system calls and 
 
 The timers and the single gateway described here have since changed: see [small-writes.md](small-writes.md).
 
-Figures on M are in [benchmarks/writes](../benchmarks/writes), and predate 951aaae. The others here are single short runs on a shared
+Figures on M are in `git show f4dec0a:benchmarks/writes/README.md`, and predate 951aaae. The others here are single short runs on a shared
 machine, and only hints.
 
 ## Options
@@ -90,7 +90,7 @@ cost, so reads of a written graph are not what is slow. Each figure below is fro
 We guessed that appends waited for lines that readers on other cores held. But two thirds of their time was in the
 prefetches themselves, which points to misses in the TLB, and those are dear in a virtual machine.
 
-The cost was 11.3 to 12.3% afterwards, and 10.4 to 14.8% before, in [alternating runs](../benchmarks/writes): no gain that can be shown.
+The cost was 11.3 to 12.3% afterwards, and 10.4 to 14.8% before, in alternating runs (`git show f4dec0a:benchmarks/writes/README.md`): no gain that can be shown.
 About half of what is left is gRPC and Raft, with their system calls and wake-ups. Raft's messages are each a call of
 their own. Putting them on a line, as questions between replicas are, is the next thing to try.
 
@@ -107,7 +107,7 @@ nothing. Without the knock, the test of a rolling restart fails.
 
 ## A leader that is cut off
 
-With the leader cut off, a write once waited 6.3 s [at full size](../benchmarks/first-full-size), and 2.9 s in [the audit](audit.md). The limit is 3 s,
+With the leader cut off, a write once waited 6.3 s at full size (`git show f4dec0a:benchmarks/first-full-size/README.md`), and 2.9 s in [the audit](audit.md). The limit is 3 s,
 and the election takes one. We took these for one problem, and they were two.
 
 **Writes scattered.** Each overdue write chose its second server at random, and new writes went on trying the silent one first. So for some seconds there

@@ -1,4 +1,4 @@
-"""Prints a line of runs.csv for each phase of some reports of `shoal bench`.
+"""Prints a line of CSV for each phase of some reports of `shoal bench`.
 
 A run with a flaw, such as a wrong batch, has no batches/s. Nor has one against a cluster that was
 already up any CPU time, since its servers' is not known.

@@ -2,7 +2,7 @@
 # One suite of runs of M, on cores 0 to 15: run.sh SUITE SEED OUT
 #
 # Every batch is checked once the servers have stopped. The reports go to the folder OUT, and a line for
-# each of their phases, as in runs.csv, is printed.
+# each of their phases, as in first-version/runs.csv, is printed.
 set -eu
 suite=$1 seed=$2 out=$3
 shoal=${SHOAL:-target/release/shoal} size=${SIZE:-M} port=${PORT:-12000}

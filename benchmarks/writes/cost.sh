@@ -2,7 +2,7 @@
 # The share of M's batches that the write load takes: cost.sh SEED OUT
 #
 # One cluster, on cores 0 to 15, runs without writes, with them, and without again. Then every batch is
-# checked, the reports go to OUT, and a line for each is printed, as in ../one-machine/runs.csv.
+# checked, the reports go to OUT, and a line for each is printed, by ../one-machine/lines.py.
 set -eu
 seed=$1 out=$2
 shoal=${SHOAL:-target/release/shoal} port=${PORT:-13000}

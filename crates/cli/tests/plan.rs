@@ -4,7 +4,7 @@ mod common;
 
 use serde_json::Value;
 
-/// The machines of `benchmarks/first-full-size`.
+/// The machines of `benchmarks/full-size/capacity`.
 const MACHINES: &str = "--server-cores 2 --server-memory 8GiB --server-gbit 3 --trainer-cores 1 \
                         --trainer-gbit 3 --core-moves 300MB --call-cost 150us";
 const L: &str = "--nodes 50e6 --edges 1e9 --dim 64 --cache 256MB --servers 64 --trainers 200";
@@ -31,7 +31,7 @@ fn assert_expected(report: &str, keys: &[&str]) {
 
 #[test]
 fn it_expects_the_bytes_and_calls_of_the_run_that_it_was_fitted_to() {
-    let report = include_str!("../../../benchmarks/first-full-size/shuffled.json");
+    let report = include_str!("../../../benchmarks/full-size/capacity/shuffled.json");
     assert_expected(report, &["nodes", "bytes", "calls", "cache_hits"]);
 }
 
