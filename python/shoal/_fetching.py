@@ -89,8 +89,9 @@ class Fetcher:
             try:
                 fields = inputs.graph._hand_over(queue.take(), self._dtype)
                 break
-            except UnknownNode:
+            except UnknownNode as error:
                 if not inputs.skips_unknown or attempt == MAX_ATTEMPTS_TO_SKIP:
+                    inputs.explain(error)
                     raise
             known = inputs.keep_known(request)
             queue = self.new_queue()

@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import _checks, _seeds, _times
 from ._checks import Ids
 from ._times import Times
-from .errors import InvalidArgument
+from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
 from .results import LoaderBatch
 
@@ -51,10 +51,14 @@ class Nodes:
         disjoint: bool,
         skip_unknown: bool,
         timeout: float | None,
+        is_named: bool | None = None,
     ) -> None:
         self.graph, self.skips_unknown = graph, skip_unknown
         self._is_disjoint, self._timeout = disjoint, timeout
         self.seeds, self._mask_length = _seeds.read_input_nodes(graph, input_nodes, skip_unknown)
+        if is_named is None:
+            is_named = input_nodes is None or _seeds.are_strings(graph, input_nodes)
+        self._is_named = is_named
         self._times = None if input_time is None else self._read_times(input_time)
         self._labels = None if labels is None else _checks.array("labels", labels)
         if self._labels is not None:
@@ -73,8 +77,17 @@ class Nodes:
         for some in _seeds.pages(np.arange(len(self))):
             if self.skips_unknown:
                 some = some[_seeds.exist(self.graph, self.seeds[some], None, self._timeout)]
-            communities[some] = self.graph.community(self.seeds[some], timeout=self._timeout)
+            try:
+                communities[some] = self.graph.community(self.seeds[some], timeout=self._timeout)
+            except UnknownNode as error:
+                self.explain(error)
+                raise
         return communities
+
+    def explain(self, error: UnknownNode) -> None:
+        """Makes an error name nodes by their strings, unless the inputs were given as integers."""
+        if self._is_named:
+            self.graph._names.explain(error, self._timeout)
 
     def request(self, positions: Ids, seed: int) -> Request:
         """The request for the inputs at these positions."""

@@ -11,7 +11,7 @@ from . import _seeds
 from ._checks import Ids
 from ._inputs import Nodes, Request
 from ._times import Times
-from .errors import InvalidArgument
+from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
 from .results import LoaderBatch
 
@@ -57,14 +57,16 @@ class Links(NamedTuple):
     src: Ids
     dst: Ids
     negatives: Negatives | None
+    is_named: bool
+    """Whether the user gave the ends as strings."""
 
 
 class Pairs(Nodes):
     """The sources of the pairs stand in for the seeds, so `locality` goes by the source."""
 
     def __init__(self, graph: Graph | Snapshot, links: Links, **options: Any) -> None:
-        src, self._dst, negatives = links
-        super().__init__(graph, src, **options)
+        src, self._dst, negatives, is_named = links
+        super().__init__(graph, src, is_named=is_named, **options)
         self._negatives = negatives
         self.is_just_before = self._times is not None
         if negatives is not None and (self._times is not None or self.skips_unknown):
@@ -87,7 +89,11 @@ class Pairs(Nodes):
         created[places] = _seeds.created(self.graph, ids, self._timeout)
         kept = created != _seeds.NEVER
         if not (kept.all() or self.skips_unknown):
-            self.graph.created(how.ids[~kept][:1], timeout=self._timeout)  # Raises `UnknownNode`.
+            try:
+                self.graph.created(how.ids[~kept][:1], timeout=self._timeout)
+            except UnknownNode as error:
+                self.explain(error)
+                raise
         order = np.argsort(created, kind="stable")
         return how._replace(created=created).select(order[kept[order]])
 

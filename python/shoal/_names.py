@@ -1,12 +1,14 @@
 """Turns the nodes that a caller names, by integer or by string, into integer ids."""
 
+import json
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
 
 from . import _checks, _native
 from ._checks import Ids
-from .errors import InvalidArgument, UnknownNode
+from .errors import Error, InvalidArgument, UnknownNode
 
 # No string has this id.
 NO_ID = 0
@@ -30,7 +32,7 @@ class Names:
         if not lenient and (unknown := [strings[at] for at in np.flatnonzero(ids == NO_ID)]):
             unknown = list(dict.fromkeys(unknown))
             more = f" (and {len(unknown) - SHOWN} more)" if len(unknown) > SHOWN else ""
-            shown = ", ".join(map(repr, unknown[:SHOWN]))
+            shown = ", ".join(json.dumps(it, ensure_ascii=False) for it in unknown[:SHOWN])
             raise UnknownNode(
                 f"the graph has no node {shown}{more}: check the id, or create the node first",
                 unknown,
@@ -60,6 +62,20 @@ class Names:
 
     def names(self, ids: Ids, timeout: float | None) -> list[str]:
         return self._connect(timeout).names(ids.tobytes(), timeout)
+
+    def are_in(self, *given: Any) -> bool:
+        """Whether any of these arguments names nodes by their strings."""
+        return self.exist and any(it is not None and _strings("ids", it) for it in given)
+
+    def explain(self, error: Error, timeout: float | None) -> None:
+        """Puts strings in place of the integer ids in an error, if the cluster can tell them."""
+        if not (self.exist and isinstance(error, UnknownNode | InvalidArgument)):
+            return
+        with suppress(Error):
+            table = self._connect(timeout)
+            error.args = (table.put_names_in(str(error), timeout),)
+            if isinstance(error, UnknownNode):
+                error.ids = self.names(np.array(error.ids, np.int64), timeout)
 
     def _connect(self, timeout: float | None) -> _native.Names:
         if self._table is None:

@@ -52,6 +52,14 @@ def read_ids(graph: Graph | Snapshot, name: str, value: Any, lenient: bool = Fal
     return np.concatenate(found)
 
 
+def are_strings(graph: Graph | Snapshot, ids: Any) -> bool:
+    """Whether ids that `read_ids` has accepted are strings. It looks only at the first."""
+    if not graph._names.exist:
+        return False
+    given = ids if isinstance(ids, list | tuple) else _checks.array("ids", ids)
+    return graph._names.are_in(given[:1])
+
+
 def pages(ids: Ids) -> list[Ids]:
     """Splits `ids` into one or more parts, each small enough for one call."""
     return np.array_split(ids, len(ids) // IDS_PER_CALL + 1)

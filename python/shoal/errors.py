@@ -47,10 +47,13 @@ class WriteInDoubt(Error):
 
 
 class UnknownNode(Error):
-    """A seed, a requested node or an edge's endpoint does not exist at this epoch."""
+    """A seed, a requested node or an edge's endpoint does not exist at this epoch.
+
+    In a read as of a time, a node that was created after that time is unknown too.
+    """
 
     ids: list[Any]
-    """The ids that were not found. A string that the graph has never had is given as it is."""
+    """The ids that were not found. They are strings if the call was given strings."""
 
     def __init__(self, message: str, ids: Iterable[int | str] = ()) -> None:
         super().__init__(message)

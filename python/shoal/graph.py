@@ -168,6 +168,7 @@ class Graph(Reader):
             raise InvalidArgument("ids and x go together: pass both or neither")
         create_missing = _checks.flag("create_missing", create_missing)
         timeout = _checks.seconds("timeout", timeout)
+        given = [src, dst, ids]
         ids = self._names.ids_to_create("ids", () if ids is None else ids, timeout)
         read_ends = self._names.ids_to_create if create_missing else self._names.ids
         src = read_ends("src", () if src is None else src, timeout)
@@ -190,22 +191,19 @@ class Graph(Reader):
             b"" if row_time is None else times("row_time", row_time, len(ids)),
         )
         key = None if key is None else _checks.text("key", key)
-        ack, is_very_late = self._client.write(
-            (
-                src.tobytes(),
-                dst.tobytes(),
-                hints("src_near", src_near, len(src)),
-                hints("dst_near", dst_near, len(dst)),
-            ),
-            (
-                ids.tobytes(),
-                b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype),
-                hints("near", near, len(ids)),
-            ),
-            columns,
-            (key, create_missing),
-            timeout,
+        edges = (
+            src.tobytes(),
+            dst.tobytes(),
+            hints("src_near", src_near, len(src)),
+            hints("dst_near", dst_near, len(dst)),
         )
+        rows = (
+            ids.tobytes(),
+            b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype),
+            hints("near", near, len(ids)),
+        )
+        arguments = edges, rows, columns, (key, create_missing), timeout
+        ack, is_very_late = self._explaining(lambda: self._client.write(*arguments), given, timeout)
         if is_very_late:
             warn(LateWarning(LATE_MESSAGE))
         return Ack(*ack, history=self.history)

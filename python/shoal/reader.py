@@ -1,15 +1,17 @@
 """The reads that the live graph and a snapshot both offer."""
 
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
 from ._names import Names
-from .errors import InvalidArgument
+from .errors import Error, InvalidArgument
 from .results import Batch, Rows
+
+T = TypeVar("T")
 
 SAMPLER = "floyd-mix-1"
 DISJOINT_SAMPLER = "floyd-mix-timed-1"
@@ -70,7 +72,7 @@ class Reader:
             sampler: The name of the draw, which never changes its meaning. See `docs/draw.md`.
             timeout: Seconds, in place of the connection's.
         """
-        seeds = self._ids("seeds", seeds, timeout)
+        given, seeds = seeds, self._ids("seeds", seeds, timeout)
         sampling = {
             "fanouts": _checks.fanouts(fanouts),
             "features": _checks.flag("features", features),
@@ -85,7 +87,8 @@ class Reader:
         times = self._input_time(input_time, len(seeds))
         dtype = _checks.dtype(dtype, self.dtype)
         source = self._source.with_dtype(dtype)
-        fields = source.sample(seeds.tobytes(), times, _checks.seed(seed), sampling)
+        arguments = seeds.tobytes(), times, _checks.seed(seed), sampling
+        fields = self._explaining(lambda: source.sample(*arguments), [given], timeout)
         return Batch(**self._hand_over(fields, dtype))
 
     def features(
@@ -97,11 +100,12 @@ class Reader:
         timeout: float | None = None,
     ) -> Rows:
         """Reads the rows of these nodes, all at one epoch, and as of `input_time` if given."""
-        ids = self._ids("ids", ids, timeout)
+        given, ids = ids, self._ids("ids", ids, timeout)
         times = self._input_time(input_time, len(ids))
         dtype = _checks.dtype(dtype, self.dtype)
         source = self._source.with_dtype(dtype)
-        fields = source.features(ids.tobytes(), times, _checks.seconds("timeout", timeout))
+        arguments = ids.tobytes(), times, _checks.seconds("timeout", timeout)
+        fields = self._explaining(lambda: source.features(*arguments), [given], timeout)
         return Rows(**self._hand_over(fields | {"rows": len(ids)}, dtype))
 
     def degree(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
@@ -109,8 +113,7 @@ class Reader:
 
         In a directed graph, that is the number of edges that point to the node.
         """
-        ids, timeout = self._ids("ids", ids, timeout), _checks.seconds("timeout", timeout)
-        return view(self._source.degrees(ids.tobytes(), timeout), np.int64)
+        return self._for_each(self._source.degrees, ids, timeout)
 
     def owner(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The partition of each id."""
@@ -121,10 +124,7 @@ class Reader:
 
         Within a partition, communities with close numbers are close in the graph.
         """
-        found = self._source.community(
-            self._ids("ids", ids, timeout).tobytes(), _checks.seconds("timeout", timeout)
-        )
-        return view(found, np.int64)
+        return self._for_each(self._source.community, ids, timeout)
 
     def names(self, ids: ArrayLike, *, timeout: float | None = None) -> list[str]:
         """The string of each integer id, in a graph that was imported with string ids."""
@@ -140,8 +140,7 @@ class Reader:
         It is the least int64 if that row was imported without a time, or is no later than the
         horizon.
         """
-        ids, timeout = self._ids("ids", ids, timeout), _checks.seconds("timeout", timeout)
-        return view(self._source.created(ids.tobytes(), timeout), np.int64)
+        return self._for_each(self._source.created, ids, timeout)
 
     @property
     def clock(self) -> int | None:
@@ -155,6 +154,25 @@ class Reader:
 
     def _ids(self, name: str, value: Any, timeout: float | None) -> NDArray[np.int64]:
         return self._names.ids(name, value, _checks.seconds("timeout", timeout))
+
+    def _for_each(
+        self,
+        read: Callable[[bytes, float | None], _native.Buffer],
+        ids: ArrayLike,
+        timeout: float | None,
+    ) -> NDArray[np.int64]:
+        """Reads one integer for each node."""
+        arguments = self._ids("ids", ids, timeout).tobytes(), _checks.seconds("timeout", timeout)
+        return view(self._explaining(lambda: read(*arguments), [ids], timeout), np.int64)
+
+    def _explaining(self, call: Callable[[], T], given: list[Any], timeout: float | None) -> T:
+        """Makes a call. If the nodes were `given` as strings, its errors name them so too."""
+        try:
+            return call()
+        except Error as error:
+            if self._names.are_in(*given):
+                self._names.explain(error, _checks.seconds("timeout", timeout))
+            raise
 
     def _input_time(self, value: Any, count: int) -> bytes | None:
         if value is None:

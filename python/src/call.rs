@@ -60,7 +60,7 @@ pub fn exception(error: Error) -> PyErr {
             Unavailable::new_err((message, partitions))
         }
         Error::WriteInDoubt { key, .. } => WriteInDoubt::new_err((message, key)),
-        Error::UnknownNode { ids } => UnknownNode::new_err((message, ids)),
+        Error::UnknownNode { ids, .. } => UnknownNode::new_err((message, ids)),
         Error::EpochExpired(_) => EpochExpired::new_err(message),
         Error::TimeExpired(_) => TimeExpired::new_err(message),
         Error::InvalidArgument(_) => InvalidArgument::new_err(message),

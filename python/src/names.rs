@@ -29,6 +29,10 @@ impl Names {
         ids.map(Buffer::new)
     }
 
+    fn put_names_in(&self, py: Python, message: &str, timeout: Option<f64>) -> PyResult<String> {
+        call(py, timeout, |call| Ok(self.0.put_names_in(message, call)))
+    }
+
     fn names(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Vec<String>> {
         call(py, timeout, |call| self.0.names(&call::ids(ids), call))
     }

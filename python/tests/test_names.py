@@ -39,7 +39,7 @@ def test_strings_and_their_integers_both_name_nodes(address):
     batch = graph.snapshot().sample(["7"], [-1])
     assert batch.n_id.tolist() == graph.sample(ids[2:3], [-1]).n_id.tolist()
     assert sorted(graph.names(batch.n_id)) == ["007", "7", "bob"]
-    with pytest.raises(shoal.UnknownNode, match="'carol'") as caught:
+    with pytest.raises(shoal.UnknownNode, match='"carol"') as caught:
         graph.degree(["bob", "carol"])
     assert caught.value.ids == ["carol"]
     with pytest.raises(shoal.InvalidArgument, match="mixes"):

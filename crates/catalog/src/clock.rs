@@ -5,7 +5,7 @@
 //! have nothing to do with [catalog time](crate::Time).
 
 use serde::{Deserialize, Serialize};
-use shoal_types::{Time, Timed};
+use shoal_types::{Time, Timed, format_span, format_time};
 
 use crate::Refusal;
 
@@ -27,12 +27,15 @@ impl WriteTimes {
     pub(crate) fn check(&self, clock: Time, rules: &Timed) -> Result<(), Refusal> {
         let Self { earliest, latest, first_row_after_edge } = *self;
         let exceeds = |from: Time, to: Time, limit: i64| to.saturating_sub(from) > limit;
+        let (date, span) = (|it| format_time(it, rules.unit), |it| format_span(it, rules.unit));
         let problem = if let Some(row) = first_row_after_edge.filter(|&row| row > clock) {
             format!(
-                "a new node's first row has the time {row}, which is later than one of its edges: \
-                 give the row the time of the node's first edge, or an earlier one"
+                "a new node's first row has the time {}, which is later than one of its edges: \
+                 give the row the time of the node's first edge, or an earlier one",
+                date(row)
             )
         } else if let Some(limit) = rules.max_late.filter(|&it| exceeds(earliest, clock, it)) {
+            let (earliest, limit, clock) = (date(earliest), span(limit), date(clock));
             format!(
                 "the time {earliest} is more than --max-late ({limit}) before the graph's clock \
                  ({clock}): check its unit, or give it the time at which it became known"
@@ -40,6 +43,7 @@ impl WriteTimes {
         } else if let Some(limit) =
             rules.max_jump.filter(|&it| clock > Time::MIN && exceeds(clock, latest, it))
         {
+            let (latest, limit, clock) = (date(latest), span(limit), date(clock));
             format!(
                 "the time {latest} is more than --max-jump ({limit}) after the graph's clock \
                  ({clock}): check its unit, or after a real gap run `shoal clock --move-to`"

@@ -1,10 +1,9 @@
 //! `shoal clock`: shows a graph's clock, and moves it forward after a long gap in the writes.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use anyhow::{Result, bail, ensure};
 use shoal_client::{Call, Source, Time, TimeUnit};
 use shoal_import::source::parse_timestamp;
+use shoal_types::format_time;
 
 use crate::cluster::{Cluster, GraphName};
 
@@ -35,7 +34,7 @@ pub fn run(args: Args) -> Result<()> {
             args.force || schema.horizon(to) <= clock,
             "every edge would leave the window for good, since the clock is at {}. Check the time's \
              unit, and add --force if that is what you want",
-            show(clock, unit)
+            format_time(clock, unit)
         );
         clock = client.move_clock(to, &call)?;
     }
@@ -55,10 +54,10 @@ pub fn parse_time(text: &str, unit: Option<TimeUnit>) -> Result<Time> {
     }
 }
 
+/// The number that Python's `graph.clock` gives, and its date if it has one.
 fn show(time: Time, unit: Option<TimeUnit>) -> String {
-    let nanos = unit.and_then(|unit| u64::try_from(time.checked_mul(unit.nanos())?).ok());
-    match nanos.map(|nanos| UNIX_EPOCH + Duration::from_nanos(nanos)) {
-        Some(moment) => format!("{time} ({})", humantime::format_rfc3339(moment)),
+    match unit.filter(|_| time > Time::MIN) {
+        Some(_) => format!("{time} ({})", format_time(time, unit)),
         None => time.to_string(),
     }
 }

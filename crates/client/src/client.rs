@@ -158,8 +158,8 @@ impl Client {
     ) -> Result<T, Error> {
         let deadline = self.deadline(call);
         let reader = |deadline| self.reader_until(deadline);
-        let ids = match read(reader(deadline), Wanted::Newest(self.seen())) {
-            Err(Error::UnknownNode { ids }) => ids,
+        let (ids, too_new) = match read(reader(deadline), Wanted::Newest(self.seen())) {
+            Err(Error::UnknownNode { ids, too_new }) => (ids, too_new),
             outcome => return outcome,
         };
         let soon = deadline.within(SECOND_LOOK);
@@ -167,7 +167,7 @@ impl Client {
         match self.cluster.resolve(None, soon).and_then(look) {
             Ok((epoch, _)) => read(reader(deadline), Wanted::Newest(epoch.max(self.seen()))),
             Err(error @ (Error::UnknownNode { .. } | Error::Interrupted)) => Err(error),
-            Err(_) => Err(Error::UnknownNode { ids }),
+            Err(_) => Err(Error::UnknownNode { ids, too_new }),
         }
     }
 

@@ -110,9 +110,24 @@ impl Names {
             self.look_up(|| self.read(ids, deadline, call), is_incomplete, deadline, call)?;
         let unknown = Vec::from_iter(ids.iter().copied().filter(|id| !held.contains_key(id)));
         if !unknown.is_empty() {
-            return Err(Error::UnknownNode { ids: unknown });
+            return Err(Error::unknown(unknown));
         }
         Ok(ids.iter().map(|id| String::from_utf8_lossy(&held[id]).into_owned()).collect())
+    }
+
+    /// Replaces each id in an error's message by its name, in quotes. An id is a hash of 63 bits, so no
+    /// other number is mistaken for one. If the table cannot be read, the message is returned as it is.
+    pub fn put_names_in(&self, message: &str, call: &Call) -> String {
+        /// Fewer than one id in a billion has fewer digits, and is left as a number.
+        const LEAST_DIGITS: usize = 10;
+        let numbers = message.split(|it: char| !it.is_ascii_digit());
+        let ids = numbers.filter(|it| it.len() >= LEAST_DIGITS).filter_map(|it| it.parse().ok());
+        let (ids, deadline) = (Vec::from_iter(ids), self.client.deadline(call));
+        let is_incomplete = |held: &HashMap<_, _>| ids.iter().any(|id| !held.contains_key(id));
+        let held = self.look_up(|| self.read(&ids, deadline, call), is_incomplete, deadline, call);
+        held.unwrap_or_default().iter().fold(message.to_owned(), |message, (id, name)| {
+            message.replace(&id.to_string(), &format!("{:?}", String::from_utf8_lossy(name)))
+        })
     }
 
     /// Reads the table, and reads it again if something is missing that may only be too recent.
@@ -176,7 +191,7 @@ impl Names {
                         let names = rows.x.chunks(width).map(|row| NameTable::name_in(row).into());
                         held.extend(page.drain(..).zip(names));
                     }
-                    Err(Error::UnknownNode { ids: free }) => {
+                    Err(Error::UnknownNode { ids: free, .. }) => {
                         let free: HashSet<_> = free.into_iter().collect();
                         page.retain(|id| !free.contains(id));
                     }

@@ -1,12 +1,12 @@
 //! The times, attributes and ids of edges: checking them, and putting a list that has them in order.
 
 use shoal_graph::EdgeData;
-use shoal_types::{Schema, Time, Timed, mix};
+use shoal_types::{Schema, Time, Timed, format_time, mix};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::nodes::Nodes;
-use crate::source::{EdgeColumns, EdgeRun};
+use crate::source::{EdgeColumns, EdgeRun, Source};
 use crate::{Error, Result};
 
 /// What is remembered of the edge data between the two times that it is read.
@@ -28,6 +28,7 @@ impl Summary {
         ends: &[Vec<u32>; 2],
         columns: EdgeColumns,
         nodes: &Nodes,
+        source: &dyn Source,
     ) -> Result<()> {
         if columns == EdgeColumns::default() {
             return Ok(());
@@ -45,7 +46,9 @@ impl Summary {
             }
             let mut ranks = ends.iter().map(|ranks| ranks[at]);
             if let Some(rank) = ranks.find(|&rank| time < nodes.first_time(rank)) {
-                let (id, first) = (nodes.ids[rank as usize], nodes.first_time(rank));
+                let id = source.format_id(nodes.ids[rank as usize]);
+                let [time, first] =
+                    [time, nodes.first_time(rank)].map(|it| format_time(it, columns.time_unit));
                 let problem =
                     format!("the edge's time is {time}, and node {id} has no row before {first}");
                 let remedy = "Give the node a row that is as early as its first edge";

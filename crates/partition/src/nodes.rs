@@ -148,7 +148,8 @@ fn listed_twice(source: &dyn Source, key: RowKey) -> Error {
         for at in (0..run.ids.len()).filter(|&at| RowKey::of(&run, at) == key) {
             let place = run.place.after(at);
             if let Some(first) = first.replace(place.to_string()) {
-                let problem = format!("node {} is listed twice, first at {first}", key.id());
+                let node = source.format_id(key.id());
+                let problem = format!("node {node} is listed twice, first at {first}");
                 let remedy = match run.time {
                     [] => "Keep one row for each node",
                     _ => "Keep one row for each node and time",

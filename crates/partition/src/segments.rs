@@ -184,7 +184,7 @@ impl<'a> Wave<'a> {
             let (writer, ends, summary) = state;
             source.read_edges(chunk, &mut |run| {
                 find_ends(known, &run, ends).map_err(|_| Error::changed())?;
-                summary.add(&run, ends, shape.edge_data, nodes)?;
+                summary.add(&run, ends, shape.edge_data, nodes, *source)?;
                 for (edge, (&src, &dst)) in ends[0].iter().zip(&ends[1]).enumerate() {
                     if let Some(&time) = run.data.times.get(edge) {
                         activity.note(layout.handles[src as usize], time);

@@ -32,14 +32,13 @@ pub enum Error {
         /// What happened.
         cause: String,
     },
-    /// The epoch does not hold these nodes.
-    #[error(
-        "the graph has no node {}: check the id and the epoch, or create the node first",
-        some_of(ids)
-    )]
+    /// The epoch does not hold these nodes, or they did not exist yet at the requested time.
+    #[error("{}", describe_unknown(ids, too_new.as_deref()))]
     UnknownNode {
         /// The nodes' ids.
         ids: Vec<i64>,
+        /// Set if the nodes exist, but were created after the requested time. It describes the first of them.
+        too_new: Option<Box<TooNew>>,
     },
     /// The epoch is past retention and not pinned.
     #[error("{0}")]
@@ -62,6 +61,32 @@ pub enum Error {
     Interrupted,
 }
 
+/// The two times, formatted for the user, of a node that was created after the requested time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TooNew {
+    /// The time that the node was requested at.
+    pub requested: String,
+    /// The time of the node's first row.
+    pub created: String,
+}
+
+fn describe_unknown(ids: &[i64], too_new: Option<&TooNew>) -> String {
+    let Some((TooNew { requested, created }, (id, others))) = too_new.zip(ids.split_first()) else {
+        return format!(
+            "the graph has no node {}: check the id and the epoch, or create the node first",
+            some_of(ids)
+        );
+    };
+    let others = match others {
+        [] => String::new(),
+        _ => format!(" The same goes for {}.", some_of(others)),
+    };
+    format!(
+        "node {id} is newer than the requested time: it was created at {created}, and was requested \
+         as of {requested}.{others} Use a later time, or give the loader skip_unknown=True"
+    )
+}
+
 fn some_of(ids: &[i64]) -> String {
     let shown: Vec<_> = ids.iter().take(IDS_SHOWN).map(i64::to_string).collect();
     match ids.len() - shown.len() {
@@ -80,9 +105,14 @@ impl Error {
         Self::Unavailable { partitions: Vec::new(), message: message.into() }
     }
 
+    /// An [`Error::UnknownNode`] for nodes that the epoch does not hold.
+    pub fn unknown(ids: Vec<i64>) -> Self {
+        Self::UnknownNode { ids, too_new: None }
+    }
+
     /// Whether this is an [`Error::UnknownNode`] whose ids a gRPC status may have cut short.
     pub fn may_lack_ids(&self) -> bool {
-        matches!(self, Self::UnknownNode { ids } if ids.len() == ITEMS_SENT)
+        matches!(self, Self::UnknownNode { ids, .. } if ids.len() == ITEMS_SENT)
     }
 
     /// [`Error::EpochExpired`] for this epoch.
@@ -129,7 +159,7 @@ impl Error {
                 message,
             },
             Kind::WriteInDoubt => Self::WriteInDoubt { key, cause: message },
-            Kind::UnknownNode => Self::UnknownNode { ids },
+            Kind::UnknownNode => Self::unknown(ids),
             Kind::EpochExpired => Self::EpochExpired(message),
             Kind::TimeExpired => Self::TimeExpired(message),
             Kind::InvalidArgument => Self::InvalidArgument(message),
@@ -151,7 +181,7 @@ impl From<Error> for Status {
                 (failure.key, failure.message) = (key, cause);
                 (Code::Unknown, Kind::WriteInDoubt)
             }
-            Error::UnknownNode { ids } => {
+            Error::UnknownNode { ids, .. } => {
                 failure.ids = ids.into_iter().take(ITEMS_SENT).collect();
                 (Code::NotFound, Kind::UnknownNode)
             }

@@ -19,7 +19,7 @@ pub mod tls;
 pub mod version;
 
 pub use dial::{Channel, Dialer, UNDELIVERED};
-pub use error::Error;
+pub use error::{Error, TooNew};
 pub use map::{ClusterMap, ServerId, majority};
 pub use names::Names;
 

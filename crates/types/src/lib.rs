@@ -14,7 +14,7 @@ pub use dtype::Dtype;
 pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
 pub use lives::{Settlement, is_alive};
 pub use schema::{Owners, Repeats, Schema};
-pub use time::{TimeUnit, Timed};
+pub use time::{TimeUnit, Timed, format_span, format_time};
 
 /// The most neighbors that one hop samples for each node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use chrono::{DateTime, SecondsFormat};
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
@@ -116,5 +117,47 @@ impl fmt::Display for TimeUnit {
             Self::Micros => "us",
             Self::Nanos => "ns",
         })
+    }
+}
+
+/// A time as an error message shows it: a date in UTC if the graph has timestamps, and otherwise the number.
+pub fn format_time(time: Time, unit: Option<TimeUnit>) -> String {
+    let date = unit.and_then(|unit| match unit {
+        TimeUnit::Millis => DateTime::from_timestamp_millis(time),
+        TimeUnit::Micros => DateTime::from_timestamp_micros(time),
+        TimeUnit::Nanos => Some(DateTime::from_timestamp_nanos(time)),
+    });
+    date.map_or_else(|| time.to_string(), |date| date.to_rfc3339_opts(SecondsFormat::AutoSi, true))
+}
+
+/// A length of time as a user would type it, such as `30d` or `90m` if the graph has timestamps.
+pub fn format_span(span: i64, unit: Option<TimeUnit>) -> String {
+    const SECOND: i128 = 1_000_000_000;
+    const UNITS: [(&str, i128); 6] = [
+        ("d", 86_400 * SECOND),
+        ("h", 3600 * SECOND),
+        ("m", 60 * SECOND),
+        ("s", SECOND),
+        ("ms", 1_000_000),
+        ("us", 1_000),
+    ];
+    let Some(unit) = unit else { return span.to_string() };
+    let nanos = i128::from(span) * i128::from(unit.nanos());
+    let (name, length) = UNITS.into_iter().find(|(_, it)| nanos % it == 0).unwrap_or(("ns", 1));
+    format!("{}{name}", nanos / length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_and_spans_are_shown_exactly() {
+        let (ms, ns) = (Some(TimeUnit::Millis), Some(TimeUnit::Nanos));
+        assert_eq!(format_time(-1, ms), "1969-12-31T23:59:59.999Z");
+        assert_eq!(format_time(1, ns), "1970-01-01T00:00:00.000000001Z");
+        assert_eq!(format_time(Time::MAX, ms), Time::MAX.to_string());
+        assert_eq!([format_time(7, None), format_span(7, None)], ["7", "7"]);
+        assert_eq!([format_span(5_400_000, ms), format_span(1_001, ns)], ["90m", "1001ns"]);
     }
 }

@@ -367,7 +367,7 @@ impl From<shoal_protocol::Error> for Failure {
         let kind = match error {
             Error::Unavailable { partitions, .. } => Kind::Unavailable(partitions),
             Error::WriteInDoubt { .. } => Kind::WriteInDoubt,
-            Error::UnknownNode { ids } => Kind::UnknownNode(ids),
+            Error::UnknownNode { ids, .. } => Kind::UnknownNode(ids),
             Error::EpochExpired(_) => Kind::EpochExpired,
             Error::InvalidArgument(_) => Kind::InvalidArgument,
             Error::TimeExpired(_) => Kind::TimeExpired,

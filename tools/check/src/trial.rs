@@ -145,7 +145,9 @@ fn written_owners(
     let found = Client::connect(address, Options::default()).and_then(|client| {
         loop {
             match client.owner(&ids, &Call::default()) {
-                Err(Error::UnknownNode { ids: unknown }) => ids.retain(|id| !unknown.contains(id)),
+                Err(Error::UnknownNode { ids: unknown, .. }) => {
+                    ids.retain(|id| !unknown.contains(id))
+                }
                 found => break found,
             }
         }

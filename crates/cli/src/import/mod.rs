@@ -248,7 +248,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.json {
         println!("{:#}", summary::json(&imported, &timing)?);
     } else {
-        print!("{}", summary::Summary(&imported, &timing));
+        print!("{}", summary::Summary(&imported, &timing, &*source));
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ use std::fmt;
 use bytesize::ByteSize;
 use indicatif::HumanCount;
 use serde_json::{Value, json};
+use shoal_import::source::Source;
 use shoal_import::{Error, Imported};
 
 use super::bars::Timing;
@@ -31,11 +32,11 @@ pub fn json_of_error(error: &Error) -> Value {
     json!({"error": kind})
 }
 
-pub struct Summary<'a>(pub &'a Imported, pub &'a Timing);
+pub struct Summary<'a>(pub &'a Imported, pub &'a Timing, pub &'a dyn Source);
 
 impl fmt::Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self(Imported { report, committed, built, server_bytes }, timing) = self;
+        let Self(Imported { report, committed, built, server_bytes }, timing, source) = self;
         let (partitions, seconds) = (report.partitions.len(), timing.total.as_secs_f64());
         let (nodes, edges) = (HumanCount(report.nodes), HumanCount(report.edges));
         if *committed {
@@ -62,7 +63,12 @@ impl fmt::Display for Summary<'_> {
         }
         writeln!(f, "Largest degrees:")?;
         for hub in &report.hubs {
-            writeln!(f, "  node {:<19} {}", hub.id, HumanCount(hub.entries.into()))?;
+            writeln!(
+                f,
+                "  node {:<19} {}",
+                source.format_id(hub.id.0),
+                HumanCount(hub.entries.into())
+            )?;
         }
 
         writeln!(f, "Memory that each server needs to hold all of its replicas, before writes:")?;

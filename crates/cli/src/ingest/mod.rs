@@ -22,6 +22,7 @@ use shoal_client::admin::Admin;
 use shoal_client::{Ack, Bookmark, Call, Client, Error, Options, Schema, Source, Time, Write};
 use shoal_import::source::{Columns, Tables};
 use shoal_protocol::{Dialer, version};
+use shoal_types::{Timed, format_time};
 
 use self::batch::Rules;
 use self::names::Registrar;
@@ -238,7 +239,7 @@ impl Ingest {
     /// Moves the clock over a gap between two records of an export, if that is too long for a write.
     /// Such a gap is real, since a graph has held both records. Returns whether it moved the clock.
     fn cross_gap(&self, last: Option<Time>, next: Option<Time>) -> Result<bool> {
-        let max_jump = self.client.schema().timed.and_then(|timed| timed.max_jump);
+        let Timed { max_jump, unit, .. } = self.client.schema().timed.unwrap_or_default();
         let (true, Some(last), Some(next), Some(most)) = (self.is_export, last, next, max_jump)
         else {
             return Ok(false);
@@ -252,7 +253,8 @@ impl Ingest {
         if Source::Live(self.client.clone()).clock(&call)? != last {
             return Ok(false);
         }
-        let gap = || format!("cannot move the clock over the export's gap from {last} to {next}");
+        let [from, to] = [last, next].map(|time| format_time(time, unit));
+        let gap = || format!("cannot move the clock over the export's gap from {from} to {to}");
         self.client.move_clock(next, &call).with_context(gap)?;
         Ok(true)
     }

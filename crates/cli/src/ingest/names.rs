@@ -25,12 +25,13 @@ impl Registrar {
         }
     }
 
-    /// Adds the strings to an error that names nodes by their ids.
+    /// The same error, with strings in place of the ids that it names.
     pub fn explain(&self, error: Error) -> anyhow::Error {
-        let Error::UnknownNode { ids } = &error else { return error.into() };
-        match self.names.names(&ids[..ids.len().min(5)], &Call::default()) {
-            Ok(names) => anyhow::Error::new(error).context(format!("unknown string ids {names:?}")),
-            Err(_) => error.into(),
+        match error {
+            Error::UnknownNode { .. } | Error::InvalidArgument(_) => {
+                anyhow::Error::msg(self.names.put_names_in(&error.to_string(), &Call::default()))
+            }
+            _ => error.into(),
         }
     }
 }

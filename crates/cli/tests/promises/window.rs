@@ -93,7 +93,7 @@ impl Run {
         let oracle = Oracle::new(history);
         for seed in 0..10 {
             match client.features(&all, &CALL) {
-                Err(Error::UnknownNode { mut ids }) => {
+                Err(Error::UnknownNode { mut ids, .. }) => {
                     ids.sort_unstable();
                     assert_eq!(ids, idle);
                 }
@@ -117,7 +117,7 @@ impl Run {
             (outcome, _) => Some(outcome),
         });
         assert!(
-            matches!(&outcome, Some(Err(Error::UnknownNode { ids })) if ids[..] == idle[..1]),
+            matches!(&outcome, Some(Err(Error::UnknownNode { ids, .. })) if ids[..] == idle[..1]),
             "{outcome:?}"
         );
         self.history = Some(oracle.into_history());

@@ -38,7 +38,7 @@ fn one_edge_to_nowhere_refuses_the_whole_write() {
     let service = Service::start(3);
     let (client, mut write) = (service.client(), service.nth_write(0));
     write.dst[20] = 404;
-    assert_eq!(send(&client, &write, "bad", &CALL), Err(Error::UnknownNode { ids: vec![404] }));
+    assert_eq!(send(&client, &write, "bad", &CALL), Err(Error::unknown(vec![404])));
     service.write(&client, service.nth_write(1));
     service.assert_nothing_is_lost(&client);
 }

@@ -1,9 +1,9 @@
 //! The steps that deal with times: checking that a request's times can be answered, and reading the
 //! clock.
 
-use shoal_protocol::Error;
 use shoal_protocol::reads::{self, Work};
-use shoal_types::{Handle, PartitionId, Schema, Time, Timed};
+use shoal_protocol::{Error, TooNew};
+use shoal_types::{Handle, PartitionId, Schema, Time, Timed, format_span, format_time};
 
 use super::past_rows::row_starts;
 use super::session::Stop;
@@ -21,7 +21,8 @@ pub fn check_request(
     times: &[Time],
     rules: TimeRules,
 ) -> Result<(), Error> {
-    let problem = match (require_times(schema)?.window, rules.window) {
+    let timed = require_times(schema)?;
+    let problem = match (timed.window, rules.window) {
         _ if times.len() != ids.len() => {
             format!("there are {} times for {} nodes: give one for each", times.len(), ids.len())
         }
@@ -31,8 +32,9 @@ pub fn check_request(
         }
         (_, Some(window)) if window < 0 => format!("time_window is {window}: give 0 or more"),
         (Some(kept), None) => format!(
-            "this graph keeps only a window of {kept}, so a batch about the past needs a \
-             time_window: without one, it would change as old edges leave"
+            "this graph keeps only a window of {}, so a batch about the past needs a \
+             time_window: without one, it would change as old edges leave",
+            format_span(kept, timed.unit)
         ),
         _ => return Ok(()),
     };
@@ -60,21 +62,26 @@ impl Steps<'_> {
         let (clock, starts) = self.given_row_starts(times, false)?;
         let until: Vec<Time> =
             times.iter().map(|time| time - Time::from(rules.just_before)).collect();
-        let horizon = self.session.cluster.schema.horizon(clock);
+        let schema = &self.session.cluster.schema;
+        let date = |time| format_time(time, schema.timed.and_then(|timed| timed.unit));
+        let horizon = schema.horizon(clock);
         let earliest = until.iter().min().zip(rules.window);
         if let Some(earliest) =
             earliest.map(|(time, window)| time.saturating_sub(window)).filter(|&it| it < horizon)
         {
+            let (earliest, horizon) = (date(earliest), date(horizon));
             return Err(Error::TimeExpired(format!(
                 "the request reaches back to the time {earliest}, and the graph's window now begins \
                  at {horizon}: use later times or a shorter time_window, or read a pinned snapshot"
             )).into());
         }
         let unborn = (0..ids.len()).filter(|&at| starts[at] > times[at]);
+        let Some(first) = unborn.clone().min_by_key(|&at| ids[at]) else { return Ok(until) };
+        let too_new = TooNew { requested: date(times[first]), created: date(starts[first]) };
         let mut ids: Vec<i64> = unborn.map(|at| ids[at]).collect();
         ids.sort_unstable();
         ids.dedup();
-        if ids.is_empty() { Ok(until) } else { Err(Error::UnknownNode { ids }.into()) }
+        Err(Error::UnknownNode { ids, too_new: Some(too_new.into()) }.into())
     }
 
     /// The row of each given node as of its time.

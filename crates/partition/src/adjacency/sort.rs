@@ -45,7 +45,7 @@ pub(crate) fn build(
         let states = workers::run(budget.threads, chunks, state, |(writer, ends, data), chunk| {
             source.read_edges(chunk, &mut |run| {
                 find_ends(&ranks, &run, ends)?;
-                data.add(&run, ends, shape.edge_data, nodes)?;
+                data.add(&run, ends, shape.edge_data, nodes, source)?;
                 format.spill(ends, options.directed, writer)?;
                 progress.advance(run.src.len() as u64);
                 Ok(())

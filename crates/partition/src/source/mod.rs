@@ -33,6 +33,11 @@ pub trait Source: Sync {
     fn names(&self) -> Option<&Names> {
         None
     }
+    /// A node as a message names it: by its string in quotes if it has one, and otherwise by its integer.
+    fn format_id(&self, id: i64) -> String {
+        let name = self.names().and_then(|names| names.name_of(id));
+        name.map_or_else(|| id.to_string(), |name| format!("{name:?}"))
+    }
     /// Hands over one chunk's nodes, a run at a time, and stops at the first error.
     fn read_nodes(
         &self,

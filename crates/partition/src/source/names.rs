@@ -73,6 +73,10 @@ impl Names {
         self.entries.iter().map(|entry| entry.0)
     }
 
+    pub(super) fn name_of(&self, id: i64) -> Option<&str> {
+        self.places.get(&id).map(|&at| &*self.entries[at as usize].1)
+    }
+
     pub(super) fn id_of(&self, name: &str) -> Option<i64> {
         let holders = (0..).map_while(|attempt| self.places.get(&candidate(name, attempt)));
         holders

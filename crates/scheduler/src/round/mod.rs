@@ -270,7 +270,7 @@ impl Round {
             return None;
         }
         let ids = std::mem::take(&mut self.unknown);
-        Some(if ids.is_empty() { Ok(()) } else { Err(Error::UnknownNode { ids }.into()) })
+        Some(if ids.is_empty() { Ok(()) } else { Err(Error::unknown(ids).into()) })
     }
 
     fn has_everything(&mut self, map: &ClusterMap) -> bool {

@@ -157,7 +157,7 @@ impl Gateway {
         }
         ids.sort_unstable();
         ids.dedup();
-        Error::UnknownNode { ids: ids.into_iter().map(|id| id.0).collect() }
+        Error::unknown(ids.into_iter().map(|id| id.0).collect())
     }
 }
 

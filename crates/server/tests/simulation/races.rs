@@ -395,7 +395,7 @@ fn a_node_that_was_just_written_is_known_to_every_gateway() {
         assert!(!world.answering(ack.epoch).contains(&C));
         world.write(C, &world.compose(&[(1, 100)], &[])).await.unwrap();
         let write = world.compose(&[(102, 1), (101, 100), (102, 2)], &[3]);
-        assert_eq!(world.write(C, &write).await, Err(Error::UnknownNode { ids: vec![101, 102] }));
+        assert_eq!(world.write(C, &write).await, Err(Error::unknown(vec![101, 102])));
         world.give_up(&write);
     });
 }

@@ -148,7 +148,9 @@ async fn write(
                 Err(Error::WriteInDoubt { .. }) => is_in_doubt = true,
                 Err(Error::Unavailable { .. }) if is_in_doubt || world.chance(50) => {}
                 Err(Error::Unavailable { .. }) => break world.give_up(&write),
-                Err(Error::UnknownNode { ids }) if ids == [NOBODY] => break world.give_up(&write),
+                Err(Error::UnknownNode { ids, .. }) if ids == [NOBODY] => {
+                    break world.give_up(&write);
+                }
                 Err(error) => panic!("{}: {error}", write.key),
             }
             sleep(world.millis(0..pace_ms)).await;

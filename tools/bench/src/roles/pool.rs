@@ -80,7 +80,7 @@ fn busy_accounts(
         let id = |&place: &u64| graph.id(Node(order.at(place)));
         let degrees = loop {
             match source.degrees(&Vec::from_iter(places.iter().map(id)), call) {
-                Err(Error::UnknownNode { ids }) => {
+                Err(Error::UnknownNode { ids, .. }) => {
                     let unknown = BTreeSet::from_iter(ids);
                     places.retain(|place| !unknown.contains(&id(place)));
                 }
