@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use common::{CALL, PATIENCE, SHOAL, assert_exact, eventually, shoal};
 use shoal_client::{Client, Sample};
+use shoal_generated::Generated;
 use shoal_import::partition::{Progress, Step};
-use shoal_import::source::Generated;
 use shoal_import::{Error, Imported, Options, import, import_with_progress};
 use shoal_local::{Cluster, Plan};
 use shoal_oracle::{History, Oracle};

@@ -14,7 +14,8 @@ use anyhow::bail;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde_json::json;
-use shoal_partition::source::{Generated, Source, Tables};
+use shoal_generated::Generated;
+use shoal_partition::source::{Source, Tables};
 use shoal_partition::{Balanced, Options, Plan, Progress, Step};
 use shoal_workload::{Graph, Node, Spec};
 

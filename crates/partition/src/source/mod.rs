@@ -4,7 +4,6 @@
 //! It checks the form of its data (columns, types, nulls, the width of rows); what the data says
 //! (a repeated id, an edge to nowhere) is checked by the import, the same for every source.
 
-mod generated;
 mod memory;
 mod names;
 mod tables;
@@ -16,7 +15,6 @@ use shoal_types::{Dtype, Time, TimeUnit};
 
 use crate::Result;
 
-pub use generated::{Generated, GeneratedWithTimes};
 pub use memory::{Memory, MemoryWithData};
 pub use names::Names;
 pub(crate) use tables::Table;

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use parking_lot::Mutex;
+use shoal_generated::Generated;
 use shoal_graph::Manifest;
-use shoal_partition::source::{Generated, Memory};
+use shoal_partition::source::Memory;
 use shoal_partition::{Built, Error, Plan, Progress, Silent, Step};
 use shoal_types::mix;
 use shoal_types::{Dtype, GraphId, PartitionId};

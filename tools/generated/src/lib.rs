@@ -1,15 +1,17 @@
-//! A generated graph, made as it is read, so that it needs no room for files.
+//! Presents a generated graph as a source that can be imported.
+//!
+//! The graph is made as the importer reads it, so it needs no room for files. This is a crate of its own
+//! so that the partitioner does not depend on the generators, nor the generators on the service.
 
 use std::ops::Range;
 
 use rayon::prelude::*;
 use shoal_graph::EdgeData;
+use shoal_partition::Result;
+use shoal_partition::source::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
 use shoal_types::Dtype;
 use shoal_workload::{Graph, Node, Timeline};
 use xxhash_rust::xxh3::xxh3_64;
-
-use super::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
-use crate::Result;
 
 const CHUNK_EDGES: u64 = 1 << 14;
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -76,17 +78,17 @@ impl Source for Generated {
     }
 }
 
-/// The timed variant of a generated graph.
+/// A generated graph whose edges and rows have times.
 #[derive(Clone, Debug)]
 pub struct GeneratedWithTimes {
     plain: Generated,
     timeline: Timeline,
-    /// The chunks that follow the first rows: a day, and some of the nodes that get a new row on it.
+    /// The chunks that follow the first rows. Each is a day, and some of the nodes that get a new row on it.
     rewritten: Vec<(u64, Vec<Node>)>,
 }
 
 impl GeneratedWithTimes {
-    /// It holds the nodes that are rewritten on each day, which is 24 bytes for each node of the graph.
+    /// Lists the nodes that are rewritten on each day, which takes 24 bytes for each node of the graph.
     pub fn new(graph: Graph, timeline: Timeline) -> Self {
         let plain = Generated(graph);
         let chunks = |day| {
