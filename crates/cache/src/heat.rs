@@ -25,8 +25,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use shoal_types::PartitionId;
 
-use crate::set::WAYS;
-
 /// Look-ups in a period, for each row of capacity.
 const PERIOD: u64 = 16;
 /// The number of classes in a partition. There are four for each doubling of the row number.
@@ -191,9 +189,9 @@ impl<'a> Heat<'a> {
         Self { clock, window, recent, usual_distance, partitions, capacity }
     }
 
-    /// Counts a request's look-ups. Every set is aged once a period, in turn, and this returns the
-    /// turns that have now come due.
-    pub fn advance(&self, lookups: usize) -> std::ops::Range<u64> {
+    /// Counts a request's look-ups. Every row is aged once a period, in turns of `rows_a_turn` rows, and
+    /// this returns the turns that have now come due.
+    pub fn advance(&self, lookups: usize, rows_a_turn: usize) -> std::ops::Range<u64> {
         let lookups = lookups as u64;
         let halve = |window| (window > 2 * PERIOD * self.capacity).then_some(window / 2);
         if self.window.fetch_update(Relaxed, Relaxed, halve).is_ok() {
@@ -201,7 +199,7 @@ impl<'a> Heat<'a> {
         }
         self.window.fetch_add(lookups, Relaxed);
         let before = self.clock.fetch_add(lookups, Relaxed);
-        let turn = |clock| clock / (PERIOD * WAYS as u64);
+        let turn = |clock| clock / (PERIOD * rows_a_turn as u64);
         turn(before)..turn(before + lookups.min(PERIOD * self.capacity))
     }
 

@@ -171,7 +171,7 @@ impl Cache {
         let words = self.words();
         visit.reads.clear();
         let mut forecasts: Vec<_> = (0..self.partitions).map(|_| None).collect();
-        for turn in words.heat.advance(lookups) {
+        for turn in words.heat.advance(lookups, WAYS) {
             let set = (turn % u64::from(self.sets.get())) as u32;
             Set(&words.sets[set as usize]).age(|tag| {
                 let (partition, row) = self.locate(set, tag);

@@ -22,6 +22,7 @@
 mod adjacency;
 mod assign;
 mod buckets;
+mod budget;
 mod edge_data;
 mod error;
 mod layout;

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use shoal_types::{Time, mix};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::options::Budget;
+use crate::budget::Budget;
 use crate::scratch::Scratch;
 use crate::source::{NodeRun, Source};
 use crate::{Error, Progress, Result, Step, workers};

@@ -4,8 +4,7 @@ use std::path::PathBuf;
 
 use shoal_types::Repeats;
 
-use crate::source::Shape;
-use crate::{Error, Result, TimeOptions};
+use crate::TimeOptions;
 
 /// How nodes are given their partitions.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -74,56 +73,5 @@ impl Default for Options {
             disk_bytes: None,
             scratch: std::env::temp_dir(),
         }
-    }
-}
-
-/// How the memory limit is divided. The tables with an entry for each node are held throughout.
-/// Depending on the step, the rest goes to threads' buffers, to the graph of clusters, or to the
-/// directories of the partitions being built.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Budget {
-    /// How many threads may hold buffers at once.
-    pub threads: usize,
-    /// How many partitions may be built at once.
-    pub builders: usize,
-    /// What each thread may fill with the records that it sorts or spills.
-    pub buffer_bytes: usize,
-}
-
-impl Budget {
-    /// The most bytes for each node that the tables of any step take.
-    const NODE_BYTES: u64 = 32;
-    /// The program, and what does not grow with the graph.
-    const FIXED_BYTES: u64 = 96 << 20;
-    /// The least memory that a thread needs: its buffer, and as much again for decoding and
-    /// sending.
-    const THREAD_BYTES: u64 = 32 << 20;
-    /// Larger buffers are no faster.
-    const MAX_BUFFER_BYTES: u64 = 64 << 20;
-    /// The bytes for each id while a directory is built: its id and handle, and its slot in the
-    /// hash table.
-    const DIRECTORY_ID_BYTES: u64 = 33;
-
-    pub fn new(options: &Options, shape: Shape, partitions: u32) -> Result<Self> {
-        let nodes = shape.nodes;
-        let tables = nodes * Self::NODE_BYTES + Self::FIXED_BYTES;
-        let builder = Self::THREAD_BYTES + nodes / u64::from(partitions) * Self::DIRECTORY_ID_BYTES;
-        let coarse = match options.partitioner {
-            Partitioner::Locality => crate::assign::coarse_bytes(shape.edges),
-            Partitioner::Hash | Partitioner::Given(_) => 0,
-        };
-        let needed_bytes = tables + builder.max(coarse);
-        if options.memory_bytes < needed_bytes {
-            return Err(Error::Memory { nodes, needed_bytes });
-        }
-        let spare = options.memory_bytes - tables;
-        let threads = (spare / Self::THREAD_BYTES).min(rayon::current_num_threads() as u64);
-        // The edges are sorted in at most 256 buckets, so a huge graph needs buffers to match.
-        let useful = Self::MAX_BUFFER_BYTES.max(nodes);
-        Ok(Self {
-            threads: threads as usize,
-            builders: threads.min(spare / builder) as usize,
-            buffer_bytes: (spare / threads / 2).min(useful) as usize,
-        })
     }
 }

@@ -8,9 +8,9 @@ use zerocopy::IntoBytes;
 
 use crate::adjacency::{self, Adjacency};
 use crate::assign::{self, Assignment, Weights};
+use crate::budget::Budget;
 use crate::layout::Layout;
 use crate::nodes::Nodes;
-use crate::options::Budget;
 use crate::scratch::Scratch;
 use crate::source::{Shape, Source};
 use crate::{Error, Options, Partitioner, Progress, Report, Result, RowsAhead};
@@ -39,7 +39,9 @@ impl<'a> Plan<'a> {
     ) -> Result<Self> {
         check_size(source, partitions, options)?;
         let rules = options.time.rules(source.shape().edge_data, options.repeats)?;
-        let budget = Budget::new(options, source.shape(), partitions)?;
+        let Shape { nodes, edges, .. } = source.shape();
+        let assigning_bytes = assign::memory_bytes(&options.partitioner, edges);
+        let budget = Budget::new(options.memory_bytes, nodes, partitions, assigning_bytes)?;
         if let Partitioner::Given(name) = &options.partitioner {
             // Open it now, so that a mistyped name is reported before the edges are sorted.
             assign::open_given(name)?;

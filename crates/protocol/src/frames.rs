@@ -95,6 +95,15 @@ pub fn head<H: DeserializeOwned>(bytes: &[u8]) -> Result<H, Malformed> {
     postcard::from_bytes(bytes).map_err(|_| Malformed("unreadable head"))
 }
 
+/// Takes `count` items of `N` bytes from the front of `body`.
+pub fn take_array<'a, const N: usize>(
+    body: &mut &'a [u8],
+    count: usize,
+) -> Result<&'a [[u8; N]], Malformed> {
+    let bytes = count.checked_mul(N).and_then(|bytes| body.split_off(..bytes));
+    Ok(bytes.ok_or(Malformed("body too short"))?.as_chunks().0)
+}
+
 /// Collects bytes from a stream, blocking or not, into whole frames.
 ///
 /// It grows only as bytes really arrive, so a peer cannot make it allocate memory by sending a

@@ -9,9 +9,8 @@ use bitpacking::{BitPacker, BitPacker4x};
 use shoal_memory::fetch_ahead;
 use shoal_types::{Handle, Owners, PartitionId};
 
-use crate::frames::Malformed;
+use crate::frames::{Malformed, take_array};
 use crate::limits::MAX_BATCH_EDGES;
-use crate::reads::take_array;
 
 const BLOCK: usize = BitPacker4x::BLOCK_LEN;
 /// The smallest width of a packed number. It stops a short body from expanding into a great many

@@ -13,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
 
-use crate::frames::Malformed;
+use crate::frames::{Malformed, take_array};
 use crate::history::{Claim, HistoryId};
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 use crate::{ClusterMap, ServerId, handles};
@@ -283,13 +283,4 @@ pub fn take_drawn(
     }
     let total = counts[start..].iter().map(|&count| count as usize).sum();
     handles::take(&mut body, total, neighbors)
-}
-
-/// Takes `count` items of `N` bytes from the front of `body`.
-pub fn take_array<'a, const N: usize>(
-    body: &mut &'a [u8],
-    count: usize,
-) -> Result<&'a [[u8; N]], Malformed> {
-    let bytes = count.checked_mul(N).and_then(|bytes| body.split_off(..bytes));
-    Ok(bytes.ok_or(Malformed("body too short"))?.as_chunks().0)
 }

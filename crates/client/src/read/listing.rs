@@ -1,6 +1,6 @@
 //! The steps of a [scan](crate::Snapshot::nodes): a partition's nodes, and their whole lists.
 
-use shoal_protocol::frames::Malformed;
+use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::reads::{self, Work};
 use shoal_protocol::{Error, edge_data};
 use shoal_scheduler::Wanted;
@@ -78,7 +78,7 @@ impl Reader<'_> {
                 &mut |Chunk { nodes, mut body, .. }| {
                     let Versions { mut counts, mut records } = Versions::default();
                     for _ in nodes {
-                        let count = u32::from_le_bytes(reads::take_array(&mut body, 1)?[0]);
+                        let count = u32::from_le_bytes(take_array(&mut body, 1)?[0]);
                         let taken = body.split_off(..count as usize * record_bytes);
                         records.extend_from_slice(taken.ok_or(Malformed("versions too short"))?);
                         counts.push(count);

@@ -11,7 +11,8 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use shoal_cache::{Version, VersionCache};
 use shoal_memory::Matrix;
-use shoal_protocol::reads::{self, Work};
+use shoal_protocol::frames::take_array;
+use shoal_protocol::reads::Work;
 use shoal_types::{Handle, PartitionId, Time};
 
 use super::pieces::Pieces;
@@ -149,7 +150,7 @@ pub fn row_starts(
     session.round(
         Task { times: Some(times), ..task },
         &mut |Chunk { partition, nodes, mut body, .. }| {
-            let numbers = reads::take_array(&mut body, 1 + nodes.len())?;
+            let numbers = take_array(&mut body, 1 + nodes.len())?;
             clock = Time::from_le_bytes(numbers[0]);
             starts[partition.index()].extend(numbers[1..].iter().copied().map(Time::from_le_bytes));
             Ok(())

@@ -1,7 +1,8 @@
 //! A request's working memory, and its simpler steps. Each step is a round of calls.
 
+use shoal_protocol::frames::take_array;
 use shoal_protocol::limits::MAX_IDS;
-use shoal_protocol::reads::{self, Work};
+use shoal_protocol::reads::Work;
 use shoal_protocol::{Error, handles};
 use shoal_types::{Epoch, Handle, NodeId, Time};
 
@@ -56,7 +57,7 @@ impl Steps<'_> {
         let mut degrees = vec![0; given.len()];
         let task = Task { confirm: true, ..Task::new(Work::Degrees, &pieces.nodes) };
         self.session.round(task, &mut |Chunk { partition, nodes, mut body, .. }| {
-            let answers = reads::take_array(&mut body, nodes.len())?;
+            let answers = take_array(&mut body, nodes.len())?;
             for (&place, &degree) in pieces.places[partition.index()][nodes].iter().zip(answers) {
                 degrees[place as usize] = u64::from_le_bytes(degree);
             }

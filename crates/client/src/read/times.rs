@@ -1,7 +1,8 @@
 //! The steps that deal with times: checking that a request's times can be answered, and reading the
 //! clock.
 
-use shoal_protocol::reads::{self, Work};
+use shoal_protocol::frames::take_array;
+use shoal_protocol::reads::Work;
 use shoal_protocol::{Error, TooNew};
 use shoal_types::{Handle, PartitionId, Schema, Time, Timed, format_span, format_time};
 
@@ -106,7 +107,7 @@ impl Steps<'_> {
     pub fn clock(&mut self, partition: PartitionId) -> Result<Time, Stop> {
         let (any, mut clock) = ([Handle::imported(0)], Time::MIN);
         self.session.ask_one(partition, &any, Work::Clock, &mut |Chunk { mut body, .. }| {
-            reads::take_array(&mut body, 1).map(|time| clock = Time::from_le_bytes(time[0]))
+            take_array(&mut body, 1).map(|time| clock = Time::from_le_bytes(time[0]))
         })?;
         Ok(clock)
     }

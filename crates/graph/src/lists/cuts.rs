@@ -9,7 +9,6 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::list::List;
 use crate::Time;
 
 /// A cut is one word: the count of expired entries, and below it the two times, of this many bits each.
@@ -56,14 +55,9 @@ impl Cut<'_> {
         ((word >> (2 * TIME_BITS)) * u64::from(is_behind), is_behind & (tick < after))
     }
 
-    /// Notes that a search found this many expired entries in a list, at an epoch with this clock.
-    pub fn note(self, list: &List, expired: u64, clock: Time) {
-        let before = expired.checked_sub(1).map(|last| list.time(last));
-        // Whatever is written to the list later has at least the clock's time.
-        self.set(expired, before, if expired < list.len { list.time(expired) } else { clock });
-    }
-
-    fn set(self, expired: u64, before: Option<Time>, after: Time) {
+    /// Records that `expired` entries have left the window, the last of them at the time `before`, and that
+    /// the next entry's time is at least `after`.
+    pub fn set(self, expired: u64, before: Option<Time>, after: Time) {
         let before = before.map_or(0, |time| self.ticks.of(time));
         let word =
             (expired << TIME_BITS | before) << TIME_BITS | self.ticks.of(after.saturating_add(1));

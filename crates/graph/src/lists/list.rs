@@ -156,6 +156,13 @@ impl<'a> List<'a> {
         }
     }
 
+    /// Records in the list's `cut` that a search found this many expired entries, at an epoch with this clock.
+    pub fn note_expired(&self, cut: Cut, expired: u64, clock: Time) {
+        let before = expired.checked_sub(1).map(|last| self.time(last));
+        // Whatever is written to the list later has at least the clock's time.
+        cut.set(expired, before, if expired < self.len { self.time(expired) } else { clock });
+    }
+
     /// How many entries are earlier than `time`.
     #[inline]
     pub fn count_before(&self, time: Time) -> u64 {

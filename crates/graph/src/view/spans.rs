@@ -117,7 +117,7 @@ impl<'a> Spans<'a> {
         for (at, search) in unknown.iter().zip(&*searches) {
             let span = &mut found[at];
             span.begin_at(span.list.finish(search));
-            places[at].0.cut().inspect(|cut| cut.note(&span.list, span.first, clock));
+            places[at].0.cut().inspect(|&cut| span.list.note_expired(cut, span.first, clock));
         }
     }
 

@@ -13,9 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use super::{Adjacency, Block};
+use crate::budget::Budget;
 use crate::edge_data::Summary;
 use crate::nodes::{Nodes, Ranks};
-use crate::options::Budget;
 use crate::scratch::Scratch;
 use crate::source::{EdgeRun, Source};
 use crate::spill::{Spill, SpillWriter, stretches};

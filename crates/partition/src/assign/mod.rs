@@ -23,10 +23,9 @@ use rayon::prelude::*;
 use shoal_types::{NodeId, Owners};
 
 use crate::adjacency::Adjacency;
-use crate::{Progress, Result, Step};
+use crate::{Partitioner, Progress, Result, Step};
 
 pub(crate) use balance::Weights;
-pub(crate) use coarse::bytes as coarse_bytes;
 pub(crate) use given::{open as open_given, read as given};
 
 /// The typical number of passes, used only to estimate the time left.
@@ -45,6 +44,14 @@ pub(crate) struct Assignment {
 impl From<Vec<Label>> for Assignment {
     fn from(labels: Vec<Label>) -> Self {
         Self { labels, closeness: Vec::new() }
+    }
+}
+
+/// The memory that a partitioner needs for a graph of this many edges, besides its tables of nodes.
+pub(crate) fn memory_bytes(partitioner: &Partitioner, edges: u64) -> u64 {
+    match partitioner {
+        Partitioner::Locality => coarse::bytes(edges),
+        Partitioner::Hash | Partitioner::Given(_) => 0,
     }
 }
 

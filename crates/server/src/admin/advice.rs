@@ -13,7 +13,19 @@ use super::survey::Survey;
 /// The status warns about a server that will be full within this many days.
 const WARNING_DAYS: f64 = 14.0;
 
-pub(super) fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
+/// The status of a survey's graph, with its problems.
+pub(super) fn status(survey: &Survey) -> ClusterStatus {
+    let mut status = survey.status();
+    status.problems = problems(&status, survey);
+    let drops_idle = status.schema.is_some_and(|schema| schema.drops_idle());
+    if drops_idle && survey.counts(&status.partitions).is_none() {
+        let problem = "a partition is down or behind, so the count of nodes includes those that have been dropped";
+        status.problems.push(problem.into());
+    }
+    status
+}
+
+fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     let mut problems = Vec::new();
     if !status.catalog.majority {
         problems.push(format!(

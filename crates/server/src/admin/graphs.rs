@@ -9,6 +9,7 @@ use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH};
 use shoal_protocol::status::{ClusterStatus, GraphStatus};
 use tokio::time::{Instant, timeout};
 
+use super::advice;
 use crate::catalog::wire::Request;
 use crate::server::Server;
 
@@ -26,12 +27,13 @@ impl Server {
             named.or_else(|| first().filter(|_| name.is_none())).copied()
         };
         let survey = self.survey(choose).await;
-        let (mut status, shown) = (survey.status(), survey.state.schema().map(|it| it.graph));
+        let (mut status, shown) =
+            (advice::status(&survey), survey.state.schema().map(|it| it.graph));
         if let Some(name) = name.filter(|_| status.catalog.majority && shown.is_none()) {
             return Err(Error::no_graph(name));
         }
         for (name, state) in &survey.graphs {
-            let own = survey.of_graph(state.clone()).status();
+            let own = advice::status(&survey.of_graph(state.clone()));
             status.graphs.push(GraphStatus {
                 name: name.clone(),
                 history: own.schema.map(|_| state.mark().history.to_string()),

@@ -16,7 +16,7 @@ use shoal_protocol::version::WHOLE_MEMORY;
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, timeout};
 
-use super::{ReplicaReport, Report, advice};
+use super::{ReplicaReport, Report};
 use crate::catalog::Past;
 use crate::catalog::wire::Request;
 use crate::server::Server;
@@ -113,7 +113,7 @@ impl Survey {
         Self { state, reports, ..self.clone() }
     }
 
-    /// The status of the cluster, as if it held no other graph.
+    /// The status of the cluster, as if it held no other graph. Its list of problems is left empty.
     pub fn status(&self) -> ClusterStatus {
         let state = &self.state;
         let placements =
@@ -123,14 +123,13 @@ impl Survey {
             .zip(placements)
             .map(|(id, placed)| self.partition(id, placed))
             .collect();
-        let counts = self.counts(&partitions);
-        let (nodes, edges) = counts.unwrap_or((state.nodes, state.edges));
+        let (nodes, edges) = self.counts(&partitions).unwrap_or((state.nodes, state.edges));
         let seats = self.seats();
         let serves = |replica: &ReplicaStatus| replica.state == ReplicaState::Serving;
         let replicas_well = partitions.iter().flat_map(|partition| &partition.replicas).all(serves);
         let all_take_writes =
             self.reports.values().all(|report| report.vitals.write_trouble.is_none());
-        let mut status = ClusterStatus {
+        ClusterStatus {
             epoch: state.newest(),
             nodes,
             edges,
@@ -160,13 +159,7 @@ impl Survey {
             partitions,
             graph: None,
             graphs: Vec::new(),
-        };
-        status.problems = advice::problems(&status, self);
-        if counts.is_none() && status.schema.is_some_and(|schema| schema.drops_idle()) {
-            let problem = "a partition is down or behind, so the count of nodes includes those that have been dropped";
-            status.problems.push(problem.into());
         }
-        status
     }
 
     /// The members, and whether each is up, votes and keeps up.
@@ -263,7 +256,7 @@ impl Survey {
 
     /// The nodes and edges as replicas count them. Unlike the catalog, they know which edges were
     /// merged as repeats.
-    fn counts(&self, partitions: &[PartitionStatus]) -> Option<(u64, u64)> {
+    pub fn counts(&self, partitions: &[PartitionStatus]) -> Option<(u64, u64)> {
         let (mut nodes, mut edge_ends) = (0, 0);
         for partition in partitions {
             let report = self.foremost(partition.id).filter(|report| self.keeps_up(report))?;

@@ -93,11 +93,11 @@ impl<'a> Call<'a> {
                     handles::take_piece(&mut rest, place, count as usize, nodes)?;
                     places.clear();
                     if read.work == Work::RowsInPlace {
-                        let sent = reads::take_array(&mut rest, count as usize)?;
+                        let sent = frames::take_array(&mut rest, count as usize)?;
                         places.extend(sent.iter().map(|place| u32::from_le_bytes(*place)));
                     }
                     let mut column = |is_sent: bool| {
-                        reads::take_array(&mut rest, if is_sent { count as usize } else { 0 })
+                        frames::take_array(&mut rest, if is_sent { count as usize } else { 0 })
                     };
                     seeds.clear();
                     seeds.extend(

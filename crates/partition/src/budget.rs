@@ -1,0 +1,56 @@
+//! Divides an import's memory limit among its steps and threads.
+
+use crate::{Error, Result};
+
+/// How the memory limit is divided. The tables with an entry for each node are held throughout.
+/// Depending on the step, the rest goes to threads' buffers, to the graph of clusters, or to the
+/// directories of the partitions being built.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Budget {
+    /// How many threads may hold buffers at once.
+    pub threads: usize,
+    /// How many partitions may be built at once.
+    pub builders: usize,
+    /// What each thread may fill with the records that it sorts or spills.
+    pub buffer_bytes: usize,
+}
+
+impl Budget {
+    /// The most bytes for each node that the tables of any step take.
+    const NODE_BYTES: u64 = 32;
+    /// The program, and what does not grow with the graph.
+    const FIXED_BYTES: u64 = 96 << 20;
+    /// The least memory that a thread needs: its buffer, and as much again for decoding and
+    /// sending.
+    const THREAD_BYTES: u64 = 32 << 20;
+    /// Larger buffers are no faster.
+    const MAX_BUFFER_BYTES: u64 = 64 << 20;
+    /// The bytes for each id while a directory is built: its id and handle, and its slot in the
+    /// hash table.
+    const DIRECTORY_ID_BYTES: u64 = 33;
+
+    /// Divides `memory_bytes` for a graph of this many nodes and partitions. `assigning_bytes` is what
+    /// giving the nodes their partitions needs, besides the tables.
+    pub fn new(
+        memory_bytes: u64,
+        nodes: u64,
+        partitions: u32,
+        assigning_bytes: u64,
+    ) -> Result<Self> {
+        let tables = nodes * Self::NODE_BYTES + Self::FIXED_BYTES;
+        let builder = Self::THREAD_BYTES + nodes / u64::from(partitions) * Self::DIRECTORY_ID_BYTES;
+        let needed_bytes = tables + builder.max(assigning_bytes);
+        if memory_bytes < needed_bytes {
+            return Err(Error::Memory { nodes, needed_bytes });
+        }
+        let spare = memory_bytes - tables;
+        let threads = (spare / Self::THREAD_BYTES).min(rayon::current_num_threads() as u64);
+        // The edges are sorted in at most 256 buckets, so a huge graph needs buffers to match.
+        let useful = Self::MAX_BUFFER_BYTES.max(nodes);
+        Ok(Self {
+            threads: threads as usize,
+            builders: threads.min(spare / builder) as usize,
+            buffer_bytes: (spare / threads / 2).min(useful) as usize,
+        })
+    }
+}
