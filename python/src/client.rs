@@ -9,9 +9,9 @@ use shoal_client::{At, Epoch, Error, Options, PartitionId, Write};
 use shoal_types::Repeats;
 
 use crate::call::{self, call, duration};
-use crate::loader::Sampling;
 use crate::names::Names;
 use crate::results::{self, Buffer};
+use crate::sampling::Sampling;
 
 /// Writers that run side by side overtake each other by up to this much, which is no cause for a warning.
 const JITTER: std::time::Duration = std::time::Duration::from_secs(60);

@@ -10,6 +10,7 @@ mod client;
 mod loader;
 mod names;
 mod results;
+mod sampling;
 
 #[pyo3::pymodule(name = "_native")]
 mod native {

@@ -4,40 +4,12 @@ use std::sync::{Mutex, PoisonError};
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::{Epoch, Recipe, TimeRules};
+use shoal_client::Epoch;
 
-use crate::call::{self, duration, exception, interruptibly};
+use crate::call::{self, exception, interruptibly};
 use crate::client::Source;
 use crate::results;
-
-/// What the batches of one call or one loader have in common, from a dictionary.
-#[derive(FromPyObject)]
-#[pyo3(from_item_all)]
-pub struct Sampling {
-    fanouts: Vec<i32>,
-    features: bool,
-    disjoint: bool,
-    time_window: Option<i64>,
-    last: bool,
-    just_before: bool,
-    pub timeout: Option<f64>,
-}
-
-impl Sampling {
-    pub fn recipe(&self) -> PyResult<Recipe> {
-        Ok(Recipe {
-            fanouts: self.fanouts.clone(),
-            features: self.features,
-            disjoint: self.disjoint,
-            time_rules: TimeRules {
-                window: self.time_window,
-                last: self.last,
-                just_before: self.just_before,
-            },
-            timeout: self.timeout.map(duration).transpose()?,
-        })
-    }
-}
+use crate::sampling::Sampling;
 
 /// The mutex is never locked: a class must be `Sync`, and PyO3 already checks each `&mut self`.
 #[pyclass(module = "shoal._native")]

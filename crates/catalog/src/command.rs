@@ -15,7 +15,7 @@ use shoal_types::{Epoch, GraphId, PartitionId, Position, Schema};
 
 use crate::{
     BookmarkMove, ClusterId, Digest, Graph, Homes, Incarnation, Listing, Move, PartitionSet,
-    Standing, Unsettled, WriteId, WriteTimes,
+    Receipt, Refusal, Standing, Unsettled, WriteId, WriteTimes,
 };
 
 /// One entry of the Raft log. All the writes that it commits make one epoch.
@@ -222,15 +222,6 @@ impl Command {
     }
 }
 
-/// A server's confirmation that something is on its disk. It stops counting when that server restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Receipt {
-    /// The server.
-    pub server: ServerId,
-    /// Which start of the server gave the confirmation.
-    pub incarnation: Incarnation,
-}
-
 /// A write whose parts are stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
@@ -318,50 +309,4 @@ pub enum Outcome {
     Homes(Homes),
     /// Every bookmark, as the writes up to this epoch left it.
     Bookmarks(Epoch, BTreeMap<String, Vec<u8>>),
-}
-
-/// Why a command changed nothing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
-    /// Too few of the receipts still count: a server has restarted, or a replica has moved.
-    #[error("partitions {0:?} are not on a majority of their replicas; store them again")]
-    NotDurable(Vec<u32>),
-    /// The write took too long between storing its parts and committing, so the parts may have been
-    /// deleted.
-    #[error("the write took too long between storing and committing; store it again")]
-    Fenced,
-    /// A node has been created or dropped since the look-up, in a way that the write's parts do not allow for.
-    #[error("the write's nodes have changed since they were looked up; look again")]
-    NodesChanged,
-    /// The partition has given out all its rows.
-    #[error(
-        "partition {0} can take no more nodes; export the graph and import it into more partitions"
-    )]
-    NoMoreRows(u32),
-    /// The key is taken by a different write.
-    #[error("this key was already used for a write with other contents; use a new key")]
-    KeyReused,
-    /// The write's bookmark cannot be moved as it asks.
-    #[error("{0}")]
-    Bookmark(String),
-    /// The write's times do not fit the graph's clock.
-    #[error("{0}")]
-    Time(String),
-    /// There is no committed import.
-    #[error("the cluster does not hold this graph; run `shoal import` first")]
-    NoGraph,
-    /// There is a committed import.
-    #[error(
-        "the cluster already holds a graph of this name; drop it, or give another with --graph"
-    )]
-    AlreadyImported,
-    /// The epoch is past retention and not pinned.
-    #[error("epoch {0} is past retention and not pinned; use a newer one")]
-    Expired(Epoch),
-    /// The sending server has restarted since, and this is its present incarnation.
-    #[error("the server has started again since")]
-    Superseded(Incarnation),
-    /// The command makes no sense, or no longer does.
-    #[error("{0}")]
-    Invalid(String),
 }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shoal_protocol::ServerId;
 
 /// Drawn at random when a cluster is founded, so that servers and folders of two clusters are never mixed up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,4 +81,13 @@ impl From<u128> for Digest {
     fn from(hash: u128) -> Self {
         Self(hash.to_le_bytes())
     }
+}
+
+/// A server's confirmation that something is on its disk. It stops counting when that server restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The server.
+    pub server: ServerId,
+    /// Which start of the server gave the confirmation.
+    pub incarnation: Incarnation,
 }

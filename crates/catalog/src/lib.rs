@@ -23,6 +23,7 @@ mod log;
 mod machine;
 mod placement;
 mod races;
+mod refusal;
 pub mod repair;
 mod retention;
 mod spread;
@@ -32,17 +33,16 @@ mod states;
 pub use births::Births;
 pub use bookmarks::BookmarkMove;
 pub use clock::WriteTimes;
-pub use command::{
-    Ack, Command, Commit, Entry, ImportedPartition, Outcome, Receipt, Refusal, Verdict,
-};
+pub use command::{Ack, Command, Commit, Entry, ImportedPartition, Outcome, Verdict};
 pub use feed::{Cursor, Update};
-pub use ids::{ClusterId, Digest, Incarnation, Time, WriteId};
+pub use ids::{ClusterId, Digest, Incarnation, Receipt, Time, WriteId};
 pub use layout::{Graph, Layout, Server};
 pub use log::{EpochRecord, Log, PartitionSet, WriteRecord};
 pub use machine::Catalog;
 pub use machine::graphs::{Catalogs, Order};
 pub use placement::{Move, Placement};
 pub use races::{Homes, Listing, Unsettled};
+pub use refusal::Refusal;
 pub use shoal_protocol::status::Standing;
 pub use state::State;
 pub use states::{Cursors, Fingerprints, PerCatalog, States, Updates};

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use shoal_protocol::{Error, ServerId};
 use shoal_scheduler::Location;
-use shoal_types::{Dtype, Epoch, PartitionId, Schema};
+use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
 
 use crate::cluster::Cluster;
 use crate::options::Deadline;
 use crate::process::lock;
 use crate::read::{Reader, Wanted, Workspaces};
-use crate::{Batch, Call, HistoryId, Lag, Mark, Options, Rows, Sample, Source, history};
+use crate::{Batch, Call, HistoryId, Lag, Mark, Options, Rows, Sample, history};
 
 /// How long a read may spend on making sure that a node is unknown.
 const SECOND_LOOK: Duration = Duration::from_millis(500);
@@ -135,7 +135,20 @@ impl Client {
 
     /// The partition that owns each node, and the node's community within that partition.
     pub fn community(&self, ids: &[i64], call: &Call) -> Result<Vec<(PartitionId, u32)>, Error> {
-        Source::Live(self.clone()).community(ids, call)
+        let (epoch, nodes) =
+            self.read_newest(call, |reader, wanted| reader.handles(ids, wanted))?;
+        Ok(self.communities_of(epoch, nodes))
+    }
+
+    /// The partition and community of each node that a look-up found. Its `epoch` counts as seen.
+    pub(crate) fn communities_of(
+        &self,
+        epoch: Epoch,
+        nodes: Vec<Handle>,
+    ) -> Vec<(PartitionId, u32)> {
+        self.advance_to(epoch);
+        let (schema, owners) = (self.schema(), self.schema().owners());
+        nodes.into_iter().map(|node| (owners.of(node), schema.community_of(node))).collect()
     }
 
     /// The partitions that have a replica on this host, whose rows do not cross the network.

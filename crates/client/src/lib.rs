@@ -23,6 +23,7 @@
 //! | fetching ahead | `loader` |
 //! | writes, and the server that they go through | `write`, `write_router`, `route`, `control` |
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
+//! | the reads that a client and a snapshot both offer | `source` |
 //! | string ids | `names` |
 //! | what happens after a restore or another import | `history` |
 //! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
@@ -41,20 +42,20 @@ mod loader;
 mod names;
 mod net;
 mod options;
-mod past;
 mod process;
 mod progress;
 mod read;
 mod route;
 mod scan;
 mod snapshot;
+mod source;
 mod write;
 mod write_router;
 
 pub use batch::{Batch, EdgeValues, Rows, Sample, Stats, Subgraphs, TimeRules};
 pub use buffer::Buffer;
 pub use client::Client;
-pub use loader::{Loader, Recipe, Source};
+pub use loader::{Loader, Recipe};
 pub use names::Names;
 pub use options::{Call, Options};
 pub use scan::{EdgePage, NodePage};
@@ -64,4 +65,5 @@ pub use shoal_protocol::{Error, ServerId};
 pub use shoal_scheduler::Lag;
 pub use shoal_types::{Dtype, Epoch, PartitionId, Position, Schema, Time, TimeUnit, Timed};
 pub use snapshot::{At, Snapshot};
+pub use source::Source;
 pub use write::{Ack, Bookmark, Write};

@@ -4,7 +4,6 @@ use prost::Message;
 use shoal_types::PartitionId;
 use tonic::{Code, Status};
 
-use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES};
 use crate::proto::Failure;
 use crate::proto::failure::Kind;
 
@@ -119,14 +118,6 @@ impl Error {
     pub fn expired(epoch: shoal_types::Epoch) -> Self {
         Self::EpochExpired(format!(
             "epoch {epoch} is past the retention time: read a newer one, and pin those you will need"
-        ))
-    }
-
-    /// [`Error::InvalidArgument`] for a read whose answer would be over the limits of a batch.
-    pub fn too_large() -> Self {
-        Self::InvalidArgument(format!(
-            "the answer would be over a limit ({MAX_BATCH_NODES} nodes, {MAX_BATCH_EDGES} edges, \
-             {MAX_BATCH_ROW_BYTES} bytes of rows): ask for fewer nodes or smaller fanouts"
         ))
     }
 

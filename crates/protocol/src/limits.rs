@@ -1,5 +1,7 @@
 //! The most that one request may carry or ask for. Clients and servers both enforce these.
 
+use crate::Error;
+
 /// Seeds in a batch, or ids in one call for rows or owners.
 pub const MAX_IDS: usize = 1 << 24;
 /// Hops in a batch.
@@ -27,9 +29,19 @@ pub const NEARLY_FULL: &str = "is nearly full";
 /// replicas have saved their changes. Memory is not freed so soon, so a write does not wait for that.
 pub const MEMORY_FULL: &str = "the memory is nearly full";
 
+impl Error {
+    /// [`Error::InvalidArgument`] for a read whose answer would be over the limits of a batch.
+    pub fn too_large() -> Self {
+        Self::InvalidArgument(format!(
+            "the answer would be over a limit ({MAX_BATCH_NODES} nodes, {MAX_BATCH_EDGES} edges, \
+             {MAX_BATCH_ROW_BYTES} bytes of rows): ask for fewer nodes or smaller fanouts"
+        ))
+    }
+}
+
 impl crate::proto::WriteRequest {
     /// The size of a write, or the error if that is over [`MAX_WRITE_BYTES`].
-    pub fn checked_size(&self) -> Result<usize, crate::Error> {
+    pub fn checked_size(&self) -> Result<usize, Error> {
         let numbers =
             [&self.src, &self.dst, &self.ids, &self.time, &self.e_id, &self.row_time, &self.near];
         let numbers = numbers.into_iter().chain([&self.src_near, &self.dst_near]);
@@ -38,7 +50,7 @@ impl crate::proto::WriteRequest {
             + self.x.len()
             + self.edge_attr.len();
         if bytes > MAX_WRITE_BYTES {
-            return Err(crate::Error::InvalidArgument(format!(
+            return Err(Error::InvalidArgument(format!(
                 "a write of {bytes} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
             )));
         }
@@ -55,14 +67,14 @@ pub const COMPANION_PREFIX: &str = ".";
 const MAX_GRAPH_NAME_BYTES: usize = 64;
 
 /// Refuses a graph's name unless it is short and safe to put in a header or a metric's label.
-pub fn check_graph_name(name: &str) -> Result<(), crate::Error> {
+pub fn check_graph_name(name: &str) -> Result<(), Error> {
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
     // A companion's name is one dot longer than its owner's.
     let own = name.strip_prefix(COMPANION_PREFIX).unwrap_or(name);
     if (1..=MAX_GRAPH_NAME_BYTES).contains(&own.len()) && own.bytes().all(is_plain) {
         return Ok(());
     }
-    Err(crate::Error::InvalidArgument(format!(
+    Err(Error::InvalidArgument(format!(
         "{name:?} cannot name a graph: use up to {MAX_GRAPH_NAME_BYTES} letters, digits, '.', '_' and '-'"
     )))
 }

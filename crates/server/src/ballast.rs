@@ -10,7 +10,7 @@ use std::path::Path;
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::replicas::Space;
+use crate::Space;
 
 const LEAST_BYTES: u64 = 2 << 20;
 

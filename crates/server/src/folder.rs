@@ -19,8 +19,8 @@ use shoal_catalog::ClusterId;
 use shoal_protocol::version::Versions;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Space;
 use crate::StartError;
-use crate::replicas::Space;
 
 const IDENTITY: &str = "identity";
 const VERSION: &str = "version";

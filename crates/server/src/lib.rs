@@ -14,7 +14,7 @@
 //! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
 //! | who is let in | [`keys`], `routes`, `caller` |
 //! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring` |
-//! | the data folder, the settings, the cores and the heap | `folder`, `ballast`, `config`, `priority`, `allocator` |
+//! | the data folder, the settings, the cores and the heap | `folder`, `ballast`, `disk_space`, `config`, `priority`, `allocator` |
 
 mod admin;
 mod allocator;
@@ -22,6 +22,7 @@ mod ballast;
 mod caller;
 mod catalog;
 mod config;
+mod disk_space;
 mod error;
 mod folder;
 #[cfg(feature = "fuzzing")]
@@ -30,6 +31,7 @@ pub mod gateway;
 mod hosted;
 mod joining;
 pub mod keys;
+mod life;
 mod listener;
 mod monitoring;
 mod priority;
@@ -42,6 +44,7 @@ mod serving;
 
 pub use allocator::Allocator;
 pub use config::Config;
+pub use disk_space::Space;
 pub use error::StartError;
+pub use life::serve;
 pub use priority::be_prompt;
-pub use server::serve;

@@ -10,11 +10,11 @@ use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_protocol::proto::replicas_server::ReplicasServer;
 use tonic::service::Routes;
 
-use crate::admin::ReplicaReport;
 use crate::catalog::{Mirror, Proposer};
 use crate::hosted::Graphs;
 use crate::keys::Keys;
 use crate::reads::Reads;
+use crate::replicas::ReplicaReport;
 use crate::replicas::line::{Answering, Lines};
 
 /// What those parts are given.

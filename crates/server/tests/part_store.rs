@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use futures::future::join_all;
 use shoal_catalog::{Time, WriteId};
 use shoal_graph::Memory;
-use shoal_server::replicas::{Disk, Job, PartName, PartStore, SealedPart, Space, Threads};
+use shoal_server::Space;
+use shoal_server::replicas::{Disk, Job, PartName, PartStore, SealedPart, Threads};
 use shoal_types::PartitionId;
 
 #[derive(Default)]

@@ -26,43 +26,7 @@ use crate::batch::{Subgraphs, TimeRules};
 use crate::options::Deadline;
 use crate::process::{Pid, lock};
 use crate::read::Wanted;
-use crate::{Batch, Call, Client, Rows, Sample, Snapshot};
-
-/// Something to read from.
-#[derive(Clone)]
-pub enum Source {
-    /// The newest epoch.
-    Live(Client),
-    /// One epoch.
-    Snapshot(Snapshot),
-}
-
-impl Source {
-    /// The same source, reading its rows as `dtype`. See [`Client::with_dtype`].
-    #[must_use]
-    pub fn with_dtype(&self, dtype: Dtype) -> Self {
-        match self {
-            Self::Live(client) => Self::Live(client.with_dtype(dtype)),
-            Self::Snapshot(snapshot) => Self::Snapshot(snapshot.with_dtype(dtype)),
-        }
-    }
-
-    /// Samples a batch.
-    pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
-        match self {
-            Self::Live(client) => client.sample(sample, call),
-            Self::Snapshot(snapshot) => snapshot.sample(sample, call),
-        }
-    }
-
-    /// Fetches rows.
-    pub fn features(&self, ids: &[i64], call: &Call) -> Result<Rows, Error> {
-        match self {
-            Self::Live(client) => client.features(ids, call),
-            Self::Snapshot(snapshot) => snapshot.features(ids, call),
-        }
-    }
-}
+use crate::{Batch, Call, Client, Sample, Source};
 
 /// What all of a loader's batches have in common.
 #[derive(Clone, Debug, Default)]

@@ -9,7 +9,7 @@ mod graphs;
 mod report;
 mod survey;
 
-pub(crate) use report::{ReplicaReport, Report};
+pub(crate) use report::Report;
 use shoal_catalog::{Command, Order, Outcome, Standing};
 use shoal_protocol::proto::admin_server::Admin;
 use shoal_protocol::proto::change_request::Change;

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_replication::{Role, Waiting};
-use shoal_types::{Epoch, GraphId, PartitionId};
+use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, sleep};
 
 use crate::monitoring::{Vitals, resident_bytes};
-use crate::replicas;
+use crate::replicas::{self, ReplicaReport};
 use crate::server::Server;
 
 /// How long a report waits for replicas to apply an epoch, so that a status counts the last write.
@@ -32,30 +32,6 @@ pub(crate) struct Report {
     /// Writes are refused once no more than this is free.
     pub reserve_bytes: u64,
     pub vitals: Vitals,
-}
-
-/// One replica, or one that is being built.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ReplicaReport {
-    pub graph: GraphId,
-    pub partition: PartitionId,
-    /// Whether it answers reads.
-    pub serving: bool,
-    /// What keeps it from working, as a sentence for an operator.
-    pub trouble: Option<String>,
-    pub applied: Epoch,
-    /// While it is being copied, the share of its bytes that has arrived.
-    pub copied: Option<f64>,
-    /// The nodes that exist at `applied`.
-    pub nodes: u64,
-    pub entries: u64,
-    /// The endpoints of edges that it holds. The sum over all partitions is twice the graph's
-    /// edges.
-    pub edge_ends: u64,
-    pub memory_bytes: u64,
-    pub disk_bytes: u64,
-    /// The bytes that it keeps only for each pinned epoch.
-    pub held_by_pins: Vec<(Epoch, u64)>,
 }
 
 impl Server {

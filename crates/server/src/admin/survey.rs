@@ -16,9 +16,10 @@ use shoal_protocol::version::WHOLE_MEMORY;
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, timeout};
 
-use super::{ReplicaReport, Report};
+use super::Report;
 use crate::catalog::Past;
 use crate::catalog::wire::Request;
+use crate::replicas::ReplicaReport;
 use crate::server::Server;
 
 /// How long the catalog has to answer, and then each server.

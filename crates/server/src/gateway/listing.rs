@@ -12,7 +12,7 @@ use shoal_types::PartitionId;
 use tokio::time::Instant;
 
 use super::Gateway;
-use super::resolve::Resolved;
+use super::resolved::Resolved;
 use super::split::Split;
 
 impl Gateway {

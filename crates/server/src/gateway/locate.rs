@@ -20,8 +20,8 @@ use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
 use tokio::time::{Instant, timeout_at};
 
 use super::no_majority;
-use super::placing::Sizes;
 use super::rounds::{Rounds, Traffic};
+use super::sizes::Sizes;
 use crate::replicas::Replicas;
 use crate::replicas::messages::{Activity, Locate, LocateActive, Located};
 

@@ -8,36 +8,18 @@ use std::collections::BTreeMap;
 
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
-use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
+use shoal_types::{Epoch, NodeId, PartitionId, Schema, Time};
 use tokio::time::Instant;
 
 use super::fading::{self, Fading};
 use super::locate::Answer;
 use super::request::Write;
+use super::resolved::Resolved;
 use super::split::Split;
 use super::{Gateway, INLINE_BYTES, store};
 
 /// Looking up a write's hints may take one part in this many of the time that it has left.
 const HINT_SHARE: u32 = 4;
-
-/// What the directory said of a write's ids.
-pub(super) struct Resolved {
-    /// For each of the write's ids, its handle, unless the write may create it.
-    pub found: Vec<Option<Handle>>,
-    /// The nodes that the write creates unless they exist at its commit: first those that it gives a row, in its order, and then
-    /// those that get zeros, ascending.
-    pub created: Vec<NodeId>,
-    /// How many of those get zeros.
-    pub zero_rows: usize,
-    /// The nodes that were found, and may be idle at the commit. Some of them may be among `created`.
-    pub fading: BTreeMap<NodeId, Fading>,
-    /// Each node in `created` or `fading` was looked up at this epoch or a later one.
-    pub looked: Epoch,
-    /// Every other node has had a row or an edge at this time or later.
-    pub active_since: Time,
-    /// The partition that the writer's hint names, for each node in `created` that has one.
-    pub hints: BTreeMap<NodeId, PartitionId>,
-}
 
 impl Gateway {
     /// With `is_retry`, nothing that may be out of date is used.

@@ -10,7 +10,7 @@ use shoal_graph::Part;
 use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
 
 use super::request::Write;
-use super::resolve::Resolved;
+use super::resolved::Resolved;
 use super::times::last_of;
 use crate::replicas::SealedPart;
 

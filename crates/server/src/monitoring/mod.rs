@@ -5,6 +5,7 @@
 //! moment of the scrape, so it cannot go stale. No metric holds an id, a key or a feature.
 
 mod forecast;
+mod measuring;
 mod meters;
 mod page;
 mod vitals;

@@ -14,8 +14,9 @@ use shoal_types::Epoch;
 
 use super::METERS;
 use super::vitals::{cpu_time, resident_bytes};
-use crate::admin::{ReplicaReport, Report};
+use crate::admin::Report;
 use crate::catalog::Mirror;
+use crate::replicas::ReplicaReport;
 use crate::server::Server;
 
 impl Server {

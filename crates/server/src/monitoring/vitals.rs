@@ -1,28 +1,14 @@
-//! Measures how busy this process is, how soon it will be full, and whether its disk works.
-//!
-//! The disk is tested with a small trial write. A server whose disk refuses writes goes on serving
-//! reads, and its partitions go on taking writes without it, so nothing else would show that they
-//! have no copy to spare.
+//! How busy this process is, how much memory it holds, and whether it can take writes.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use shoal_protocol::status::DaysLeft;
-use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
 
-use super::METERS;
-use super::forecast::{self, Forecast};
 use crate::replicas::headroom;
-use crate::server::Server;
 
-const EVERY: Duration = Duration::from_secs(2);
-/// A disk that takes this long over one small write is as good as broken.
-const DISK_PATIENCE: Duration = Duration::from_secs(10);
-
-/// As of the last look.
+/// A server's condition when it was last [measured](super::measuring).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Vitals {
     pub cores_busy: f64,
@@ -39,71 +25,6 @@ impl Vitals {
 
     pub fn memory_trouble(&self) -> Option<&str> {
         self.write_trouble.as_deref().filter(|trouble| trouble.starts_with(headroom::MEMORY))
-    }
-}
-
-impl Server {
-    /// Keeps the vitals up to date, for ever.
-    pub(crate) async fn take_vitals(self: Arc<Self>) {
-        tokio::join!(self.measure_load(), self.try_disk(), self.forecast());
-    }
-
-    async fn measure_load(&self) {
-        loop {
-            let (began, cpu, reads) = (Instant::now(), cpu_time(), METERS.read_calls.get());
-            sleep(EVERY).await;
-            let (seconds, mut vitals) = (began.elapsed().as_secs_f64(), self.vitals.lock());
-            vitals.cores_busy = cpu_time().saturating_sub(cpu).as_secs_f64() / seconds;
-            vitals.reads_per_s = (METERS.read_calls.get() - reads) as f64 / seconds;
-        }
-    }
-
-    async fn forecast(&self) {
-        let (mut memory, mut disk, mut held) =
-            (Forecast::default(), Forecast::default(), Vec::new());
-        loop {
-            sleep(forecast::EVERY).await;
-            let report = self.report();
-            // Start the forecast again when a replica comes or goes, since that jump is not growth.
-            let now = Vec::from_iter(
-                report.replicas.iter().map(|it| (it.partition, it.copied.is_some())),
-            );
-            if now != held {
-                (memory, disk, held) = (Forecast::default(), Forecast::default(), now);
-            }
-            memory.record(report.memory_limit_bytes.saturating_sub(report.memory_bytes));
-            disk.record(report.free_bytes.saturating_sub(report.reserve_bytes));
-            let days_left = DaysLeft { memory: memory.days_left(), disk: disk.days_left() };
-            self.vitals.lock().days_left = days_left;
-        }
-    }
-
-    async fn try_disk(self: &Arc<Self>) {
-        loop {
-            sleep(EVERY).await;
-            let server = self.clone();
-            let mut trial = spawn_blocking(move || {
-                // If the file system cannot reserve space, go on without a ballast.
-                crate::ballast::adjust(server.folder.path()).ok();
-                server.folder.try_write()
-            });
-            let outcome = loop {
-                match timeout(DISK_PATIENCE, &mut trial).await {
-                    Ok(outcome) => break outcome.unwrap_or_else(|panic| Err(panic.into())),
-                    Err(_) => self.note_disk(Some(format!("a write takes over {DISK_PATIENCE:?}"))),
-                }
-            };
-            self.note_disk(outcome.err().map(|error| error.to_string()));
-        }
-    }
-
-    fn note_disk(&self, trouble: Option<String>) {
-        let before = std::mem::replace(&mut self.vitals.lock().write_trouble, trouble.clone());
-        match (before, trouble) {
-            (None, Some(trouble)) => tracing::error!(trouble, "the disk takes no writes"),
-            (Some(_), None) => tracing::info!("the disk takes writes again"),
-            _ => {}
-        }
     }
 }
 

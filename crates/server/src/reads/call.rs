@@ -8,7 +8,7 @@ use shoal_graph::{ReadError, Subgraphs};
 use shoal_memory::Destination;
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::handles;
-use shoal_protocol::reads::{self, Read, Refusal, Reply, Report, Work};
+use shoal_protocol::reads::{Read, Refusal, Reply, Report, Work};
 use shoal_types::{PartitionId, Schema};
 
 use super::admission::{self, Transfer};

@@ -17,7 +17,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tonic::async_trait;
 
-use super::{CatalogLink, Disk, Job, Space};
+use super::{CatalogLink, Disk, Job};
+use crate::Space;
 use crate::catalog::{Mirror, ProposeError, Proposer};
 
 pub(crate) struct Catalog {

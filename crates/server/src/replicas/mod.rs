@@ -29,6 +29,7 @@ mod memory;
 pub(crate) mod messages;
 mod parts;
 mod ports;
+mod report;
 mod slot;
 mod space;
 mod staging;
@@ -56,9 +57,8 @@ pub use self::memory::Budget;
 pub(crate) use self::memory::memory_limit_bytes;
 pub use self::parts::{Appender, PartName, PartStore, SealedPart, SparseFile};
 pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
+pub(crate) use self::report::ReplicaReport;
 use self::slot::Slot;
-pub use self::space::Space;
-use crate::admin::ReplicaReport;
 pub use crate::catalog::ProposeError;
 
 /// All that one run of a server holds of the graph.

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tonic::async_trait;
 
-use super::Space;
+use crate::Space;
 use crate::catalog::ProposeError;
 
 /// One run of one server, with its interfaces to the catalog, its peers and its disk.

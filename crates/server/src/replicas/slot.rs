@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::folder::Home;
-use crate::admin::ReplicaReport;
+use super::report::ReplicaReport;
 use crate::monitoring::METERS;
 
 /// A checkpoint's files are kept this long after a peer last asked for them.

@@ -3,8 +3,6 @@
 //! When the disk is [short](super::headroom), that includes the parts that only a lagging peer needs.
 
 use std::collections::{HashMap, VecDeque};
-use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,37 +12,13 @@ use tokio::time::{Instant, sleep};
 
 use super::headroom::Gauge;
 use super::{PartName, Replicas};
+use crate::Space;
 
 /// The reserve is this much, plus an eighth of the replicas, but at most a quarter of the disk.
 const LEAST_RESERVE: u64 = 64 << 20;
 const TICK: Duration = Duration::from_millis(500);
 /// Parts are swept this often while there is room, and at every tick otherwise.
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
-
-/// The size of a file system, in bytes.
-#[derive(Clone, Copy, Debug)]
-pub struct Space {
-    /// What this user may still write.
-    pub free: u64,
-    /// Its whole size.
-    pub capacity: u64,
-}
-
-impl Space {
-    /// More than any server needs.
-    pub const AMPLE: Self = Self { free: 1 << 60, capacity: 1 << 60 };
-
-    /// The space on the file system that holds `path`.
-    #[allow(clippy::useless_conversion, reason = "the widths differ between platforms")]
-    pub fn of(path: &Path) -> io::Result<Self> {
-        let disk = nix::sys::statvfs::statvfs(path)?;
-        let bytes = |blocks: u64| blocks.saturating_mul(disk.fragment_size().into());
-        Ok(Self {
-            free: bytes(disk.blocks_available().into()),
-            capacity: bytes(disk.blocks().into()),
-        })
-    }
-}
 
 fn reserve(space: Space, replica_bytes: u64) -> u64 {
     (LEAST_RESERVE + replica_bytes / 8).min(space.capacity / 4)

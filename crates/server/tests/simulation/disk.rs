@@ -8,7 +8,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use shoal_server::replicas::{Disk, Job, Space};
+use shoal_server::Space;
+use shoal_server::replicas::{Disk, Job};
 use tokio::time::sleep;
 use tonic::async_trait;
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use parking_lot::{Condvar, Mutex};
 use shoal_client::{Client, Options};
 
-use super::usage;
+use super::machine;
 use crate::Moment;
 use crate::conductor::PATIENCE;
 use crate::link::{self, Hand, Instruction, Join, Part, Progress, Role};
@@ -53,7 +53,7 @@ impl Session {
         stream.set_nodelay(true)?;
         link::send(
             &stream,
-            &Join { version: link::VERSION, role, machine: usage::machine()?, home },
+            &Join { version: link::VERSION, role, machine: machine::describe()?, home },
         )?;
         let mut reader = BufReader::new(stream.try_clone()?);
         let part: Part =

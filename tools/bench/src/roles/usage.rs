@@ -1,23 +1,12 @@
-//! What the kernel says about this machine and its processes.
+//! Measures the CPU time and the memory that processes use.
 
 use std::time::Duration;
 
-use anyhow::Result;
 use procfs::process::Process;
-use procfs::{CpuInfo, Current, Meminfo};
 
 use super::session::Session;
-use crate::logs::{Machine, Usage};
+use crate::logs::Usage;
 use crate::plan::Phase;
-
-pub(super) fn machine() -> Result<Machine> {
-    Ok(Machine {
-        host: std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned(),
-        cpu: CpuInfo::current()?.model_name(0).unwrap_or("unknown").to_owned(),
-        cores: std::thread::available_parallelism()?.get(),
-        memory_bytes: Meminfo::current()?.mem_total,
-    })
-}
 
 /// Waits out a phase, and gives what these processes used. One that has died counts for nothing.
 pub(super) fn during(phase: &Phase, session: &Session, pids: &[u32]) -> Usage {

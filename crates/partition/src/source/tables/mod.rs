@@ -6,6 +6,7 @@
 
 mod columns;
 mod csv;
+mod distinct;
 mod files;
 mod format;
 mod ids;
@@ -24,6 +25,7 @@ use shoal_graph::EdgeData;
 use shoal_types::{Dtype, Time, TimeUnit, mix};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::distinct::distinct;
 use self::numbers::Numbers;
 use super::{EdgeColumns, EdgeRun, Names, NodeRun, Place, Shape, Source};
 use crate::{Error, Result};
@@ -182,7 +184,7 @@ impl Tables {
                 .flat_map(|title| table.types_of(title))
                 .any(|kind| *kind == DataType::Utf8)
         {
-            let names = ids::distinct(table, titles.len(), |column, at, place| {
+            let names = distinct(table, titles.len(), |column, at, place| {
                 Ok(ids::strings(column, titles[at], place)?
                     .iter()
                     .flatten()
@@ -195,7 +197,7 @@ impl Tables {
             }
             tables.naming = Naming::Imported(names);
         } else if nodes.is_none() {
-            tables.implied_nodes = ids::distinct(table, titles.len(), |column, at, place| {
+            tables.implied_nodes = distinct(table, titles.len(), |column, at, place| {
                 Ok(ids::integers(column, titles[at], place)?.into_owned())
             })?;
             tables.implied_nodes.sort_unstable();

@@ -1,20 +1,54 @@
-//! The reads other than batches that the live graph and a snapshot both offer.
+//! The reads that the live graph and a snapshot both offer.
 
 use std::time::Duration;
 
 use shoal_protocol::Error;
-use shoal_types::{PartitionId, Time};
+use shoal_types::{Dtype, PartitionId, Time};
 
-use crate::batch::Rows;
+use crate::batch::{Batch, Rows, Sample};
 use crate::client::Client;
-use crate::loader::Source;
 use crate::options::Call;
 use crate::read::{Reader, Wanted};
+use crate::snapshot::Snapshot;
 
 /// How long one partition may take to tell the clock before the next is asked.
 const CLOCK_PATIENCE: Duration = Duration::from_millis(500);
 
+/// The live graph or a snapshot, for code that reads from either.
+#[derive(Clone)]
+pub enum Source {
+    /// The newest epoch is read.
+    Live(Client),
+    /// One fixed epoch is read.
+    Snapshot(Snapshot),
+}
+
 impl Source {
+    /// The same source, reading its rows as `dtype`. See [`Client::with_dtype`].
+    #[must_use]
+    pub fn with_dtype(&self, dtype: Dtype) -> Self {
+        match self {
+            Self::Live(client) => Self::Live(client.with_dtype(dtype)),
+            Self::Snapshot(snapshot) => Self::Snapshot(snapshot.with_dtype(dtype)),
+        }
+    }
+
+    /// Samples a batch.
+    pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
+        match self {
+            Self::Live(client) => client.sample(sample, call),
+            Self::Snapshot(snapshot) => snapshot.sample(sample, call),
+        }
+    }
+
+    /// Fetches rows.
+    pub fn features(&self, ids: &[i64], call: &Call) -> Result<Rows, Error> {
+        match self {
+            Self::Live(client) => client.features(ids, call),
+            Self::Snapshot(snapshot) => snapshot.features(ids, call),
+        }
+    }
+
     /// Fetches the row that each node had at its time. An id may be given more than once.
     pub fn features_as_of(&self, ids: &[i64], times: &[Time], call: &Call) -> Result<Rows, Error> {
         let rows = self.read(call, |reader, wanted| reader.features_as_of(ids, times, wanted))?;
@@ -42,9 +76,7 @@ impl Source {
     /// The partition that owns each node, and the node's community within that partition.
     pub fn community(&self, ids: &[i64], call: &Call) -> Result<Vec<(PartitionId, u32)>, Error> {
         let (epoch, nodes) = self.read(call, |reader, wanted| reader.handles(ids, wanted))?;
-        self.client().advance_to(epoch);
-        let (schema, owners) = (self.client().schema(), self.client().schema().owners());
-        Ok(nodes.into_iter().map(|node| (owners.of(node), schema.community_of(node))).collect())
+        Ok(self.client().communities_of(epoch, nodes))
     }
 
     /// The latest time that has been committed. Any one partition can tell it.

@@ -1,0 +1,148 @@
+//! A server's life cycle: it listens, starts its catalog member, joins the cluster, serves and
+//! stops.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_catalog::repair::SEATS;
+use shoal_replication::Folder;
+use tokio::task::JoinSet;
+
+use crate::catalog::steward::Steward;
+use crate::catalog::{Feeder, Member, Mirror, Peers, Proposer};
+use crate::folder::{DataFolder, once_disk_works};
+use crate::server::Server;
+use crate::serving::{Context, Serving};
+use crate::{Config, StartError, joining, listener, restore};
+
+/// How long a stop waits for the parts of a server. Nothing is lost if they take longer.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Runs a server until `stop` comes or the server is removed from its cluster.
+pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(), StartError> {
+    crate::allocator::start_background_threads();
+    let address = config.address()?;
+    let no_port = |cause| StartError::Listen { address: config.listen.clone(), cause };
+    let port = listener::bind(&config.listen).await.map_err(no_port)?;
+    let keys = config.load_keys(port.local_addr().map_err(no_port)?)?;
+    let folder = DataFolder::open(&config.data)?;
+    let peers = Peers::new(keys.dialer(), config.cluster_name.clone());
+    peers.require_version(folder.version()?.unwrap_or_default());
+    if let Some(charter) = folder.charter(&address)? {
+        // On a full disk, the steps of starting may need the ballast's space.
+        crate::ballast::adjust(folder.path()).ok();
+        let restored = || restore::complete(&folder, &address, &charter, config.retention);
+        once_disk_works(folder.path(), restored).await?;
+        peers.adopt(charter);
+    }
+    // Do this before listening, so that a folder of another cluster is refused with nothing
+    // changed.
+    joining::greet(&peers, &folder, &address, &config.cluster).await?;
+    let founders = peers.charter().map_or(&config.cluster, |charter| &charter.founders).clone();
+
+    let catalog = folder.catalog();
+    let mut stop = std::pin::pin!(stop);
+    let disk = tokio::select! {
+        disk = once_disk_works(&catalog, || async { Folder::open(&catalog) }) => disk?,
+        () = &mut stop => return Ok(()),
+    };
+    let listening = port.listen(listener::BACKLOG).map_err(no_port)?;
+    let mut tasks = JoinSet::new();
+    let (server, feeder) =
+        Server::start(&config, address, folder, disk, peers, &founders, &mut tasks);
+    let feeding = tokio::spawn(feeder.run());
+    let stop_feeding = feeding.abort_handle();
+    tasks.spawn(listener::serve(listening, server.clone(), keys.clone()));
+    tracing::info!(listen = config.listen, address = server.address, "listening");
+
+    let life = async {
+        let me = server.join(&founders, &config.cluster).await?;
+        let (data, mirror, proposer) =
+            (server.folder.path().to_owned(), server.mirror.clone(), server.proposer.clone());
+        let context = Context { me, data: data.clone(), mirror, proposer, keys };
+        let (serving, working) = once_disk_works(&data, || Serving::start(context.clone())).await?;
+        server.serving.get_or_init(|| serving);
+        tracing::info!(server = %me.server, incarnation = me.incarnation.0, "started");
+        tokio::select! {
+            ending = server.dismissal(me) => ending,
+            () = working => Err(StartError::Failed("the replicas' work ended".into())),
+        }
+    };
+    let stop = async {
+        stop.await;
+        server.member.group().hand_over().await;
+    };
+    let ending = tokio::select! {
+        ending = life => ending,
+        () = stop => Ok(()),
+        change = server.change_of_history() => Err(change),
+        fed = feeding => Err(match fed {
+            Ok(()) => StartError::Restart("the catalog has lost entries that it had seen"),
+            Err(panic) => StartError::Failed(panic.to_string()),
+        }),
+        Some(task) = tasks.join_next() => {
+            Err(StartError::Failed(task.err().map_or("a task ended".into(), |panic| panic.to_string())))
+        }
+    };
+
+    tracing::info!("stopping");
+    tokio::time::timeout(STOP_TIMEOUT, server.member.group().shutdown()).await.ok();
+    stop_feeding.abort();
+    tasks.shutdown().await;
+    ending
+}
+
+impl Server {
+    /// Starts this server's part in the catalog, as `tasks` that never end. The caller runs the feeder.
+    fn start(
+        config: &Config,
+        address: String,
+        folder: DataFolder,
+        disk: Folder,
+        peers: Peers,
+        founders: &[String],
+        tasks: &mut JoinSet<()>,
+    ) -> (Arc<Self>, Feeder) {
+        let seats: Vec<String> = founders.iter().take(SEATS).cloned().collect();
+        // After a restore the founders must never found a group again.
+        let restored = peers.charter().is_some_and(|charter| !charter.predecessors.is_empty());
+        let first_members = if restored { Vec::new() } else { seats.clone() };
+        let group = shoal_replication::Config::new(&address, first_members);
+        let (member, working) = Member::start(group, disk, config.retention, &peers);
+        tasks.spawn(working);
+
+        let mirror = Mirror::new(seats);
+        let contacts = [config.cluster.clone(), folder.roster()].concat();
+        let own = address.clone();
+        let feeder = Feeder {
+            mirror: mirror.clone(),
+            peers: peers.clone(),
+            own,
+            contacts: contacts.clone(),
+        };
+        let (founders, replace_after) = (founders.to_vec(), config.replace_after);
+        let steward =
+            Steward { member: member.clone(), peers: peers.clone(), founders, replace_after };
+        tasks.spawn(steward.run());
+
+        let proposer = Proposer::new(mirror.clone(), peers.clone(), member.clone(), &address);
+        let (vitals, restoring, serving) = Default::default();
+        let server = Arc::new(Self {
+            address,
+            zone: config.zone.clone(),
+            folder,
+            peers,
+            member,
+            mirror,
+            proposer,
+            vitals,
+            contacts,
+            restoring,
+            serving,
+        });
+        tasks.spawn(server.clone().remember_roster());
+        tasks.spawn(server.clone().remember_version());
+        tasks.spawn(server.clone().take_vitals());
+        (server, feeder)
+    }
+}

@@ -1,0 +1,28 @@
+//! What a server says of one of its replicas, for `shoal status` and the metrics.
+
+use serde::{Deserialize, Serialize};
+use shoal_types::{Epoch, GraphId, PartitionId};
+
+/// The condition of a replica, which may still be being built.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplicaReport {
+    pub graph: GraphId,
+    pub partition: PartitionId,
+    /// Whether it answers reads.
+    pub serving: bool,
+    /// What keeps it from working, as a sentence for an operator.
+    pub trouble: Option<String>,
+    pub applied: Epoch,
+    /// While it is being copied, the share of its bytes that has arrived.
+    pub copied: Option<f64>,
+    /// The nodes that exist at `applied`.
+    pub nodes: u64,
+    pub entries: u64,
+    /// The endpoints of edges that it holds. The sum over all partitions is twice the graph's
+    /// edges.
+    pub edge_ends: u64,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    /// The bytes that it keeps only for each pinned epoch.
+    pub held_by_pins: Vec<(Epoch, u64)>,
+}
