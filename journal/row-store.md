@@ -24,7 +24,7 @@ A head answers when the node's newest row is in memory and is not later than the
 version is in a frame, in a file, or both. So one mechanism serves old epochs, pins, reads by time and graphs larger than memory. Imported nodes that were never rewritten have no array.
 
 **Readers take no lock.** We considered one reader-writer lock for the index. On oversubscribed cores its holder is often not running, and then the applier, and every reader behind it, would wait. In its place a view holds a *lease*. What leaves the
-index is freed once all older leases have ended, so a slow reader delays only the reuse of memory. That rule is all that the two `unsafe` calls in `rows/lease.rs` rest on.
+index is freed once all older leases have ended, so a slow reader delays only the reuse of memory. That rule is all that the `unsafe` calls in `rows/lease.rs` and `rows/garbage.rs` rest on.
 
 **Rows do not depend on the lists' compaction.** Their files carry a key for each version, and a restart reads only those keys. A file is rewritten when less than half of it is alive, so each byte written pays for at most one more. Before, expired rows waited for a
 rewrite of all the lists. The imported file is never rewritten, so its dead rows stay on disk.

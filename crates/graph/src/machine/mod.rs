@@ -2,7 +2,7 @@
 //!
 //! A read is a few hundred thousand cache misses, so it is quick only if many are in flight at once
 //! (prefetching), and few of them also miss the TLB (huge pages). All of the crate's `unsafe` is
-//! here, except two calls in `rows::lease`.
+//! here, except one call each in `rows::lease` and `rows::garbage`.
 #![allow(unsafe_code)]
 
 #[cfg(target_os = "linux")]

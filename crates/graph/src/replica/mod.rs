@@ -33,7 +33,7 @@ use crate::lists::tails::Tails;
 use crate::nodes::life::Readable;
 use crate::pile::Pile;
 use crate::retention::Retention;
-use crate::rows::RowStore;
+use crate::rows::{Lease, RowStore};
 use crate::state::State;
 use crate::{Damage, Epoch, FileEntry, Manifest, PartitionId, Schema, StoreError, View, ViewError};
 
@@ -245,7 +245,7 @@ impl Replica {
         if epoch > state.applied {
             Err(ViewError::NotYet)
         } else if self.wanted.load().holds(epoch) && state.readable.epochs.holds(epoch) {
-            let lease = self.rows.lease(epoch).ok_or(ViewError::Expired)?;
+            let lease = Lease::new(&self.rows, epoch).ok_or(ViewError::Expired)?;
             Ok(View::new(state, epoch, lease))
         } else {
             Err(ViewError::Expired)

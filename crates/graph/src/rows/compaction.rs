@@ -14,8 +14,9 @@ use std::sync::Arc;
 
 use super::file::{Key, RowFile, RowFileWriter};
 use super::index::History;
-use super::residency::GROUP;
-use super::store::{FileUse, Ledger, Pruning, RowStore};
+use super::lease::Lease;
+use super::ledger::{FileUse, GROUP, Ledger, Pruning};
+use super::store::RowStore;
 use super::version::{HorizonAt, Version, is_needed};
 use crate::disk::folder::{FileSet, Kind};
 use crate::retention::Retention;
@@ -55,8 +56,8 @@ impl RowStore {
         let is_due = |key: &Key| key.stamp.epoch() <= manifest.epoch;
         let keys: Vec<_> = self.ledger.lock().unsaved.iter().copied().take_while(is_due).collect();
         let mut writer = RowFileWriter::new(set.create(Kind::Versions), self.shape);
-        for keys in keys.chunks(self.own_lease().rows_at_a_time() / 8 + 1) {
-            let lease = self.own_lease();
+        for keys in keys.chunks(Lease::for_upkeep(self).rows_at_a_time() / 8 + 1) {
+            let lease = Lease::for_upkeep(self);
             self.index.prefetch_histories(keys.iter().map(|key| key.slot));
             let version_of = |key: &Key| {
                 let found = self.index.history(key.slot).find(key.stamp);
@@ -81,7 +82,7 @@ impl RowStore {
     ) -> Result<Option<NewFile>, StoreError> {
         let (sources, kept) = {
             let ledger = self.ledger.lock();
-            (self.files_to_rewrite(&ledger, is_thorough), ledger.readable.clone())
+            (self.files_to_rewrite(&ledger, is_thorough), ledger.garbage.readable().clone())
         };
         if sources.is_empty() {
             return Ok(None);
@@ -90,7 +91,7 @@ impl RowStore {
         let mut writer = RowFileWriter::new(set.create(Kind::Versions), self.shape);
         for (file, block) in sources.iter().flat_map(|it| it.blocks().map(move |block| (it, block)))
         {
-            let (keys, lease) = (file.keys(block.clone())?, self.own_lease());
+            let (keys, lease) = (file.keys(block.clone())?, Lease::for_upkeep(self));
             let is_live = |key: &Key| self.index.history(key.slot).find(key.stamp).is_some();
             let mut live = Vec::with_capacity(keys.len());
             for keys in keys.chunks(GROUP) {
@@ -124,14 +125,14 @@ impl RowStore {
         manifest: &mut Manifest,
     ) -> Result<NewFile, StoreError> {
         let entry = writer.finish()?;
-        let file = entry.as_ref().map(|entry| self.open_file(entry, self.shape)).transpose()?;
+        let file = entry.as_ref().map(|entry| self.files.open(entry, self.shape)).transpose()?;
         manifest.files.extend(entry);
         Ok(NewFile { file, keys, replaces, epoch: manifest.epoch })
     }
 
     /// Starts to use a file whose manifest has been committed.
     pub fn adopt(&self, NewFile { file, keys, replaces, epoch }: NewFile) {
-        self.move_cold_blocks(&replaces, file.as_ref());
+        self.cold.replace(&replaces, file.as_ref());
         if let Some(file) = file {
             let start = file.locations.start;
             let newest = keys.iter().map(|key| key.stamp.epoch()).max().unwrap_or_default();
@@ -157,7 +158,7 @@ impl RowStore {
         ledger.unsaved.drain(..saved);
         ledger.saved = epoch;
         replaces.iter().for_each(|file| drop(ledger.files.remove(&file.locations.start)));
-        ledger.garbage.files.extend(replaces);
+        ledger.garbage.add_files(replaces);
         self.recycle(ledger);
     }
 
@@ -177,7 +178,7 @@ impl RowStore {
 
     /// A file's versions can all replace earlier ones for good once its newest epoch is the oldest kept.
     fn is_pruning_due(&self, ledger: &Ledger, horizon_at: HorizonAt) -> bool {
-        let (kept, last) = (&ledger.readable, &ledger.last_pruning);
+        let (kept, last) = (ledger.garbage.readable(), &ledger.last_pruning);
         let old = ledger.versions.saturating_sub(ledger.nodes.into());
         let has_ripened = |it: &&FileUse| {
             it.newest > Epoch::IMPORT
@@ -208,7 +209,7 @@ impl RowStore {
             if !is_thorough && !self.is_pruning_due(&ledger, horizon_at) {
                 return;
             }
-            (ledger.nodes, ledger.readable.clone())
+            (ledger.nodes, ledger.garbage.readable().clone())
         };
         while self.evict_replaced(kept.horizon(), &kept) {}
         // Nearly every version is asked about at one of these few epochs.
@@ -222,7 +223,7 @@ impl RowStore {
         let mut slots = (0..nodes).filter(|&slot| self.index.has_old_versions(slot)).peekable();
         while slots.peek().is_some() {
             let (mut group, lease): (Vec<_>, _) =
-                (slots.by_ref().take(GROUP).collect(), self.own_lease());
+                (slots.by_ref().take(GROUP).collect(), Lease::for_upkeep(self));
             self.index.prefetch_histories(group.iter().copied());
             for (count, &pin) in pinned.iter_mut().zip(kept.pins()) {
                 let histories = group.iter().map(|&slot| self.index.history(slot));
@@ -247,7 +248,7 @@ impl RowStore {
 
     fn prune_node(&self, ledger: &mut Ledger, slot: u32, kept: &Retention, horizon_at: HorizonAt) {
         let stays: Vec<_> = self.needs(self.index.history(slot), kept, horizon_at).collect();
-        self.keep_only(ledger, slot, |at| stays[at]);
+        ledger.keep_only(&self.index, slot, |at| stays[at]);
     }
 
     /// Whether each of a node's versions must stay. One that is replaced by an unsaved version

@@ -9,12 +9,11 @@
 //! first, and the pipeline then only prefetches and lends them.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::read_cells;
+use super::files::file_at;
 use super::index::{History, TimeSearch};
 use super::lease::Lease;
-use super::store::RowStore;
 use super::version::{Location, Stamp, Step, Version};
 use crate::machine::{Frame, LINE_BYTES, Subset, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError};
@@ -72,8 +71,8 @@ impl<'a> Gathered<'a> {
     ) -> Result<(), ReadError> {
         self.reset(slots);
         let store = &*lease.store;
-        store.count_reads(slots);
-        if as_of.is_some() || store.is_crowded.load(Relaxed) {
+        store.heat.count_reads(slots);
+        if as_of.is_some() || store.heat.is_crowded() {
             return self.find_rest(lease, as_of).inspect_err(|_| self.reset(&[]));
         }
         slots.iter().take(GROUP).for_each(|&slot| store.index.prefetch_head(slot));
@@ -136,7 +135,7 @@ impl<'a> Gathered<'a> {
             self.find_rest(lease, None)?;
         }
         self.prefetched = group.end;
-        prefetch_rows(&self.found[group], lease.store.frames.row_bytes);
+        prefetch_rows(&self.found[group], lease.store.arena.frames.row_bytes);
         Ok(())
     }
 
@@ -172,12 +171,12 @@ impl<'a> Gathered<'a> {
         if self.misses.is_empty() {
             return Ok(());
         }
-        let (files, cell_bytes) = (store.files.load_full(), store.shape.cell_bytes);
-        let file_of = |miss: &Miss| RowStore::file_at(&files, miss.location);
+        let (files, cell_bytes) = (store.files.current(), store.shape.cell_bytes);
+        let file_of = |miss: &Miss| file_at(&files, miss.location);
         self.fetched.resize(self.misses.len() * cell_bytes, 0);
         let cells = self.misses.iter().zip(self.fetched.chunks_exact_mut(cell_bytes));
         let cells = cells.map(|(miss, cell)| (file_of(miss), miss.location, cell)).collect();
-        read_cells(cells, store.is_crowded.load(Relaxed))?;
+        read_cells(cells, store.heat.is_crowded())?;
 
         let mut rows = Vec::with_capacity(self.misses.len());
         for (miss, bytes) in self.misses.iter().zip(self.fetched.chunks_exact(cell_bytes)) {
@@ -255,8 +254,8 @@ impl Lease {
                 (Some(cell), _) => cell,
                 (None, location) => {
                     let location = location.expect("a row leaves memory only once it is saved");
-                    let files = store.files.load_full();
-                    let file = RowStore::file_at(&files, location);
+                    let files = store.files.current();
+                    let file = file_at(&files, location);
                     file.read(location, &mut bytes)?;
                     file.check(location, &bytes)?
                 }

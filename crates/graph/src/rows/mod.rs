@@ -8,24 +8,41 @@
 //! Readers take no lock. Each holds a [`Lease`], and what the store stops using is reused only when all
 //! older leases have ended. Everything that changes the store holds one mutex, for a few rows at a time.
 //!
+//! [`RowStore`] is made of these parts. Each has its own state, and none knows of the store.
+//!
 //! | module | holds |
 //! | --- | --- |
 //! | `version` | which version answers a read, by epoch and by time |
 //! | `index` | from a node's slot to its versions |
-//! | `file`, `import` | the format on disk, and writing an import |
-//! | `store` | opening, appending, and the state that the next five share |
-//! | `lease` | reading a frame, and when its memory can be reused |
-//! | `gather` | finding many rows at once, and fetching those that are on disk |
-//! | `residency` | which rows are in memory: warming, eviction and scrubbing |
-//! | `packing` | giving back the memory of a past peak |
+//! | `arena` | the rows in memory, their checksums, and the limit on them |
+//! | `file`, `files` | the format on disk, and which file has a version |
+//! | `ledger` | what is unsaved, what is replaced, and how much of each file is in use |
+//! | `garbage` | what waits for readers to finish before it is freed |
+//! | `heat` | how often each node is read |
+//! | `cold` | what has yet to be loaded after a start |
+//! | `packing` | when to give back the memory of a past peak |
+//!
+//! These modules use the parts together, and keep no state between calls to the store.
+//!
+//! | module | does |
+//! | --- | --- |
+//! | `import`, `store` | writing an import, opening the store, and appending rows |
+//! | `lease`, `gather` | finding many rows at once, and fetching those that are on disk |
+//! | `residency` | loading, evicting, moving and scrubbing the rows in memory |
 //! | `compaction` | checkpoints, dropping expired versions, and rewriting sparse files |
 
+mod arena;
+mod cold;
 mod compaction;
 mod file;
+mod files;
+mod garbage;
 mod gather;
+mod heat;
 mod import;
 mod index;
 mod lease;
+mod ledger;
 mod packing;
 mod residency;
 mod store;

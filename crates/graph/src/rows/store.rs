@@ -1,25 +1,23 @@
-//! The row store's state, opening it, and appending written rows.
+//! Puts the parts of the row store together, opens it, and appends written rows.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
 
-use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
+use super::arena::Arena;
+use super::cold::ColdBlocks;
 use super::file::{Cell, Key, RowFile, Shape};
-use super::index::{Array, Heap, Index};
-use super::residency::GROUP;
-use super::version::{Location, Stamp, Step, Version};
-use crate::disk::folder::{FileEntry, Folder, Kind};
-use crate::machine::{Frame, Frames, Vacant, Words};
-use crate::mix;
+use super::files::Files;
+use super::garbage::Generation;
+use super::heat::Heat;
+use super::index::Index;
+use super::ledger::{FileUse, GROUP, Ledger};
+use super::packing::Packing;
+use super::version::{Stamp, Step, Version};
+use crate::disk::folder::{Folder, Kind};
+use crate::machine::{Frame, Vacant};
 use crate::retention::Retention;
 use crate::{Damage, Epoch, Manifest, NodeId, Schema, StoreError};
-
-/// Loading from disk leaves this many frames for written rows.
-pub(super) const MAX_CAPACITY: u32 = Frame::MAX - (1 << 26);
 
 pub(super) fn step_of(schema: &Schema) -> Option<Step> {
     schema.timed.map(|timed| Step(timed.row_step.max(1)))
@@ -40,100 +38,20 @@ pub(crate) struct NewRow<'a> {
 }
 
 pub(crate) struct RowStore {
-    pub(super) folder: Folder,
-    pub(super) row_bytes: usize,
-    /// The shape of the files of versions.
+    /// The files of written versions have this shape.
     pub(super) shape: Shape,
-    /// Only a graph with times has one.
+    /// Only a graph with times has a step, and only such a graph may have a window.
     pub(super) step: Option<Step>,
     pub(super) window: Option<i64>,
     pub(super) index: Index,
-    pub(super) frames: Frames,
-    /// For each frame, the checksum that scrubbing compares its row with.
-    pub(super) checksums: Words,
-    /// In order of location. A reader looks here after it has found a location in the index.
-    pub(super) files: ArcSwap<Vec<Arc<RowFile>>>,
-    /// The epochs that new leases may be for. A lease holds a reference to the value that it found here.
-    pub(super) generation: ArcSwap<Retention>,
-    /// How many frames the store may use. Written rows may exceed it until they are saved.
-    pub(super) capacity: AtomicU32,
-    /// Whether the frames are nearly all in use, so that reads must count which rows they use.
-    pub(super) is_crowded: AtomicBool,
-    /// For each slot, one byte that counts its recent reads.
-    pub(super) heat: Words,
-    /// A row that is read from disk stays in memory if its heat is at least this.
-    pub(super) heat_to_stay: AtomicU8,
-    /// The blocks that have not been loaded since the store was opened.
-    pub(super) cold: Mutex<VecDeque<ColdBlock>>,
-    /// Taken before `ledger`.
+    pub(super) arena: Arena,
+    pub(super) files: Files,
+    pub(super) generation: Generation,
+    pub(super) heat: Heat,
+    pub(super) cold: ColdBlocks,
+    /// A thread that needs both locks takes this one before `ledger`.
     pub(super) packing: Mutex<Packing>,
     pub(super) ledger: Mutex<Ledger>,
-}
-
-pub(super) struct ColdBlock {
-    pub file: Arc<RowFile>,
-    pub locations: Range<Location>,
-    /// Whether this turn is for the versions that reads by time use, after all the newest ones.
-    pub is_for_old_versions: bool,
-}
-
-/// The state that only writers of the store need. Holding its lock also allows changing the index.
-pub(super) struct Ledger {
-    pub nodes: u32,
-    /// How many versions there are in all.
-    pub versions: u64,
-    pub heap: Heap,
-    /// The epoch of the last checkpoint.
-    pub saved: Epoch,
-    /// The versions that are only in memory, oldest first.
-    pub unsaved: VecDeque<Key>,
-    /// The versions that were replaced while in memory, each with its slot and the epoch that replaced it.
-    pub replaced: VecDeque<(u32, Stamp, Epoch)>,
-    /// The files that the manifest names, by their first location.
-    pub files: BTreeMap<Location, FileUse>,
-    /// What has been taken out of the index in this generation.
-    pub garbage: Garbage,
-    /// Earlier generations, oldest first, each with the garbage that waits for its leases to end.
-    pub retired: VecDeque<(Arc<Retention>, Garbage)>,
-    /// The epochs that any lease may be for. Versions that none of them needs can be dropped.
-    pub readable: Retention,
-    pub last_pruning: Pruning,
-    /// The slot at which eviction goes on.
-    pub hand: u32,
-}
-
-/// How many frames have been needed lately, and how far [packing](super::packing) has come.
-#[derive(Default)]
-pub(super) struct Packing {
-    pub calls: u32,
-    /// The most frames in use, in the last period and in this one.
-    pub peaks: [u32; 2],
-    /// The slot at which packing goes on, if it has begun.
-    pub next_slot: Option<u32>,
-}
-
-pub(super) struct FileUse {
-    pub file: Arc<RowFile>,
-    /// How many of its cells the index refers to.
-    pub live: u32,
-    /// The latest epoch among its versions.
-    pub newest: Epoch,
-}
-
-#[derive(Default)]
-pub(super) struct Garbage {
-    pub frames: Vec<Frame>,
-    pub arrays: Vec<Array>,
-    pub files: Vec<Arc<RowFile>>,
-}
-
-/// What had expired when unneeded versions were last dropped.
-pub(super) struct Pruning {
-    pub kept: Retention,
-    /// The start of the window at the oldest epoch that was kept.
-    pub horizon: i64,
-    /// For each of the pins in `kept`, how many replaced versions were the newest at that epoch.
-    pub pinned: Vec<u64>,
 }
 
 impl RowStore {
@@ -142,84 +60,39 @@ impl RowStore {
         let (schema, kept) = (&manifest.schema, &manifest.rows_kept);
         let (row_bytes, step, imported) =
             (schema.row_bytes(), step_of(schema), manifest.lists.imported);
-        let ledger = Ledger {
-            nodes,
-            versions: 0,
-            heap: Heap::default(),
-            saved: manifest.epoch,
-            unsaved: VecDeque::new(),
-            replaced: VecDeque::new(),
-            files: BTreeMap::new(),
-            garbage: Garbage::default(),
-            retired: VecDeque::new(),
-            readable: kept.clone(),
-            last_pruning: Pruning {
-                kept: Retention::new(Epoch(0), []),
-                horizon: i64::MIN,
-                pinned: Vec::new(),
-            },
-            hand: 0,
-        };
         let store = Self {
-            folder: folder.clone(),
-            row_bytes,
             shape: Shape::new(row_bytes, true),
             step,
             window: schema.timed.and_then(|timed| timed.window),
             index: Index::new(if step.is_some() { 0 } else { imported }, step.is_some()),
-            frames: Frames::new(row_bytes),
-            checksums: Words::default(),
-            files: ArcSwap::default(),
-            generation: ArcSwap::from_pointee(kept.clone()),
-            capacity: AtomicU32::new(MAX_CAPACITY),
-            is_crowded: AtomicBool::new(false),
-            heat: Words::default(),
-            heat_to_stay: AtomicU8::new(0),
-            cold: Mutex::default(),
+            arena: Arena::new(row_bytes),
+            files: Files::new(folder.clone()),
+            generation: Generation::new(kept.clone()),
+            heat: Heat::default(),
+            cold: ColdBlocks::new(step.is_some()),
             packing: Mutex::default(),
-            ledger: Mutex::new(ledger),
+            ledger: Mutex::new(Ledger::new(nodes, manifest.epoch, kept.clone())),
         };
         let mut ledger = store.ledger.lock();
         for entry in manifest.files_of(Kind::Rows) {
-            let file = store.open_file(entry, imported_shape(schema))?;
+            let file = store.files.open(entry, imported_shape(schema))?;
             store.add_file(&mut ledger, file, step.is_some())?;
         }
         if ledger.versions != u64::from(imported) {
-            return Err(Damage::new(&folder.dir, "its nodes and its rows do not agree").into());
+            return Err(store.files.damage("its nodes and its rows do not agree").into());
         }
         for entry in manifest.files_of(Kind::Versions) {
-            store.add_file(&mut ledger, store.open_file(entry, store.shape)?, true)?;
+            store.add_file(&mut ledger, store.files.open(entry, store.shape)?, true)?;
         }
         store.sort_histories(&mut ledger);
         drop(ledger);
-        store.list_cold_blocks(&store.files.load());
+        store.cold.list(&store.files.current());
         Ok(store)
     }
 
-    /// Opens a file, and gives it the first free range of locations that is long enough.
-    pub(super) fn open_file(
-        &self,
-        entry: &FileEntry,
-        shape: Shape,
-    ) -> Result<Arc<RowFile>, StoreError> {
-        let (count, mut start) = (entry.bytes / shape.version_bytes(), 0);
-        for file in self.files.load().iter() {
-            if u64::from(file.locations.start - start) >= count {
-                break;
-            }
-            start = file.locations.end;
-        }
-        let end = Location::try_from(u64::from(start) + count)
-            .map_err(|_| Damage::new(&self.folder.dir, "it holds too many row versions"))?;
-        Ok(Arc::new(RowFile::open(&self.folder, entry, shape, start..end)?))
-    }
-
-    /// Lets readers find a file by location.
+    /// Lets readers find a file, and enters it in the ledger.
     pub(super) fn publish_file(&self, ledger: &mut Ledger, usage: FileUse) {
-        let mut files = Vec::clone(&self.files.load());
-        files.push(usage.file.clone());
-        files.sort_by_key(|file| file.locations.start);
-        self.files.store(Arc::new(files));
+        self.files.publish(usage.file.clone());
         ledger.files.insert(usage.file.locations.start, usage);
     }
 
@@ -268,7 +141,7 @@ impl RowStore {
         let ledger = &mut *self.ledger.lock();
         for (slot, born) in births.filter(|&(_, born)| born > Epoch::IMPORT) {
             if let earlier @ 1.. = self.index.history(slot).count_at(Epoch(born.0 - 1)) {
-                self.keep_only(ledger, slot, |at| at >= earlier as usize);
+                ledger.keep_only(&self.index, slot, |at| at >= earlier as usize);
             }
         }
     }
@@ -284,7 +157,7 @@ impl RowStore {
         epoch <= Stamp::MAX_EPOCH && (rows.len() < most || most_for_one_node() < Some(most))
     }
 
-    /// How many versions it holds, of all its nodes.
+    /// The number of versions that the store holds, of all its nodes together.
     pub fn versions(&self) -> u64 {
         self.ledger.lock().versions
     }
@@ -294,7 +167,7 @@ impl RowStore {
         if rows.is_empty() {
             return;
         }
-        let vacant = self.frames.take(rows.len(), Frame::MAX);
+        let vacant = self.arena.frames.take(rows.len(), Frame::MAX);
         assert_eq!(vacant.len(), rows.len(), "checkpoints keep frames free for written rows");
         let fill = |(vacant, row): (Vacant, &NewRow)| {
             (vacant.fill(row.bytes), Cell::new(row.id, row.bytes).digest)
@@ -308,14 +181,14 @@ impl RowStore {
             }
             let NewRow { slot, id, creates, time, .. } = rows[at];
             if creates {
-                self.keep_only(ledger, slot, |_| false);
+                ledger.keep_only(&self.index, slot, |_| false);
             }
             let previous = self.index.history(slot).newest();
             let stamp = previous.map_or(Stamp::new(epoch, 0), |it| it.stamp.next(epoch));
             let time = previous.map_or(time, |previous| previous.time.max(time));
             self.note_frame(frame, (slot, stamp), id, digest);
             let version = Version { stamp, time, location: None, frame: Some(frame) };
-            ledger.garbage.arrays.extend(self.index.push(&mut ledger.heap, slot, version));
+            ledger.garbage.add_array(self.index.push(&mut ledger.heap, slot, version));
             ledger.unsaved.push_back(Key { slot, stamp, time });
             let resident = previous.filter(|previous| previous.frame.is_some());
             ledger.replaced.extend(resident.map(|previous| (slot, previous.stamp, epoch)));
@@ -328,41 +201,26 @@ impl RowStore {
     pub fn forget(&self, slots: &[u32]) {
         for slots in slots.chunks(GROUP) {
             let ledger = &mut *self.ledger.lock();
-            slots.iter().for_each(|&slot| self.keep_only(ledger, slot, |_| false));
+            slots.iter().for_each(|&slot| ledger.keep_only(&self.index, slot, |_| false));
         }
-    }
-
-    /// Drops those of a node's versions whose place in its history fails `stays`. They must be saved.
-    pub(super) fn keep_only(&self, ledger: &mut Ledger, slot: u32, stays: impl Fn(usize) -> bool) {
-        let mut staying = Vec::new();
-        for (at, version) in self.index.history(slot).versions().enumerate() {
-            if stays(at) {
-                staying.push(version);
-                continue;
-            }
-            let location = version.location.expect("only saved versions are dropped");
-            let (_, usage) =
-                ledger.files.range_mut(..=location).next_back().expect("it has a file");
-            usage.live -= 1;
-            ledger.versions -= 1;
-            ledger.garbage.frames.extend(version.frame);
-        }
-        ledger.garbage.arrays.extend(self.index.replace(&mut ledger.heap, slot, &staying));
     }
 
     /// Records what a frame holds. It must be called under the ledger's lock, before the index names the frame.
     pub(super) fn note_frame(&self, frame: Frame, version: (u32, Stamp), id: NodeId, digest: u64) {
         self.index.set_id(version.0, id);
-        self.checksums.set(frame.number().into(), frame_checksum(version, digest));
+        self.arena.set_checksum(frame, version, digest);
     }
 
-    /// The file that holds a location, among `files`.
-    pub(super) fn file_at(files: &[Arc<RowFile>], location: Location) -> &RowFile {
-        &files[files.partition_point(|file| file.locations.end <= location)]
+    /// Gives no more leases on epochs that are not `wanted`. The last checkpoint's epoch and later ones
+    /// always stay, because a restart goes back there.
+    pub fn expire(&self, wanted: &Retention) {
+        let ledger = &mut *self.ledger.lock();
+        ledger.garbage.expire(&self.generation, wanted, ledger.saved);
+        self.recycle(ledger);
     }
-}
 
-/// It covers the slot and the stamp too, so it also fails if the index points to the wrong frame.
-pub(super) fn frame_checksum((slot, stamp): (u32, Stamp), digest: u64) -> u64 {
-    digest ^ mix(stamp.0 ^ u64::from(slot).rotate_right(32))
+    /// Frees the garbage that no lease can reach any more.
+    pub(super) fn recycle(&self, ledger: &mut Ledger) {
+        ledger.garbage.free(&self.generation, &self.arena.frames, &mut ledger.heap, &self.files);
+    }
 }

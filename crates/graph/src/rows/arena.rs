@@ -1,0 +1,69 @@
+//! The memory that holds the rows: how much of it may be used, and a checksum for each row in it.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::version::Stamp;
+use crate::machine::{Frame, Frames, Words};
+use crate::mix;
+
+/// Loading from disk uses no more frames than this, which leaves the rest for written rows.
+const MAX_CAPACITY: u32 = Frame::MAX - (1 << 26);
+/// Eviction keeps one frame in this many free.
+pub(super) const SLACK: u32 = 32;
+
+pub(super) struct Arena {
+    pub frames: Frames,
+    /// For each frame, this has the checksum that scrubbing compares its row with.
+    checksums: Words,
+    /// The store may use this many frames. Written rows may exceed it until they are saved.
+    capacity: AtomicU32,
+}
+
+impl Arena {
+    pub fn new(row_bytes: usize) -> Self {
+        let (frames, checksums) = (Frames::new(row_bytes), Words::default());
+        Self { frames, checksums, capacity: AtomicU32::new(MAX_CAPACITY) }
+    }
+
+    pub fn capacity(&self) -> u32 {
+        self.capacity.load(Relaxed)
+    }
+
+    /// Sets the capacity to as many frames as fit in `bytes`.
+    pub fn limit(&self, bytes: u64) {
+        let frames = bytes / self.frames.row_bytes.max(1) as u64;
+        self.capacity.store(frames.min(MAX_CAPACITY.into()) as u32, Relaxed);
+    }
+
+    /// Whether the free frames are no more than `slacks` times as many as eviction keeps free.
+    pub fn is_nearly_full(&self, slacks: u32) -> bool {
+        let capacity = self.capacity();
+        self.frames.used() + slacks * (capacity / SLACK) >= capacity
+    }
+
+    /// Records that a frame holds this version of a slot's row, whose bytes have this digest.
+    pub fn set_checksum(&self, frame: Frame, version: (u32, Stamp), digest: u64) {
+        self.checksums.set(frame.number().into(), checksum(version, digest));
+    }
+
+    /// Whether [`Arena::set_checksum`] was given this version and digest for the frame.
+    pub fn has_checksum(&self, frame: Frame, version: (u32, Stamp), digest: u64) -> bool {
+        self.checksums.get(frame.number().into()) == checksum(version, digest)
+    }
+
+    /// Gives a row's new frame the checksum of its old one. The checksum is not computed again, so a row
+    /// that was damaged before it moved is still caught.
+    pub fn copy_checksum(&self, from: Frame, to: Frame) {
+        self.checksums.set(to.number().into(), self.checksums.get(from.number().into()));
+    }
+
+    pub fn prefetch_checksum(&self, frame: Frame) {
+        self.checksums.prefetch(frame.number().into());
+    }
+}
+
+/// The checksum covers the slot and the stamp too, so it also fails if the index points to the wrong frame.
+fn checksum((slot, stamp): (u32, Stamp), digest: u64) -> u64 {
+    digest ^ mix(stamp.0 ^ u64::from(slot).rotate_right(32))
+}

@@ -1,0 +1,123 @@
+//! Decides when the memory and files that readers may still be using can be freed.
+//!
+//! A reader takes a reference to the store's current *generation* before it looks in the index. Whoever
+//! takes a frame, an array or a file out of the index adds it to the garbage, and later starts a new
+//! generation. A reader of the new generation cannot find that garbage. So it is freed once no reader of
+//! its own or an earlier generation is left.
+//!
+//! A generation also says which epochs its readers may ask for. So the oldest one that is still referred to
+//! tells compaction which versions it must keep.
+//!
+//! The `unsafe` call here and the one in [`lease`](super::lease) rest on that rule, and on one more: within
+//! `rows`, a frame leaves the index only by being put in the garbage, once.
+#![allow(unsafe_code)]
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+
+use super::file::RowFile;
+use super::files::Files;
+use super::index::{Array, Heap};
+use crate::Epoch;
+use crate::machine::{Frame, Frames};
+use crate::retention::Retention;
+
+/// The current generation, which any thread may enter. Only [`Garbage`] starts a new one.
+pub(super) struct Generation(ArcSwap<Retention>);
+
+impl Generation {
+    pub fn new(kept: Retention) -> Self {
+        Self(ArcSwap::from_pointee(kept))
+    }
+
+    /// The epochs that may be read. While the caller holds this, nothing that it finds in the index is freed.
+    pub fn enter(&self) -> Arc<Retention> {
+        self.0.load_full()
+    }
+}
+
+/// What was taken out of the index during one generation.
+#[derive(Default)]
+struct Removed {
+    frames: Vec<Frame>,
+    arrays: Vec<Array>,
+    files: Vec<Arc<RowFile>>,
+}
+
+/// Everything that has been taken out of the index and not yet freed.
+pub(super) struct Garbage {
+    current: Removed,
+    /// These are the earlier generations, oldest first, each with what waits for its readers to finish.
+    retired: VecDeque<(Arc<Retention>, Removed)>,
+    readable: Retention,
+}
+
+impl Garbage {
+    pub fn new(readable: Retention) -> Self {
+        Self { current: Removed::default(), retired: VecDeque::new(), readable }
+    }
+
+    pub fn add_frame(&mut self, frame: Frame) {
+        self.current.frames.push(frame);
+    }
+
+    pub fn add_array(&mut self, array: Option<Array>) {
+        self.current.arrays.extend(array);
+    }
+
+    pub fn add_files(&mut self, files: Vec<Arc<RowFile>>) {
+        self.current.files.extend(files);
+    }
+
+    /// How many frames are waiting to be freed.
+    pub fn frames(&self) -> u32 {
+        let all = self.retired.iter().map(|(_, removed)| removed).chain([&self.current]);
+        all.map(|removed| removed.frames.len() as u32).sum()
+    }
+
+    /// The epochs that any reader may be reading. Versions that none of them needs can be dropped.
+    pub fn readable(&self) -> &Retention {
+        &self.readable
+    }
+
+    /// Lets new readers ask only for the epochs that are `wanted`, and for `saved` and later ones.
+    pub fn expire(&mut self, generation: &Generation, wanted: &Retention, saved: Epoch) {
+        let kept = generation.0.load().narrowed(wanted, saved);
+        if kept != **generation.0.load() {
+            self.start_generation(generation, kept);
+        }
+    }
+
+    /// Gives back what no reader can reach any more. The arguments must all be those of this garbage's store.
+    pub fn free(
+        &mut self,
+        generation: &Generation,
+        frames: &Frames,
+        heap: &mut Heap,
+        files: &Files,
+    ) {
+        let current = &self.current;
+        if !(current.frames.is_empty() && current.arrays.is_empty() && current.files.is_empty()) {
+            self.start_generation(generation, Retention::clone(&generation.0.load()));
+        }
+        while self.retired.front_mut().is_some_and(|(it, _)| Arc::get_mut(it).is_some()) {
+            let (_, removed) = self.retired.pop_front().expect("it has a front");
+            // SAFETY: these frames left the index before their generation ended, and the readers of that
+            // generation and of all earlier ones have finished.
+            unsafe { frames.free(&removed.frames) };
+            removed.arrays.into_iter().for_each(|array| heap.free(array));
+            files.withdraw(&removed.files);
+        }
+        self.readable = match self.retired.front() {
+            Some((oldest, _)) => Retention::clone(oldest),
+            None => Retention::clone(&generation.0.load()),
+        };
+    }
+
+    fn start_generation(&mut self, generation: &Generation, kept: Retention) {
+        let ended = generation.0.swap(Arc::new(kept));
+        self.retired.push_back((ended, std::mem::take(&mut self.current)));
+    }
+}

@@ -1,0 +1,92 @@
+//! Counts how often each node's row is read, which decides what stays in memory when not all rows fit.
+//!
+//! Sampling draws the same hubs again and again, and the rest almost at random, so frequency predicts
+//! better than recency. A node's count is its *heat*. Reads are counted only while memory is short.
+
+use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8};
+
+use crate::machine::Words;
+
+/// All counts are halved when the coldest rows in memory reach this, so that old reads are forgotten.
+const FORGET_HEAT: u8 = 16;
+
+#[derive(Default)]
+pub(super) struct Heat {
+    /// Whether the frames are nearly all in use, so that reads must be counted.
+    is_crowded: AtomicBool,
+    /// Each slot has one byte here that counts its recent reads.
+    counts: Words,
+    /// A row that is read from disk stays in memory if its heat is at least this.
+    to_stay: AtomicU8,
+}
+
+impl Heat {
+    #[inline]
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded.load(Relaxed)
+    }
+
+    /// Begins or goes on counting the reads of this many nodes.
+    pub fn start_counting(&self, nodes: u32) {
+        self.counts.reserve(u64::from(nodes).div_ceil(8) + 1);
+        self.is_crowded.store(true, Relaxed);
+    }
+
+    /// Stops counting, and lets every row that is read from disk stay in memory.
+    pub fn stop_counting(&self) {
+        self.is_crowded.store(false, Relaxed);
+        self.to_stay.store(0, Relaxed);
+    }
+
+    pub fn of(&self, slot: u32) -> u8 {
+        (self.counts.get((slot / 8).into()) >> (slot % 8 * 8)) as u8
+    }
+
+    /// Counts a read of these nodes, if memory is short. Counts that race with each other may be lost.
+    pub fn count_reads(&self, slots: &[u32]) {
+        if !self.is_crowded() {
+            return;
+        }
+        for &slot in slots {
+            let Some([word]) = self.counts.group((slot / 8).into()) else { continue };
+            let (counts, shift) = (word.load(Relaxed), slot % 8 * 8);
+            if (counts >> shift) as u8 != u8::MAX {
+                word.store(counts + (1 << shift), Relaxed);
+            }
+        }
+    }
+
+    /// Halves the counts of all `nodes` if even the coldest rows in memory, whose heat is `cutoff`, have
+    /// been read often. Returns the heat that those rows have afterwards.
+    pub fn age(&self, nodes: u32, cutoff: u8) -> u8 {
+        if cutoff < FORGET_HEAT {
+            return cutoff;
+        }
+        for word in (0..nodes.div_ceil(8)).filter_map(|word| self.counts.group::<1>(word.into())) {
+            word[0].store(word[0].load(Relaxed) >> 1 & 0x7f7f_7f7f_7f7f_7f7f, Relaxed);
+        }
+        cutoff / 2
+    }
+
+    /// Sets the heat that a row from disk needs to stay, after rows of up to `cutoff` have been evicted.
+    /// `ran_out` says whether every frame had been taken before that eviction.
+    pub fn adjust_admission(&self, cutoff: u8, ran_out: bool) {
+        // If the frames ran out, the rows that came first took them, and not the hottest.
+        let last = self.to_stay.load(Relaxed);
+        let change = last / 4 + 1;
+        let adjusted =
+            if ran_out { last.saturating_add(change) } else { last.saturating_sub(change) };
+        // Without this margin, rows that are read equally often would keep replacing each other.
+        self.to_stay.store(adjusted.max(cutoff.saturating_add(cutoff / 2 + 1)), Relaxed);
+    }
+
+    /// Keeps those of the rows from disk that are hot enough to stay in memory, the hottest first.
+    pub fn admit<T>(&self, rows: &mut Vec<T>, slot_of: impl Fn(&T) -> u32) {
+        if let least @ 1.. = self.to_stay.load(Relaxed) {
+            rows.retain(|row| self.of(slot_of(row)) >= least);
+            rows.sort_by_cached_key(|row| Reverse(self.of(slot_of(row))));
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The records that only the threads which change the store need. Readers never look at them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use super::file::{Key, RowFile};
+use super::garbage::Garbage;
+use super::index::{Heap, Index};
+use super::version::{Location, Stamp, Version};
+use crate::Epoch;
+use crate::retention::Retention;
+
+/// The ledger's lock is held for changes to this many rows at a time.
+pub(super) const GROUP: usize = 512;
+
+/// Only the thread that has locked the ledger may change the index or the list of files.
+pub(super) struct Ledger {
+    pub nodes: u32,
+    /// How many versions there are in all.
+    pub versions: u64,
+    pub heap: Heap,
+    /// The epoch of the last checkpoint.
+    pub saved: Epoch,
+    /// The versions that are only in memory, oldest first.
+    pub unsaved: VecDeque<Key>,
+    /// The versions that were replaced while in memory, each with its slot and the epoch that replaced it.
+    pub replaced: VecDeque<(u32, Stamp, Epoch)>,
+    /// The files that the manifest names, by their first location.
+    pub files: BTreeMap<Location, FileUse>,
+    pub garbage: Garbage,
+    pub last_pruning: Pruning,
+    /// The slot at which eviction goes on.
+    pub hand: u32,
+}
+
+pub(super) struct FileUse {
+    pub file: Arc<RowFile>,
+    /// How many of its cells the index refers to.
+    pub live: u32,
+    /// The latest epoch among its versions.
+    pub newest: Epoch,
+}
+
+/// What had expired when unneeded versions were last dropped.
+pub(super) struct Pruning {
+    pub kept: Retention,
+    /// The start of the window at the oldest epoch that was kept.
+    pub horizon: i64,
+    /// For each of the pins in `kept`, how many replaced versions were the newest at that epoch.
+    pub pinned: Vec<u64>,
+}
+
+impl Ledger {
+    /// The ledger of a store with no versions yet, whose last checkpoint is of the epoch `saved`.
+    pub fn new(nodes: u32, saved: Epoch, readable: Retention) -> Self {
+        let kept = Retention::new(Epoch(0), []);
+        Self {
+            nodes,
+            versions: 0,
+            heap: Heap::default(),
+            saved,
+            unsaved: VecDeque::new(),
+            replaced: VecDeque::new(),
+            files: BTreeMap::new(),
+            garbage: Garbage::new(readable),
+            last_pruning: Pruning { kept, horizon: i64::MIN, pinned: Vec::new() },
+            hand: 0,
+        }
+    }
+
+    /// Drops those of a node's versions whose place in its history fails `stays`. They must be saved.
+    pub fn keep_only(&mut self, index: &Index, slot: u32, stays: impl Fn(usize) -> bool) {
+        let mut staying = Vec::new();
+        for (at, version) in index.history(slot).versions().enumerate() {
+            if stays(at) {
+                staying.push(version);
+                continue;
+            }
+            let location = version.location.expect("only saved versions are dropped");
+            let (_, usage) = self.files.range_mut(..=location).next_back().expect("it has a file");
+            usage.live -= 1;
+            self.versions -= 1;
+            version.frame.into_iter().for_each(|frame| self.garbage.add_frame(frame));
+        }
+        self.garbage.add_array(index.replace(&mut self.heap, slot, &staying));
+    }
+
+    /// Takes a saved version out of memory.
+    pub fn unload(&mut self, index: &Index, slot: u32, at: u32, version: Version) {
+        if let (Some(frame), Some(_)) = (version.frame, version.location) {
+            index.update(slot, at, Version { frame: None, ..version });
+            self.garbage.add_frame(frame);
+        }
+    }
+}
