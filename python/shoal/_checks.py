@@ -156,6 +156,21 @@ def text(name: str, value: Any) -> str:
     return value
 
 
+def bookmark(value: Any) -> tuple[str, bytes, bytes]:
+    """A bookmark's name, the value that it must hold, and its new value."""
+    match value:
+        case [name, str() | bytes() as expected, str() | bytes() as new]:
+            return text("a bookmark's name", name), _as_bytes(expected), _as_bytes(new)
+    raise InvalidArgument(
+        f'bookmark must be (name, expected, new), such as ("payments", "", "120"), not {value!r}.'
+        " The values are strings or bytes, and a new bookmark is empty"
+    )
+
+
+def _as_bytes(value: str | bytes) -> bytes:
+    return value if isinstance(value, bytes) else value.encode()
+
+
 def flag(name: str, value: Any) -> bool:
     """True or False."""
     if not isinstance(value, bool | np.bool_):

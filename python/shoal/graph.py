@@ -138,14 +138,17 @@ class Graph(Reader):
         near: ArrayLike | None = None,
         src_near: ArrayLike | None = None,
         dst_near: ArrayLike | None = None,
+        edges_before: ArrayLike | None = None,
         key: str | None = None,
+        bookmark: tuple[str, str | bytes, str | bytes] | None = None,
         timeout: float | None = None,
     ) -> Ack:
         """Adds edges and sets rows, all in one epoch or not at all. Returns once it is durable.
 
         Args:
             src, dst: The ends of the new edges. They must exist, or be among `ids`.
-            ids, x: Nodes and their new rows, of the graph's `dtype`. A new id makes a node.
+            ids, x: Nodes and their new rows, of the graph's `dtype`. A new id makes a node. An id
+                may appear more than once, if `row_time` gives each of its rows another time.
             time, edge_attr, e_id: One for each edge, if the graph was imported with them. An edge
                 that is earlier than the graph's clock gets the clock as its time: see `Ack.late`.
                 An array of attributes must be float32.
@@ -158,8 +161,14 @@ class Graph(Reader):
                 them. Without it, a new node is stored beside its neighbors in this write.
             src_near, dst_near: The same for each of `src` and of `dst`, to place the nodes that
                 `create_missing` makes.
+            edges_before: For each of `ids`, how many of the edges come before its row. The write
+                then stores what its edges and rows would if each were written alone, in that
+                order. Their times must not fall.
             key: Names the write, so that sending it again applies it once. After Ctrl-C the
                 outcome is not known, and only a write that was given a key can be sent again.
+            bookmark: `(name, expected, new)`. The write is committed only if that bookmark holds
+                `expected`, and it sets the bookmark to `new` in the same step. Otherwise it raises
+                `InvalidArgument`. A value is a string or up to 256 bytes. See `Graph.bookmark`.
             timeout: Seconds, in place of the connection's.
         """
         if (src is None) != (dst is None):
@@ -190,7 +199,12 @@ class Graph(Reader):
             b"" if e_id is None else _times.int64s("e_id", e_id, len(src)).tobytes(),
             b"" if row_time is None else times("row_time", row_time, len(ids)),
         )
-        key = None if key is None else _checks.text("key", key)
+        options = {
+            "key": None if key is None else _checks.text("key", key),
+            "create_missing": create_missing,
+            "bookmark": None if bookmark is None else _checks.bookmark(bookmark),
+            "edges_before": None if edges_before is None else _edge_counts(edges_before, len(ids)),
+        }
         edges = (
             src.tobytes(),
             dst.tobytes(),
@@ -202,11 +216,21 @@ class Graph(Reader):
             b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype),
             hints("near", near, len(ids)),
         )
-        arguments = edges, rows, columns, (key, create_missing), timeout
+        arguments = edges, rows, columns, options, timeout
         ack, is_very_late = self._explaining(lambda: self._client.write(*arguments), given, timeout)
         if is_very_late:
             warn(LateWarning(LATE_MESSAGE))
         return Ack(*ack, history=self.history)
+
+    def bookmark(self, name: str, *, timeout: float | None = None) -> bytes:
+        """What a bookmark holds, or `b""` if no write has set it.
+
+        A bookmark records how far a consumer has read its stream, such as a Kafka offset. The
+        cluster keeps it for ever. Later reads through this connection see the writes that moved it.
+        """
+        return self._client.bookmark(
+            _checks.text("name", name), _checks.seconds("timeout", timeout)
+        )
 
     def local_partitions(self) -> list[int]:
         """The partitions that have a replica on this host, whose rows do not cross the network."""
@@ -310,3 +334,9 @@ def live_graph(reader: Any) -> Graph:
     raise InvalidArgument(
         f"expected what shoal.connect() or graph.snapshot() returns, not a {type(reader).__name__}"
     )
+
+
+def _edge_counts(edges_before: Any, rows: int) -> list[int]:
+    """The counts as uint32 would hold them. The server checks that they fit the write's edges."""
+    counts = _times.int64s("edges_before", edges_before, rows).tolist()
+    return [_checks.integer("each of edges_before", it, 0, _checks.MAX_INT32) for it in counts]

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::{At, Epoch, Error, Options, PartitionId, Write};
+use shoal_client::{At, Bookmark, Epoch, Error, Options, PartitionId, Write};
 use shoal_types::Repeats;
 
 use crate::call::{self, call, duration};
@@ -33,6 +33,17 @@ struct Settings {
     tls_ca: Option<PathBuf>,
     same_host: bool,
     share_cache: bool,
+}
+
+/// The arguments of a write that are not columns of its edges or rows.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct WriteOptions {
+    key: Option<String>,
+    create_missing: bool,
+    /// The bookmark's name, what it must hold, and what it is to hold.
+    bookmark: Option<(String, Vec<u8>, Vec<u8>)>,
+    edges_before: Option<Vec<u32>>,
 }
 
 fn parse<T: FromStr<Err = shoal_client::Error>>(text: &str) -> PyResult<T> {
@@ -113,7 +124,7 @@ impl Client {
         edges: (&[u8], &[u8], &[u8], &[u8]),
         rows: (&[u8], &[u8], &[u8]),
         columns: (&[u8], &[u8], &[u8], &[u8]),
-        key_and_create_missing: (Option<&str>, bool),
+        options: WriteOptions,
         timeout: Option<f64>,
     ) -> PyResult<(AckFields, bool)> {
         let (time, edge_attr, e_id, row_time) = columns;
@@ -121,34 +132,44 @@ impl Client {
         let ack = call(py, timeout, |call| {
             let [src, dst, ids, near] = &[edges.0, edges.1, rows.0, rows.2].map(call::ids);
             let [src_near, dst_near] = &[edges.2, edges.3].map(call::ids);
-            let (key, create_missing) = key_and_create_missing;
-            self.0.write(
-                &Write {
-                    src,
-                    dst,
-                    ids,
-                    x: rows.1,
-                    time,
-                    edge_attr,
-                    e_id,
-                    row_time,
-                    create_missing,
-                    near,
-                    src_near,
-                    dst_near,
-                    keep_rows: false,
-                    edges_before: None,
-                    // The Python package has already checked this.
-                    ids_have_names: true,
-                    key,
-                },
-                call,
-            )
+            let write = Write {
+                src,
+                dst,
+                ids,
+                x: rows.1,
+                time,
+                edge_attr,
+                e_id,
+                row_time,
+                create_missing: options.create_missing,
+                near,
+                src_near,
+                dst_near,
+                keep_rows: false,
+                edges_before: options.edges_before.as_deref(),
+                // The Python package has already checked this.
+                ids_have_names: true,
+                key: options.key.as_deref(),
+            };
+            match &options.bookmark {
+                Some((name, from, to)) => {
+                    self.0.write_and_move(&write, &Bookmark { name, from, to }, call)
+                }
+                None => self.0.write(&write, call),
+            }
         })?;
         let times = time.iter().chain(row_time.iter()).min().zip(ack.clock);
         let is_very_late = (self.0.schema().timed.zip(times))
             .is_some_and(|(timed, (&earliest, clock))| timed.is_gap_over(JITTER, earliest, clock));
         Ok(((ack.epoch.0, ack.position.0, ack.clock, ack.late), is_very_late))
+    }
+
+    /// What a bookmark holds. Later reads through this client see every write that has moved it.
+    fn bookmark(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<Vec<u8>> {
+        call(py, timeout, |call| {
+            let value = self.0.bookmark(name, call)?;
+            self.0.catch_up(call).map(|()| value)
+        })
     }
 
     fn local_partitions(&self) -> Vec<u32> {

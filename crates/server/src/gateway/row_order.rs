@@ -89,7 +89,8 @@ pub fn check_sequence_times(request: &WriteRequest) -> Result<(), Error> {
     if (row_time.len() == ids.len() || time.is_empty()) && is_in_order {
         return Ok(());
     }
-    let problem = "the times of a sequence must not fall, and one with edges needs row_time";
+    let problem = "in the order that edges_before gives to the edges and rows, their times must not \
+                   fall, and rows among edges need row_time";
     Err(Error::InvalidArgument(problem.into()))
 }
 

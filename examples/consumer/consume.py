@@ -1,0 +1,88 @@
+"""Follows a log of payments and account updates, and writes each to the graph exactly once.
+
+The log is a file with one JSON record a line, and a position in it is a byte offset. For Kafka,
+replace `poll` by `seek` and `poll` on one partition, and use that partition's offsets.
+
+The consumer keeps no state of its own. Each write also moves a bookmark in the cluster from the
+offset of its first record to the offset after its last. So the consumer can be killed at any
+moment, and started again on any machine.
+"""
+
+import argparse
+import json
+import time
+from collections import defaultdict
+from itertools import islice, takewhile
+from pathlib import Path
+
+import shoal
+
+RECORDS_PER_WRITE = 1_000
+PAUSE_SECONDS = 0.2
+
+
+def poll(log, offset):
+    """The next records from `offset` on, and the offset after them."""
+    log.seek(offset)
+    # The producer may be half way through the last line.
+    lines = list(takewhile(lambda line: line.endswith(b"\n"), islice(log, RECORDS_PER_WRITE)))
+    return [json.loads(line) for line in lines], offset + sum(map(len, lines))
+
+
+def to_columns(records):
+    """The arguments of one `graph.write` that stores these records in their order."""
+    columns, payments, latest = defaultdict(list), 0, records[0]["time"]
+    for record in records:
+        # Times must not fall within the write. A late record gets the time at which it arrived.
+        latest = max(latest, record["time"])
+        if "payment" in record:
+            fields = {"src": record["payer"], "dst": record["payee"], "e_id": record["payment"]}
+            fields["time"] = latest
+            payments += 1
+        else:
+            fields = {"ids": record["account"], "x": record["features"], "row_time": latest}
+            fields["edges_before"] = payments
+        for name, value in fields.items():
+            columns[name].append(value)
+    return columns
+
+
+def consume(graph, log, name):
+    """Writes the records after the bookmark, until another process moves it or a call fails."""
+    held = graph.bookmark(name)  # It is empty until the first write.
+    while True:
+        records, offset = poll(log, int(held or 0))
+        if not records:
+            time.sleep(PAUSE_SECONDS)
+            continue
+        moved = str(offset).encode()
+        try:
+            graph.write(**to_columns(records), create_missing=True, bookmark=(name, held, moved))
+        except shoal.InvalidArgument:
+            # The last write of a killed consumer may have been committed after this one started.
+            if graph.bookmark(name) != held:
+                return
+            raise
+        held = moved
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cluster", required=True)
+    parser.add_argument("--log", type=Path, required=True)
+    parser.add_argument("--name", default="payments", help="the name of the bookmark")
+    args = parser.parse_args()
+
+    graph = shoal.connect(args.cluster, timeout=30)
+    with args.log.open("rb") as log:
+        while True:
+            try:
+                consume(graph, log, args.name)
+            except (shoal.Unavailable, shoal.WriteInDoubt) as error:
+                # Whether or not the write was committed, the bookmark says where to go on.
+                print(f"reading the bookmark again: {error}", flush=True)
+                time.sleep(PAUSE_SECONDS)
+
+
+if __name__ == "__main__":
+    main()
