@@ -5,9 +5,11 @@ import os
 import secrets
 import socket
 import subprocess
+import sys
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
+from typing import NamedTuple
 
 from . import _checks, _command
 from .errors import Unavailable
@@ -23,14 +25,21 @@ WATCHER = 'read -r _; "$0" down --dir "$1"; [ "$2" = keep ] || rm -rf "$1"'
 def local(servers: int = 3, *, dir: str | os.PathLike[str] | None = None) -> "LocalCluster":
     """Starts servers on loopback, and returns when they are ready.
 
-    They stop at the end of a `with` block, on `close()`, or when this process ends.
+    They stop at the end of a `with` block, on `close()`, or when this process ends. In a notebook,
+    they also stop when the cell that started them runs again and starts others.
 
     Args:
         servers: How many servers to run. It takes three to survive the loss of one.
         dir: Where to keep the data, so that a later call finds it again. By default the data is in
             a temporary folder, and is deleted when the servers stop.
     """
-    return LocalCluster(_checks.integer("servers", servers, 1, 256), dir)
+    servers, now = _checks.integer("servers", servers, 1, 256), _current_cell_run()
+    for earlier, then in list(_running.items()):
+        if now and then and now.cell == then.cell and now.run != then.run:
+            earlier.close()
+    cluster = LocalCluster(servers, dir)
+    _running[cluster] = now
+    return cluster
 
 
 class LocalCluster:
@@ -46,7 +55,6 @@ class LocalCluster:
         self.dir = Path(tempfile.mkdtemp(prefix="shoal-") if dir is None else dir).absolute()
         self._up(program, servers, is_temporary=dir is None)
         self.address = json.loads((self.dir / "cluster.json").read_text())["address"]
-        _running.add(self)
 
     def _up(self, program: str, servers: int, is_temporary: bool) -> None:
         layout = self.dir / "cluster.json"
@@ -75,7 +83,7 @@ class LocalCluster:
 
     def close(self) -> None:
         """Stops the servers."""
-        _running.discard(self)
+        _running.pop(self, None)
         if self._watcher.returncode is None:
             self._watcher.communicate(b"\n")
 
@@ -89,8 +97,25 @@ class LocalCluster:
         return f"LocalCluster({self.address!r}, dir={str(self.dir)!r})"
 
 
+class CellRun(NamedTuple):
+    """One run of a notebook's cell."""
+
+    cell: str
+    """The cell's id, or its text if the notebook's program sends no id."""
+    run: str
+
+
 # These references keep the servers running after `address = shoal.local().address`.
-_running: set[LocalCluster] = set()
+_running: dict[LocalCluster, CellRun | None] = {}
+
+
+def _current_cell_run() -> CellRun | None:
+    """What a Jupyter kernel is running now, or None outside one."""
+    shell = sys.modules["IPython"].get_ipython() if "IPython" in sys.modules else None
+    request = getattr(shell, "parent_header", None) or {}
+    if (code := request.get("content", {}).get("code")) is None:
+        return None
+    return CellRun(request.get("metadata", {}).get("cellId", code), request["header"]["msg_id"])
 
 
 def _free_ports(count: int) -> int:

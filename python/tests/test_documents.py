@@ -9,8 +9,9 @@ import nbformat
 import numpy as np
 import pandas as pd
 import pytest
+from jupyter_client.manager import start_new_kernel
 
-from cluster import BIN, ROOT, free_ports, run
+from cluster import BIN, PATIENCE, ROOT, free_ports, run
 from reference import code_blocks
 
 
@@ -103,3 +104,33 @@ def test_time():
     first_example, late_labels = (program for _, program in code_blocks("docs/time.md"))
     run(sys.executable, "-c", first_example)
     run(sys.executable, "-W", "error::UserWarning", "-c", late_labels)
+
+
+@pytest.mark.parametrize("has_cell_ids", [True, False])
+def test_a_cell_that_runs_again_stops_the_servers_of_its_last_run(has_cell_ids):
+    """JupyterLab and VS Code send each cell's id. Other clients send only its text."""
+    kernel, client = start_new_kernel()
+
+    def execute(cell, code):
+        request = client.session.msg("execute_request", {"code": code, "silent": False})
+        request["metadata"] = {"cellId": cell} if has_cell_ids else {}
+        client.shell_channel.send(request)
+        reply = client.get_shell_msg(timeout=2 * PATIENCE)["content"]
+        assert reply["status"] == "ok", reply
+
+    imports = """
+both = shoal.local(1), shoal.local(1)
+folders += [cluster.dir for cluster in both]
+graph = shoal.import_graph(both[0].address, edges={"src": [1], "dst": [len(folders)]})
+graph
+"""
+    try:
+        execute("first", "import shoal; folders = []")
+        execute("other", "folders.append(shoal.local(1).dir)")
+        execute("import", imports)
+        execute("import", imports + "# edited" * has_cell_ids)
+        execute("check", "assert [it.exists() for it in folders] == [1, 0, 0, 1, 1]")
+        execute("check", "assert graph.sample([1], [-1], timeout=60).n_id.tolist() == [1, 5]")
+    finally:
+        client.stop_channels()
+        kernel.shutdown_kernel(now=True)
