@@ -111,7 +111,8 @@ impl SmallServers {
         }
         eventually("every server has noticed", || {
             let problems = self.status().map(|it| it.problems).unwrap_or_default();
-            problems.iter().filter(|problem| problem.contains(MEMORY_FULL)).count() == 3
+            let has_none = format!("{MEMORY_FULL}: 0 MiB are free");
+            problems.iter().filter(|problem| problem.contains(&has_none)).count() == 3
         });
     }
 

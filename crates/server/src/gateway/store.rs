@@ -36,10 +36,11 @@ use crate::replicas::messages::{Store, Stored};
 const LINGER: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const MAX_RETRY: Duration = Duration::from_millis(320);
-/// A server that lacks memory for this long has measured it again, so it has not just overestimated a burst.
+/// A shortage of memory is believed once it has lasted this long. By then the server has measured its
+/// memory again, so the shortage is not just its estimate of a burst of writes.
 const LASTING_SHORTAGE: Duration = Duration::from_millis(550);
 
-/// One server's share in a write.
+/// What one server has been sent of a write, and what it has answered.
 #[derive(Default)]
 struct Holder {
     touched: Vec<PartitionId>,
@@ -52,7 +53,8 @@ struct Holder {
     short_since: Option<Instant>,
 }
 
-/// Returns the receipts for a commit by `state`'s layout, or names the partitions that are not ready.
+/// Stores a write's parts on the servers that `state` names. Returns their receipts, or an error that
+/// names the partitions without a majority.
 pub(super) async fn store(
     rounds: &Arc<Rounds<Store>>,
     known_full: &Mutex<BTreeSet<ServerId>>,
@@ -106,15 +108,12 @@ pub(super) async fn store(
         };
         let Holder { touched, receipt, .. } = &holders[&server];
         let had_parts = receipt.is_none() && touched.iter().any(|p| split.parts.contains_key(p));
+        let mut asks_all = false;
         if answer.as_ref().is_err_and(|problem| problem.contains(NEARLY_FULL)) {
             known_full.lock().insert(server);
         } else if answer.is_ok() && had_parts && full.remove(&server) {
             known_full.lock().remove(&server);
-            if !needs_any(state, split, &full) {
-                for server in held_back.drain(..) {
-                    calls.extend(holders.get_mut(&server).map(|holder| call(server, holder)));
-                }
-            }
+            asks_all = !needs_any(state, split, &full);
         }
         holders.entry(server).and_modify(|holder| holder.hear(server, answer));
         for partition in &holders[&server].touched {
@@ -126,6 +125,13 @@ pub(super) async fn store(
             let starved = starved(state, split, &holders);
             if !starved.is_empty() {
                 return Err(no_majority(starved, holders[&server].problem.clone()));
+            }
+            // If a server that was full is silent now, only the others can show that the write is hopeless.
+            asks_all |= full.iter().filter_map(|it| holders.get(it)).any(Holder::is_silent);
+        }
+        if asks_all {
+            for server in held_back.drain(..) {
+                calls.extend(holders.get_mut(&server).map(|holder| call(server, holder)));
             }
         }
         if let Some(holder) = holders.get_mut(&server)
@@ -141,6 +147,10 @@ pub(super) async fn store(
 }
 
 impl Holder {
+    fn is_silent(&self) -> bool {
+        self.receipt.is_none() && self.problem.is_none()
+    }
+
     fn has_lasting_shortage(&self) -> bool {
         self.short_since.is_some_and(|since| since.elapsed() >= LASTING_SHORTAGE)
     }
@@ -150,7 +160,8 @@ impl Holder {
         self.short_since = is_short.then(|| self.short_since.unwrap_or_else(Instant::now));
         match answer {
             Ok(Stored { receipt, keeping_up }) => {
-                // Only the first answer came with parts. A later one may be from a later incarnation.
+                // Keep the first receipt, which was for the call that carried the parts. A later one
+                // may come from a server that has restarted and lost them.
                 self.receipt.get_or_insert(receipt);
                 let is_behind = !self.touched.iter().all(|at| keeping_up.contains(at));
                 self.problem =
