@@ -19,7 +19,8 @@ pub(crate) fn start_background_threads() {
 /// Gives freed memory back at once, now and from now on. It is for a process that is short of memory,
 /// since allocations become slower.
 pub(crate) fn release_freed() {
-    // This is for the arenas that have yet to be made. The loop is for the others.
+    // This setting applies to the arenas that jemalloc makes from now on. The loop below changes the
+    // existing ones.
     if get::<isize>("arenas.dirty_decay_ms") == Some(0) || !set("arenas.dirty_decay_ms", 0_isize) {
         return;
     }

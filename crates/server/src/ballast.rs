@@ -21,7 +21,8 @@ pub(crate) fn adjust(data: &Path) -> io::Result<()> {
     let draft = path.with_extension("draft");
     let _ = fs::remove_file(&draft);
     let held = fs::metadata(&path).map_or(0, |file| file.len());
-    // The catalog replaces a file by writing a new one beside it.
+    // The ballast must be larger than the catalog's files, since the catalog replaces a file by writing
+    // a new one beside it.
     let files = fs::read_dir(data.join("catalog")).into_iter().flatten().flatten();
     let catalog: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
     let wanted = (2 * catalog).max(LEAST_BYTES).next_power_of_two();
@@ -48,7 +49,8 @@ mod tests {
 
     use super::*;
 
-    /// What another thread can see is what a kill at that moment would leave.
+    /// Another thread watches the file while it is made. Whatever it sees is what a kill at that moment
+    /// would leave on disk.
     #[test]
     fn the_ballast_never_exists_without_its_space() {
         for _ in 0..100 {

@@ -1,8 +1,8 @@
-//! An HTTP connection, which is on probation until one of its calls has been authorized.
+//! An HTTP connection, which is *on probation* until one of its calls has been authorized.
 //!
-//! A connection that is still on probation after a while is closed, however much or little it
-//! sends. So an unauthorized caller cannot hold resources for long, while a server's stream may
-//! stay open for ever.
+//! A connection that is still on probation after a while is closed, however much or little it sends. So
+//! an unauthorized caller cannot hold resources for long, while an authorized stream may stay open for
+//! ever.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -54,7 +54,7 @@ impl Caller {
         Self { wire: Box::new(wire), info, probation: Some(probation) }
     }
 
-    /// The wire, unless the probation has run out.
+    /// The underlying socket, or an error if the connection has been on probation for too long.
     fn wire(&mut self, context: &mut Context) -> io::Result<Pin<&mut dyn Wire>> {
         self.probation.take_if(|_| self.info.admitted.load(Relaxed));
         if self.probation.as_mut().is_some_and(|left| left.ends.as_mut().poll(context).is_ready()) {

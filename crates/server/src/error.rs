@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use shoal_catalog::{ClusterId, Refusal};
 
-/// Each names the place and the remedy.
+/// Why a server did not start or has stopped. Each message says what is at fault and what to do.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say what the variants and their fields are")]
 pub enum StartError {

@@ -146,7 +146,7 @@ impl DataFolder {
         }
     }
 
-    /// Durably makes the folder that of the server at `address`.
+    /// Records on disk that this folder belongs to the server at `address`.
     pub fn claim(
         &self,
         address: &str,
@@ -159,7 +159,7 @@ impl DataFolder {
         self.write(IDENTITY, identity)
     }
 
-    /// What was left to do when the folder was last claimed.
+    /// The step of a restore that the previous process left for this one to do, if any.
     pub fn pending(&self) -> Option<Pending> {
         let contents = fs::read(self.path.join(IDENTITY)).ok()?;
         serde_json::from_str::<Identity>(unseal(&contents)?).ok()?.pending
@@ -206,7 +206,7 @@ impl DataFolder {
     }
 }
 
-/// The first line, if the second is its checksum.
+/// Returns a file's first line, if its second line is the right checksum of the first.
 pub(crate) fn unseal(contents: &[u8]) -> Option<&str> {
     let (json, checksum) = std::str::from_utf8(contents).ok()?.trim_end().split_once('\n')?;
     (u64::from_str_radix(checksum, 16).ok()? == xxh3_64(json.as_bytes())).then_some(json)

@@ -203,7 +203,8 @@ impl reads::Graphs for Graphs {
 
 impl Hosted {
     pub async fn write(&self, write: WriteRequest, deadline: Instant) -> Result<WriteReply, Error> {
-        // A key that is sent again comes with the same times and gets the same clock, so the same count.
+        // A write that is sent again has the same times and gets the same clock, so its count of late
+        // times is the same too.
         let times = [&write.time[..], &write.row_time].concat();
         let ack = self.gateway.write(write, deadline).await?;
         let (history, mark) = (ack.mark.history.to_string(), ack.mark.to_string());

@@ -24,11 +24,11 @@ use crate::server::Server;
 
 const ATTEMPT: Duration = Duration::from_secs(5);
 
-/// Asks the listed servers which cluster they belong to. A folder that belongs to none adopts
-/// theirs, and one that belongs to another is refused.
+/// Asks the listed servers which cluster they belong to. If the data folder belongs to no cluster yet,
+/// it adopts theirs. If it belongs to another, the server refuses to start.
 ///
-/// The folder is refused only if a server that the catalog has started disagrees with it and none
-/// agrees. So it is the misplaced server that stops, and not the ones that it contacts.
+/// It refuses only if some running server of a cluster disagrees with the folder and none agrees. So a
+/// server with the wrong folder stops, and the servers that it contacts do not.
 pub(crate) async fn greet(
     peers: &Peers,
     folder: &DataFolder,

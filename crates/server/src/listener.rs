@@ -102,7 +102,7 @@ async fn accept(
     }
 }
 
-/// Hands a reader to the read threads, and returns anybody else.
+/// Passes a connection that reads batches to the read threads. Any other connection is returned.
 async fn sort(
     stream: TcpStream,
     server: &Server,

@@ -113,7 +113,8 @@ impl Server {
         Ok(())
     }
 
-    /// Returns when this process must make way for one in another history.
+    /// Returns when the cluster has been restored, so that this process must restart in the new
+    /// history.
     pub(crate) async fn change_of_history(&self) -> StartError {
         let (charter, reason) = tokio::select! {
             () = self.restoring.notified() => {
@@ -136,7 +137,8 @@ impl Server {
             .unwrap_or(StartError::Restart(reason))
     }
 
-    /// Greets the other servers while the catalog is silent. The leader greets them in any case.
+    /// While no majority of the catalog answers, greets the other servers to learn whether there has
+    /// been a restore. At other times the leader's own greetings would say so.
     async fn look_out(&self) -> std::convert::Infallible {
         loop {
             sleep(LOOKOUT).await;

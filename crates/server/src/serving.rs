@@ -24,7 +24,7 @@ pub(crate) struct Context {
     pub me: Receipt,
     /// The data folder. The names `identity`, `roster` and `catalog/` in it are already in use.
     pub data: PathBuf,
-    /// It already shows this run.
+    /// The server's copy of the catalog, which already shows this start of the server.
     pub mirror: Mirror,
     pub proposer: Proposer,
     pub keys: Keys,

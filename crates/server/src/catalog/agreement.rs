@@ -1,11 +1,12 @@
-//! Checks that the members of the catalog have all made the same state of the same log.
+//! Checks that all members of the catalog have computed the same state from the same log.
 //!
-//! Only a bug, or memory that has changed, can make them differ. Raft would never notice, since it compares
-//! logs and not states. So each member remembers the [fingerprints](State::fingerprint) of its recent states,
-//! and compares its newest with the others' once a second. A member that a majority contradicts halts.
+//! Only a bug or corrupted memory can make them differ. Raft would never notice, since it compares logs
+//! and not states. So each member remembers the [fingerprints](State::fingerprint) of its recent
+//! states, and compares its newest with the others' once a second. A member that a majority contradicts
+//! halts.
 //!
-//! Until then it may have fed its state to some mirrors. So a server also asks the members before it
-//! gives up a replica on the word of its mirror.
+//! Before it halts, it may have sent its wrong state to some mirrors. So a server also asks the members
+//! before it deletes a replica because its mirror says to.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -31,7 +32,8 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 /// How many states are remembered. Under the heaviest load they cover eight seconds.
 const REMEMBERED: usize = 1024;
 
-/// A revision and its leader, which together name one log in any history.
+/// The number of an entry, and the random tag of the leader that made it. Together they identify the
+/// whole log up to that entry, even across restores.
 pub(super) type LogEnd = (u64, u64);
 
 fn log_end(state: &State) -> LogEnd {
@@ -92,7 +94,8 @@ pub(super) async fn keep_comparing(
     }
 }
 
-/// What a majority of `members` have made of the log that `state` was made of, if they answer and agree.
+/// Asks `members` for their fingerprints at the same point of the log as `state`. Returns them if a
+/// majority gives the same answer.
 async fn of_majority(peers: &Peers, members: &[String], state: &State) -> Option<Fingerprints> {
     let request = Request::Fingerprints(log_end(state));
     let ask = |member| timeout(PATIENCE, peers.ask::<Option<Fingerprints>>(member, &request));

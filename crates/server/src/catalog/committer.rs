@@ -37,7 +37,7 @@ struct Waiting {
     answer: oneshot::Sender<Led<Verdict>>,
 }
 
-/// The way into the leader's next entry.
+/// The queue through which commands get into the leader's next entry.
 #[derive(Clone)]
 pub(super) struct Committer(mpsc::Sender<Waiting>);
 

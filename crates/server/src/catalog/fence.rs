@@ -23,7 +23,7 @@ use tonic::Status;
 use super::Peers;
 use super::wire::{self, Newest, STALE};
 
-/// What a message says about its sender's history.
+/// What a Raft message says about its sender's history.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Past {
     /// The last revision that the sender has applied.
@@ -35,13 +35,13 @@ pub(crate) struct Past {
 }
 
 impl Past {
-    /// The past of a sender with this root state, ready for an envelope.
+    /// Encodes the history of a sender whose root catalog has this state.
     pub fn encode(root: &State, has_majority: bool) -> Bytes {
         let leaders = root.layout.leaders.clone();
         wire::encode(&Self { revision: root.revision, leaders, has_majority })
     }
 
-    /// The past in an envelope, if it has one and that is of another history than `root`.
+    /// Returns the sender's history from a message, if that differs from the history of `root`.
     pub fn if_foreign(envelope: &Envelope, root: &State) -> Option<Self> {
         let past: Self = wire::decode(&envelope.past).ok()?;
         let shared = past.revision.min(root.revision);

@@ -104,7 +104,7 @@ impl Member {
         voters == 1 && self.state().graphs.values().any(is_replicated)
     }
 
-    /// Only the leader can.
+    /// Has the Raft group decide a command. It fails unless this member leads.
     pub async fn propose(&self, command: Order) -> Led<Verdict> {
         if command.command().and_then(Command::commit).is_some() && self.is_unreplicated() {
             return Err(Undecided::Declined("it is waiting for a second member".into()));
@@ -112,7 +112,7 @@ impl Member {
         self.committer.propose(command).await
     }
 
-    /// Only the leader can.
+    /// Has a majority confirm the newest epochs. It fails unless this member leads.
     pub async fn confirm(&self) -> Led<Newest> {
         self.group.read_index().await?;
         let state = self.state();
@@ -170,7 +170,7 @@ impl Member {
                 round = timeout(ROUND_TIMEOUT, round) => round.ok().flatten(),
                 _ = statuses.wait_for(|new| new.leader != status.leader) => continue,
             };
-            // A follower keeps the leader's pace by waiting for its answer.
+            // A follower needs no timer, since the leader answers only after its next round.
             let follows = round.is_some() && status.role != Role::Leader;
             if round.is_some() {
                 self.round.send_replace(round);
@@ -183,7 +183,8 @@ impl Member {
         let sent = Instant::now();
         let confirmed =
             peers.ask::<Option<Confirmed>>(leader, &Request::NextRound).await.ok()??;
-        // A member that falls behind must look stale, so that mirrors leave it.
+        // Pass a confirmation on only once this member has the state that it confirms. A member that
+        // falls behind then looks stale, and mirrors switch to another.
         let holds = |state: &Arc<States>| state.root.revision >= confirmed.newest.revision;
         self.state.clone().wait_for(holds).await.ok()?;
         if self.state().root.has_diverged(confirmed.newest.revision, confirmed.newest.leader) {

@@ -32,8 +32,9 @@ struct Shared {
     seats: watch::Sender<Seats>,
     /// Empty, unless this mirrors the root catalog.
     graphs: RwLock<BTreeMap<GraphId, Mirror>>,
-    /// The mirrors of graphs that the latest state lacks, for as long as anything holds them. A member
-    /// whose state has diverged may leave out a graph that exists, and its holders may never notice.
+    /// The mirrors of graphs that the latest state lacks, for as long as anything uses them. A faulty
+    /// member may leave out a graph that still exists. When the graph reappears, its users must still
+    /// get updates through the mirror that they have.
     absent: Mutex<BTreeMap<GraphId, Weak<Shared>>>,
     /// Pairs of an epoch and an instant, both ascending. The epoch was still the newest at that
     /// instant or later.
@@ -95,7 +96,8 @@ impl Mirror {
         self.0.map.read().clone()
     }
 
-    /// An instant such that `epoch` includes every write acknowledged before it.
+    /// Returns a moment such that `epoch` includes every write that was acknowledged before that
+    /// moment.
     pub fn confirmed(&self, epoch: Epoch) -> Option<Instant> {
         let confirmations = self.0.confirmations.read();
         let newer = confirmations.partition_point(|&(confirmed, _)| confirmed <= epoch);
@@ -160,9 +162,9 @@ impl Mirror {
         }
     }
 
-    /// Updates the list of members, if `seats` has a later term or comes from a `fresh` member. The
-    /// second case is needed because a candidate may have died before anyone but this mirror heard
-    /// of its term.
+    /// Updates the list of members, if `seats` has a later term or comes from a member that has lately
+    /// heard from a majority (`fresh`). The second case is needed because the known term may be that of
+    /// a candidate which died before anyone else heard of it.
     pub(super) fn hear_of(&self, mut seats: Seats, fresh: bool) {
         self.0.seats.send_if_modified(|known| {
             if seats.term == known.term {

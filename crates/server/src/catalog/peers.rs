@@ -68,7 +68,7 @@ impl Peers {
         self.charter.get()
     }
 
-    /// Makes this the server's cluster, unless it has one.
+    /// Records which cluster this server belongs to, unless that is known already.
     pub fn adopt(&self, charter: ClusterIdentity) -> &ClusterIdentity {
         self.charter.get_or_init(|| charter)
     }
@@ -90,7 +90,8 @@ impl Peers {
         Some(greeting)
     }
 
-    /// Waits until a greeting has shown that this cluster was restored, and gives the new charter.
+    /// Waits until another server's greeting shows that this cluster was restored, and returns the
+    /// cluster's new identity.
     pub async fn successor(&self) -> ClusterIdentity {
         let mut successors = self.successor.subscribe();
         let successor = successors.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
@@ -133,7 +134,7 @@ impl Peers {
         })
     }
 
-    /// Opens a mirror's stream, which ends at its first fault.
+    /// Opens the stream of updates for a mirror. The stream ends at the first error.
     pub async fn feed(
         &self,
         address: &str,

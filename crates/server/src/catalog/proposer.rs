@@ -25,7 +25,7 @@ const LEADERLESS: Duration = Duration::from_secs(3);
 /// Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Proposer {
-    /// The root catalog's.
+    /// The mirror of the root catalog.
     mirror: Mirror,
     /// The graph that its commands and questions are about, if any.
     graph: Option<GraphId>,

@@ -74,7 +74,8 @@ pub(crate) struct Feed {
 }
 
 /// A majority's confirmation of the newest epoch, in a form that can be passed between machines. It
-/// uses only durations, since their clocks agree on nothing but their rate.
+/// holds only durations, since two machines' clocks run at about the same rate but may show different
+/// times.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Confirmed {
     pub newest: Newest,
@@ -92,9 +93,10 @@ impl Confirmed {
         Self { newest, age: now - asked, held: now - arrived }
     }
 
-    /// A moment on the receiver's clock that is no later than when the majority was asked.
+    /// Returns a moment on the receiver's clock that is no later than when the majority was asked.
     ///
-    /// The answer was made no earlier than `held` after the request was `sent`, whatever the network did.
+    /// However slow the network was, the answer was made at least `held` after the request was `sent`.
+    /// The majority was asked `age` before that.
     pub fn asked(&self, sent: Instant) -> Option<Instant> {
         let drift = self.held.checked_add(self.age)? / DRIFT_ONE_IN;
         let asked = sent.checked_add(self.held)?.checked_sub(self.age.checked_add(drift)?)?;

@@ -12,11 +12,12 @@ use shoal_types::Epoch;
 
 /// The writes a second that one gateway should take. Above that rate, more gateways are used.
 const WRITES_A_GATEWAY: f64 = 3000.0;
-/// The rate of writes is taken over this many epochs, and over no less than this time.
+/// The rate of writes is averaged over this many epochs, and over at least this much time.
 const RATE_EPOCHS: u64 = 32;
 const RATE_TIME: Duration = Duration::from_millis(250);
 
-/// One of the gateways, picked by a `random` number.
+/// Chooses the server to which a writer should send its small writes. Where there are several gateways,
+/// `random` picks one.
 pub(crate) fn advise(state: &State, leader: ServerId, random: u32) -> ServerId {
     let gateways = gateways(&state.layout, leader, writes_a_second(state));
     gateways[random as usize % gateways.len()]

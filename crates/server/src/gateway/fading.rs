@@ -1,9 +1,10 @@
-//! Finds the nodes of a write that are *fading*: alive when they were looked up, but so close to the
-//! window's horizon that they may be idle by the time of the commit.
+//! Finds the nodes of a write that are *fading*. A graph with `--drop-idle` drops a node once its last
+//! row and edge have left the window. A fading node existed when it was looked up, but may be dropped
+//! before the write is committed.
 //!
-//! The commit lists them, and the catalog settles what became of each. If the write could create such a
-//! node, its parts carry a row for it in case it has gone. The margins here only decide how often a write
-//! has to be stored again, and never what it does.
+//! The commit lists these nodes, and the catalog decides for each whether it still exists. If the write
+//! is able to create such a node, its parts carry a row for it in case it has gone. The margins here
+//! affect only how often a write has to be stored again, and never its result.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,12 +14,15 @@ use shoal_types::{Handle, NodeId, Schema, Time};
 
 use super::locate::Answer;
 
-/// A node is fading if the clock has moved further in this time than the node is from the horizon.
+/// A node is fading if it would be dropped within this time, at the speed at which the graph's clock
+/// has lately moved.
 const FORESIGHT: Duration = Duration::from_secs(10);
-/// The margin is between these shares of the window, however the clock has been moving.
+/// However the clock has moved, the margin is at least the window's length divided by the first of
+/// these, and at most that divided by the second.
 const LEAST_SHARE: i64 = 64;
 const MOST_SHARE: i64 = 2;
-/// A write that is expected to be quick carries rows only for the nodes in this share of the margin.
+/// A write that is expected to be quick carries spare rows only for the nodes that are closest to being
+/// dropped: those within the margin divided by this.
 const QUICK_SHARE: i64 = 8;
 /// The most nodes of one write that count as fading.
 const MOST_NODES: usize = Listing::MOST_EXISTING / 2;
@@ -33,7 +37,8 @@ pub(super) struct Fading {
     pub is_at_risk: bool,
 }
 
-/// The fading nodes among `ids`, which the directory gave these `answers` for when it was at `clock`.
+/// Picks the fading nodes among `ids`. `answers` are the directory's answers for them, and `clock` is
+/// the graph's clock at that time.
 pub(super) fn among(
     schema: &Schema,
     state: &State,

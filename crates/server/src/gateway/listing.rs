@@ -16,7 +16,8 @@ use super::resolved::Resolved;
 use super::split::Split;
 
 impl Gateway {
-    /// Claims the `homes` of the nodes that a write may create, and changes those that other writes chose first.
+    /// Reserves in the catalog the partitions (`homes`) that were chosen for a write's new nodes. Where
+    /// another write has chosen first, `homes` is changed to agree with it.
     pub(super) async fn claim(
         &self,
         key: Digest,
@@ -42,7 +43,8 @@ impl Gateway {
         Ok(())
     }
 
-    /// Sends ahead the unsettled nodes that do not fit in a commit, and returns the command with the rest.
+    /// Builds the command that commits a write. If the write lists more nodes than fit in one command,
+    /// the others are sent to the catalog first.
     pub(super) async fn list(
         &self,
         commit: Commit,

@@ -160,7 +160,8 @@ impl Gateway {
             }
             let zeros = resolved.zero_rows.saturating_mul(schema.row_bytes());
             let _room_for_zeros = match self.admit_zeros(bytes, zeros, deadline).await {
-                // The nodes may only have seemed to be missing.
+                // The look-up may have been answered by a replica that is behind, so nodes that exist
+                // may have seemed missing.
                 Err(Error::InvalidArgument(_)) if !is_retry => {
                     is_retry = true;
                     continue;
@@ -170,7 +171,8 @@ impl Gateway {
                 }
                 room => room?,
             };
-            // The version is read after the look-up, which finds fading nodes only if races are settled.
+            // Read the format version after the look-up. Versions only rise, so if the look-up used the
+            // newer format, the commit does too.
             let settles = self.ports().state().layout.uses(SETTLED_RACES);
             let sizes = self.directory.sizes.lock().estimate(schema.partitions);
             let place = move || {
@@ -178,7 +180,8 @@ impl Gateway {
                 (placing::place(&schema, &write, &resolved, sizes), write.name(), write, resolved)
             };
             let (mut homes, name, placed, resolved) = self.compute(bytes, place).await;
-            // A claim takes a trip to the catalog, so only a write that is likely to lose makes one.
+            // Reserving the new nodes' partitions takes a call to the catalog, so it is done only for a
+            // write that is likely to meet another.
             if settles && (is_retry || (bytes > INLINE_BYTES && !resolved.fading.is_empty())) {
                 self.claim(name.key_digest(), &resolved, &mut homes, deadline).await?;
             } else if settles && !homes.is_empty() {
@@ -190,7 +193,8 @@ impl Gateway {
             match self.commit(schema.graph, &split, settles, name, deadline).await {
                 Ok(Some(ack)) => return Ok(ack),
                 Ok(None) => {}
-                // A key that has been committed needs no memory to be acknowledged again.
+                // If this key has been committed before, the write is acknowledged again even though
+                // memory is full.
                 Err(full @ Error::Unavailable { .. })
                     if full.to_string().contains(MEMORY_FULL) && Instant::now() < deadline =>
                 {
@@ -331,7 +335,8 @@ impl Gateway {
                 Refusal::NotDurable(weak) => weak.iter().copied().map(PartitionId).collect(),
                 _ => return Err(Error::unavailable(refusal.to_string())),
             };
-            // The catalog knew something that `state` did not.
+            // The catalog refused because of something that `state` does not show yet, so wait for a
+            // newer state.
             let newer =
                 timeout_at(deadline, self.ports().catalog.state_after(state.revision)).await;
             if newer.is_err() || Instant::now() + RETRY >= deadline {
@@ -346,7 +351,8 @@ impl Gateway {
         let me = self.ports().me;
         let run = u64::from(me.server.0) << 20 | me.incarnation.0 & 0xf_ffff;
         let attempt = self.attempts.fetch_add(1, Ordering::Relaxed);
-        // A restore repeats incarnations and catalog times, but never a leader.
+        // After a restore, incarnations and catalog times can repeat. The leader's random tag cannot,
+        // so it goes into the name.
         WriteId {
             begun: state.now,
             nonce: (run << 32 | u64::from(attempt)) ^ state.layout.leader(),
@@ -369,7 +375,8 @@ impl Losses {
         self.last_ended = Some(Instant::now());
     }
 
-    /// Blames the losses for a timeout, if they left the last attempt too little time to blame any server.
+    /// Rewords a timeout if the write used most of its time on attempts that lost races. The last
+    /// attempt then had too little time for any server to be at fault.
     fn explain(&self, error: Error, deadline: Instant) -> Error {
         let was_short = self.last_ended.is_some_and(|ended| ended + 2 * self.longest > deadline);
         let timed_out = matches!(error, Error::Unavailable { .. }) && Instant::now() >= deadline;

@@ -12,13 +12,13 @@ use shoal_types::{Handle, NodeId, Time};
 
 use super::locate::Found;
 
-/// The number of nodes in one generation of the table. It is half a minute of the reference load,
-/// in which replicas may be two seconds behind.
+/// The table has two generations, and forgets the older when the newer reaches this many nodes. That is
+/// half a minute of the benchmark's writes, while replicas are at most two seconds behind.
 const GENERATION: usize = 1 << 15;
 
 #[derive(Clone, Copy)]
 struct Newcomer {
-    /// Its handle in the write that created it.
+    /// The placeholder handle that the node had in the write that created it.
     unborn: Handle,
     write: WriteId,
     ack: Ack,
@@ -31,7 +31,8 @@ pub(super) struct Newcomers {
 }
 
 impl Newcomers {
-    /// A newcomer's handle and a time at which it was active, if `state` has its write.
+    /// Returns the handle of a recently created node, and a time at which it was active. It works only
+    /// if the log in `state` has the write that created it.
     pub fn get(&self, id: NodeId, state: &State) -> Option<Found> {
         let Newcomer { unborn, write, ack } = self.young.get(&id).or_else(|| self.old.get(&id))?;
         // A write whose key had been used before was acknowledged, but is not in the log.

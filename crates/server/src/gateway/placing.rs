@@ -23,7 +23,8 @@ const SLACK_SHARE: u64 = 5;
 /// The extra nodes that any partition may have, so that a small graph is not forced to be even.
 const SLACK_NODES: u64 = 64;
 
-/// A generation of [`Choices`] lasts this long, unless it reaches this size first.
+/// [`Choices`] keeps two tables. It drops the older after this time, or sooner if the newer reaches
+/// this size.
 const GENERATION_TIME: Duration = Duration::from_secs(2);
 const GENERATION_NODES: usize = 1 << 17;
 
@@ -70,7 +71,8 @@ pub(super) fn place(
     }
     let (owners, ids) = (schema.owners(), write.ids());
     let index: HashMap<NodeId, usize> = created.iter().copied().zip(0..).collect();
-    // For each new node, the place among the write's ids of each neighbor, in the order of the edges.
+    // For each new node, list its neighbors in the order of the edges, each as an index into the
+    // write's ids.
     let mut neighbors = vec![Vec::new(); created.len()];
     for (src, dst) in write.src().zip(write.dst()) {
         for (end, other) in [(src, dst), (dst, src)] {
@@ -84,7 +86,8 @@ pub(super) fn place(
     let most = mean + mean / SLACK_SHARE + SLACK_NODES;
 
     let hint = |node: usize| hints.get(&created[node]).copied();
-    // Nodes that have a hint or an old neighbor go first, so that those which have only new ones can follow them.
+    // Nodes that have a hint or an existing neighbor are placed first. A node whose neighbors are all
+    // new can then go where those went.
     let mut order = Vec::from_iter(0..created.len());
     order.sort_by_key(|&node| {
         hint(node).is_none() && neighbors[node].iter().all(|&other| found[other].is_none())

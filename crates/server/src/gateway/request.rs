@@ -29,12 +29,14 @@ pub(crate) struct Write {
     /// The writer's placement hints for the edges' `src`, for their `dst` and for the rows. Each list is
     /// empty, or names for each of those a node whose partition it should share if it is new.
     near: [Vec<i64>; 3],
-    /// Whether only the nodes that it creates get their rows.
+    /// Whether nodes that exist already keep their rows, so that the write's rows are used only for new
+    /// nodes.
     pub keeps_rows: bool,
     pub ids_have_names: bool,
 }
 
-/// What the catalog knows a write by.
+/// The digests of a write's key and contents, by which the catalog recognizes a write that is sent
+/// again.
 pub(crate) struct Name {
     pub key: String,
     pub contents: Digest,
@@ -137,8 +139,8 @@ impl Write {
         2 * self.edges..self.ids.len()
     }
 
-    /// Each placement hint, after the place in [`Write::ids`] of the node that it is for. Those of the rows
-    /// come first, and then those of the edges, in their order.
+    /// The placement hints. Each comes with the index in [`Write::ids`] of the node that it is for. The
+    /// hints for rows come first, and then those for edges, in their order.
     pub fn hints(&self) -> impl Iterator<Item = (usize, NodeId)> {
         let [src, dst, rows] = &self.near;
         let of_edge = |edge| [(edge, src.get(edge)), (self.edges + edge, dst.get(edge))];
@@ -147,7 +149,8 @@ impl Write {
         all.filter_map(|(place, hint)| Some((place, NodeId(*hint.filter(|&&id| id >= 0)?))))
     }
 
-    /// Says which nodes it creates with rows of its own, which bears on the times of those rows.
+    /// Records which of the nodes that have a row in this write are new. A new node's row may get
+    /// another time than an existing node's.
     pub fn set_created(&mut self, created: &[NodeId]) {
         self.times.set_created(&self.ids, created, &self.row_order);
     }
@@ -162,9 +165,12 @@ impl Write {
         self.row_order.first_of(self.ids[place]) == Some(place - self.rows().start)
     }
 
-    /// Refuses a sequence that would keep a node which its records, written one by one, might have let
-    /// go idle. `active` has a time for each of its nodes: if the node exists at the commit, it has had a row
-    /// or an edge at that time or later.
+    /// A *sequence* is a write that stands for several records, and must have the same effect as
+    /// writing them one by one. This refuses a sequence during which one of its nodes might be dropped
+    /// as idle, since a single write would keep that node.
+    ///
+    /// `active` has a time for each of the write's nodes. If the node exists at the commit, it has had
+    /// a row or an edge at that time or later.
     pub fn check_none_goes_idle(
         &self,
         schema: &Schema,

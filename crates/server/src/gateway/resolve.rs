@@ -18,11 +18,12 @@ use super::resolved::Resolved;
 use super::split::Split;
 use super::{Gateway, INLINE_BYTES, store};
 
-/// Looking up a write's hints may take one part in this many of the time that it has left.
+/// Looking up a write's hints may take the time until its deadline, divided by this.
 const HINT_SHARE: u32 = 4;
 
 impl Gateway {
-    /// With `is_retry`, nothing that may be out of date is used.
+    /// Looks up a write's nodes. With `is_retry`, the answers come from the newest epoch, and not from
+    /// a replica that may be behind.
     pub(super) async fn resolve(
         &self,
         schema: &Schema,
@@ -53,7 +54,8 @@ impl Gateway {
             missing.sort_unstable();
             missing.dedup();
         }
-        // An acknowledged write may have made the nodes that a replica did not know.
+        // A replica that is behind may not know nodes that an acknowledged write has created, so look
+        // again before refusing.
         if !absent.is_empty() && !is_retry {
             let again = Vec::from_iter(absent.iter().map(|&place| ids[place]));
             let again = self.directory.locate(schema, &again, newest().await?, deadline).await?;
@@ -110,8 +112,8 @@ impl Gateway {
         })
     }
 
-    /// Replaces each node's hint by that hint's partition, as far as the directory says soon. No write
-    /// fails for the sake of a hint.
+    /// A hint names a node beside which a new node should be stored. This looks up those nodes'
+    /// partitions. It gives up after a short time, since no write may fail because of a hint.
     async fn follow_hints(
         &self,
         schema: &Schema,
@@ -127,7 +129,8 @@ impl Gateway {
 
     /// The error for ids that the newest epoch does not hold.
     async fn unknown(&self, schema: &Schema, mut ids: Vec<NodeId>, deadline: Instant) -> Error {
-        // Even this error is given only if the partitions that were asked have a majority.
+        // Like any other answer, this error is given only if the partitions that were asked have a
+        // majority of their replicas up.
         let asked = Split::touching(ids.iter().map(|&id| schema.shard_of(id)));
         let state = self.ports().state();
         let name = self.name(&state);
@@ -143,8 +146,8 @@ impl Gateway {
     }
 }
 
-/// The fading nodes that the write prepares to create anew, ascending. At most `zero_rows` of them may need
-/// a row of zeros.
+/// Chooses the fading nodes that the write will create again if they have been dropped, in ascending
+/// order. At most `zero_rows` of them may lack a row in the write, and so need one of zeros.
 fn renewable(
     schema: &Schema,
     write: &Write,

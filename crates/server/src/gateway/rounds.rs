@@ -26,8 +26,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::replicas::Replicas;
 use crate::replicas::messages::{Locate, LocateActive, Question, Store};
 
-/// The time between rounds is the first of these, plus the second for each server, up to the third.
-/// That holds down a gateway's calls a second in a large cluster.
+/// The time between rounds, as a base, an addition for each server, and a maximum. Longer gaps in a
+/// larger cluster hold down a gateway's calls a second.
 type Gap = (Duration, Duration, Duration);
 const RELAXED: Gap =
     (Duration::from_millis(60), Duration::from_micros(150), Duration::from_millis(100));
@@ -45,13 +45,14 @@ const FULL_BYTES: usize = 4 << 20;
 
 /// A question that can be merged with others of its kind into one call.
 pub(super) trait Shared: Question + Send + Sized + 'static {
-    /// How many of this kind of round may leave in one gap.
+    /// How many rounds of this kind may be sent in the time of one [`Gap`].
     const ROUNDS_A_GAP: u32;
     /// Roughly how large it is.
     fn bytes(&self) -> usize;
     /// Adds another question to this one, and returns how many items of the answer will be that one's.
     fn join(&mut self, other: Self) -> usize;
-    /// Takes the answer to the question that joined last.
+    /// Splits off the last `items` of a combined answer, which belong to the question that was merged
+    /// last.
     fn part_with(answer: &mut Self::Answer, items: usize) -> Self::Answer;
 }
 
@@ -114,7 +115,7 @@ pub(super) struct Traffic {
     urgent_until: Mutex<Option<Instant>>,
 }
 
-/// One write's part in the [`Traffic`], until it is dropped.
+/// Counts one write in the [`Traffic`], until this is dropped.
 pub(super) struct UnderWay<'a>(&'a Traffic);
 
 impl Traffic {
@@ -157,7 +158,8 @@ pub(super) struct Rounds<Q: Shared> {
 }
 
 struct Round<Q: Shared> {
-    /// When the round is sent or, while it is empty, the earliest that it may be.
+    /// When the next round will be sent. If it has no question yet, this is the earliest time at which
+    /// it may be.
     departure: Instant,
     questions: BTreeMap<(GraphId, ServerId), Queue<Q>>,
 }

@@ -19,8 +19,8 @@ pub(crate) struct RowOrder {
 }
 
 impl RowOrder {
-    /// `ids` holds the `src` of this many edges, then their `dst`, then the ids of the rows. `times` has
-    /// one for each row, or is empty if the graph has none.
+    /// `ids` holds the source of each edge, then the target of each edge, then the ids of the rows.
+    /// `times` has a time for each row, or is empty if the graph has no times.
     pub fn new(
         ids: &[NodeId],
         edges: usize,
@@ -61,8 +61,8 @@ impl RowOrder {
         self.sorted.iter().map(|&(_, place)| place)
     }
 
-    /// Whether a node that was missing before the write is still missing when its row at `place` has its
-    /// turn. In a sequence, an earlier record may have created it.
+    /// Whether a node that did not exist before the write still does not when the row at `place` is
+    /// applied. In a sequence, an earlier record may have created it.
     pub fn finds_no_node(&self, id: NodeId, place: usize) -> bool {
         self.edges_before.is_none() || self.first_of(id) == Some(place)
     }
@@ -73,8 +73,7 @@ impl RowOrder {
     }
 }
 
-/// Refuses a sequence for a graph with times, if its times fall or its rows have no place among the
-/// times of its edges.
+/// On a graph with times, refuses a sequence whose records are not in order of time.
 pub fn check_sequence_times(request: &WriteRequest) -> Result<(), Error> {
     let WriteRequest { ids, time, row_time, sequence: Some(sequence), .. } = request else {
         return Ok(());

@@ -1,7 +1,8 @@
 //! Splits a write into one part for each partition that it changes.
 //!
-//! The parts name a node that the write may create by an unborn handle. They are right whether or not that
-//! node exists at the commit, since they also say what to do differently if it does.
+//! A node that the write may create has no handle yet, so the parts refer to it by a placeholder, an
+//! *unborn* handle. Another write may create the node first. The parts also say what to do in that
+//! case, so they are right either way.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -30,8 +31,8 @@ pub(super) struct Split {
 }
 
 impl Split {
-    /// `homes` has the partition of each node that the write may create. Unless the catalog `settles` races,
-    /// the parts hold only for the case that all those are new.
+    /// `homes` has the partition of each node that the write may create. `settles` is false in the
+    /// older format version, whose parts are right only if all those nodes are new.
     pub fn new(
         schema: &Schema,
         write: &Write,
@@ -121,9 +122,12 @@ impl Split {
     }
 }
 
-/// Adds the rows that the writer gave. If the graph drops idle nodes, each node's shard of the directory is
-/// told the time of the row that its owner gets. The two must hear of exactly the same activity, or the
-/// directory would go on giving out the handle of a node that its owner has dropped.
+/// Adds the rows that the writer gave.
+///
+/// If the graph drops idle nodes, the partition that has a node's directory entry is also told the time
+/// of its row. That partition and the node's owner each decide by themselves when the node is idle, so
+/// they must see exactly the same times. Otherwise the directory would go on giving out the handle of a
+/// node that its owner has dropped.
 fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], settles: bool, parts: &mut [Part]) {
     let (owners, width) = (schema.owners(), schema.row_bytes());
     let last_edge = last_of(&write.times.edges.times);
@@ -156,8 +160,9 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], settles: bool, p
     }
 }
 
-/// Tells each node's shard of the directory the time of each of its edges. Its owner sees those times in its
-/// own part, except for the sources of directed edges.
+/// Tells the partition that has each node's directory entry the times of the node's edges. The node's
+/// owner sees those times in the edges that it stores. But it stores no edge for the source of a
+/// directed edge, so it is told of those here.
 fn note_edges(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
     let (owners, edge_times) = (schema.owners(), &write.times.edges.times);
     for (&id, &time) in write.ids().iter().zip(edge_times.iter().chain(edge_times)) {

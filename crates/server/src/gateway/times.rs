@@ -69,7 +69,7 @@ impl Times {
     /// is moved back to the node's first edge. `ids` holds the edges' `src`, then their `dst`, then
     /// the ids of the rows.
     pub(super) fn set_created(&mut self, ids: &[NodeId], created: &[NodeId], order: &RowOrder) {
-        // An earlier attempt may have taken other nodes to be new.
+        // Start afresh, since an earlier attempt at this write may have found other nodes to be new.
         self.first_row_after_edge = None;
         if !self.rows_are_given {
             self.rows.fill(last_of(&self.edges.times));
@@ -99,8 +99,8 @@ impl Times {
         self.rows.get(place).map(|&time| if self.rows_are_given { time } else { last_edge })
     }
 
-    /// The nodes whose rows the writer made all later than one of their edges, and so unfit to be their first.
-    /// `ids` is as for [`Times::set_created`].
+    /// The nodes for which the writer gave only rows that are later than one of their edges. Such a row
+    /// cannot create its node. `ids` is as for [`Times::set_created`].
     pub(super) fn late_rows(&self, ids: &[NodeId]) -> HashSet<NodeId> {
         if !self.rows_are_given {
             return HashSet::new();
@@ -149,7 +149,8 @@ pub(super) fn last_of(edge_times: &[Time]) -> Time {
     edge_times.iter().copied().max().unwrap_or(Time::MIN)
 }
 
-/// `wanted` is `None` if the graph was imported without the column.
+/// Checks that a write's column has the `wanted` number of values. `wanted` is `None` if the graph was
+/// imported without that column.
 fn check_column(name: &str, flag: &str, given: usize, wanted: Option<usize>) -> Result<(), Error> {
     Err(Error::InvalidArgument(match wanted {
         _ if given == wanted.unwrap_or(0) => return Ok(()),

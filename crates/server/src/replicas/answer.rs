@@ -63,7 +63,8 @@ impl Replicas {
             && (lineage.contradicts(mark) || lineage.has_passed_by(mark, newest))
     }
 
-    /// Encodes an answer, with the mark of the newest epoch that it can depend on.
+    /// Encodes an answer. It includes a mark of this server's history, so that a server from another
+    /// history can reject it.
     fn reply(&self, answer: &impl Serialize) -> Bytes {
         encode(&(self.ports.state().mark(), answer))
     }
@@ -183,7 +184,8 @@ impl Replicas {
         let job = move || Vec::from_iter(dirs.into_iter().filter_map(read));
         let mut uploads = Vec::new();
         for (partition, manifest) in self.ports.disk.run(job).await {
-            // The commit makes the server load it, and the server may have filled up since the upload.
+            // Committing the import makes this server load the partition, and its memory may have
+            // filled up since the upload.
             if self.claim_for_upload(&manifest, 0).is_ok() {
                 let ((nodes, edge_ends), manifest) =
                     (manifest.base_size(), Digest::of(&manifest.encode()));

@@ -99,7 +99,8 @@ impl Copier<'_> {
             if !(is_ours && is_committed) {
                 return Err(StoreError::Absent(dir));
             }
-            // Replicas that are open already must not fill the memory for these lists with their rows.
+            // Reserve the memory for this replica's neighbor lists, or the replicas that are open
+            // already would fill it with their rows.
             let _claim = headroom.claim_to_open(manifest.fixed_bytes());
             drop(earlier_claim);
             // A peer's checkpoint may hold epochs that have expired since.
@@ -145,7 +146,8 @@ impl Copier<'_> {
         Ok(())
     }
 
-    /// Copies the replica from itself, which succeeds if every file matches its checksum.
+    /// Tries to rebuild the replica from this server's own files, which succeeds if every file matches
+    /// its checksum.
     async fn recheck(&self) -> Option<()> {
         let home = self.slot.home.clone();
         let newest = move || home.newest().and_then(|dir| Some((Manifest::read(&dir).ok()?, dir)));
@@ -192,8 +194,9 @@ impl Copier<'_> {
         staging.map(Arc::new).map_err(|error| error.to_string())
     }
 
-    /// A replica that is already placed here may use half of the reserves, since it usually replaces an
-    /// old copy. One that is being moved here must leave room to spare, or it goes elsewhere.
+    /// Reserves disk and memory for the copy. A replica that belongs here already may use half of the
+    /// server's reserves, since it usually replaces an old copy. One that is being moved here must
+    /// leave room to spare, or the catalog moves it elsewhere.
     async fn claim_room(&self, staging: &Arc<Staging>) -> Result<Arc<Claim>, String> {
         self.replicas.upload_claims.lock().remove(&self.slot.partition);
         // An old copy that is open gives its memory back.

@@ -27,7 +27,7 @@ const AFTER_MISFIT: Duration = Duration::from_secs(300);
 /// While a part is decoded and applied, it takes up to this many times its size in memory.
 const PART_EXPANSION: u64 = 4;
 
-/// How a problem with memory begins, which tells it from a problem with the disk.
+/// Messages about a shortage of memory begin with these words, and those about the disk do not.
 pub(crate) const MEMORY: &str = "the memory";
 const DISK: &str = "the disk";
 
@@ -43,7 +43,8 @@ pub(super) struct Gauge {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Need {
     pub disk: u64,
-    /// For its lists and nodes, which cannot be read from disk on demand.
+    /// The memory for its neighbor lists and its tables of ids, which cannot be read from disk on
+    /// demand.
     pub memory: u64,
 }
 
@@ -106,7 +107,8 @@ impl Headroom {
         check(DISK, disk).and_then(|()| check(MEMORY, memory)).err()
     }
 
-    /// Whether the server should give up what is on its disk only for a peer's sake.
+    /// Whether disk is so short that the server should delete the parts that it keeps only for a peer
+    /// that is behind.
     pub(super) fn is_disk_short(&self) -> bool {
         self.0.lock().disk.is_short()
     }
@@ -119,7 +121,8 @@ impl Headroom {
             || misfit.is_some_and(|when| when.elapsed() < AFTER_MISFIT)
     }
 
-    /// If under half of a reserve is free, the bytes that a replica may still fetch before it stops growing.
+    /// `None` unless less than half of a reserve is free. Then it is how many more bytes of writes a
+    /// replica may fetch from its peers before it stops following the log.
     pub(super) fn overdraft_limit(&self) -> Option<u64> {
         let Estimate { disk, memory, .. } = *self.0.lock();
         let critical = [disk, memory].into_iter().filter(|it| it.free < it.reserve / 2);
@@ -203,7 +206,7 @@ impl Gauge {
 
     fn admit(self, name: &str, bytes: u64, margin: Margin) -> Result<(), String> {
         let kept = match margin {
-            // The replica raises the reserve by an eighth of its size.
+            // The reserve includes an eighth of all replicas' sizes, so the new replica raises it.
             Margin::Wide => 2 * (self.reserve + bytes / 8),
             Margin::Narrow => self.reserve / 2,
         };

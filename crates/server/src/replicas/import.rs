@@ -63,7 +63,8 @@ impl Replicas {
         graph: Graph,
         deadline: Instant,
     ) -> Result<BeginImportReply, Error> {
-        // The roster that names the placement's servers comes with the graph.
+        // Wait until this server knows of the graph. It then also knows the addresses of the servers
+        // that hold it.
         self.graph(graph.schema.graph).await?;
         let (uploads, state) = (self.uploads(&graph, deadline).await, self.ports.state());
         let targets = (0..).map(PartitionId).zip(&graph.placements).map(|(partition, placed)| {
@@ -116,7 +117,8 @@ impl Replicas {
         Ok(self.install_upload(GraphId(target.0), PartitionId(target.1)).await?)
     }
 
-    /// Prepares for an upload, and says how much of each file is here, or `None` if it is needless.
+    /// Prepares to receive a partition, and says how much of each file is here already. `None` means
+    /// that the partition need not be sent.
     pub async fn accept_offer(&self, manifest: Manifest) -> Result<Option<Vec<u64>>, Error> {
         let (graph, partition) = (self.graph(manifest.schema.graph).await?, manifest.partition);
         if graph.manifests.is_some() {
@@ -151,7 +153,8 @@ impl Replicas {
     pub(super) fn claim_for_upload(&self, manifest: &Manifest, missing: u64) -> Result<(), String> {
         let (mut claims, margin) = (self.upload_claims.lock(), self.upload_margin());
         claims.remove(&manifest.partition);
-        // Once the import is committed, the replica is being opened, and that is measured.
+        // The reservation is needed only until the import is committed. After that, opening the replica
+        // accounts for its memory.
         if self.ports.state().newest() < Epoch::IMPORT {
             let need = Need { disk: missing, memory: manifest.fixed_bytes() };
             claims.insert(manifest.partition, self.headroom.claim(need, margin)?);

@@ -38,7 +38,7 @@ const IDLE: Duration = Duration::from_millis(800);
 
 type Answer = Result<Bytes, String>;
 
-/// A line to each server for each lane, opened on first use.
+/// The open lines: one for each other server and each [`Lane`], opened on first use.
 pub(crate) struct Lines {
     mirror: Mirror,
     dialer: Dialer,
@@ -46,7 +46,7 @@ pub(crate) struct Lines {
 }
 
 struct Line {
-    /// The next line to the same server takes it over.
+    /// The connection under this line. It is reused when the next line to the same server is opened.
     channel: Channel,
     questions: mpsc::Sender<ReplicaQuestion>,
     calls: Mutex<Calls>,
@@ -95,7 +95,8 @@ impl Lines {
         Self { mirror, dialer, lines: Mutex::default() }
     }
 
-    /// Takes a number on a line that is open.
+    /// Adds a question to the line to a server, which is opened if need be, and gives the question a
+    /// number.
     fn join(
         &self,
         to: ServerId,

@@ -1,10 +1,11 @@
-//! Keeping replicas of a lost history from being used after a restore.
+//! Keeps replicas of a lost history from being used after a restore.
 //!
-//! A replica's files say which epoch they hold, but not which history that epoch came from. So the
-//! server records the graph's lineage in a file *before* it applies or copies an epoch of a new
-//! branch. At the next start it compares that record with the catalog's lineage, and sets aside each
-//! replica whose checkpoint holds an epoch that the catalog has lost. Such a replica is copied again
-//! from a peer, and its files are deleted only after that has succeeded.
+//! A replica's files say which epoch they hold, but not which history that epoch came from. The catalog
+//! knows the graph's *lineage*: which leader committed each run of epochs, or *branch*. The server
+//! records the lineage in a file *before* it applies or copies an epoch of a new branch. At the next
+//! start it compares that record with the catalog's lineage, and sets aside each replica whose
+//! checkpoint holds an epoch that the catalog has lost. Such a replica is copied again from a peer, and
+//! its files are deleted only after that has succeeded.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -65,7 +66,8 @@ impl LineageFile {
     }
 }
 
-/// The replicas under `root` that hold epochs which `state` has lost, if they followed the lineage `before`.
+/// Finds the replicas under `root` that hold epochs which are not in the history of `state`. `before`
+/// is the lineage that those replicas followed.
 fn lost_replicas(root: &Path, before: Option<Lineage>, state: &State) -> io::Result<Vec<PathBuf>> {
     let now = &state.layout.lineage;
     let is_lost = |epoch| match &before {

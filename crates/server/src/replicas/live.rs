@@ -59,7 +59,8 @@ impl Disk for Threads {
         let (done, ended) = oneshot::channel();
         let work = move || {
             let mut pace = Pace { bytes_per_s, done_bytes: 0, due: std::time::Instant::now() };
-            // A job that nobody waits for any more is hurried to its end, to free what it holds.
+            // If nobody waits for the job any more, its rate limit is lifted, so that it ends soon and
+            // frees what it holds.
             let mut pace = |bytes| pace.spend(if done.is_closed() { 0 } else { bytes });
             let result = catch_unwind(AssertUnwindSafe(|| job(&mut pace)));
             let _ = done.send(result);
@@ -120,8 +121,9 @@ impl Pace {
     /// Shorter sleeps would cost more than they save.
     const GRAIN: Duration = Duration::from_millis(5);
 
-    /// A job yields to reads only from this size on. On a busy machine a thread that yields waits a
-    /// large part of a second for a core, and a repair has dozens of small steps in a row.
+    /// Only a job of at least this size runs at a lower priority than reads. On a busy machine such a
+    /// thread waits a large part of a second for a core, and a repair has dozens of small jobs in a
+    /// row.
     const SMALL_BYTES: u64 = 256 << 10;
 
     fn spend(&mut self, bytes: u64) {

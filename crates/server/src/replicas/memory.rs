@@ -25,7 +25,8 @@ const TICK: Duration = Duration::from_millis(500);
 /// How long a replaced epoch's rows stay in memory. Few reads are of an older epoch, unless it is
 /// pinned.
 const IN_USE: Duration = Duration::from_secs(2);
-/// Opening a replica and loading its rows may take this long. Then it answers reads while it loads the rest.
+/// A replica that is being opened waits at most this long for its rows to be loaded. After that it
+/// answers reads while it loads the rest.
 pub(super) const WARM_UP: Duration = Duration::from_secs(11);
 /// Loading takes up to this many threads. Each reads this much before memory is looked at again.
 const WARMING_THREADS: u64 = 8;
@@ -66,7 +67,8 @@ fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
 /// The replicas that share this server's memory and disk, including those that are warming and do not serve yet.
 pub struct Budget {
     replicas: Mutex<Vec<Weak<Replica>>>,
-    /// What one replica may hold in memory only. Beyond that it must checkpoint before it applies more.
+    /// The most bytes of applied writes that one replica may hold in memory without having saved them.
+    /// Beyond that it must write a checkpoint before it applies more.
     unsaved_bytes: AtomicU64,
     pub(crate) headroom: Arc<Headroom>,
 }
@@ -87,7 +89,7 @@ impl Budget {
         self.unsaved_bytes.load(Relaxed)
     }
 
-    /// The rows that reads of recent epochs may need, and that are not in memory.
+    /// The bytes of the rows that reads of recent epochs may need, and that are not in memory.
     pub(crate) fn lacking_bytes(&self) -> u64 {
         let rows = self.replicas().into_iter().map(|replica| replica.row_memory());
         rows.map(|rows| rows.wanted_bytes.saturating_sub(rows.used_bytes)).sum()
@@ -100,7 +102,8 @@ impl Budget {
         replicas
     }
 
-    /// Sets the limits of all the replicas and tells the headroom what is left. Returns the replicas.
+    /// Divides the memory for rows among all the replicas, and reports what is left for writes. Returns
+    /// the replicas.
     pub(super) fn divide(&self, memory: Memory) -> Vec<Arc<Replica>> {
         let replicas = self.replicas();
         let Some(available_bytes) = memory.available_bytes else { return replicas };

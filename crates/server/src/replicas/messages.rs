@@ -1,8 +1,8 @@
-//! What one server asks of another's replicas.
+//! The questions that one server asks about another's replicas, and their answers.
 //!
 //! Any question may be lost, delayed or asked twice. Each names the graph and the server that it is
-//! meant for, so that an address taken over by another process is never believed. Questions
-//! carry no version, since the catalog lets only servers start that support the one in use.
+//! meant for, so another process that has taken over an address refuses it. Questions carry no format
+//! version, since the catalog starts only servers that support the version in use.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -90,11 +90,12 @@ pub(crate) struct Store {
     pub parts: Vec<(PartName, SealedPart)>,
 }
 
-/// Every part is on disk.
+/// The answer to [`Store`], which says that all its parts are on disk.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stored {
     pub receipt: Receipt,
-    /// The partitions that this server serves, and would soon show another write in.
+    /// The partitions whose replicas on this server are nearly up to date, so that a new write would
+    /// soon be readable.
     pub keeping_up: Vec<PartitionId>,
 }
 
@@ -145,7 +146,7 @@ pub(crate) struct Upload {
     pub edge_ends: u64,
 }
 
-/// A question on its way.
+/// A question, with the graph and the server that it is meant for.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Addressed {
     pub graph: GraphId,

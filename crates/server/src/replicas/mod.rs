@@ -61,7 +61,7 @@ pub(crate) use self::report::ReplicaReport;
 use self::slot::Slot;
 pub use crate::catalog::ProposeError;
 
-/// All that one run of a server holds of the graph.
+/// All that this process holds of one graph.
 pub struct Replicas {
     ports: Ports,
     /// The newest epoch when this run began.
@@ -71,7 +71,7 @@ pub struct Replicas {
     parts: Arc<PartStore>,
     slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
     budget: Arc<Budget>,
-    /// It is shared with the server's other graphs, as the budget is.
+    /// The server's free disk and memory, which all its graphs share.
     headroom: Arc<Headroom>,
     /// The room that is promised to each partition of an import, until its replica is open.
     upload_claims: Mutex<BTreeMap<PartitionId, Arc<Claim>>>,
@@ -81,10 +81,12 @@ pub struct Replicas {
 }
 
 impl Replicas {
-    /// Opens what `data` holds. Nothing happens unless the future, which never ends, is polled.
+    /// Opens the replicas in the folder `data`. They do no work unless the returned future, which never
+    /// ends, is polled.
     ///
-    /// The mirror must show this run already, and `start_epoch` must be the newest epoch as of the entry
-    /// that gave the run its incarnation: any later commit has counted no earlier run's receipt.
+    /// The mirror must already show this start of the server. `start_epoch` must be the newest epoch at
+    /// the moment when the catalog recorded that start. No later commit relies on what this server
+    /// stored before it, and may since have lost.
     pub async fn open(
         data: &Path,
         start_epoch: Epoch,
@@ -186,14 +188,15 @@ impl Replicas {
         }
     }
 
-    /// Brings slots and folders into line with the catalog, and returns the state that it went by.
-    /// The flag is false if some folders have yet to be deleted.
+    /// Opens and closes slots, and deletes folders, to match the catalog's placement. Returns the state
+    /// that it used, and false if some folders have yet to be deleted.
     async fn rearrange(
         self: &Arc<Self>,
         tasks: &mut JoinSet<()>,
         keepers: &mut BTreeMap<PartitionId, AbortHandle>,
     ) -> (Arc<State>, bool) {
-        // The folders are listed first, so none of them was made by a later state than this one.
+        // List the folders before reading the state. Otherwise a folder that a newer state asked for
+        // could be taken as left over, and deleted.
         let root = self.root.clone();
         let mut stale = self.ports.disk.run(move || Home::all(&root)).await.unwrap_or_default();
         let state = self.ports.state();

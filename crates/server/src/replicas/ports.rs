@@ -53,14 +53,14 @@ impl Ports {
 pub trait CatalogLink: Send + Sync {
     /// The catalog as last heard. It never goes back.
     fn state(&self) -> Arc<State>;
-    /// Waits until that is past a revision.
+    /// Waits until the mirror is past this revision, and returns its state.
     async fn state_after(&self, revision: u64) -> Arc<State>;
-    /// Has a command decided.
+    /// Sends a command to the catalog, and returns its outcome.
     async fn propose(&self, command: Command, deadline: Instant) -> Result<Outcome, ProposeError>;
     /// An epoch that holds every write acknowledged before this call.
     async fn newest_epoch(&self, deadline: Instant) -> Result<Epoch, Error>;
-    /// Whether a majority of the catalog's members vouch for a recent state. Ask this before giving up a
-    /// replica, since the state came from one member alone.
+    /// Whether a majority of the catalog's members have had this same state. Ask this before deleting a
+    /// replica because of a state, since the state came from one member alone.
     async fn is_agreed(&self, state: &State) -> bool;
 }
 
@@ -81,15 +81,16 @@ pub trait Peers: Send + Sync {
     async fn call(&self, to: ServerId, lane: Lane, message: Bytes) -> Result<Bytes, String>;
 }
 
-/// Blocking work. It reports the bytes that it moves, and may be made to wait each time.
+/// Blocking work. It calls the given function with the number of bytes that it has just moved, and that
+/// function may sleep to limit its rate.
 pub type Job = Box<dyn FnOnce(&mut dyn FnMut(u64)) + Send>;
 
-/// A place to block.
+/// The disk, and the threads on which work may block.
 #[async_trait]
 pub trait Disk: Send + Sync {
     /// Runs a job to its end, at no more than `bytes_per_s` if that is given.
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job);
-    /// Runs a job to its end, with the cores that reads leave.
+    /// Runs a job to its end, at a lower priority than reads.
     async fn execute_behind_reads(&self, job: Job);
     /// Writes to `file`, which is at `path`, and syncs it, so that it survives a loss of power.
     async fn save(
@@ -114,7 +115,8 @@ impl dyn Disk {
         self.paced(None, |_| job()).await
     }
 
-    /// Runs a job on about so many `bytes`. It yields to reads unless they are few.
+    /// Runs a job that handles about this many `bytes`. Unless they are few, it has a lower priority
+    /// than reads.
     pub(crate) async fn behind_reads<T: Send + 'static>(
         &self,
         bytes: u64,
@@ -128,7 +130,7 @@ impl dyn Disk {
         result.await
     }
 
-    /// Runs a job that yields to reads, if it has a rate.
+    /// Runs a job. If it is given a rate, it keeps to that rate and has a lower priority than reads.
     pub(crate) async fn paced<T: Send + 'static>(
         &self,
         bytes_per_s: Option<u64>,

@@ -22,7 +22,8 @@ struct Tenant {
     replica: Arc<Replica>,
     /// The newest epoch when it was opened. It answers nothing until it holds that.
     start_epoch: Epoch,
-    /// Set if it has [halted](super::halt). It then holds all that it ever can, and answers for that.
+    /// Set if the replica has [halted](super::halt) at an epoch that it cannot apply. It still answers
+    /// for the epochs before.
     halted: Option<BrokenInvariant>,
 }
 
@@ -162,7 +163,7 @@ impl Slot {
         self.replica().filter(|_| self.halted().is_none())
     }
 
-    /// The replica's checkpoint, which is kept for a peer to copy.
+    /// Returns the replica's checkpoint, and keeps its files for a while so that a peer can copy them.
     pub fn lend(&self) -> Option<Arc<Checkpoint>> {
         let checkpoint = Arc::new(self.replica()?.checkpoint());
         let mut loans = self.loans.lock();
@@ -175,7 +176,8 @@ impl Slot {
         Some(checkpoint)
     }
 
-    /// A lent checkpoint that has this file. Asking prolongs the loan of all that do.
+    /// Finds a checkpoint that is kept for a peer and has this file. Every such checkpoint is then kept
+    /// for longer.
     pub fn lent(&self, file: &FileEntry) -> Option<Arc<Checkpoint>> {
         let mut found = None;
         for (checkpoint, until) in self.loans.lock().iter_mut() {

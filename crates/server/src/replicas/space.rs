@@ -45,7 +45,8 @@ impl Replicas {
     /// Tells the headroom what is free, and what the replicas of all graphs need kept free.
     pub(super) async fn measure_disk(&self) {
         let (mut replica_bytes, mut unsaved_bytes) = (0, 0);
-        // These are read first, so that a checkpoint that ends meanwhile is not missed.
+        // Read the replicas' sizes before the free space, so that a checkpoint that is written
+        // meanwhile is counted at least once.
         for replica in self.budget.replicas() {
             replica_bytes += replica.stats().disk_bytes;
             unsaved_bytes += replica.unsaved_bytes();
@@ -89,8 +90,8 @@ impl Replicas {
     }
 }
 
-/// The epochs since the catalog's fence. After the log has dropped them, they are still needed to
-/// tell their parts from those of writes that may yet commit.
+/// The epochs of about the last minute, even if the log has dropped them. Without them, the parts of
+/// their writes would look like those of writes that may yet commit, and be kept.
 #[derive(Default)]
 struct Commits(VecDeque<Arc<EpochRecord>>);
 

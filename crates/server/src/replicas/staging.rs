@@ -15,7 +15,7 @@ use super::folder;
 /// Files are written in aligned pieces of this size.
 pub(super) const PIECE_BYTES: u64 = 2 << 20;
 
-/// Holds the manifest until the files match it.
+/// The file that holds the expected manifest, until all the other files match it.
 const EXPECTED: &str = ".expected";
 
 /// A folder that is being filled. All its methods that touch the disk block.
@@ -25,8 +25,8 @@ pub(super) struct Staging {
 }
 
 impl Staging {
-    /// Starts to fill `dir`, keeping what an earlier attempt fetched of the same files, and linking
-    /// those that `donor` holds intact. So a repair fetches only the damaged file.
+    /// Starts to fill `dir`. It keeps what an earlier attempt fetched of the same files, and hard-links
+    /// the files that are intact in the folder `donor`. So a repair fetches only the damaged file.
     pub fn begin(dir: PathBuf, manifest: Manifest, donor: Option<&Path>) -> io::Result<Self> {
         dir.parent().map_or(Ok(()), folder::create)?;
         folder::create(&dir)?;

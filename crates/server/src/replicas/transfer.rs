@@ -27,7 +27,8 @@ const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
 const TOLERANCE: u32 = 2;
 /// The pause is this many times the delay.
 const YIELD: u32 = 2;
-/// However busy a peer is, a copy must finish. This leaves it up to 40 MiB/s from each.
+/// The longest pause between pieces, so that a copy finishes however busy its peers are. It still
+/// allows 40 MiB/s from each.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
 /// A peer that has lent its checkpoint.
@@ -55,8 +56,8 @@ pub(super) struct Transfer<'a> {
     pub replicas: &'a Replicas,
     pub slot: &'a Slot,
     pub staging: &'a Arc<Staging>,
-    /// The first has every file. The others help with those that they have too.
     pub claim: &'a Claim,
+    /// The first source has every file. The others help with the files that they have too.
     pub sources: &'a [Source],
 }
 

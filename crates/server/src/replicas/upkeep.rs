@@ -19,8 +19,8 @@ use super::slot::Slot;
 const TICK: Duration = Duration::from_millis(500);
 /// The short pause after a step of compaction, since the next may already be due.
 const BUSY_TICK: Duration = Duration::from_millis(100);
-/// A write is in a checkpoint about this long after its commit, so a restart replays no more. With a
-/// shorter retention time, it is there when its epoch has expired.
+/// A write is saved in a checkpoint about this long after its commit, which bounds what a restart must
+/// replay. If the retention time is shorter, that is used instead.
 const CHECKPOINT_AGE: Duration = Duration::from_secs(60);
 const COMPACTION_BYTES_PER_S: u64 = 128 << 20;
 const COMPACTION_RETRY: Duration = Duration::from_secs(2);
@@ -28,8 +28,8 @@ const SCRUB_BYTES_PER_S: u64 = 8 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 /// On a disk that is short of space, a replica is checkpointed this soon after a write.
 const EARLY_CHECKPOINT_AGE: Duration = Duration::from_secs(2);
-/// A full compaction to free space is followed by a rest of this many times as long, or at least
-/// [`RECLAIM_REST`].
+/// After a full compaction to free space, the next one waits this many times as long as it took, and at
+/// least [`RECLAIM_REST`].
 const RECLAIM_PATIENCE: u32 = 4;
 const RECLAIM_REST: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -87,7 +87,8 @@ impl Replicas {
             for slot in self.slots() {
                 let state = self.ports.state();
                 let retained = (state.horizon, state.pinned());
-                // A read or a copy may have held files back, so it is repeated, less and less often.
+                // A read or a copy may have kept old files in use, so the compaction is repeated, at
+                // growing intervals.
                 let last: Option<&(_, Instant, Duration)> = reclaimed.get(&slot.partition);
                 let last = last.filter(|(before, ..)| *before == retained);
                 let rest = last.map_or(RECLAIM_REST, |(.., rest)| *rest * 2);
@@ -98,7 +99,7 @@ impl Replicas {
                 let Some(replica) = slot.compactable().filter(|it| is_due && follows(it)) else {
                     continue;
                 };
-                // By then the follower has told the replica of this horizon.
+                // Wait until the replica has been told which epochs have expired.
                 sleep(TICK).await;
                 let (compacted, began) = (replica.clone(), Instant::now());
                 let job = move |pace: &mut dyn FnMut(u64)| compacted.compact_fully(pace);
@@ -131,7 +132,8 @@ impl Replicas {
                 || self.moving_since(state, slot).is_some_and(|e| checkpointed < e && e <= applied))
     }
 
-    /// If the replica is being built by a move, the epoch that it must have on disk to finish it.
+    /// If this replica is being moved here, returns the epoch that it must have on disk before the move
+    /// can finish.
     fn moving_since(&self, state: &State, slot: &Slot) -> Option<Epoch> {
         let moving = state.placement(slot.partition)?.moving?;
         (moving.to == self.ports.me.server).then_some(moving.since)

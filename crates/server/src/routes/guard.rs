@@ -11,7 +11,8 @@ use tonic::Status;
 use crate::caller::ConnectionInfo;
 use crate::keys::{Keys, Shown};
 
-/// A call that is not listed is for servers alone, so one that is forgotten here is not left open.
+/// The right that a call needs. A call that is not listed here is allowed only to other servers, so
+/// forgetting one does not leave it open.
 fn needed(path: &str) -> Option<Right> {
     Some(match path {
         "/health" | "/ready" => return None,

@@ -1,8 +1,8 @@
 //! Everything that a server answers over HTTP.
 //!
-//! The catalog, `shoal status` and the monitoring pages answer from the first moment, since a server
-//! needs the first to start and its operator needs the others when it does not. The calls that touch
-//! replicas answer "unavailable" until it has.
+//! Calls about the catalog are answered from the first moment, since servers need them in order to
+//! start. So are `shoal status` and the monitoring pages, which an operator needs when a server fails
+//! to start. The calls that touch replicas answer "unavailable" until the server has started.
 
 mod catalog;
 mod graph;

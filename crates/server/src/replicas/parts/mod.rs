@@ -44,7 +44,7 @@ const GROUP_BYTES: usize = 16 << 20;
 /// A file is sparse if the parts that are still needed take no more than one byte in this many.
 const SPARSE: u64 = 4;
 
-/// What one write changes in one partition is stored under this name.
+/// The name of a stored part, which is what one write changes in one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartName {
     /// The attempt that it belongs to.
@@ -162,7 +162,7 @@ impl PartStore {
         synced.await.map_err(|_| "it is stopping")?
     }
 
-    /// Whether [`PartStore::get`] is worth trying.
+    /// Whether the store has this part. It may still prove damaged when [`PartStore::get`] reads it.
     pub fn contains(&self, name: PartName) -> bool {
         let is_queued = self.queued.lock().contains_key(&name);
         is_queued || self.index.lock().contains_key(&name)
@@ -213,10 +213,12 @@ impl PartStore {
         sparse
     }
 
-    /// Stores a file's needed parts again, and deletes it once they are synced. Otherwise it stays.
+    /// Copies the parts that are still needed out of a sparse file, and deletes the file once the
+    /// copies are synced. If that fails, the file stays.
     ///
-    /// A writer that has waited too long sends a second copy of its write, and only one is committed. The
-    /// parts of the other are needed for a minute, which on a busy cluster would hold up nearly every file.
+    /// A writer that has waited too long sends its write a second time, and only one of the two is
+    /// committed. The parts of the other must be kept for a minute. On a busy cluster nearly every file
+    /// has a few of those, and could not be deleted until then.
     pub async fn vacate(
         self: &Arc<Self>,
         SparseFile { path, needed }: SparseFile,
