@@ -112,7 +112,7 @@ fn simulate(scenario: Scenario, policy: Policy, seed: u64) -> f64 {
     let mut random = fastrand::Rng::with_seed(seed);
     let mut dealer = Dealer::new(policy);
     let mut batches: Vec<Vec<Batch>> = vec![Vec::new(); RANKS];
-    // The batches that each rank has trained on, and when it was through with the last of them.
+    // How many batches each rank has trained on, and when it finished the last of them.
     let (mut steps, mut since) = ([0; RANKS], [0.0; RANKS]);
     let (mut paused_until, mut trained) = ([0.0; HOSTS], 0.0);
     for tick in 0..((WARM_UP_S + MEASURED_S) / TICK_S) as usize {
@@ -174,7 +174,7 @@ struct Dealer {
     policy: Policy,
     balancer: Balancer,
     weights: Vec<f64>,
-    /// By step.
+    /// The batch size of each rank, for each step.
     sizes: Vec<Vec<u32>>,
 }
 

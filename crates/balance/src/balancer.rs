@@ -2,13 +2,14 @@
 //!
 //! The signal is how long a batch took from being asked for until it arrived. How long the trainer
 //! waited would not do: with prefetching it is zero for all but the slowest rank, and so does not say
-//! which of the others have room.
+//! which of the others could take more.
 //!
-//! There is no model of what a batch costs. That grows less than in proportion to its seeds, and
-//! depends on the other ranks of the same host. Each report suggests the size that would have taken
-//! the usual time if the cost were proportional. Later reports correct the error, so the sizes settle
-//! where the times are equal. Because a suggestion starts from the size that was measured, the steps
-//! that are already dealt cause no overshoot. journal/balance.md compares this with other policies.
+//! There is no model of what a batch costs, since the cost grows less than in proportion to the seeds,
+//! and depends on the other ranks of the same host. Instead, each report gives a *suggestion*: the size
+//! that would have taken as long as the typical rank, if the cost were proportional. Later reports
+//! correct the error, so the sizes settle where the times are equal. A suggestion is worked out from
+//! the size that was measured, and not from the latest size, so the delay before a change takes effect
+//! causes no overshoot. journal/balance.md compares this with other policies.
 
 use std::collections::VecDeque;
 
@@ -20,11 +21,11 @@ const QUICK: f64 = 0.7;
 const SLOW: f64 = 0.3;
 /// A suggestion that differs from the weight by more than this share is taken for a real change.
 const CHANGE: f64 = 0.3;
-/// Fetching counts as hidden behind training only if it could take this many times as long.
+/// A rank's fetching is ignored only if training takes at least this many times as long.
 const MARGIN: f64 = 1.5;
 /// A rank that has not reported is behind. It counts as this many times slower than the others.
 const SILENT: f64 = 2.0;
-/// Shorter times are all alike, and cannot be divided by.
+/// Shorter times are rounded up to this, to avoid a division by zero.
 const INSTANT_S: f64 = 1e-6;
 
 /// What one rank measured of one step.
@@ -39,7 +40,7 @@ pub struct Report {
     pub train_s_per_seed: f64,
 }
 
-/// The state of the deal among a fixed set of ranks.
+/// Decides the batch sizes of a fixed set of ranks, from their reports.
 #[derive(Clone, Debug)]
 pub struct Balancer {
     batch_size: u32,
@@ -49,14 +50,14 @@ pub struct Balancer {
 
 #[derive(Clone, Debug)]
 struct Rank {
-    /// Its size, as a multiple of `batch_size`, before the bounds apply.
+    /// The rank's batch size, as a multiple of `batch_size`, before it is kept within the bounds.
     weight: f64,
     /// The weights that its latest reports suggest, the oldest first.
     suggestions: VecDeque<f64>,
 }
 
 impl Balancer {
-    /// An even deal among `ranks` that each fetch `in_flight` batches ahead.
+    /// Starts with equal batches for `ranks` that each fetch `in_flight` batches ahead.
     pub fn new(ranks: usize, batch_size: u32, in_flight: u32) -> Self {
         // One pause delays all of a rank's batches in flight. They must be a minority of the
         // suggestions, so that the median ignores them.
@@ -74,7 +75,8 @@ impl Balancer {
     pub fn observe(&mut self, reports: &[Option<Report>]) {
         assert_eq!(reports.len(), self.ranks.len(), "there is a place for each rank's report");
         let known = || reports.iter().flatten();
-        // The rank that was last at the barrier did not wait there, so its time is the true one.
+        // The reported training times include waiting for other ranks. The slowest rank did not wait,
+        // so the least time is the true one.
         let Some(train_s) = known().map(|report| report.train_s_per_seed).reduce(f64::min) else {
             return;
         };

@@ -13,7 +13,7 @@ pub struct Place {
     pub local: Vec<u32>,
 }
 
-/// Consecutive seeds of the batch that a rank would have had in an even step.
+/// A run of consecutive seeds from the batch that some rank would have had without balancing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     /// The rank whose batch that is.

@@ -18,7 +18,7 @@ pub use crate::row_hash::{RowHash, row_hashes};
 /// Arrays other than `x` are hashed in blocks of this many bytes.
 const BLOCK_BYTES: usize = 1024;
 
-/// Stands for one batch.
+/// The digest of one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Digest(pub u64);
 
@@ -27,7 +27,8 @@ pub struct Digest(pub u64);
 pub struct Parts<'a> {
     /// The nodes' ids.
     pub n_id: &'a [i64],
-    /// All neighbors' positions, and then those of the nodes that drew them.
+    /// PyG's `edge_index`, row by row: first the positions of the sampled neighbors, then those of the
+    /// nodes that they were sampled for.
     pub edge_index: &'a [i64],
     /// One row for each of `n_id`, or nothing if features were not asked for.
     pub x: &'a [u8],

@@ -10,7 +10,7 @@ const LINE_BYTES: usize = 64;
 
 type Line = [u8; LINE_BYTES];
 
-/// Stands for the bytes of one row.
+/// The hash of one row's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RowHash(pub u64);
 

@@ -85,7 +85,8 @@ impl<'a> Cluster<'a> {
         self.ask_any(async |mut client| client.survey(request.clone()).await)
     }
 
-    /// Begins the import, or finds it begun. Any other that was never committed is dropped.
+    /// Begins the import, or resumes it if it was begun before. An unfinished import of other input
+    /// under the same name is discarded.
     pub fn begin(&self, plan: &Plan<'_>) -> Result<Placement, Error> {
         let schema = plan.schema(GraphId::default());
         let encoded =

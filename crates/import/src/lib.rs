@@ -31,7 +31,7 @@ pub use error::Error;
 pub use share::Share;
 pub use shoal_partition::{self as partition, source};
 
-/// Each round after the first means that a server lost what it had been sent.
+/// The most rounds of sending. A further round is needed only when a server has lost what it was sent.
 const MAX_ROUNDS: usize = 5;
 
 /// How to import.
@@ -70,7 +70,8 @@ pub struct Imported {
     /// The graph and its partitions.
     #[serde(flatten)]
     pub report: Report,
-    /// Whether the graph can be read. If not, other shares have yet to finish, and the last commits.
+    /// Whether the graph can be read. If not, other importers have yet to finish their shares, and the
+    /// last of them commits the graph.
     pub committed: bool,
     /// How many partitions this run built.
     pub built: usize,
@@ -160,7 +161,8 @@ fn load(
         if !placement.committed {
             let uploader = Uploader::new(cluster, &placement);
             match plan.build(placement.graph, &wanted, progress, |built| uploader.send(built)) {
-                // Perhaps another share has committed, or a replica has moved: ask again.
+                // Another importer may have committed the graph, or a replica may have moved, so ask
+                // again.
                 Err(error @ Error::Refused(_)) => refusal = Some(error),
                 // The catalog gives other servers to a partition whose own have gone down.
                 Err(error @ Error::Unavailable(_)) => match cluster.look_again(plan) {

@@ -76,7 +76,8 @@ impl<'a> Uploader<'a> {
                     self.failing.lock().remove(address);
                     return Ok(None);
                 }
-                // A server that was left behind would take the partition from its peers later.
+                // A full server fails the import. If it were skipped, it would only copy the partition
+                // from its peers later.
                 Err(Error::Unavailable(cause)) if cause.contains(NEARLY_FULL) => {
                     let graph = &self.cluster.options.graph;
                     return Err(Error::Full(format!(

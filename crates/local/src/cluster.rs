@@ -55,7 +55,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Lays the cluster out and claims its ports, but starts nothing.
+    /// Plans the cluster's folders and reserves its ports, but starts no server.
     pub fn stopped(mut plan: Plan) -> Result<Self, Error> {
         fs::create_dir_all(&plan.dir).map_err(Error::io("create", &plan.dir))?;
         plan.dir = plan.dir.canonicalize().map_err(Error::io("find", &plan.dir))?;

@@ -14,7 +14,8 @@ const DEFAULT_SERVERS: usize = 5;
 const DEFAULT_PORT: u16 = 7400;
 const NAME_FLAG: &str = "--cluster-name";
 
-/// How long servers get to stop cleanly, and then how long they get to die.
+/// How long servers get to stop cleanly before they are killed, and then how long to wait for them to
+/// end.
 const GRACE: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(10);
 
@@ -54,7 +55,8 @@ pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
     fs::create_dir_all(dir).map_err(Error::io("create", dir))?;
     let mut children = Vec::new();
     let mut start = || {
-        // Written first as well, so that `down` finds the servers even if this command is interrupted.
+        // The layout is also written before the servers start, so that `down` finds them even if this
+        // command is interrupted.
         layout.write(dir)?;
         for &id in &stopped {
             let child = process::spawn_detached(process::command(&layout.servers[id])?)?;
@@ -115,8 +117,8 @@ fn lay_out(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
         }
         settings.extend(value.into_iter().flat_map(|value| [flag, value]).map(String::from));
     }
-    // The name keeps a new server from joining another cluster that has a stopped server on the
-    // same port.
+    // The cluster's name keeps a new server from joining another cluster, which may have a stopped
+    // server on the same port.
     let name = first.and_then(|server| server.setting(NAME_FLAG)).map(String::from);
     let name = name.unwrap_or_else(|| format!("{:016x}", RandomState::new().hash_one(dir)));
     settings.extend([NAME_FLAG.to_owned(), name]);

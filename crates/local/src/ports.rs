@@ -2,7 +2,8 @@
 //!
 //! Asking the kernel for any port is not enough: between a server's kill and its restart, another
 //! cluster or an outgoing connection could take it. So ports come from below the range that the kernel
-//! hands out, and whoever holds a number's UDP port has the right to its TCP port.
+//! hands out. A cluster reserves a TCP port by holding the UDP port of the same number, and other
+//! clusters respect that.
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::{Ipv4Addr, TcpStream, UdpSocket};
@@ -10,7 +11,8 @@ use std::ops::Range;
 
 use crate::Error;
 
-/// The ports below those that the kernel hands out, or the usual such ports if it leaves too few.
+/// The ports below the kernel's range for outgoing connections. If that range leaves too few, this is
+/// the range below Linux's default.
 fn quiet_ports() -> Range<u16> {
     let kernels = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
     let first = kernels.ok().and_then(|range| range.split_whitespace().next()?.parse().ok());

@@ -31,7 +31,8 @@ pub(crate) fn spawn_detached(mut command: Command) -> Result<Child, Error> {
 #[allow(unsafe_code)]
 pub fn spawn_owned(mut command: Command) -> Result<Child, Error> {
     type Order = (Command, mpsc::SyncSender<Result<Child, Error>>);
-    // The kernel watches the *thread* that forked, so all children come from one that never ends.
+    // The kernel kills a child when the *thread* that forked it ends, so all children are forked from
+    // one thread that never does.
     static PARENT: LazyLock<mpsc::SyncSender<Order>> = LazyLock::new(|| {
         let (orders, queue) = mpsc::sync_channel::<Order>(0);
         std::thread::spawn(move || {

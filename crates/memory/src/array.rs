@@ -1,9 +1,10 @@
-//! A batch's feature matrix, as its owner and as a server on the same host see it.
+//! A batch's feature matrix, in memory that a server on the same host can write to.
 //!
-//! To its owner a shared array must behave like private memory. Two things could break that: a
+//! To the trainer, a shared array must behave like private memory. Two things could break that: a
 //! server whose call timed out may still write to it, and a forked child sees the same pages.
-//! [`Array::isolate`] solves both by mapping the same file copy-on-write at the same addresses. A
-//! late server writes only bytes that are there already, and the owner's writes stay private.
+//! [`Array::isolate`] solves both by mapping the same file copy-on-write at the same addresses. The
+//! trainer's own writes then stay private. A late server does no harm, since it writes the same bytes
+//! that another server has put there.
 
 use std::cell::RefCell;
 use std::io;
@@ -38,9 +39,9 @@ struct Inner {
 enum State {
     /// Idle, or being filled.
     Open,
-    /// Filled, and in its owner's hands.
+    /// Filled, and handed to the trainer.
     Filled,
-    /// The same, and copy-on-write.
+    /// Filled, handed to the trainer, and mapped copy-on-write.
     Isolated,
 }
 
@@ -92,7 +93,7 @@ impl Array {
         Region(Arc::clone(&self.0))
     }
 
-    /// Says that every row is in place: from here on a fork gives the child a copy of its own.
+    /// Marks the array as complete. From now on, a fork gives the child a private copy.
     pub fn filled(&mut self) {
         *lock(&self.0.state) = State::Filled;
     }
@@ -140,8 +141,9 @@ impl Region {
         start..start + self.0.mapping.len()
     }
 
-    /// False once the array is gone, or while it is isolated. A device that reads the pages which
-    /// were mapped before the isolation would miss what the owner has written since.
+    /// Whether a GPU may read these addresses directly. It may not once the array is gone, or while the
+    /// array is copy-on-write, since the GPU would read the old pages and miss what the trainer has
+    /// written since.
     pub fn can_be_pinned(&self) -> bool {
         Arc::strong_count(&self.0) > 1 && *lock(&self.0.state) != State::Isolated
     }
@@ -204,7 +206,8 @@ extern "C" fn after_fork() {
     FORKING.take();
 }
 
-/// The child's copies need no more watching, and their locks may be held by threads now gone.
+/// The child stops tracking the arrays that it inherited. They are private to it now, and their locks
+/// may be held by threads that do not exist in the child.
 extern "C" fn after_fork_in_child() {
     if let Some(mut watched) = FORKING.take() {
         watched.clear();

@@ -20,10 +20,11 @@ impl Memory {
         (self.total_bytes / 10).clamp(160 << 20, 8 << 30).min(self.total_bytes / 2)
     }
 
-    /// What a server's writes must leave free, when its lists and nodes take `fixed_bytes`.
+    /// The memory that a server's writes must leave free, when its neighbor lists and tables of ids
+    /// take `fixed_bytes`.
     ///
-    /// Requests need a little of it, compaction needs a second copy of the few stripes that it
-    /// rewrites, and the rest is for the writes that are under way.
+    /// Requests need a little of it, compaction needs a second copy of the lists that it is rewriting,
+    /// and the rest is for the writes that are under way.
     pub fn write_reserve_bytes(self, fixed_bytes: u64) -> u64 {
         let reserve = (32 << 20) + (fixed_bytes / 2).min(96 << 20) + fixed_bytes / 8;
         reserve.min(self.total_bytes / 2)

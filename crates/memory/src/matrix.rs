@@ -91,7 +91,8 @@ impl<'a> Matrix<'a> {
     #[inline]
     unsafe fn copy(&self, at: usize, source: *const u8) {
         let target = self.row(at);
-        // SAFETY: both are a row long, and `streams` stands for the rest.
+        // SAFETY: source and target are each a row long. If `streams` is set, the target is also made
+        // of whole cache lines, as `stream` requires.
         unsafe {
             match self.streams {
                 true => copy::stream(source, target, self.row_bytes),

@@ -1,9 +1,9 @@
-//! Bringing many scattered cache lines into the cache at once.
+//! Brings many scattered cache lines into the cache at once.
 //!
-//! A random access to a large array misses the TLB, and holds its place in the processor's window of
-//! instructions until the page has been found, even if it is only a prefetch. So the number of misses that
-//! overlap is the size of that window divided by the instructions between two accesses. With a hundred
-//! instructions between them a line takes about 50 ns, and in a loop that does nothing else it takes 7. So
+//! A random access to a large array misses the TLB. Even a prefetch then stays in the processor's
+//! reorder buffer until the page has been found. That buffer holds a few hundred instructions, so the
+//! more instructions lie between two accesses, the fewer misses overlap. With a hundred instructions
+//! between them a line takes about 50 ns, and in a loop that does nothing else it takes 7. So
 //! [`prefetch_all`] collects addresses from code of any length, and then fetches them in such a loop.
 
 use std::marker::PhantomData;
@@ -12,8 +12,8 @@ use crate::copy::{prefetch, touch};
 
 /// This many lines are fetched together.
 const BURST: usize = 256;
-/// The processor drops prefetches when too many are waiting. So the loop also reads each line, this many
-/// lines after its prefetch, which sets the pace.
+/// The processor drops prefetches when too many are waiting. So the loop also reads each line, this
+/// many lines after prefetching it, and that keeps it from running further ahead.
 const IN_FLIGHT: usize = 32;
 
 /// Collects the values, alive for `'a`, whose cache lines [`prefetch_all`] is to fetch.

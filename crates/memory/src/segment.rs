@@ -61,7 +61,8 @@ impl Segment {
     /// The rows.
     pub fn matrix(&self, row_bytes: usize) -> Matrix<'_> {
         let start = self.mapping.start().wrapping_add(self.rows.start);
-        // SAFETY: mapped while `self` lives, and clear of the words, the only references given out.
+        // SAFETY: the memory is mapped while `self` lives. The only references into it are to the
+        // atomic words, which the rows do not overlap.
         unsafe { Matrix::from_raw(start, self.rows.len(), row_bytes) }
     }
 

@@ -38,7 +38,8 @@ number! {
     PartitionId(u32)
 }
 number! {
-    /// Drawn at random for each import, so that no file or cached row is taken for another graph's.
+    /// A graph's identity. It is drawn at random for each import, so that no file or cached row is
+    /// mistaken for another graph's.
     GraphId(u64)
 }
 number! {
@@ -95,7 +96,8 @@ impl Handle {
         Self(id.0 as u64 | Self::OF_ID)
     }
 
-    /// Stands in for the `place`th node that a write creates in a partition, until the write is committed.
+    /// A placeholder for a node that a write creates, until the commit gives it a real handle. It is
+    /// the `place`th new node of that write in the partition.
     pub fn unborn(partition: PartitionId, place: u32) -> Self {
         Self(Self::UNBORN | u64::from(partition.0) << 32 | u64::from(place))
     }

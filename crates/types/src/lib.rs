@@ -25,7 +25,7 @@ impl Fanout {
     pub const ALL: Self = Self(u32::MAX);
 }
 
-/// SplitMix64's finaliser: a bijection in which every bit moves every other.
+/// SplitMix64's finaliser: a one-to-one hash in which every input bit affects every output bit.
 #[inline]
 pub fn mix(mut x: u64) -> u64 {
     x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -33,7 +33,8 @@ pub fn mix(mut x: u64) -> u64 {
     x ^ (x >> 31)
 }
 
-/// The seed of every draw in one seed node's own subgraph, which is as of `time` if there is one.
+/// The random seed for sampling the subgraph of one seed node, which is read as of `time` if that is
+/// given.
 pub fn subgraph_seed(seed: u64, node: NodeId, time: Option<Time>) -> u64 {
     const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
     let of_node = mix(mix(seed.wrapping_add(GOLDEN)) ^ node.0 as u64);

@@ -13,10 +13,11 @@ pub fn is_alive(active: Time, horizon: Time) -> bool {
     active >= horizon
 }
 
-/// The handles that the catalog gave to a write's [unborn](Handle::unborn) nodes when it committed the write.
+/// The handles that the catalog gave to a write's new nodes when it committed the write. The write
+/// itself refers to them by [placeholders](Handle::unborn).
 ///
-/// Those that turned out to exist keep their handles. The others get the next rows of their partitions,
-/// in the order of their places.
+/// Nodes that turned out to exist already keep their handles. The others get the next row numbers of
+/// their partitions, in the order of their placeholders.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Pairs", into = "Pairs")]
 pub struct Settlement {
@@ -58,8 +59,9 @@ impl Settlement {
     }
 }
 
-/// The encoding of a [`Settlement`]: its first rows, and then its existing nodes, whose places are counted
-/// from [`Schema::MAX_PARTITIONS`]. Without existing nodes it is the encoding of format version 8.
+/// The encoded form of a [`Settlement`], as one list of pairs. The first rows come first. Then come the
+/// existing nodes, with [`Schema::MAX_PARTITIONS`] added to their places to tell them apart. A
+/// settlement without existing nodes thus has the same bytes as in format version 8.
 #[derive(Serialize, Deserialize)]
 struct Pairs(Vec<(u32, u64)>);
 

@@ -27,8 +27,8 @@ pub(crate) struct Lists {
 }
 
 impl Lists {
-    /// The lists of the entries that `items` give, each ascending by `key`. Every item is asked twice,
-    /// so that the entries are never held in any other form.
+    /// Builds the lists from the entries that `items` give, and sorts each by `key`. Every item is
+    /// generated twice, once to count and once to store, so the entries are never held in another form.
     pub(crate) fn new<K: Ord + Copy>(
         nodes: usize,
         items: u64,
@@ -44,7 +44,8 @@ impl Lists {
             });
         };
 
-        // A node's cursor is first its count, then its list's start, and at last its list's end.
+        // Each node's cursor first counts its entries. It is then set to the start of its list, and
+        // moves to the end as the entries are stored.
         let mut cursors: Vec<AtomicUsize> = (0..=nodes).map(|_| AtomicUsize::new(0)).collect();
         each_chunk(&|entries| {
             for entry in entries {
@@ -58,7 +59,8 @@ impl Lists {
         let values: Vec<AtomicU32> =
             (0..total).into_par_iter().map(|_| AtomicU32::new(0)).collect();
         each_chunk(&|entries| {
-            // Two loops, because an atomic addition would wait for the store before it to miss the cache.
+            // This takes two loops, because an atomic addition would have to wait for the cache miss of
+            // the store before it.
             let places: Vec<usize> = entries
                 .iter()
                 .map(|entry| cursors[entry.node as usize + 1].fetch_add(1, Relaxed))
@@ -93,7 +95,8 @@ impl Lists {
         spans
     }
 
-    /// Prefetches for a loop over lists. `node` gives the one that the loop will reach so many turns later.
+    /// Prefetches for a loop over lists. `node(n)` is the node that the loop will reach `n` turns from
+    /// now.
     #[inline]
     pub(crate) fn prefetch(&self, node: impl Fn(usize) -> Option<u32>) {
         node(AHEAD).inspect(|&node| prefetch_index(&self.bounds, node as usize));

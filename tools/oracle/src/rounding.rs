@@ -33,7 +33,8 @@ fn nearest(value: f32, fraction_bits: i32) -> u16 {
     sign | number(value.abs(), fraction_bits, least).min(infinity.into()) as u16
 }
 
-/// The place of the float nearest to `size`, among those whose exponents begin at `least`.
+/// Numbers the non-negative floats of a format in order of size, and returns the number of the one
+/// nearest to `size`. `least` is the format's smallest exponent.
 fn number(size: f32, fraction_bits: i32, least: i32) -> f64 {
     let (size, one) = (f64::from(size), 1 << fraction_bits);
     // Subnormal values have the same spacing as those with the smallest exponent.
@@ -66,7 +67,8 @@ mod tests {
         assert_eq!(values.map(nearest_in_8_bits), [0x38, 0x58, 0x5a, 0x7e, 0xfe, 1, 0, 0x7f]);
     }
 
-    /// Every upper half, with lower halves on and beside each place where rounding changes.
+    /// Tries every value of a float32's upper 16 bits, with lower bits on and next to each point at
+    /// which the rounding changes.
     #[test]
     fn the_service_rounds_every_kind_of_value_alike() {
         let lower = (0..16u32).flat_map(|at| [0, 1, 0xfff].map(|beside| at << 12 | beside));

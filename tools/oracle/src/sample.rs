@@ -17,7 +17,8 @@ use crate::{Digest, History, Parts, RowHash, UnknownNode, positions};
 pub struct Batch {
     /// The seeds, then the other nodes in order of first appearance.
     pub n_id: Vec<i64>,
-    /// All neighbors' positions, and then those of the nodes that drew them.
+    /// PyG's `edge_index`, row by row: first the positions of the sampled neighbors, then those of the
+    /// nodes that they were sampled for.
     pub edge_index: Vec<i64>,
     /// One for each of `n_id`. Clear it to get the digest of a batch without features.
     pub rows: Vec<RowHash>,
@@ -35,7 +36,7 @@ impl Batch {
     }
 }
 
-/// A [`History`] arranged by node. It takes 4 bytes an entry and 40 a node.
+/// A [`History`] arranged by node. It takes 4 bytes for each neighbor and 40 for each node.
 pub struct Oracle {
     history: History,
     /// Each node's imported neighbors, by ascending id.
@@ -136,7 +137,8 @@ impl Oracle {
         Ok(Batch { n_id, edge_index: neighbors, rows, num_sampled_nodes, num_sampled_edges })
     }
 
-    /// The neighbors that `nodes[frontier]` draw. Appends to `drawers` the position that drew each.
+    /// Samples the neighbors of `nodes[frontier]`. For each, the position of the node that it was
+    /// sampled for is appended to `drawers`.
     fn hop(
         &self,
         extent: Extent,

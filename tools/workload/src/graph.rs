@@ -16,7 +16,8 @@ use crate::{Version, fill_row, rmat};
 pub enum Shape {
     /// Accounts and merchants in regions, with one merchant that gets 0.5% of all edges.
     Payments,
-    /// `Payments` in which that merchant gets 5%: on 100 million edges, as many as on a billion.
+    /// As `Payments`, but that merchant gets 5%. With 100 million edges it then has as many as it would
+    /// in a `Payments` graph of a billion.
     Hub,
     /// Both ends uniform at random. No cache or partitioner can help.
     Flat,
@@ -87,7 +88,8 @@ pub enum SpecError {
     Dim(u32),
 }
 
-/// A node by the generator's own number, which tells its region and so is never shown to the service.
+/// A node, by the generator's own number. That number gives away the node's region, so the service
+/// never sees it.
 ///
 /// Generated nodes are `0..nodes`. One that a write creates has a number far above them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -232,7 +234,8 @@ impl Graph {
         }
     }
 
-    /// The planted region of a generated node, from the largest down: for judging a partitioner.
+    /// The region that the generator put a node in, counted from the largest. It is used to judge a
+    /// partitioner.
     pub fn region(&self, node: Node) -> Option<usize> {
         match &self.model {
             Model::Payments(payments) => Some(payments.region(node)),

@@ -1,9 +1,10 @@
 //! Accounts that pay merchants and each other, mostly within their own region.
 //!
-//! Nodes are numbered accounts first and then merchants, each by region. An account's activity is
-//! log-normal. Rather than keep a weight for each, we give the accounts the quantiles of that
-//! distribution in a shuffled order: the payer of an edge then has the quantile `Φ(z + 1)` for a
-//! normal `z`, which one small table gives for a graph of any size.
+//! Nodes are numbered accounts first and then merchants, each by region. How many payments an account
+//! makes is log-normal. No weight is stored for an account. Instead, its place in a shuffled order of
+//! all accounts is its quantile in that distribution. To choose the payer of an edge, draw a standard
+//! normal `z` and take the account with the quantile `Φ(z + 1)`. One small table gives that for a graph
+//! of any size.
 
 use crate::Node;
 use crate::random::{Random, Shuffle, derive};
@@ -18,7 +19,7 @@ const LOCAL_MERCHANT: f64 = 0.55;
 const ANY_MERCHANT: f64 = 0.25;
 const LOCAL_ACCOUNT: f64 = 0.15;
 
-/// Straight pieces in the table of quantiles.
+/// The table of quantiles is piecewise linear, with this many pieces.
 const PIECES: usize = 8192;
 
 /// Ranks below `len`, with weights close to `(rank + 1) ^ (1 / POWER - 1)`.
@@ -62,7 +63,8 @@ pub(crate) struct Payments {
     global_fame: Zipf<5>,
     by_fame: Shuffle,
     by_activity: Shuffle,
-    /// `payer_quantiles[i]` of the accounts, the least active, pay `i / PIECES` of the edges.
+    /// The least active accounts together pay `i / PIECES` of the edges when they are the share
+    /// `payer_quantiles[i]` of all accounts.
     payer_quantiles: Vec<f64>,
 }
 

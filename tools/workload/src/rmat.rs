@@ -6,7 +6,8 @@ use crate::random::Random;
 /// The chances of the four quadrants (0.57, 0.19, 0.19, 0.05), summed, out of 2^16.
 const BOUNDS: [u16; 3] = [37_356, 49_807, 62_259];
 
-/// One edge. One that falls outside `nodes` is drawn again, which is less than half of them.
+/// Draws one edge. An edge with an end beyond `nodes` is drawn again, which happens less than half of
+/// the time.
 pub(crate) fn edge(nodes: u64, random: &mut Random) -> (Node, Node) {
     let levels = nodes.next_power_of_two().trailing_zeros();
     loop {

@@ -125,7 +125,7 @@ impl Timeline {
     /// The rows that these nodes, which are among [`Timeline::rewritten_on`], get on that day.
     pub fn new_rows(self, graph: &Graph, day: u64, nodes: &[Node]) -> RowVersions {
         let ids: Vec<i64> = nodes.iter().map(|&node| graph.id(node)).collect();
-        // A write's version is odd, so these differ from all of them.
+        // The rows of writes have odd versions, so an even one cannot equal any of them.
         let version = Version(2 * (day + 1));
         let moment = |id: i64| 1 + Random::new(!version.0, id as u64).below(self.day as u64) as i64;
         let time = ids.iter().map(|&id| day as i64 * self.day + moment(id)).collect();

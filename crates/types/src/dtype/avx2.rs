@@ -109,11 +109,13 @@ fn bfloat16(values: Wide) -> [u8; 2 * BLOCK] {
 #[target_feature(enable = "avx2")]
 fn float8(values: Wide) -> [u8; BLOCK] {
     const LEAST_EXPONENT: i32 = 127 - 6;
-    // The power's lowest bits are preset to a negative number that takes the bias off its exponent.
+    // Adding this to the value's exponent bits gives the power of two. Its lowest bits hold a negative
+    // constant, which removes float32's exponent bias from the result.
     const RAISE: i32 = (20 << 23) | ((-8 * (LEAST_EXPONENT + 20)) & 0xffff);
     let (all, float) = (|bits| _mm256_set1_epi32(bits), |bits| _mm256_castsi256_ps(bits));
     let [a, b, c, d] = each(values, |bits| {
-        // A NaN passes the first limit, and the second makes it 480, which rounds to a NaN's bits.
+        // The first `min` clamps to 448 but lets a NaN through. The second turns a NaN into 480, whose
+        // 8-bit form is the bit pattern of a NaN.
         let size =
             _mm256_min_ps(_mm256_set1_ps(448.0), float(_mm256_and_si256(bits, all(i32::MAX))));
         let size = _mm256_min_epi32(_mm256_castps_si256(size), all(480_f32.to_bits() as i32));
@@ -121,7 +123,8 @@ fn float8(values: Wide) -> [u8; BLOCK] {
         let power =
             _mm256_add_epi32(_mm256_max_epi32(power, all(LEAST_EXPONENT << 23)), all(RAISE));
         let sum = _mm256_castps_si256(_mm256_add_ps(float(size), float(power)));
-        // The upper half is 128 times the exponent, so this is 16 times (8 * exponent + spaces).
+        // The upper 16 bits hold 128 times the exponent, and the lower ones the rounded fraction.
+        // Adding them with these weights gives 16 times the 8-bit result.
         _mm256_madd_epi16(sum, all(1 << 16 | 16))
     });
     let pack = |a, b| _mm256_srli_epi16::<4>(_mm256_packs_epi32(a, b));

@@ -31,9 +31,11 @@ fn fill<const BYTES: usize>(out: &mut [u8], values: impl Iterator<Item = [u8; BY
     out.as_chunks_mut().0.iter_mut().zip(values).for_each(|(out, value)| *out = value);
 }
 
-/// Lets the processor's own addition do the rounding. Near a power of two that is 2^20 times the
-/// value's, float32s are spaced as 8-bit floats are near the value. So after adding that power, the
-/// sum's lowest bits count those spaces: 8 to 16 of them, or fewer for a subnormal result.
+/// Converts to an 8-bit float, and lets the processor's own addition do the rounding.
+///
+/// Take the power of two that is 2^20 times the value's own. Float32s near it are as far apart as 8-bit
+/// floats near the value are. So adding that power rounds the value to an 8-bit float, and the sum's
+/// lowest bits say how many such steps it is: 8 to 16, or fewer for a subnormal result.
 fn float8_bits(value: f32) -> u8 {
     const LEAST_EXPONENT: u32 = 127 - 6;
     let size = value.abs().min(448.0);

@@ -1,7 +1,8 @@
-//! Graphs that drop idle nodes, and whose writes create again any node that they name.
+//! The oracle's model of a graph that drops idle nodes, and whose writes create again any node that
+//! they name.
 //!
-//! A dropped node has no edge in the window, so its list is the same whether or not it was dropped. What
-//! shows is its row: an edge to it gives it a row of zeros.
+//! A dropped node has no edge in the window, so its neighbor list is the same whether or not it was
+//! dropped. Only its features differ: a new edge creates it again with a row of zeros.
 
 use std::iter::repeat;
 

@@ -135,7 +135,8 @@ impl Oracle {
         let expired =
             self.is_in_time_order.then(|| history.time.partition_point(|&it| it < horizon) as u32);
 
-        // A node of the batch is a subgraph and a node of the graph.
+        // The same node of the graph may be in several subgraphs, so a node of the batch is a pair of a
+        // subgraph and a graph node.
         let mut nodes = Vec::new();
         for (at, &id) in request.seeds.iter().enumerate() {
             let node = self.find(extent, id, request.input_time.get(at).copied())?;
@@ -228,7 +229,8 @@ impl Oracle {
         &versions[..versions.partition_point(|&version| version < extent.versions)]
     }
 
-    /// A node's last version at or before the start of the step that holds `time`, or else its first.
+    /// The version of a node's row that a read as of `time` gets. That is the last one at or before
+    /// `time` rounded down to the row step, or the node's first if it has none so early.
     fn version(&self, extent: Extent, node: u32, time: Option<i64>) -> u32 {
         let step = self.history.rules.row_step;
         let (versions, all) = (self.versions_of(extent, node), &self.history.versions);
