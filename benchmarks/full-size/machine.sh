@@ -3,11 +3,13 @@
 #
 #   machine.sh import                   start the servers and import the graph
 #   machine.sh stop                     kill the servers
+#   machine.sh upgrade                  start the servers and begin to use this release's formats
+#   machine.sh keep COPY                kill the servers, and keep a copy of their data under this name
 #   machine.sh run LABEL [ARGUMENTS]    start the servers cold, make one run, and stop them
-#   machine.sh tcp                      measure bare TCP from the servers' machines to the trainers'
+#   machine.sh tcp LABEL [ARGUMENTS]    measure bare TCP from the servers' machines to the trainers'
 #   machine.sh serve                    start this machine's servers again, after a fault
 #
-# ARGUMENTS go to `shoal bench conductor`. The environment says the rest:
+# ARGUMENTS go to `shoal bench conductor` or `tcp-pull`. The environment says the rest:
 #
 #   SHOAL       the binary, with shoal-tools beside it
 #   KEYS        the folder that `shoal keys` made
@@ -17,7 +19,17 @@
 #   NAME        this machine's name
 #   TRAINERS    how many trainers there are in all, and TRAINERS_HERE how many on this machine
 #   GRAPH       the generator's arguments, such as --nodes 50000000 --edges 1000000000 --seed 1
-#   Optional: PORT, SERVERS_PER_HOST, ZONES, WATCHERS, SERVE (more arguments) and IMPORT (more arguments).
+#   Optional: PORT, SERVERS_PER_HOST, ZONES, WATCHERS, TCP_SECONDS, and SERVE and IMPORT (more arguments).
+#
+# These two are optional, and are about one run:
+#
+#   FROM        a COPY to start from, so that no run sees another's writes. The run's logs then get
+#               the folder logs/LABEL, and each such folder must be checked by itself.
+#   FAULT       a zone's number, a signal and seconds, as in "1 KILL 40". That zone's servers get
+#               the signal so long after the cluster is healthy, and LABEL.events says when.
+#
+# Each run also leaves LABEL.NAME.cpu among its logs: the time and the first line of /proc/stat, every
+# second. That shows how busy the machine was, and how much time its hypervisor took.
 set -u
 read -ra hosts <<<"$HOSTS"
 port=${PORT:-7400} per_host=${SERVERS_PER_HOST:-1} trainers_here=${TRAINERS_HERE:-0}
@@ -54,18 +66,55 @@ until_healthy() {
     until "$SHOAL" status >/dev/null 2>&1; do sleep 1; done
 }
 
+record_cpu() {
+    while read -r line </proc/stat; do echo "$EPOCHREALTIME $line" && sleep 1; done
+}
+
+is_beacon_on() {
+    (: <"/dev/tcp/$CONDUCTOR/$((port + 92))") 2>/dev/null
+}
+
+inflict_fault() {
+    local zone signal seconds
+    read -r zone signal seconds <<<"${FAULT:-}"
+    [ -n "$index" ] && [ "$zone" = $((index % ${ZONES:-1})) ] || return 0
+    until is_beacon_on; do sleep 0.2; done
+    sleep "$seconds"
+    xargs kill "-$signal" <"$WORK/pids"
+    [ "$index" != "$zone" ] || echo "$EPOCHREALTIME $signal for zone-$zone" >"$logs/$1.events"
+}
+
+keep() {
+    stop_servers
+    [ -n "$index" ] || return 0
+    rm -rf "$WORK/copy-$1" && mkdir "$WORK/copy-$1" && cp -a "$WORK"/data-* "$WORK/copy-$1"
+}
+
+start_from() {
+    [ -n "$index" ] || return 0
+    [ -d "$WORK/copy-$1" ] || { echo "there is no copy named $1" >&2; exit 1; }
+    rm -rf "$WORK"/data-* && cp -a "$WORK/copy-$1"/data-* "$WORK" && sync
+}
+
 run() {
     local roles=()
     role() {
         "$SHOAL" bench "$@" --join "$conductor" --logs "$logs" >>"$WORK/roles.log" 2>&1 &
         roles+=($!)
     }
+    if [ -n "${FROM:-}" ]; then
+        start_from "$FROM"
+        logs=$logs/$1 && mkdir -p "$logs"
+    fi
     start_servers
+    record_cpu >"$logs/$1.$NAME.cpu" &
+    local recorder=$!
+    inflict_fault "$1" &
     if [ "$NAME" = "$CONDUCTOR" ]; then
+        until_healthy
         # The other machines keep their servers until this port closes, for the last writes' sake.
         "$SHOAL" bench tcp-source --listen "0.0.0.0:$((port + 92))" &
         local beacon=$!
-        until_healthy
         role writer
         role writer
         "$SHOAL" bench conductor --listen "0.0.0.0:$((port + 90))" --cluster "$SHOAL_CLUSTER" \
@@ -80,7 +129,8 @@ run() {
     wait "${roles[@]}"
     # The pause lets every machine see that the port has closed, before a next run opens it again.
     [ "$NAME" != "$CONDUCTOR" ] || { kill "$beacon"; sleep 3; }
-    while (: <"/dev/tcp/$CONDUCTOR/$((port + 92))") 2>/dev/null; do sleep 0.5; done
+    while is_beacon_on; do sleep 0.5; done
+    kill "$recorder"
     stop_servers
 }
 
@@ -92,19 +142,24 @@ import() {
     fi
 }
 
+upgrade() {
+    start_servers
+    [ "$NAME" != "$CONDUCTOR" ] || { until_healthy && "$SHOAL" upgrade && until_healthy; }
+}
+
 tcp() {
-    local sources
+    local sources seconds=${TCP_SECONDS:-15}
     sources=$(printf "%s:$((port + 91))\n" "${hosts[@]}" | grep -v "^$NAME:" | paste -sd,)
-    [ -z "$index" ] || timeout 40 "$SHOAL" bench tcp-source --listen "0.0.0.0:$((port + 91))" &
-    sleep 8
+    [ -z "$index" ] || timeout $((seconds + 13)) "$SHOAL" bench tcp-source --listen "0.0.0.0:$((port + 91))" &
+    sleep 3
     for ((n = 0; n < trainers_here; n++)); do
-        "$SHOAL" bench tcp-pull --from "$sources" "$@" >>"$WORK/tcp.jsonl" &
+        "$SHOAL" bench tcp-pull --from "$sources" --duration "${seconds}s" "${@:2}" >>"$logs/$1.$NAME.tcp" &
     done
     wait
 }
 
 case $1 in
-import | run | tcp) "$@" ;;
+import | upgrade | keep | run | tcp) "$@" ;;
 serve) start_servers ;;
 stop) stop_servers ;;
 esac
