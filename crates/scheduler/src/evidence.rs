@@ -6,8 +6,10 @@
 //!
 //! A server that has restarted reports a *start epoch*: the newest epoch when it came back. It may have
 //! brought back writes that the other replicas still lack, so it is a *steady* witness only for epochs
-//! from its start epoch on.
+//! from its start epoch on. What it told the read before it restarted still counts, just as it would have
+//! if the read had not called it again.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -25,6 +27,8 @@ pub struct Evidence {
     touched: Vec<bool>,
     /// The newest epoch that each replica has said that it holds.
     held: HashMap<(PartitionId, ServerId), Epoch>,
+    /// The epochs for which replicas were steady witnesses before their server's start epoch rose.
+    earlier: HashMap<(PartitionId, ServerId), RangeInclusive<Epoch>>,
     /// The newest epoch that each report offered.
     offers: Vec<Offer>,
     /// The greatest start epoch that each server has reported.
@@ -52,6 +56,7 @@ impl Evidence {
         Self {
             touched: vec![false; partitions],
             held: HashMap::default(),
+            earlier: HashMap::default(),
             offers: Vec::new(),
             start_epochs: HashMap::default(),
             lag: Lag::default(),
@@ -72,7 +77,12 @@ impl Evidence {
 
     /// Takes the report that ended a call which was sent at `asked`.
     pub fn note(&mut self, asked: Instant, report: &Report, now: Instant) {
-        let start_epoch = self.start_epochs.entry(report.server).or_default();
+        let start_epoch = self.start_epochs.entry(report.server).or_insert(report.start_epoch);
+        if report.start_epoch > *start_epoch {
+            for (&replica, &held) in self.held.iter().filter(|it| it.0.1 == report.server) {
+                self.earlier.entry(replica).or_insert(*start_epoch..=held);
+            }
+        }
         *start_epoch = report.start_epoch.max(*start_epoch);
         self.held.extend(report.held.iter().map(|&(at, epoch)| ((at, report.server), epoch)));
         if let Some(epoch) = report.newest {
@@ -109,10 +119,15 @@ impl Evidence {
     ) -> usize {
         let counts = |&&server: &&ServerId| {
             self.is_witness(partition, server, epoch)
-                && (which == Witnesses::Any || self.start_epochs[&server] <= epoch)
+                && (which == Witnesses::Any || self.was_steady(partition, server, epoch))
         };
         let replicas = map.replicas(partition);
         majority(replicas.len()).saturating_sub(replicas.iter().filter(counts).count())
+    }
+
+    fn was_steady(&self, partition: PartitionId, server: ServerId, epoch: Epoch) -> bool {
+        self.start_epochs[&server] <= epoch
+            || self.earlier.get(&(partition, server)).is_some_and(|it| it.contains(&epoch))
     }
 
     /// The epoch that must be read in place of `epoch`, if a majority for that one needs a server that
@@ -178,5 +193,10 @@ mod tests {
         assert_eq!(evidence.start_epoch_above(&map, Epoch(5)), Some(Epoch(9)));
         evidence.note(now, &report(2, 5, 1), now);
         assert_eq!(evidence.start_epoch_above(&map, Epoch(5)), None);
+        // It vouched for epoch 5 before it restarted, but not for epoch 6.
+        evidence.note(now, &report(0, 6, 1), now);
+        evidence.note(now, &report(2, 9, 9), now);
+        assert_eq!(evidence.start_epoch_above(&map, Epoch(5)), None);
+        assert_eq!(evidence.start_epoch_above(&map, Epoch(6)), Some(Epoch(9)));
     }
 }
