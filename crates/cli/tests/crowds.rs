@@ -50,6 +50,7 @@ fn readers_that_freeze_in_the_middle_of_an_answer_hold_no_thread() {
         pieces: vec![(PartitionId(0), nodes.len() as u32)],
         per_node: Default::default(),
         changes_since: vec![],
+        urgency: Default::default(),
         dtype: None,
     });
     let owners = client.schema().owners();
@@ -75,6 +76,7 @@ fn ask_for_rows(stream: &mut TcpStream, client: &Client, epoch: Epoch, rows: usi
         pieces: vec![(PartitionId(0), rows as u32)],
         per_node: Default::default(),
         changes_since: vec![],
+        urgency: Default::default(),
         dtype: None,
     });
     let (mut bytes, nodes) = (Vec::new(), vec![Handle::imported(0); rows]);

@@ -5,6 +5,9 @@
 //! less time left, do most of their work and then miss their deadline. It is cheapest to stop both
 //! before the first call. So a batch waits here for its turn, and is refused once it would be late
 //! anyway.
+//!
+//! A job's trainers all start together, with empty caches, so their first batches are the slowest that
+//! they will ever ask for. A process's first batch therefore goes alone, and fills the cache for the rest.
 
 use std::num::NonZero;
 use std::sync::{Condvar, Mutex, PoisonError};
@@ -21,6 +24,8 @@ const LARGE_BATCH: usize = 20_000;
 const DEVIATIONS: f32 = 4.0;
 /// The weight of one batch in the moving averages.
 const GAIN: f32 = 0.125;
+/// A batch waits for the first one for at most this share of its timeout, and at most this long.
+const RAMP_WAIT: (f32, Duration) = (0.4, Duration::from_secs(2));
 
 /// One process's large batches.
 pub struct Admission {
@@ -31,12 +36,25 @@ pub struct Admission {
 
 #[derive(Default)]
 struct State {
+    start: Start,
     in_flight: usize,
     /// The shape of the last large batch. A batch of another shape resets the averages.
     shape: Option<u64>,
     mean_s: f32,
     deviation_s: f32,
 }
+
+/// How far the process's first batch that might be large has come.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Start {
+    #[default]
+    NotBegun,
+    UnderWay,
+    Over,
+}
+
+/// The first batch, which others wait for until this is dropped.
+pub struct First<'a>(&'a Admission);
 
 /// A batch that was let in, until it is dropped.
 pub struct Admitted<'a> {
@@ -54,6 +72,31 @@ impl Default for Admission {
 }
 
 impl Admission {
+    /// Holds a batch of up to `most_nodes` back while the first is under way, unless it is the first.
+    pub fn ramp_up(
+        &self,
+        most_nodes: usize,
+        deadline: &Deadline,
+    ) -> Result<Option<First<'_>>, Error> {
+        if most_nodes < LARGE_BATCH {
+            return Ok(None);
+        }
+        let patience = deadline.within(deadline.timeout.mul_f32(RAMP_WAIT.0).min(RAMP_WAIT.1));
+        loop {
+            let mut state = lock(&self.state);
+            if state.start == Start::NotBegun {
+                state.start = Start::UnderWay;
+                return Ok(Some(First(self)));
+            }
+            if state.start == Start::Over || patience.passed() {
+                return Ok(None);
+            }
+            let wait = Deadline::TICK.min(patience.left());
+            drop(self.freed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner));
+            deadline.check_interrupted()?;
+        }
+    }
+
     /// Waits until a batch may start. `shape` is the same for batches that should take about
     /// equally long.
     pub fn admit(&self, shape: u64, deadline: &Deadline) -> Result<Admitted<'_>, Error> {
@@ -80,6 +123,13 @@ impl Admission {
             drop(self.freed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner));
             deadline.check_interrupted()?;
         }
+    }
+}
+
+impl Drop for First<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.state).start = Start::Over;
+        self.0.freed.notify_all();
     }
 }
 
@@ -132,6 +182,23 @@ mod tests {
         assert!(matches!(admission.admit(SHAPE, &short), Err(Error::Unavailable { .. })));
         admission.admit(SHAPE, &within(Duration::from_secs(200)))?;
         admission.admit(SHAPE + 1, &short).map(drop)
+    }
+
+    #[test]
+    fn only_large_batches_wait_for_the_first_and_only_for_part_of_their_time() -> Result<(), Error>
+    {
+        let (admission, options) = (Admission::default(), Options::default());
+        // A batch that waits finds that it has been interrupted.
+        let call = Call { timeout: Some(Duration::from_secs(600)), interrupted: Some(&|| true) };
+        let ramp_up = |nodes| admission.ramp_up(nodes, &Deadline::new(&call, &options));
+        assert!(ramp_up(LARGE_BATCH - 1)?.is_none());
+        let first = ramp_up(LARGE_BATCH)?.expect("a small batch is not the first");
+        assert!(ramp_up(LARGE_BATCH - 1)?.is_none());
+        assert!(matches!(ramp_up(LARGE_BATCH), Err(Error::Interrupted)));
+        assert!(admission.ramp_up(LARGE_BATCH, &within(Duration::from_millis(50)))?.is_none());
+        drop(first);
+        assert!(ramp_up(LARGE_BATCH)?.is_none());
+        Ok(())
     }
 
     #[test]

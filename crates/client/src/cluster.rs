@@ -75,6 +75,7 @@ impl Cluster {
             dtype: None,
             pieces: Vec::new(),
             changes_since: Vec::new(),
+            urgency: Default::default(),
         }
     }
 

@@ -76,6 +76,8 @@ pub(crate) struct Deadline<'a> {
     pub timeout: Duration,
     /// The client's own timeout, which this call's may be in place of.
     pub usual: Duration,
+    /// When the call was made.
+    pub began: Instant,
     /// A little before the timeout is up, so that the error reaches the caller within it.
     pub at: Instant,
     interrupted: Option<&'a dyn Fn() -> bool>,
@@ -89,8 +91,9 @@ impl<'a> Deadline<'a> {
 
     pub fn new(call: &Call<'a>, options: &Options) -> Self {
         let timeout = call.timeout.unwrap_or(options.timeout).min(Self::LONGEST);
-        let at = Instant::now() + timeout - (timeout / 20).min(Self::MARGIN);
-        Self { timeout, usual: options.timeout, at, interrupted: call.interrupted }
+        let began = Instant::now();
+        let at = began + timeout - (timeout / 20).min(Self::MARGIN);
+        Self { timeout, usual: options.timeout, began, at, interrupted: call.interrupted }
     }
 
     pub fn left(&self) -> Duration {

@@ -16,6 +16,7 @@ mod names;
 pub mod reads;
 pub mod status;
 pub mod tls;
+pub mod urgency;
 pub mod version;
 
 pub use dial::{Channel, Dialer, UNDELIVERED};

@@ -16,6 +16,7 @@ use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
 use crate::frames::{Malformed, take_array};
 use crate::history::{Claim, HistoryId};
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
+use crate::urgency::{Pace, Urgency, if_sent};
 use crate::{ClusterMap, ServerId, handles};
 
 /// The longest body of a request: a batch's nodes, all of them written ones, with their places.
@@ -65,6 +66,9 @@ pub struct Read {
     /// For the client's cache: these pieces begin with the [`Reply::Changes`] since the given
     /// epoch.
     pub changes_since: Vec<(PartitionId, Epoch)>,
+    /// How far behind the client is. This hint must stay last.
+    #[serde(deserialize_with = "if_sent")]
+    pub urgency: Urgency,
 }
 
 /// The columns of 8-byte numbers that follow a piece's nodes and their places, in this order.
@@ -219,6 +223,9 @@ pub struct Report {
     pub busy: u32,
     /// The Unix socket at which a client on the same host can reach this server.
     pub local_socket: Option<LocalSocket>,
+    /// The pace of the trainers on this server's host, if it has any. This hint must stay last.
+    #[serde(deserialize_with = "if_sent")]
+    pub host_pace: Option<Pace>,
 }
 
 /// A server's abstract Unix socket. Only a client on the same host can connect to it, and that

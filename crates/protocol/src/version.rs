@@ -12,6 +12,9 @@
 //! 3. Send, propose or write the new variant only when the catalog's version is at least the new one,
 //!    and send it to a client only if its greeting has that version too.
 //!
+//! A [hint](crate::urgency) at the very end of a frame's head needs no version, since either side can do
+//! without it.
+//!
 //! A later release may raise `oldest`, and delete what only older versions need.
 
 use std::fmt;

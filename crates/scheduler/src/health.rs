@@ -6,6 +6,10 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use shoal_protocol::ServerId;
+use shoal_protocol::urgency::Pace;
+
+use crate::hosts::Hosts;
+use crate::window::Window;
 
 /// A server that fails is avoided for this long. The time doubles with each further failure in a
 /// row, up to a limit.
@@ -15,6 +19,8 @@ const MAX_STRIKES: u32 = 8;
 const LONGEST_AVOIDANCE: Duration = Duration::from_secs(20);
 /// A server that is silent for this many calls in a row is taken to be down, and not merely slow.
 const DOWN_AFTER: u32 = 2;
+/// After this many failures in a row, a server on the client's own host is no longer counted on.
+const LOST_AFTER: u32 = 3;
 
 /// A call is hedged when it has been silent this many times longer than is usual.
 const SILENCE_FACTOR: f32 = 2.0;
@@ -32,8 +38,11 @@ const SPEED_GAIN: f32 = 1.0 / 16.0;
 /// One call can show its server to be at most this many times slower than usual.
 const MAX_SLOWNESS: f32 = 16.0;
 
-/// Each call already under way on a server raises its estimated cost by this fraction.
-const CROWDING: f32 = 0.25;
+/// Each call already under way on a server raises its estimated cost by this fraction. The count is old
+/// by the time that it is used, so a greater fraction makes clients move in a herd.
+const CROWDING: f32 = 0.05;
+/// Batches of fewer nodes say nothing about a client's pace.
+const LARGE_BATCH_NODES: usize = 20_000;
 
 /// Where a server is, as seen from the client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,8 +59,10 @@ pub enum Location {
 /// What the choice of a replica needs to know about a server.
 #[derive(Clone, Copy, Debug)]
 pub struct Opinion {
-    /// How many times longer than an idle, ordinary server it is expected to take.
+    /// How many times longer than an idle, ordinary server it is expected to take, times `host_price`.
     pub slowness: f32,
+    /// How dear its work is for the trainers on its host. See [`Hosts::price`].
+    pub host_price: f32,
     pub avoided: bool,
     /// Its last few calls were all silent.
     pub seems_down: bool,
@@ -65,6 +76,8 @@ pub struct Health {
     usual_silence: f32,
     /// A geometric moving average of the time that each byte of a large answer takes.
     usual_byte_s: Option<f32>,
+    pub(crate) hosts: Hosts,
+    pub(crate) window: Window,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -92,7 +105,8 @@ impl Record {
 
 impl Default for Health {
     fn default() -> Self {
-        Self { servers: HashMap::default(), usual_silence: 0.05, usual_byte_s: None }
+        let (servers, hosts, window) = Default::default();
+        Self { servers, usual_silence: 0.05, usual_byte_s: None, hosts, window }
     }
 }
 
@@ -112,6 +126,24 @@ impl Health {
         self.servers.get(&server).map_or(Location::Unknown, |record| record.location)
     }
 
+    /// Whether a server is on this host and is answering, so that its rows need not cross the network.
+    pub fn serves_locally(&self, server: ServerId) -> bool {
+        let serves = |it: &Record| it.location == Location::Local && it.strikes < LOST_AFTER;
+        self.servers.get(&server).is_some_and(serves)
+    }
+
+    /// Records how long a batch of this many nodes took.
+    pub fn delivered(&mut self, nodes: usize, took: Duration) {
+        if nodes >= LARGE_BATCH_NODES {
+            self.hosts.delivered(nodes, took);
+        }
+    }
+
+    /// The pace of this client's recent large batches.
+    pub fn pace(&self) -> Option<Pace> {
+        self.hosts.own_pace()
+    }
+
     /// Notes where a server has turned out to be.
     pub fn locate(&mut self, server: ServerId, location: Location) {
         self.servers.entry(server).or_default().location = location;
@@ -119,9 +151,12 @@ impl Health {
 
     pub(crate) fn opinion(&self, server: ServerId, now: Instant) -> Opinion {
         let record = self.servers.get(&server).copied().unwrap_or_default();
+        let host_price =
+            if record.location == Location::Local { 1.0 } else { self.hosts.price(server) };
         Opinion {
             // Times vary so much by chance that a server counts as slow only beyond twice the usual.
-            slowness: record.slowness(now).max(1.0) * (1.0 + CROWDING * record.busy),
+            slowness: record.slowness(now).max(1.0) * (1.0 + CROWDING * record.busy) * host_price,
+            host_price,
             avoided: record.avoided_until.is_some_and(|until| now < until),
             seems_down: record.silences >= DOWN_AFTER,
             location: record.location,
@@ -215,6 +250,19 @@ mod tests {
         assert!(health.hedge_delay() > slow);
         (0..1000).for_each(|_| health.observe_silence(slow / 100));
         assert!(health.hedge_delay() < slow / 10);
+    }
+
+    #[test]
+    fn a_server_on_this_host_is_counted_on_until_it_keeps_failing_and_again_once_it_answers() {
+        let (mut health, now) = (Health::default(), Instant::now());
+        health.locate(SILENT, Location::Local);
+        for second in 0..LOST_AFTER {
+            assert!(health.serves_locally(SILENT));
+            health.strike(SILENT, now + Duration::from_secs(second.into()));
+        }
+        assert!(!health.serves_locally(SILENT));
+        health.answered(SILENT, 0);
+        assert!(health.serves_locally(SILENT));
     }
 
     #[test]

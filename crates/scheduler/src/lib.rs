@@ -16,6 +16,8 @@
 //! | sending, hedging, retrying and cancelling calls | `round`, `call` |
 //! | which replica gets a piece | `plan` |
 //! | what a client remembers about servers between reads | `health` |
+//! | sparing a host whose trainers are behind | `hosts` |
+//! | which of a process's batches gets its link | `window` |
 //! | the message of a read that ran out of time | `round::timeout` |
 //! | hedging a write, or any other request that one server answers | `attempts` |
 
@@ -23,11 +25,13 @@ mod attempts;
 mod call;
 mod evidence;
 mod health;
+mod hosts;
 mod lag;
 mod plan;
 mod read;
 mod round;
 mod step;
+mod window;
 
 pub use attempts::Attempts;
 pub use call::Ask;

@@ -75,6 +75,8 @@ pub struct Planned {
     pub confirmations: Vec<PartitionId>,
     pub cost: usize,
     pub is_local: bool,
+    /// That of its server.
+    pub host_price: f32,
     /// The server was chosen although it was being avoided.
     pub was_avoided: bool,
 }
@@ -82,7 +84,15 @@ pub struct Planned {
 impl Planned {
     pub fn empty(server: ServerId) -> Self {
         let (pieces, confirmations) = Default::default();
-        Self { server, pieces, confirmations, cost: 0, is_local: false, was_avoided: false }
+        Self {
+            server,
+            pieces,
+            confirmations,
+            cost: 0,
+            host_price: 1.0,
+            is_local: false,
+            was_avoided: false,
+        }
     }
 }
 
@@ -187,15 +197,19 @@ impl Plan {
         Some(chosen.server)
     }
 
-    /// The calls, in the order in which to send them: those on this host first, and then any that are
-    /// far larger than the rest, since those must not be the last to start.
+    /// The calls, in the order in which to send them: those on this host first, and then the large ones
+    /// and those to hosts that are behind, so that a round does not end by waiting for one of them.
     pub fn into_calls(mut self) -> Vec<Planned> {
         self.even_out();
         let mut calls = self.calls;
-        let mean = calls.iter().map(|call| call.cost).sum::<usize>() / calls.len().max(1);
         calls.retain(|call| !call.pieces.is_empty() || !call.confirmations.is_empty());
         self.random.shuffle(&mut calls);
-        calls.sort_by_key(|call| (!call.is_local, call.cost < 2 * mean));
+        // Small differences are ignored, or every client would begin with the same servers.
+        let mean = calls.iter().map(|call| call.cost).sum::<usize>() / calls.len().max(1);
+        let length = |call: &Planned| {
+            (call.cost as f32 * call.host_price / mean.max(1) as f32).round() as usize
+        };
+        calls.sort_by_key(|call| (!call.is_local, Reverse(length(call))));
         calls
     }
 
@@ -264,7 +278,8 @@ impl Plan {
 
     fn call(&mut self, to: &Candidate) -> &mut Planned {
         let at = *self.places.entry(to.server).or_insert_with(|| {
-            self.calls.push(Planned { is_local: to.is_local(), ..Planned::empty(to.server) });
+            let (is_local, host_price) = (to.is_local(), to.opinion.host_price);
+            self.calls.push(Planned { is_local, host_price, ..Planned::empty(to.server) });
             self.calls.len() - 1
         });
         self.calls[at].was_avoided |= to.opinion.avoided;
@@ -279,8 +294,13 @@ mod tests {
     const LARGE: usize = 4 << 20;
 
     fn candidate(id: u32, slowness: f32) -> Candidate {
-        let opinion =
-            Opinion { slowness, avoided: false, seems_down: false, location: Location::Remote };
+        let opinion = Opinion {
+            slowness,
+            host_price: 1.0,
+            avoided: false,
+            seems_down: false,
+            location: Location::Remote,
+        };
         Candidate { server: ServerId(id), opinion, heard: false }
     }
 

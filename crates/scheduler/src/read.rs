@@ -79,6 +79,7 @@ impl Read {
     pub fn new(partitions: usize, wanted: Wanted, limits: Limits, seed: u64, now: Instant) -> Self {
         let (Wanted::Newest(epoch) | Wanted::Exactly(epoch)) = wanted;
         let terms = Terms {
+            rank: (limits.deadline, seed),
             epoch,
             min_epoch: epoch,
             limits,

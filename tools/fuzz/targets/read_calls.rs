@@ -81,6 +81,7 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
         pieces: vec![],
         per_node: Default::default(),
         changes_since: vec![],
+        urgency: Default::default(),
         dtype: None,
     };
     let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));

@@ -1,5 +1,8 @@
 //! One modelled read: its steps, with pieces that have only sizes, and its calls in flight.
 
+use std::time::Duration;
+
+use shoal_protocol::urgency::Urgency;
 use shoal_protocol::{Error, ServerId};
 use shoal_scheduler::{Ask, Context, Next, Read, Step, Stop};
 use shoal_types::{Epoch, PartitionId};
@@ -135,8 +138,20 @@ impl Batch {
         if self.step.is_some() {
             self.record.fetching_at(epoch);
         }
-        let request =
-            Request { reader, server, life, is_new_connection, epoch, map_version, work, asks };
+        let age = Duration::from_nanos(world.clock.now - self.began);
+        let (host, urgency) = (trainer.host, Urgency { age, pace: trainer.health.pace() });
+        let request = Request {
+            reader,
+            server,
+            host,
+            urgency,
+            life,
+            is_new_connection,
+            epoch,
+            map_version,
+            work,
+            asks,
+        };
         let id = world.calls.send(request, &mut world.clock);
         self.calls.push(Open { id, server, life, may_be_stale: !is_new_connection });
         self.starved = 0;

@@ -1,19 +1,22 @@
 //! Calls in flight: how a server works through one, and when its answer reaches the trainer.
 //!
 //! A server answers in *slices*, each of which queues for its cores and then for its link. As with TCP,
-//! it stops when the trainer has two slices unread.
+//! it stops when the trainer has two slices unread. If the trainer is on a server's host, a slice is as
+//! large as the call's send buffer, and also queues for the link of that host.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use shoal_protocol::reads::{Refusal, Report};
+use shoal_protocol::urgency::{Urgency, send_buffer_bytes};
 use shoal_protocol::{ClusterMap, ServerId};
 use shoal_scheduler::Ask;
 use shoal_types::{Epoch, Handle, NodeId, PartitionId};
 
 use crate::clock::{Clock, Event, MILLISECOND, Time};
-use crate::scenario::Machines;
+use crate::scenario::{Layout, Machines, Scenario};
 use crate::servers::{Server, Servers};
 
 const SLICE_BYTES: usize = 220 << 10;
@@ -56,6 +59,9 @@ pub struct Slice {
 pub struct Request {
     pub reader: u32,
     pub server: ServerId,
+    /// The server on the trainer's host, if there is one.
+    pub host: Option<ServerId>,
+    pub urgency: Urgency,
     /// The life of the server that the connection was made to.
     pub life: u8,
     pub is_new_connection: bool,
@@ -73,19 +79,21 @@ pub struct Call {
     /// The server has sent its last slice.
     ended: bool,
     unread: u8,
+    answer_bytes: usize,
     on_the_way: VecDeque<Slice>,
 }
 
 /// Every call that its trainer has not yet seen the end of.
 pub struct Calls {
     machines: Machines,
+    layout: Layout,
     open: HashMap<u32, Call>,
     next_id: u32,
 }
 
 impl Calls {
-    pub fn new(machines: Machines) -> Self {
-        Self { machines, open: HashMap::default(), next_id: 0 }
+    pub fn new(&Scenario { machines, layout, .. }: &Scenario) -> Self {
+        Self { machines, layout, open: HashMap::default(), next_id: 0 }
     }
 
     pub fn send(&mut self, request: Request, clock: &mut Clock) -> u32 {
@@ -94,8 +102,17 @@ impl Calls {
         self.next_id += 1;
         clock.schedule(clock.now + trips * self.machines.round_trip / 2, Event::Serve(id));
         let on_the_way = VecDeque::new();
-        let call =
-            Call { request, arrived: None, next_ask: 0, ended: false, unread: 0, on_the_way };
+        let nodes: usize = request.asks.iter().map(|ask| ask.nodes.len()).sum();
+        let answer_bytes = nodes * request.work.node_bytes;
+        let call = Call {
+            request,
+            answer_bytes,
+            arrived: None,
+            next_ask: 0,
+            ended: false,
+            unread: 0,
+            on_the_way,
+        };
         self.open.insert(id, call);
         id
     }
@@ -103,6 +120,7 @@ impl Calls {
     /// The trainer has done with a call, whether or not the server has.
     pub fn close(&mut self, id: u32, servers: &mut Servers) {
         let call = self.open.remove(&id).expect("a call is closed once");
+        servers.get(call.request.server).weights.remove(&id);
         if call.arrived.is_some() && !call.ended {
             servers.get(call.request.server).calls -= 1;
         }
@@ -112,6 +130,24 @@ impl Calls {
     pub fn reset(&self, server: ServerId, clock: &mut Clock) {
         let on_it = self.open.iter().filter(|(_, call)| call.request.server == server);
         on_it.for_each(|(&id, _)| clock.schedule(clock.now, Event::Serve(id)));
+    }
+
+    /// Queues a slice for the link of its trainer's host. It takes its turn there even if the call has
+    /// been cancelled.
+    pub fn reach(
+        &self,
+        id: u32,
+        host: ServerId,
+        bytes: u32,
+        servers: &mut Servers,
+        clock: &mut Clock,
+    ) {
+        let Layout::Beside { coupling } = self.layout else { return };
+        let host = servers.get(host);
+        let link_ns = f64::from(bytes) * 1e9 / self.machines.link_bytes_per_s / host.speed;
+        host.link.reserve(clock.now, (coupling * link_ns) as Time, false);
+        let received = host.inbound.reserve(clock.now, link_ns as Time, false);
+        clock.schedule(received, Event::Deliver(id));
     }
 
     /// The slice that reaches a reader now, unless its server has fallen silent.
@@ -160,9 +196,21 @@ impl Calls {
         if now < arrived + EPOCH_WAIT && call.request.asks.iter().any(waits) {
             return clock.schedule(now + 5 * MILLISECOND, Event::Serve(id));
         }
+        let is_local = call.request.host == Some(call.request.server);
+        if let Some(pace) = call.request.urgency.pace.filter(|_| is_local) {
+            server.host_pace.observe(pace, clock.instant(now));
+        }
         while !call.ended && call.unread < UNREAD_SLICES {
-            let (slice, nodes) = call.next_slice(server, &servers.map, now);
-            let Request { work, is_new_connection, .. } = &mut call.request;
+            let slice_bytes = match call.request.host {
+                Some(_) if !is_local => call.send_buffer_bytes(id, server, now - arrived),
+                _ => SLICE_BYTES,
+            };
+            let (mut slice, nodes) = call.next_slice(slice_bytes, server, &servers.map, clock);
+            if is_local && call.request.work.is_rows {
+                // The rows are written in place, and only their ids are sent.
+                slice.bytes = nodes * size_of::<NodeId>();
+            }
+            let Request { work, is_new_connection, host, .. } = &mut call.request;
             let core_ns = slice.bytes as f64 * machines.byte_ns
                 + (nodes * work.node_edges) as f64 * machines.edge_ns
                 + f64::from(call.ended) * machines.call_ns
@@ -173,9 +221,17 @@ impl Calls {
             let link_ns = slice.bytes as f64 * 1e9 / machines.link_bytes_per_s / speed;
             // The two queues are served side by side, and one slice can use only one core.
             let computed = server.cores.reserve(now, all_cores, !work.is_rows) - all_cores;
-            let sent = server.link.reserve(now, link_ns as Time, !work.is_rows);
+            let (sent, event) = match (self.layout, *host) {
+                _ if is_local => (now, Event::Deliver(id)),
+                (Layout::Beside { coupling }, Some(host)) => {
+                    server.inbound.reserve(now, (coupling * link_ns) as Time, false);
+                    let sent = server.link.reserve(now, link_ns as Time, false);
+                    (sent, Event::Reach { call: id, host: host.0, bytes: slice.bytes as u32 })
+                }
+                _ => (server.link.reserve(now, link_ns as Time, !work.is_rows), Event::Deliver(id)),
+            };
             let leaves = sent.max(computed + one_core as Time);
-            clock.schedule(leaves + machines.round_trip / 2, Event::Deliver(id));
+            clock.schedule(leaves + machines.round_trip / 2, event);
             server.sent_bytes += slice.bytes as u64;
             server.calls -= u32::from(call.ended);
             call.unread += 1;
@@ -185,15 +241,33 @@ impl Calls {
 }
 
 impl Call {
+    /// The call's send buffer, as a real server would set it this long after the call arrived.
+    fn send_buffer_bytes(&self, id: u32, server: &mut Server, since: Time) -> usize {
+        if !self.request.work.is_rows {
+            return send_buffer_bytes(1.0 / f64::from(server.calls), server.calls as usize, 0);
+        }
+        let weight = self.request.urgency.weight(self.answer_bytes, Duration::from_nanos(since));
+        server.weights.insert(id, weight);
+        let all: f64 = server.weights.values().sum();
+        send_buffer_bytes(weight / all, server.weights.len(), self.answer_bytes)
+    }
+
     /// Also says how many nodes the slice answers for.
-    fn next_slice(&mut self, server: &Server, map: &Rc<ClusterMap>, now: Time) -> (Slice, usize) {
+    fn next_slice(
+        &mut self,
+        slice_bytes: usize,
+        server: &Server,
+        map: &Rc<ClusterMap>,
+        clock: &Clock,
+    ) -> (Slice, usize) {
+        let now = clock.now;
         let Request { server: id, epoch, map_version, work, asks, .. } = &mut self.request;
         let (mut slice, mut nodes) = (Slice::default(), 0);
         if std::mem::replace(map_version, map.version) < map.version {
             slice.frames.push(Frame::Map(Rc::clone(map)));
         }
         while let Some(ask) = asks.get_mut(self.next_ask) {
-            if slice.bytes >= SLICE_BYTES {
+            if slice.bytes >= slice_bytes {
                 return (slice, nodes);
             }
             let refusal = if !server.serves(ask.partition, now) {
@@ -211,7 +285,7 @@ impl Call {
                 slice.frames.push(Frame::Refused(ask.partition, refusal));
                 ask.nodes.start = ask.nodes.end;
             } else if !ask.nodes.is_empty() {
-                let room = (SLICE_BYTES - slice.bytes).div_ceil(work.chunk_nodes * work.node_bytes);
+                let room = (slice_bytes - slice.bytes).div_ceil(work.chunk_nodes * work.node_bytes);
                 let count = ask.nodes.len().min(room * work.chunk_nodes);
                 slice.frames.push(Frame::Chunks(ask.partition, count.div_ceil(work.chunk_nodes)));
                 slice.bytes += count * work.node_bytes;
@@ -221,7 +295,7 @@ impl Call {
             self.next_ask += usize::from(ask.nodes.is_empty());
         }
         let asked = asks.iter().map(|ask| ask.partition);
-        slice.frames.push(Frame::Done(server.report(*id, *epoch, asked, now)));
+        slice.frames.push(Frame::Done(server.report(*id, *epoch, asked, clock)));
         slice.bytes += REPORT_BYTES;
         self.ended = true;
         (slice, nodes)

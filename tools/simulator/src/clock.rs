@@ -18,10 +18,18 @@ pub fn from_seconds(seconds: f64) -> Time {
 pub enum Event {
     /// A server goes on with a call.
     Serve(u32),
+    /// A slice of this many bytes reaches the link of its trainer's host.
+    Reach {
+        call: u32,
+        host: u32,
+        bytes: u32,
+    },
     /// The next slice of a call's answer reaches its trainer.
     Deliver(u32),
     /// A reader's thread runs.
     Wake(u32),
+    /// All trainers have met at the barrier.
+    Met,
     /// A fault begins.
     Fault(u32),
     BeginMeasuring,

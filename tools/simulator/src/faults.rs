@@ -5,7 +5,7 @@ use shoal_types::PartitionId;
 
 use crate::clock::{MILLISECOND, SECOND, Time, from_seconds};
 use crate::scenario::{Faults, Scenario};
-use crate::servers::{Servers, epoch_at};
+use crate::servers::{Servers, ZONES, epoch_at};
 
 /// A restarted server's replicas serve again after this long.
 const RECOVERY: Time = 300 * MILLISECOND;
@@ -49,6 +49,10 @@ impl Schedule {
     pub fn new(scenario: &Scenario, random: &mut fastrand::Rng) -> Self {
         let on_first = |at, lasts, kind| Fault { at, lasts, kind, server: ServerId(0) };
         let for_ever = 2 * scenario.duration + 10 * SECOND;
+        let on_zone = |at, kind| {
+            let zone = (0..scenario.servers as u32).step_by(ZONES).map(ServerId);
+            zone.map(|server| Fault { at, lasts: for_ever, kind, server }).collect()
+        };
         let faults = match scenario.faults {
             Faults::None => Vec::new(),
             Faults::Pauses => (0..scenario.duration / SECOND)
@@ -57,6 +61,8 @@ impl Schedule {
             Faults::Slow => vec![on_first(0, for_ever, Kind::Slow)],
             Faults::Cut => vec![on_first(scenario.warm_up, for_ever, Kind::Cut)],
             Faults::Isolated => vec![on_first(scenario.warm_up, for_ever, Kind::Isolate)],
+            Faults::ZoneKilled => on_zone(scenario.warm_up / 2, Kind::Kill),
+            Faults::ZonePaused => on_zone(scenario.warm_up, Kind::Pause),
             Faults::Survivable(rate) | Faults::Harsh(rate) => {
                 let count = (rate * scenario.duration as f64 / SECOND as f64) as usize;
                 (0..count).map(|_| any_fault(scenario, random)).collect()

@@ -5,16 +5,17 @@
 //! but no contents, so half a minute of 64 servers and 200 trainers takes a few seconds. Every read is
 //! judged against what the servers really said, by code that shares nothing with the scheduler.
 //!
-//! It leaves out writes' load, TCP's behaviour under loss, caches, and servers on the trainer's host.
+//! It leaves out writes' load, TCP's behaviour under loss, and caches.
 //!
 //! | to change | look in |
 //! | --- | --- |
 //! | the machines, the batch and the load | `scenario`, `presets` |
 //! | what a server answers, and when | `servers`, `calls` |
-//! | what a trainer does, and what it costs | `trainer`, `reader`, `batch` |
+//! | what a trainer does, and what it costs | `trainer`, `reader`, `batch`, `barrier` |
 //! | the faults | `faults` |
 //! | what counts as a wrong or late read | `judge` |
 
+mod barrier;
 mod batch;
 mod calls;
 mod clock;

@@ -9,7 +9,7 @@ use shoal_simulator::{Outcome, presets, run};
 /// Runs the client's scheduler against modelled servers. Fails if any read is wrong or late.
 #[derive(Parser)]
 struct Arguments {
-    /// `storm`, `thousand`, `SERVERSxTRAINERS` on small machines, or one of those that policies are
+    /// `storm`, `SERVERSxTRAINERS` on small machines, or one of those that policies are
     /// compared on, which are all run if none is named.
     scenarios: Vec<String>,
     /// How many seeds to run. Counts are summed over them, and other figures are means.
@@ -26,10 +26,7 @@ fn main() -> ExitCode {
         scenarios = presets::COMPARED.map(String::from).into();
     }
     if let Some(unknown) = scenarios.iter().find(|name| presets::named(name, 0).is_none()) {
-        eprintln!(
-            "there is no scenario {unknown:?}: try storm, thousand, or one of {:?}",
-            presets::COMPARED
-        );
+        eprintln!("there is no scenario {unknown:?}: try storm, or one of {:?}", presets::COMPARED);
         return ExitCode::from(2);
     }
     let run_all = |name: &String| -> Vec<Outcome> {
@@ -58,6 +55,7 @@ fn main() -> ExitCode {
             "faults": count(|it| it.faults),
             "violations": count(|it| it.violations.len() as u64),
             "batches_per_s": mean(|it| it.batches_per_s),
+            "slowest_per_s": mean(|it| it.slowest_per_s),
             "p50_ms": mean(|it| it.p50_ms),
             "p99_ms": mean(|it| it.p99_ms),
             "worst_ms": mean(|it| it.worst_ms),

@@ -13,6 +13,8 @@ pub struct Outcome {
     pub violations: Vec<String>,
     /// Batches delivered to all trainers.
     pub batches_per_s: f64,
+    /// The batches that the slowest trainer got in a second.
+    pub slowest_per_s: f64,
     /// The median time from when a batch was due until it was delivered.
     pub p50_ms: f64,
     /// The 99th percentile of the same.
@@ -37,6 +39,8 @@ pub struct Tally {
     pub outcome: Outcome,
     /// The rest is counted only after the warm-up.
     pub waits: Vec<u64>,
+    /// The batches that each trainer got.
+    pub batches: foldhash::HashMap<usize, u64>,
     pub used_bytes: u64,
     pub calls: u64,
     pub hedges: u64,

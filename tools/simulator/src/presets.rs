@@ -1,10 +1,10 @@
 //! The scenarios that the command line and the tests run.
 
 use crate::clock::{MILLISECOND, SECOND};
-use crate::scenario::{Batch, Faults, Machines, Scenario};
+use crate::scenario::{Batch, Faults, Layout, Machines, Scenario};
 
 /// The scenarios on which policies are compared.
-pub const COMPARED: [&str; 16] = [
+pub const COMPARED: [&str; 22] = [
     "equal",
     "unequal",
     "home",
@@ -21,6 +21,12 @@ pub const COMPARED: [&str; 16] = [
     "fast-cut",
     "fast-isolated",
     "few-trainers",
+    "beside",
+    "barrier",
+    "barrier-shuffled",
+    "barrier-duplex",
+    "zone-killed",
+    "zone-paused",
 ];
 
 /// Virtual machines whose network runs on their own cores. A probe without Shoal moved 220 MB or 5,000
@@ -36,6 +42,11 @@ const SMALL: Machines = Machines {
     edge_ns: 45.0,
     handshake_ns: 1e6,
 };
+
+/// Such machines with five cores, for a server and three trainers. The link's figure is for both directions
+/// together, and includes what the network costs the cores.
+const HOSTS: Machines =
+    Machines { link_bytes_per_s: 950e6, byte_ns: 0.8, edge_ns: 25.0, call_ns: 50e3, ..SMALL };
 
 /// Servers with links of 25 Gbit/s and enough cores to fill them.
 const LARGE: Machines = Machines {
@@ -61,6 +72,11 @@ fn batch_of_l() -> Batch {
     Batch { hops: vec![(1024, 12), (12_000, 10), (110_000, 5)], rows: 360_000, ..batch_of_m() }
 }
 
+/// The same on a quarter of L, with seeds from the trainer's home partition.
+fn batch_of_home() -> Batch {
+    Batch { rows: 200_000, home_share: 0.3, ..batch_of_m() }
+}
+
 fn cluster(servers: usize, trainers: usize, machines: Machines, batch: Batch) -> Scenario {
     Scenario {
         servers,
@@ -68,6 +84,8 @@ fn cluster(servers: usize, trainers: usize, machines: Machines, batch: Batch) ->
         trainers,
         in_flight: 2,
         batches_per_s: None,
+        barrier: false,
+        layout: Layout::Apart,
         machines,
         batch,
         faults: Faults::None,
@@ -94,7 +112,23 @@ pub fn named(name: &str, seed: u64) -> Option<Scenario> {
         warm_up: 3 * SECOND,
         ..production(16, 48)
     };
+    let beside = Scenario {
+        layout: Layout::Beside { coupling: 1.0 },
+        ..cluster(16, 48, HOSTS, batch_of_home())
+    };
+    let barrier = Scenario { barrier: true, ..beside.clone() };
     Some(match name {
+        "beside" => beside,
+        "barrier" => barrier,
+        "barrier-shuffled" => Scenario { batch: batch_of_m(), ..barrier },
+        // Each direction of a link has half of the capacity to itself.
+        "barrier-duplex" => Scenario {
+            layout: Layout::Beside { coupling: 0.0 },
+            machines: Machines { link_bytes_per_s: HOSTS.link_bytes_per_s / 2.0, ..HOSTS },
+            ..barrier
+        },
+        "zone-killed" => Scenario { faults: Faults::ZoneKilled, ..beside },
+        "zone-paused" => Scenario { faults: Faults::ZonePaused, ..beside },
         "fast-half-load" => fast,
         "fast-pauses" => Scenario { faults: Faults::Pauses, ..fast },
         "fast-slow" => Scenario { faults: Faults::Slow, ..fast },
@@ -119,11 +153,6 @@ pub fn named(name: &str, seed: u64) -> Option<Scenario> {
         "overload" => cluster(16, 128, SMALL, batch_of_m()),
         "production" => production(64, 200),
         "few-trainers" => production(256, 4),
-        "thousand" => Scenario {
-            faults: Faults::Survivable(4.0),
-            duration: 3 * SECOND,
-            ..production(1000, 2000)
-        },
         "storm" => storm(seed),
         _ => {
             let (servers, trainers) = name.split_once('x')?;

@@ -31,6 +31,9 @@ pub struct Reader {
     /// Since when it has been waiting, and until when it meant to.
     waiting: Option<(Time, Time)>,
     due: Time,
+    /// The number of its batch among the trainer's.
+    turn: usize,
+    is_at_barrier: bool,
 }
 
 impl Reader {
@@ -111,7 +114,19 @@ impl Reader {
 
     /// Waits until the trainer's next batch is due, if the run has one.
     pub fn take_turn(&mut self, trainer: &mut Trainer, world: &mut Surroundings) {
+        (self.turn, self.is_at_barrier) = (trainer.turns, true);
+        trainer.turns += 1;
+        self.pass_barrier(trainer, world);
+    }
+
+    /// Goes on with its turn, if that was waiting for a step that all trainers have now finished.
+    pub fn pass_barrier(&mut self, trainer: &mut Trainer, world: &mut Surroundings) {
         let (scenario, now) = (world.scenario, world.clock.now);
+        let is_ahead = scenario.barrier && self.turn >= world.barrier.met + scenario.in_flight;
+        if !self.is_at_barrier || is_ahead {
+            return;
+        }
+        self.is_at_barrier = false;
         self.due = match scenario.batches_per_s {
             None => now,
             Some(rate) => {
@@ -164,7 +179,7 @@ impl Reader {
     fn end(&mut self, result: Result<(), Error>, trainer: &mut Trainer, world: &mut Surroundings) {
         let Batch { read, mut record, began, is_snapshot, .. } =
             self.batch.take().expect("it ends once");
-        let (now, epoch, Tally { outcome, waits, .. }) =
+        let (now, epoch, Tally { outcome, waits, batches, .. }) =
             (world.clock.now, read.epoch(), &mut world.tally);
         outcome.reads += 1;
         let lag = read.lag().at(world.clock.instant(now));
@@ -174,7 +189,11 @@ impl Reader {
                 trainer.seen = trainer.seen.max(epoch);
                 if (world.scenario.warm_up..world.scenario.duration).contains(&now) {
                     waits.push(now - self.due);
+                    *batches.entry(trainer.number).or_default() += 1;
                 }
+                trainer
+                    .health
+                    .delivered(world.scenario.batch.rows, Duration::from_nanos(now - began));
                 record.flaw(epoch, Some(lag), &trainer.map, now)
             }
             Err(Error::UnknownNode { .. }) => record.flaw(epoch, None, &trainer.map, now),
@@ -191,6 +210,9 @@ impl Reader {
             format!("a read from {} to {} ms: {what}", began / MILLISECOND, now / MILLISECOND)
         };
         outcome.violations.extend(violation.map(describe));
+        if world.scenario.barrier && world.barrier.arrive(self.turn, world.scenario.trainers) {
+            world.clock.schedule(now + world.scenario.machines.round_trip, Event::Met);
+        }
         self.take_turn(trainer, world);
     }
 }

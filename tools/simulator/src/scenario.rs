@@ -12,12 +12,29 @@ pub struct Scenario {
     pub(crate) in_flight: usize,
     /// Batches are due at this rate, for all trainers together. Without one, each follows the last.
     pub(crate) batches_per_s: Option<f64>,
+    /// Whether a batch may begin only once all trainers have the one that came `in_flight` before it.
+    pub(crate) barrier: bool,
+    pub(crate) layout: Layout,
     pub(crate) machines: Machines,
     pub(crate) batch: Batch,
     pub(crate) faults: Faults,
     /// Batches that begin before this are judged, but are not in the figures.
     pub(crate) warm_up: Time,
     pub(crate) duration: Time,
+}
+
+/// Where the trainers run.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Layout {
+    /// On machines of their own, whose links are never the limit.
+    Apart,
+    /// On the servers' hosts. A host's trainers have its speed, read its replicas without the network,
+    /// and share its link.
+    Beside {
+        /// The share of a byte's time on the link that it also takes from the other direction. That is 0
+        /// for a network card, and more where the host's cores move the packets.
+        coupling: f64,
+    },
 }
 
 /// The speeds of servers, trainers and the network between them.
@@ -65,6 +82,10 @@ pub enum Faults {
     Cut,
     /// The same, but only from the catalog, so that it falls behind.
     Isolated,
+    /// A quarter of the servers, no two of which share a partition, are killed during the warm-up.
+    ZoneKilled,
+    /// The same servers are paused, as the warm-up ends.
+    ZonePaused,
     /// About this many faults of every kind begin each second, but every partition keeps a majority.
     Survivable(f64),
     /// The same, with no regard for majorities.

@@ -1,14 +1,16 @@
 //! The modelled servers and catalog: who holds what, at which epoch, and who can be reached.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_protocol::reads::Report;
+use shoal_protocol::urgency::HostPace;
 use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::{Epoch, PartitionId};
 
-use crate::clock::{MILLISECOND, Resource, SECOND, Time};
-use crate::scenario::Scenario;
+use crate::clock::{Clock, MILLISECOND, Resource, SECOND, Time};
+use crate::scenario::{Layout, Scenario};
 
 /// The catalog commits an epoch this often.
 const EPOCH_EVERY: Time = 25 * MILLISECOND;
@@ -16,6 +18,9 @@ const EPOCH_EVERY: Time = 25 * MILLISECOND;
 const FIRST_EPOCH: u64 = 1000;
 /// Far shorter than a real cluster's, so that short faults can make an epoch expire.
 const RETENTION: Time = 6 * SECOND;
+
+/// Hosts that run trainers too are in this many zones, by the remainder of their number.
+pub const ZONES: usize = 4;
 
 /// The newest epoch at a time.
 pub fn epoch_at(time: Time) -> Epoch {
@@ -33,6 +38,11 @@ pub struct Server {
     pub speed: f64,
     pub cores: Resource,
     pub link: Resource,
+    /// The other direction, which matters only if the host has trainers.
+    pub inbound: Resource,
+    /// The weight on the link of each call for rows.
+    pub weights: BTreeMap<u32, f64>,
+    pub host_pace: HostPace,
     pub calls: u32,
     pub sent_bytes: u64,
     /// How long it takes to learn of an epoch and apply it.
@@ -78,8 +88,9 @@ impl Server {
         id: ServerId,
         epoch: Epoch,
         mut asked: impl Iterator<Item = PartitionId>,
-        now: Time,
+        clock: &Clock,
     ) -> Report {
+        let now = clock.now;
         let newest = self.epoch(now);
         let lag = |epoch| Duration::from_nanos(now - replaced_at(epoch).min(self.informed_at(now)));
         let held = self.partitions.iter().filter(|&&partition| self.serves(partition, now));
@@ -92,6 +103,7 @@ impl Server {
             newest_lag: offered.map(lag),
             start_epoch: self.start_epoch,
             busy: self.calls - 1,
+            host_pace: self.host_pace.at(clock.instant(now)),
             ..Report::default()
         }
     }
@@ -115,14 +127,20 @@ impl Servers {
             .collect();
         let mut placement = vec![Vec::<ServerId>::new(); scenario.partitions];
         let mut free = Vec::new();
-        for _ in 0..3 {
+        let has_zones = scenario.layout != Layout::Apart;
+        let zone = |it: &ServerId| if has_zones { it.0 % ZONES as u32 } else { it.0 };
+        for replica in 0..3 {
             for (partition, replicas) in (0..).map(PartitionId).zip(&mut placement) {
-                if free.iter().all(|server| replicas.contains(server)) {
+                let fits = |server: &ServerId| replicas.iter().all(|it| zone(it) != zone(server));
+                if has_zones && replica == 0 {
+                    // As after an import, partition p is on server p, whose trainers' home it is.
+                    free.push(ServerId(partition.0 % each.len() as u32));
+                } else if !free.iter().any(fits) {
                     let mut all: Vec<_> = (0..each.len() as u32).map(ServerId).collect();
                     random.shuffle(&mut all);
                     free.append(&mut all);
                 }
-                let at = free.iter().position(|server| !replicas.contains(server));
+                let at = free.iter().position(fits);
                 let server = free.remove(at.expect("there are at least three servers"));
                 replicas.push(server);
                 each[server.0 as usize].partitions.push(partition);

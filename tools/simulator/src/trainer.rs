@@ -2,15 +2,16 @@
 
 use std::rc::Rc;
 
-use shoal_protocol::ClusterMap;
-use shoal_scheduler::Health;
+use shoal_protocol::{ClusterMap, ServerId};
+use shoal_scheduler::{Health, Location};
 use shoal_types::Epoch;
 
+use crate::barrier::Barrier;
 use crate::calls::Calls;
 use crate::clock::{Clock, Time};
 use crate::faults::Schedule;
 use crate::outcome::Tally;
-use crate::scenario::Scenario;
+use crate::scenario::{Layout, Scenario};
 use crate::servers::{Servers, speed};
 
 /// As in the real client.
@@ -27,9 +28,13 @@ pub struct Surroundings<'a> {
     /// Each partition's share of a batch's nodes.
     pub shares: Vec<f64>,
     pub tally: Tally,
+    pub barrier: Barrier,
 }
 
 pub struct Trainer {
+    pub number: usize,
+    /// The server on its host, if there is one.
+    pub host: Option<ServerId>,
     pub speed: f64,
     /// When each core is next free.
     pub cores: Vec<Time>,
@@ -40,6 +45,8 @@ pub struct Trainer {
     pub home: usize,
     /// When its next batch is due, if batches come at a fixed rate.
     pub next_due: Time,
+    /// How many batches its threads have taken on.
+    pub turns: usize,
 }
 
 /// A trainer's connections to one server.
@@ -55,15 +62,25 @@ impl Trainer {
     pub fn new(number: usize, world: &mut Surroundings) -> Self {
         let scenario = world.scenario;
         let period = scenario.batches_per_s.map_or(0.0, |rate| scenario.trainers as f64 / rate);
+        let host = (scenario.layout != Layout::Apart)
+            .then_some(ServerId((number % scenario.servers) as u32));
+        let mut health = Health::default();
+        host.inspect(|&host| health.locate(host, Location::Local));
         Self {
-            speed: speed(scenario, &mut world.random),
+            number,
+            host,
+            speed: host.map_or_else(
+                || speed(scenario, &mut world.random),
+                |host| world.servers.each[host.0 as usize].speed,
+            ),
             cores: vec![0; scenario.machines.trainer_cores],
-            health: Health::default(),
+            health,
             map: Rc::clone(&world.servers.map),
             connections: vec![Connections { idle: 1, leased: 0, life: 0 }; scenario.servers],
             seen: Epoch::IMPORT,
             home: number % scenario.partitions,
             next_due: (world.random.f64() * period * 1e9) as Time,
+            turns: 0,
         }
     }
 

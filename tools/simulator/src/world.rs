@@ -1,5 +1,8 @@
 //! One run, from its first event to its figures.
 
+use shoal_protocol::ServerId;
+
+use crate::barrier::Barrier;
 use crate::calls::Calls;
 use crate::clock::{Clock, Event, MILLISECOND, SECOND};
 use crate::faults::Schedule;
@@ -23,10 +26,11 @@ pub fn run(scenario: &Scenario, seed: u64) -> Outcome {
         scenario,
         clock: Clock::new(),
         servers: Servers::new(scenario, &mut random),
-        calls: Calls::new(scenario.machines),
+        calls: Calls::new(scenario),
         schedule: Schedule::new(scenario, &mut random),
         shares: weights.iter().map(|weight| weight / total).collect(),
         tally: Tally::default(),
+        barrier: Barrier::default(),
         random,
     };
     for (number, fault) in (0..).zip(&world.schedule.faults) {
@@ -46,6 +50,9 @@ pub fn run(scenario: &Scenario, seed: u64) -> Outcome {
         let Surroundings { clock, servers, calls, schedule, random, tally, .. } = &mut world;
         match event {
             Event::Serve(call) => calls.serve(call, servers, clock),
+            Event::Reach { call, host, bytes } => {
+                calls.reach(call, ServerId(host), bytes, servers, clock)
+            }
             Event::Deliver(call) => {
                 if let Some((reader, slice)) = calls.deliver(call, servers, clock) {
                     readers[reader as usize].receive(call, slice, clock);
@@ -54,6 +61,11 @@ pub fn run(scenario: &Scenario, seed: u64) -> Outcome {
             Event::Wake(at) => {
                 let at = at as usize;
                 readers[at].wake(&mut trainers[at / scenario.in_flight], &mut world);
+            }
+            Event::Met => {
+                for (at, reader) in readers.iter_mut().enumerate() {
+                    reader.pass_barrier(&mut trainers[at / scenario.in_flight], &mut world);
+                }
             }
             Event::Fault(number) => {
                 if let Some(killed) = schedule.inflict(number as usize, servers, random) {
@@ -71,7 +83,8 @@ pub fn run(scenario: &Scenario, seed: u64) -> Outcome {
 }
 
 fn measure(scenario: &Scenario, servers: &Servers, tally: &mut Tally) {
-    let Tally { outcome, waits, used_bytes, calls, hedges } = tally;
+    let Tally { outcome, waits, batches, used_bytes, calls, hedges } = tally;
+    let slowest = (0..scenario.trainers).map(|it| batches.get(&it).copied().unwrap_or(0)).min();
     let seconds = (scenario.duration - scenario.warm_up) as f64 / SECOND as f64;
     waits.sort_unstable();
     let percentile = |percent: usize| {
@@ -83,6 +96,7 @@ fn measure(scenario: &Scenario, servers: &Servers, tally: &mut Tally) {
     let (batches, used) = (waits.len() as f64, *used_bytes as f64);
     *outcome = Outcome {
         batches_per_s: batches / seconds,
+        slowest_per_s: slowest.unwrap_or(0) as f64 / seconds,
         p50_ms: percentile(50),
         p99_ms: percentile(99),
         worst_ms: percentile(100),

@@ -31,6 +31,7 @@ fn openings(client: &shoal_client::Client, keys: &Keys) -> [Vec<u8>; 5] {
         per_node: Default::default(),
         dtype: None,
         changes_since: vec![(PartitionId(0), epoch)],
+        urgency: Default::default(),
     };
     let nodes = [Handle::imported(0), Handle::imported(3)];
     frames::put(&mut reader, &Request::Read(read), |body| {

@@ -2,6 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use foldhash::fast::FixedState;
 use shoal_protocol::Error;
@@ -70,9 +71,15 @@ impl<'a> Reader<'a> {
             sample.features,
             kind,
         ));
+        let expand = |nodes: usize, fanout: &Fanout| nodes.saturating_mul(1 + fanout.0 as usize);
+        let most_nodes = fanouts.iter().fold(sample.seeds.len(), expand);
+        let _first = process.admission.ramp_up(most_nodes, &self.deadline)?;
         let admitted = process.admission.admit(shape, &self.deadline)?;
-        self.read(sample.seeds, wanted, |steps| steps.sample(sample, &fanouts))
-            .inspect(|batch| admitted.delivered(batch.n_id.len()))
+        let began = Instant::now();
+        self.read(sample.seeds, wanted, |steps| steps.sample(sample, &fanouts)).inspect(|batch| {
+            admitted.delivered(batch.n_id.len());
+            lock(&process.health).delivered(batch.n_id.len(), began.elapsed());
+        })
     }
 
     pub fn features(self, ids: &[i64], wanted: Wanted) -> Result<Rows, Error> {

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{MAX_REPLY_BYTES, Reply, Report, Request, Work};
+use shoal_protocol::urgency::Urgency;
 use shoal_protocol::version::FLOAT8_ROWS;
 use shoal_protocol::{ClusterMap, Error, ServerId};
 pub use shoal_scheduler::Stop;
-use shoal_scheduler::{Action, Ask, Context, Lag, Limits, Location, Next, Read, Wanted};
+use shoal_scheduler::{Action, Ask, Context, Lag, Limits, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
 
 use super::task::{Chunk, Sink, Task};
@@ -112,10 +113,10 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// The partitions that no server on this host has, in ascending order. Only their rows are cached.
+    /// The partitions that no working server on this host has, in ascending order. Only their rows are cached.
     pub fn remote_partitions(&self) -> Vec<PartitionId> {
         let health = lock(&self.process.health);
-        let is_local = |&server: &ServerId| health.location(server) == Location::Local;
+        let is_local = |&server: &ServerId| health.serves_locally(server);
         let is_remote = |&partition: &_| !self.map.replicas(partition).iter().any(is_local);
         (0..self.cluster.schema.partitions).map(PartitionId).filter(is_remote).collect()
     }
@@ -211,6 +212,8 @@ impl<'a> Session<'a> {
             call.work = Work::RowsInPlace;
         }
         let mut head = self.cluster.read(&self.map, self.epoch, call.work, self.deadline.left());
+        let pace = lock(&self.process.health).pace();
+        head.urgency = Urgency { age: self.deadline.began.elapsed(), pace };
         head.per_node = task.per_node();
         head.dtype = Some(self.schema.dtype);
         head.pieces = asks.iter().map(|ask| (ask.partition, ask.nodes.len() as u32)).collect();

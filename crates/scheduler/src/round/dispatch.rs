@@ -10,15 +10,15 @@ use crate::call::{Ask, Call};
 use crate::evidence::Witnesses;
 use crate::health::Location;
 use crate::plan::{Candidate, Piece, Plan, Planned};
+use crate::window::WINDOW_BYTES;
 
 /// How often a round that is stuck asks some other server whether the map has changed.
 pub const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
-/// The most that a round lets servers put on the network at once. More would not come sooner, and
-/// would queue ahead of writes and small calls.
-const WINDOW_BYTES: usize = 4 << 20;
-/// The least and the most of the window that one call takes. A server's send buffer lets no more of
+/// The least and the most of the window that one call takes. A server's send buffer seldom lets more of
 /// one answer be on its way.
 const CALL_BYTES: (usize, usize) = (32 << 10, 512 << 10);
+/// A round may be busy for this long, with its requests, before that suggests that it is short of CPU.
+const SENDING_TIME: Duration = Duration::from_millis(5);
 
 impl Round {
     /// Plans calls for whatever nobody is bringing, and sends those that can go now.
@@ -51,6 +51,25 @@ impl Round {
             self.send_planned(cx, take_connection);
         }
         Ok(())
+    }
+
+    /// Keeps younger reads out of the part of the window that this round wants. If its own thread is
+    /// what limits it, the link has room to spare, and other threads may as well use that.
+    pub(super) fn claim_window(&self, cx: &mut Context) {
+        if !self.is_large {
+            return;
+        }
+        let waited = self.terms.waited - self.waited_before;
+        let is_short_of_cpu = cx.now - self.began > 2 * waited + SENDING_TIME;
+        let remote = self.planned.iter().filter(|planned| !planned.is_local);
+        let planned: usize = remote.map(|it| it.cost.clamp(CALL_BYTES.0, CALL_BYTES.1)).sum();
+        let bytes = if is_short_of_cpu { 0 } else { self.window_bytes() + planned };
+        cx.health.window.claim(self.terms.rank, bytes, cx.now);
+    }
+
+    /// How much of the window the calls in flight take.
+    fn window_bytes(&self) -> usize {
+        self.calls.iter().filter(|call| !call.late).map(|call| call.window_bytes).sum()
     }
 
     /// Gives each unassigned piece to a replica, if it has one that can be asked now.
@@ -160,13 +179,19 @@ impl Round {
 
     /// Sends the planned calls for which there is room in the window, and a connection.
     fn send_planned(&mut self, cx: &Context, take_connection: &mut impl FnMut(ServerId) -> bool) {
-        let trusted = self.calls.iter().filter(|call| !call.late);
-        let mut window_bytes: usize = trusted.map(|call| call.window_bytes).sum();
-        let mut at = 0;
+        let room = match self.is_large {
+            true => cx.health.window.room(self.terms.rank, cx.now),
+            false => WINDOW_BYTES,
+        };
+        let (mut window_bytes, mut at) = (self.window_bytes(), 0);
+        self.is_yielding = false;
         while let Some(planned) = self.planned.get(at) {
             let (server, call) = (planned.server, self.call(planned.server));
-            // Local calls come first in a plan, and take none of the window.
-            if window_bytes >= WINDOW_BYTES && !planned.is_local {
+            // Local calls come first in a plan, and take none of the window. Older reads never hold
+            // back a round's only call, nor one that asks just for a report.
+            let room = if planned.pieces.is_empty() { WINDOW_BYTES } else { room.max(1) };
+            if window_bytes >= room && !planned.is_local {
+                self.is_yielding = room < WINDOW_BYTES;
                 break;
             }
             // The server may have failed this read, or another, since the call was planned.

@@ -28,11 +28,14 @@ use crate::evidence::{Evidence, Witnesses};
 use crate::health::Health;
 use crate::plan::Planned;
 use crate::step::Step;
+use crate::window::{Rank, WINDOW_BYTES};
 
 /// A replica that failed or refused is asked again after the first of these, doubling up to the second.
 const RETRY_AFTER: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(320));
 /// When most calls have ended, one that has done less than this share of its work is late.
 const CRAWLING: f32 = 0.5;
+/// A round that is waiting for room in the window looks for it this often.
+const YIELDING_TICK: Duration = Duration::from_millis(3);
 
 /// What the driver lends to the state machines each time that it calls them.
 pub struct Context<'a> {
@@ -106,6 +109,7 @@ pub struct Terms {
     /// The oldest epoch that the read may settle for.
     pub min_epoch: Epoch,
     pub limits: Limits,
+    pub rank: Rank,
     pub evidence: Evidence,
     pub random: fastrand::Rng,
     /// The idle clock: how long the read has had nothing to do but wait.
@@ -132,7 +136,13 @@ pub struct Round {
     goal: Goal,
     /// Whether it is cheap enough to try servers that may turn out to be on this host.
     explores: bool,
+    /// Whether it has so many bytes to fetch that it shares the window with other reads.
+    is_large: bool,
+    /// Whether it has calls that are waiting for an older read to make room.
+    is_yielding: bool,
     began: Instant,
+    /// The idle clock when it began.
+    waited_before: Duration,
     deadline: Instant,
 
     /// For each partition, for how many nodes of its piece the answer has come.
@@ -167,7 +177,10 @@ impl Round {
             step: Step::empty(0),
             goal: Goal::Answers,
             explores: false,
+            is_large: false,
+            is_yielding: false,
             began: now,
+            waited_before: Duration::ZERO,
             done: Vec::new(),
             was_sent: Vec::new(),
             pieces_left: 0,
@@ -192,6 +205,9 @@ impl Round {
         self.unassigned.iter().for_each(|&partition| self.terms.evidence.touch(partition));
         self.pieces_left = self.unassigned.len();
         (self.done, self.was_sent) = (vec![0; step.sizes.len()], vec![false; step.sizes.len()]);
+        let bytes = step.sizes.iter().sum::<usize>() * step.node_bytes;
+        (self.is_large, self.waited_before) =
+            (step.confirm && bytes > WINDOW_BYTES, self.terms.waited);
         (self.step, self.goal, self.explores) = (step, goal, explores);
         (self.began, self.deadline) = (now, self.terms.limits.deadline);
         (self.next_plan, self.next_map_check) = (now, now + dispatch::MAP_CHECK_EVERY);
@@ -233,8 +249,10 @@ impl Round {
         let mut outcome = self.outcome(cx);
         if outcome.is_none() {
             outcome = self.dispatch(cx, take_connection).err().map(|stop| Err(stop.into()));
+            self.claim_window(cx);
         }
         if let Some(outcome) = outcome {
+            cx.health.window.claim(self.terms.rank, 0, cx.now);
             self.actions.extend(self.calls.drain(..).map(|call| Action::Cancel(call.server)));
             self.actions.push_back(Action::Finish(outcome));
         }
@@ -242,6 +260,7 @@ impl Round {
             let trusted = self.calls.iter().filter(|call| !call.late);
             let silence = trusted.map(|call| call.silence(self.terms.waited)).max();
             let timer = self.next_plan.min(self.deadline).saturating_duration_since(cx.now);
+            let timer = if self.is_yielding { timer.min(YIELDING_TICK) } else { timer };
             Action::Wait(silence.map_or(timer, |it| timer.min(hedge_delay.saturating_sub(it))))
         })
     }

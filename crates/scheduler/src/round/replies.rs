@@ -127,6 +127,7 @@ impl Round {
         self.next_plan = cx.now;
         self.terms.evidence.note(call.sent, report, cx.now);
         cx.health.heard_from(server);
+        cx.health.hosts.observe(server, report.host_pace, cx.now);
         if !call.late && call.asks.iter().all(|ask| !ask.refused) {
             cx.health.answered(server, report.busy);
             cx.health.observe_silence(call.longest_silence(self.terms.waited));

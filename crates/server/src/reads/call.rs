@@ -9,11 +9,13 @@ use shoal_memory::Destination;
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::handles;
 use shoal_protocol::reads::{Read, Refusal, Reply, Report, Work};
-use shoal_types::{PartitionId, Schema};
+use shoal_protocol::urgency::send_buffer_bytes;
+use shoal_types::{NodeId, PartitionId, Schema};
 
 use super::admission::{self, Transfer};
 use super::chunk::{Answer, Chunk, unknown};
 use super::holdings::{At, Holdings};
+use super::link::Share;
 use super::shared::{Buffers, Shared};
 use super::stream::Stream;
 use crate::monitoring::METERS;
@@ -39,12 +41,14 @@ pub struct Call<'a> {
     began: Instant,
     /// When the call last gave up its thread of its own accord.
     slice_began: Instant,
+    /// Its place on the link, if it sends many rows over the network.
+    share: Option<Share<'a>>,
 }
 
 impl<'a> Call<'a> {
     pub fn new(shared: &'a Shared, stream: &'a mut Stream, read: &'a Read) -> Self {
         let began = Instant::now();
-        Self { shared, stream, read, began, slice_began: began }
+        Self { shared, stream, read, began, slice_began: began, share: None }
     }
 
     /// Answers a request whose body has not been read yet. After an error the connection must close.
@@ -57,11 +61,21 @@ impl<'a> Call<'a> {
         let nodes: usize = read.pieces.iter().map(|piece| piece.1 as usize).sum();
         let is_bulk = matches!(read.work, Work::Rows | Work::RowsInPlace) && nodes > BULK_NODES;
         self.stream.watch.set_bulk(is_bulk);
-        self.stream.share_link(counted.others + 1)?;
 
         let holdings = shared.graphs.holdings(read.graph);
         let newest_map = || holdings.as_ref().ok().map(|holdings| holdings.map());
         let schema = newest_map().and_then(|map| map.schema);
+        if self.stream.is_local() {
+            read.urgency.pace.inspect(|&pace| shared.host_pace.lock().observe(pace, self.began));
+        } else if let Some(schema) = schema.filter(|_| is_bulk) {
+            let row_bytes =
+                Schema { dtype: read.dtype.unwrap_or(schema.dtype), ..schema }.row_bytes();
+            let answer_bytes = nodes.saturating_mul(size_of::<NodeId>() + row_bytes);
+            self.share = Some(shared.link.join(read.urgency, answer_bytes, self.began));
+        } else {
+            let calls = counted.others as usize + 1;
+            self.stream.set_send_buffer(send_buffer_bytes(1.0 / calls as f64, calls, 0))?;
+        }
         let bytes = admission::call_bytes(read, body_bytes, schema.as_ref());
         let admitted = shared.admission.call(bytes, self.wait_limit()).await;
         let mut buffers = shared.take_buffers();
@@ -270,6 +284,9 @@ impl<'a> Call<'a> {
     }
 
     async fn flush(&mut self, out: &mut Vec<u8>) -> io::Result<()> {
+        if let Some(bytes) = self.share.as_mut().and_then(|share| share.review(Instant::now())) {
+            self.stream.set_send_buffer(bytes)?;
+        }
         METERS.sent_bytes.inc_by(out.len() as u64);
         let mut transfer = Transfer::new(&self.shared.admission, self.wait_limit());
         let mut rest = &out[..];
@@ -295,6 +312,7 @@ impl<'a> Call<'a> {
             start_epoch: holdings.map(Holdings::start_epoch).unwrap_or_default(),
             busy,
             local_socket: self.shared.local_socket,
+            host_pace: self.shared.host_pace.lock().at(Instant::now()),
         }
     }
 }

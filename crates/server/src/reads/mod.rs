@@ -4,7 +4,7 @@
 //! that handle writes and heartbeats. The task reads a request and waits for [`admission`]. It then
 //! samples or gathers one [`chunk`] after another, and sends each while its bytes are still in the
 //! CPU cache. When it has to wait, it gives up its thread unless the pool can spare one, so a slow
-//! or paused client holds up nobody else.
+//! or paused client holds up nobody else. The oldest batches get most of the [`link`].
 //!
 //! Reads change nothing and take no part in replication. They reach the rest of the server only
 //! through [`Holdings`].
@@ -14,6 +14,7 @@ mod call;
 mod chunk;
 mod connection;
 mod holdings;
+mod link;
 mod local_socket;
 mod pool;
 mod shared;
@@ -64,6 +65,8 @@ impl Reads {
             keys,
             admission: Admission::new(memory_bytes),
             calls: Default::default(),
+            link: Default::default(),
+            host_pace: Default::default(),
             local_socket: opened.as_ref().ok().map(|(local_socket, _)| *local_socket),
             destinations: Default::default(),
             idle_buffers: Default::default(),

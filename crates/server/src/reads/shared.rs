@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_protocol::reads::LocalSocket;
+use shoal_protocol::urgency::HostPace;
 use shoal_types::Handle;
 
 use super::admission::{Admission, Gauge};
 use super::holdings::Graphs;
+use super::link::Link;
 use super::local_socket::Destinations;
 use crate::keys::Keys;
 
@@ -21,6 +23,8 @@ pub struct Shared {
     pub admission: Admission,
     /// The calls that are running or waiting for their turn.
     pub calls: Gauge,
+    pub link: Link,
+    pub host_pace: Mutex<HostPace>,
     pub local_socket: Option<LocalSocket>,
     pub destinations: Destinations,
     /// The most recently used buffers come last, since they are the likeliest to be in a CPU cache.

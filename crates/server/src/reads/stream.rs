@@ -4,7 +4,6 @@
 
 use std::io::{self, BufReader, ErrorKind, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
-use std::ops::RangeInclusive;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Instant;
@@ -20,14 +19,6 @@ use super::pool::Watch;
 /// The size of the read buffer, which takes a small request in one system call. Larger reads bypass
 /// it.
 const BUFFER_BYTES: usize = 1024;
-
-/// The total send buffer that the calls in flight share, which Linux doubles. It is enough to fill
-/// a link within a data center. Without a limit, TCP puts megabytes in flight for each reader, and
-/// on a full link writes and heartbeats queue behind them.
-const SHARED_SEND_BYTES: usize = 2 << 20;
-/// The bounds on one call's send buffer: from one chunk of rows, up to the most that a call can
-/// use.
-const SEND_BYTES: RangeInclusive<usize> = 32 << 10..=256 << 10;
 
 pub struct Stream {
     pub watch: Watch,
@@ -60,14 +51,9 @@ impl Stream {
         self.is_local
     }
 
-    /// Takes this connection's share of the bytes in flight, given how many calls are under way.
-    pub fn share_link(&self, calls: u32) -> io::Result<()> {
-        if !self.is_local {
-            let bytes = SHARED_SEND_BYTES / calls.max(1) as usize;
-            let bytes = bytes.clamp(*SEND_BYTES.start(), *SEND_BYTES.end());
-            set_socket_send_buffer_size(self.watch.socket(), bytes)?;
-        }
-        Ok(())
+    /// Limits the bytes that this connection has in flight on the network.
+    pub fn set_send_buffer(&self, bytes: usize) -> io::Result<()> {
+        Ok(set_socket_send_buffer_size(self.watch.socket(), bytes)?)
     }
 
     /// From here on the client speaks TLS.

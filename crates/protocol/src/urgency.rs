@@ -1,0 +1,128 @@
+//! The hints by which clients and servers favor the trainer that is behind.
+//!
+//! A synchronous job runs at the pace of its slowest trainer. So every call says how [urgent](Urgency)
+//! its batch is, and a server divides its link among the calls accordingly. A server also passes on the
+//! [pace of the trainers on its own host](HostPace), so that others can spare a host that is behind.
+//!
+//! No result depends on a hint. Hints come last in a frame's head, where a release that does not know
+//! them ignores them, and they have defaults for when such a release leaves them out.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// The total send buffer that a server's calls share, which Linux doubles. It is enough to fill a link
+/// within a data center. Without a limit, TCP puts megabytes in flight for each reader, and on a full
+/// link writes and heartbeats queue behind them.
+const SHARED_SEND_BYTES: usize = 2 << 20;
+/// Whatever its weight, a call gets twice an equal share of that, within these bounds. With less, it
+/// would crawl, and its client would ask another replica.
+const LEAST_SEND_BYTES: (usize, usize) = (32 << 10, 128 << 10);
+/// The most for an ordinary call, and the most for any.
+const MOST_SEND_BYTES: (usize, usize) = (256 << 10, 1 << 20);
+/// Between those two, a call may have one part in this many of its answer as its buffer.
+const ANSWER_BYTES_PER_SEND_BYTE: usize = 8;
+
+/// Batches that are younger than the first of these count as equally old, as do those beyond the second.
+const AGES: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(10));
+/// The pace of a client that has yet to get a batch.
+const ORDINARY_PACE: Pace = Pace(1000);
+
+/// A host's pace follows that of its trainers with this delay.
+const HOST_PACE_DELAY: Duration = Duration::from_secs(1);
+
+/// The nanoseconds that a client's recent large batches took, for each of their nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace(pub u32);
+
+impl Pace {
+    /// A pace that has not been heard again for this long is forgotten.
+    pub const KEPT_FOR: Duration = Duration::from_secs(5);
+}
+
+/// How far behind a call's client is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Urgency {
+    /// How long ago the call's batch was asked for.
+    pub age: Duration,
+    /// The client's pace, once it has had a large batch.
+    pub pace: Option<Pace>,
+}
+
+impl Urgency {
+    /// The weight on its server's link of a call for this many bytes, which arrived `since` ago.
+    ///
+    /// Being in proportion to the bytes, it lets calls of any size end together. The powers are so high
+    /// that an older batch nearly has the link to itself, yet no call falls silent.
+    pub fn weight(self, answer_bytes: usize, since: Duration) -> f64 {
+        let age = self.age.saturating_add(since).clamp(AGES.0, AGES.1).as_secs_f64();
+        let pace = f64::from(self.pace.unwrap_or(ORDINARY_PACE).0.max(1));
+        answer_bytes.max(1) as f64 * (age * pace).powi(3)
+    }
+}
+
+/// The send buffer for a call that has this share of a link that carries `calls`. On a full link, connections get
+/// bandwidth in proportion to the bytes that they may have in flight.
+pub fn send_buffer_bytes(share: f64, calls: usize, answer_bytes: usize) -> usize {
+    let most =
+        (answer_bytes / ANSWER_BYTES_PER_SEND_BYTE).clamp(MOST_SEND_BYTES.0, MOST_SEND_BYTES.1);
+    let least =
+        (2 * SHARED_SEND_BYTES / calls.max(1)).clamp(LEAST_SEND_BYTES.0, LEAST_SEND_BYTES.1);
+    ((SHARED_SEND_BYTES as f64 * share) as usize).clamp(least, most)
+}
+
+/// A moving average of the pace of the trainers on a server's host.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HostPace(Option<(f32, Instant)>);
+
+impl HostPace {
+    /// Takes the pace from a call by a client on this host.
+    pub fn observe(&mut self, Pace(pace): Pace, now: Instant) {
+        let moved = |(mean, then): (f32, Instant)| {
+            let gain = now.saturating_duration_since(then).div_duration_f32(HOST_PACE_DELAY);
+            mean + (pace as f32 - mean) * gain.min(1.0)
+        };
+        self.0 = Some((self.0.map_or(pace as f32, moved), now));
+    }
+
+    /// The average, unless no trainer on the host has called lately.
+    pub fn at(self, now: Instant) -> Option<Pace> {
+        let (mean, then) = self.0?;
+        (now.saturating_duration_since(then) < Pace::KEPT_FOR).then_some(Pace(mean as u32))
+    }
+}
+
+/// Reads the last field of a frame's head, which an older release does not send.
+pub(crate) fn if_sent<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frames;
+    use crate::reads::{Reply, Report};
+
+    #[test]
+    fn a_report_is_read_with_its_hint_or_without() {
+        let plain = Report { busy: 7, ..Report::default() };
+        let hinted = Reply::Done(Report { host_pace: Some(Pace(5)), ..plain.clone() });
+        let bytes = postcard::to_stdvec(&hinted).expect("it fits in memory");
+        assert_eq!(frames::head(&bytes), Ok(hinted));
+        // Format version 8 ends two bytes sooner.
+        assert_eq!(frames::head(&bytes[..bytes.len() - 2]), Ok(Reply::Done(plain)));
+    }
+
+    #[test]
+    fn a_host_whose_trainers_have_stopped_has_no_pace() {
+        let (mut host, now) = (HostPace::default(), Instant::now());
+        host.observe(Pace(1000), now);
+        host.observe(Pace(3000), now + HOST_PACE_DELAY / 2);
+        assert_eq!(host.at(now + HOST_PACE_DELAY), Some(Pace(2000)));
+        assert_eq!(host.at(now + 2 * Pace::KEPT_FOR), None);
+    }
+}
