@@ -25,8 +25,9 @@
 #
 #   FROM        a COPY to start from, so that no run sees another's writes. The run's logs then get
 #               the folder logs/LABEL, and each such folder must be checked by itself.
-#   FAULT       a zone's number, a signal and seconds, as in "1 KILL 40". That zone's servers get
-#               the signal so long after the cluster is healthy, and LABEL.events says when.
+#   FAULT       a phase's number, an action, and a zone or a machine, as in "2 KILL zone-1". From the
+#               start of that phase, the servers there are killed (KILL), paused (STOP), or paused
+#               for 200 ms in every second (STUTTER).
 #
 # Each run also leaves LABEL.NAME.cpu among its logs: the time and the first line of /proc/stat, every
 # second. That shows how busy the machine was, and how much time its hypervisor took.
@@ -34,6 +35,7 @@ set -u
 read -ra hosts <<<"$HOSTS"
 port=${PORT:-7400} per_host=${SERVERS_PER_HOST:-1} trainers_here=${TRAINERS_HERE:-0}
 conductor=$CONDUCTOR:$((port + 90)) logs=$WORK/logs
+read -r fault_phase fault_action fault_place <<<"${FAULT:-}"
 mkdir -p "$logs"
 ulimit -n "$(ulimit -Hn)"
 
@@ -70,18 +72,32 @@ record_cpu() {
     while read -r line </proc/stat; do echo "$EPOCHREALTIME $line" && sleep 1; done
 }
 
-is_beacon_on() {
-    (: <"/dev/tcp/$CONDUCTOR/$((port + 92))") 2>/dev/null
+# The conductor's machine signals to the others by listening on a port: one while the run lasts, and
+# another once the fault is due.
+running=$((port + 92)) faulty=$((port + 93))
+
+is_on() {
+    (: <"/dev/tcp/$CONDUCTOR/$1") 2>/dev/null
+}
+
+announce_fault() {
+    [ -n "$fault_phase" ] || exec sleep infinity
+    until [ "$(grep -c 'measured for' "$logs/$1.conductor")" -ge "$fault_phase" ]; do sleep 0.05; done
+    exec "$SHOAL" bench tcp-source --listen "0.0.0.0:$faulty"
 }
 
 inflict_fault() {
-    local zone signal seconds
-    read -r zone signal seconds <<<"${FAULT:-}"
-    [ -n "$index" ] && [ "$zone" = $((index % ${ZONES:-1})) ] || return 0
-    until is_beacon_on; do sleep 0.2; done
-    sleep "$seconds"
-    xargs kill "-$signal" <"$WORK/pids"
-    [ "$index" != "$zone" ] || echo "$EPOCHREALTIME $signal for zone-$zone" >"$logs/$1.events"
+    [ -n "$index" ] && [[ $fault_place == "$NAME" || $fault_place == "zone-$((index % ${ZONES:-1}))" ]] || return 0
+    until is_on $faulty; do sleep 0.1; done
+    echo "$EPOCHREALTIME $fault_action" >"$logs/$1.$NAME.events"
+    if [ "$fault_action" = STUTTER ]; then
+        while is_on $faulty; do
+            xargs kill -STOP <"$WORK/pids" && sleep 0.2
+            xargs kill -CONT <"$WORK/pids" && sleep 0.8
+        done
+    else
+        xargs kill "-$fault_action" <"$WORK/pids"
+    fi
 }
 
 keep() {
@@ -113,13 +129,16 @@ run() {
     if [ "$NAME" = "$CONDUCTOR" ]; then
         until_healthy
         # The other machines keep their servers until this port closes, for the last writes' sake.
-        "$SHOAL" bench tcp-source --listen "0.0.0.0:$((port + 92))" &
-        local beacon=$!
+        "$SHOAL" bench tcp-source --listen "0.0.0.0:$running" &
+        local beacons=($!)
+        : >"$logs/$1.conductor"
+        announce_fault "$1" &
+        beacons+=($!)
         role writer
         role writer
         "$SHOAL" bench conductor --listen "0.0.0.0:$((port + 90))" --cluster "$SHOAL_CLUSTER" \
             --logs "$logs" --size L $GRAPH --trainers "$TRAINERS" --writers 2 \
-            --watchers "${WATCHERS:-${#hosts[@]}}" --label "$@"
+            --watchers "${WATCHERS:-${#hosts[@]}}" --label "$@" 2>&1 | tee -a "$logs/$1.conductor"
     fi
     # The import puts partition p on server p, so that is the home of the trainers beside it.
     for ((n = 0; n < trainers_here; n++)); do
@@ -128,8 +147,8 @@ run() {
     [ -z "$index" ] || role watcher $(cat "$WORK/pids")
     wait "${roles[@]}"
     # The pause lets every machine see that the port has closed, before a next run opens it again.
-    [ "$NAME" != "$CONDUCTOR" ] || { kill "$beacon"; sleep 3; }
-    while is_beacon_on; do sleep 0.5; done
+    [ "$NAME" != "$CONDUCTOR" ] || { kill "${beacons[@]}"; sleep 3; }
+    while is_on $running; do sleep 0.5; done
     kill "$recorder"
     stop_servers
 }

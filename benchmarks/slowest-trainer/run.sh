@@ -1,28 +1,29 @@
 #!/bin/bash
 # The runs of this folder. Start it on all machines at once: run.sh ROUND...
 #
-# The environment is machine.sh's, with BEFORE and AFTER in place of SHOAL. The copies named `before`
-# and `after` must exist. A ROUND is home, shuffled, killed or paused, with a number, as in home-1.
-# The older code goes first in the odd rounds. Bare TCP is measured before each round.
+# The environment is machine.sh's, with the binaries BEFORE and AFTER in place of SHOAL. The copies
+# named `before` and `after` must exist. A ROUND is one of the kinds below and a number, as in home-1.
+# Bare TCP is measured first, and then both binaries run. The older one goes first in odd rounds.
 set -u
 machine=$(dirname "$0")/../full-size/machine.sh
-common=(--cache-pool 3 --warm-up 15s --duration 30s)
+read -r _ _ third_host _ <<<"$HOSTS"
 
 for round in "$@"; do
     SHOAL=$BEFORE TCP_SECONDS=4 "$machine" tcp "$round" --batch-bytes 30000000
     arms="after before"
     ((${round##*-} % 2)) && arms="before after"
-    for arm in $arms; do
-        shoal=$AFTER balanced=,balanced fault= seeds=home
-        [ "$arm" = after ] || shoal=$BEFORE balanced=
-        case $round in
-        home-*) phases=throughput,barrier$balanced ;;
-        shuffled-*) phases=barrier seeds=shuffled ;;
-        # These faults come at about the end of the first phase.
-        killed-*) phases=throughput,throughput$balanced fault="1 KILL 46" ;;
-        paused-*) phases=throughput,throughput fault="2 STOP 46" ;;
+    for arm in ${ARMS:-$arms}; do
+        shoal=$AFTER fault= seeds=home
+        [ "$arm" = after ] || shoal=$BEFORE
+        case $round-$arm in
+        *home-*-before) phases=throughput,barrier,throughput,barrier fault="3 KILL zone-1" ;;
+        *home-*-after) phases=throughput,barrier,balanced,throughput,balanced fault="4 KILL zone-1" ;;
+        *shuffled-*) phases=barrier seeds=shuffled ;;
+        *paused-*) phases=throughput,throughput fault="2 STOP zone-2" ;;
+        *one-killed-*) phases=throughput,throughput fault="2 KILL $third_host" ;;
+        *stutter-*) phases=throughput,waits,waits fault="3 STUTTER $third_host" ;;
         esac
-        SHOAL=$shoal FROM=$arm FAULT=$fault "$machine" run "$round-$arm" "${common[@]}" \
-            --seeds "$seeds" --phases "$phases"
+        SHOAL=$shoal FROM=$arm FAULT=$fault "$machine" run "$round-$arm" --seeds "$seeds" \
+            --phases "$phases" --cache-pool 3 --warm-up 15s --duration 30s ${MORE:-}
     done
 done
