@@ -27,7 +27,7 @@
 #               the folder logs/LABEL, and each such folder must be checked by itself.
 #   FAULT       a phase's number, an action, and a zone or a machine, as in "2 KILL zone-1". From the
 #               start of that phase, the servers there are killed (KILL), paused (STOP), or paused
-#               for 200 ms in every second (STUTTER).
+#               for 200 ms in every second (STUTTER) or for 18 ms in every 20 (CRAWL).
 #
 # Each run also leaves LABEL.NAME.cpu among its logs: the time and the first line of /proc/stat, every
 # second. That shows how busy the machine was, and how much time its hypervisor took.
@@ -90,14 +90,21 @@ inflict_fault() {
     [ -n "$index" ] && [[ $fault_place == "$NAME" || $fault_place == "zone-$((index % ${ZONES:-1}))" ]] || return 0
     until is_on $faulty; do sleep 0.1; done
     echo "$EPOCHREALTIME $fault_action" >"$logs/$1.$NAME.events"
-    if [ "$fault_action" = STUTTER ]; then
-        while is_on $faulty; do
-            xargs kill -STOP <"$WORK/pids" && sleep 0.2
-            xargs kill -CONT <"$WORK/pids" && sleep 0.8
-        done
-    else
-        xargs kill "-$fault_action" <"$WORK/pids"
-    fi
+    case $fault_action in
+    STUTTER) while is_on $faulty; do pulse 1 0.2 0.8; done ;;
+    CRAWL) while is_on $faulty; do pulse 50 0.018 0.002; done ;;
+    *) xargs kill "-$fault_action" <"$WORK/pids" ;;
+    esac
+}
+
+# Pauses the servers so many times, for so many seconds, with so many seconds in between. It waits by
+# reading from a pipe that stays empty, because starting `sleep` would take too long.
+pulse() {
+    local pids=$(<"$WORK/pids") turn
+    for ((turn = 0; turn < $1; turn++)); do
+        kill -STOP $pids && read -rt "$2"
+        kill -CONT $pids && read -rt "$3"
+    done <> <(:)
 }
 
 keep() {

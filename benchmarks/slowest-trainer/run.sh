@@ -12,18 +12,19 @@ for round in "$@"; do
     SHOAL=$BEFORE TCP_SECONDS=4 "$machine" tcp "$round" --batch-bytes 30000000
     arms="after before"
     ((${round##*-} % 2)) && arms="before after"
-    for arm in ${ARMS:-$arms}; do
-        shoal=$AFTER fault= seeds=home
+    for arm in $arms; do
+        shoal=$AFTER fault= rate= seeds=home
         [ "$arm" = after ] || shoal=$BEFORE
         case $round-$arm in
-        *home-*-before) phases=throughput,barrier,throughput,barrier fault="3 KILL zone-1" ;;
-        *home-*-after) phases=throughput,barrier,balanced,throughput,balanced fault="4 KILL zone-1" ;;
-        *shuffled-*) phases=barrier seeds=shuffled ;;
-        *paused-*) phases=throughput,throughput fault="2 STOP zone-2" ;;
-        *one-killed-*) phases=throughput,throughput fault="2 KILL $third_host" ;;
-        *stutter-*) phases=throughput,waits,waits fault="3 STUTTER $third_host" ;;
+        home-*-before) phases=throughput,barrier,throughput,barrier fault="3 KILL zone-1" ;;
+        home-*-after) phases=throughput,barrier,balanced,throughput,balanced fault="4 KILL zone-1" ;;
+        shuffled-*) phases=barrier seeds=shuffled ;;
+        paused-*) phases=throughput,throughput fault="2 STOP zone-2" ;;
+        one-killed-*) phases=throughput,throughput fault="2 KILL $third_host" ;;
+        stutter-*) phases=waits,waits fault="2 STUTTER $third_host" rate=200 ;;
+        crawl-*) phases=waits,waits fault="2 CRAWL $third_host" rate=200 ;;
         esac
         SHOAL=$shoal FROM=$arm FAULT=$fault "$machine" run "$round-$arm" --seeds "$seeds" \
-            --phases "$phases" --cache-pool 3 --warm-up 15s --duration 30s ${MORE:-}
+            --phases "$phases" --cache-pool 3 --warm-up 15s --duration 30s ${rate:+--throughput $rate}
     done
 done
