@@ -55,7 +55,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn describe(status: &ClusterStatus) -> String {
-    let mut text = labelled("health", if status.healthy { "healthy" } else { "NOT HEALTHY" });
+    let health = match (status.healthy, status.available) {
+        (true, _) => "healthy",
+        (false, Some(true)) => "DEGRADED, but all reads and writes work",
+        (false, Some(false)) => "OUTAGE: some reads or writes fail",
+        (false, None) => "NOT HEALTHY",
+    };
+    let mut text = labelled("health", health);
     text += &describe_graph(status);
     let names = crate::graphs::listed(status).map(|graph| graph.name.as_str());
     let others = Vec::from_iter(names.filter(|&name| Some(name) != status.graph.as_deref()));
@@ -99,7 +105,7 @@ fn describe_graph(status: &ClusterStatus) -> String {
     let (dim, dtype, partitions) = (schema.dim, word(&schema.dtype), schema.partitions);
     let size =
         format!("{nodes} nodes, {edges} edges, rows of {dim} {dtype}, {partitions} partitions");
-    let lag = status.lag.map_or("unknown".into(), |lag| format!("{lag:.1} s"));
+    let lag = status.worst_lag().map_or("unknown".into(), |lag| format!("{lag:.1} s"));
     let epochs = format!("{} (lag {lag}); the oldest retained is {}", status.epoch, status.horizon);
     labelled("graph", &size) + &labelled("epoch", &epochs)
 }
@@ -115,14 +121,15 @@ fn cells(server: &ServerStatus, status: &ClusterStatus) -> [String; HEADINGS.len
         (ServerState::Up, Standing::Draining) | (_, Standing::Lost) => word(&server.standing),
         (state, _) => word(&state),
     };
+    let figure = |text| if server.state == ServerState::Down { "-".to_owned() } else { text };
     [
         server.id.to_string(),
         server.address.clone(),
         server.zone.clone().unwrap_or_default(),
         state,
         server.replicas.to_string(),
-        format!("{:.1}", server.cores_busy),
-        format!("{:.0}", server.reads_per_s),
+        figure(format!("{:.1}", server.cores_busy)),
+        figure(format!("{:.0}", server.reads_per_s)),
         size(server.memory_bytes),
         size(server.free_bytes),
     ]

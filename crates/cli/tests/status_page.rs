@@ -16,6 +16,8 @@ fn main() -> ExitCode {
     needs::run([
         needs::test(the_status_is_served_as_json_and_fits_a_terminal, true),
         needs::test(the_page_draws_zones_servers_partitions_and_what_is_wrong, has_browser),
+        needs::test(an_outage_is_told_from_a_dead_server_and_the_advice_ends_it, true),
+        needs::test(in_an_outage_the_page_says_so_and_its_lag_agrees_with_its_chart, has_browser),
         needs::test(with_keys_the_status_needs_a_token, true),
         needs::test(with_keys_the_page_shows_nothing_without_the_read_token, has_browser),
     ])
@@ -55,6 +57,7 @@ fn the_status_is_served_as_json_and_fits_a_terminal() {
 
 fn the_page_draws_zones_servers_partitions_and_what_is_wrong() {
     let service = with_a_pin_and_a_dead_server();
+    wait_until_available(&service);
     let page = browse(&format!("http://{}/", service.cluster.servers()[0].address));
     for (part, count) in [
         (r#"class="zone""#, 3),
@@ -62,10 +65,60 @@ fn the_page_draws_zones_servers_partitions_and_what_is_wrong() {
         (r#"class="server down""#, 1),
         (r#"class="partition""#, 6),
         ("<li>server 5 (", 1),
+        (r#"<i class="absent" title="Server 5 is down">×</i>"#, 4),
         ("&lt;b&gt;run&lt;/b&gt;: graph epoch 1", 1),
     ] {
         assert_eq!(page.matches(part).count(), count, "{part} in {page}");
     }
+}
+
+fn wait_until_available(service: &Service) {
+    eventually("all reads and writes work", || {
+        service.status().is_some_and(|status| status.available == Some(true))
+    });
+}
+
+/// Waits until `shoal status`, with its lines joined, has all of these texts.
+fn wait_until_status_says(service: &Service, texts: &[&str]) {
+    eventually(texts[0], || {
+        let output = shoal(&["status", "--cluster", service.cluster.address()]).stdout;
+        let said = Vec::from_iter(str::from_utf8(&output).unwrap().split_whitespace()).join(" ");
+        texts.iter().all(|text| said.contains(text))
+    });
+}
+
+fn an_outage_is_told_from_a_dead_server_and_the_advice_ends_it() {
+    let mut service = Service::start(5);
+    service.cluster.kill(4);
+    wait_until_status_says(&service, &["DEGRADED, but all reads and writes work"]);
+
+    service.cluster.kill(2);
+    service.cluster.kill(3);
+    let advice =
+        "Bring back any 1 of servers 2, 3, 4 if they are only paused or cut off, or any 2 if";
+    wait_until_status_says(&service, &["OUTAGE", advice]);
+    service.cluster.restart(2).unwrap();
+    wait_until_status_says(&service, &["OUTAGE", "Bring back any 1 of servers 3, 4 -"]);
+    service.cluster.restart(3).unwrap();
+    wait_until_status_says(&service, &["DEGRADED"]);
+    service.write(&service.client(), service.nth_write(0));
+}
+
+fn in_an_outage_the_page_says_so_and_its_lag_agrees_with_its_chart() {
+    let mut service = Service::start(3);
+    let url = format!("http://{}/", service.cluster.servers()[0].address);
+    service.cluster.kill(2);
+    eventually("one dead server is harmless", || browse(&url).contains(">degraded, but all"));
+
+    service.cluster.kill(1);
+    eventually("the lag grows", || service.status().is_some_and(|status| status.lag > Some(0.5)));
+    let page = browse(&url);
+    let seconds_after = |parts: &[&str]| {
+        let rest = parts.iter().fold(&*page, |rest, part| rest.split_once(part).unwrap().1);
+        rest.split_once(" s<").unwrap().0.parse::<f64>().unwrap()
+    };
+    let (figure, chart) = (seconds_after(&["<dt>lag", "<dd>"]), seconds_after(&[">Lag ", "most "]));
+    assert!(page.contains(">outage: ") && figure > 0.0 && figure == chart, "{page}");
 }
 
 /// A server whose keys are in the folder `keys` of `dir`.

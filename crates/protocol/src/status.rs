@@ -18,6 +18,9 @@ pub struct ClusterStatus {
     pub edges: u64,
     /// Whether every replica and catalog member is up and keeping up.
     pub healthy: bool,
+    /// Whether all reads and writes work, as they do with one server down. False means an outage. A server of
+    /// an earlier release does not say.
+    pub available: Option<bool>,
     /// What is wrong or under way, and what to do about it.
     pub problems: Vec<String>,
     /// How stale `epoch` may be, in seconds. It includes every write acknowledged longer ago than
@@ -106,7 +109,8 @@ pub struct ServerStatus {
     pub free_bytes: u64,
     /// How long its memory and its disk will last.
     pub days_left: DaysLeft,
-    /// Seconds: how long its slowest serving replica has left an epoch unapplied.
+    /// How stale a read from its slowest replica may be, in seconds. That is the cluster's `lag`, plus the time
+    /// for which the replica has left an epoch unapplied. It is zero if the server is down.
     pub lag: f64,
     /// The format versions that its program supports, as of its latest start.
     pub format_versions: Option<crate::version::Versions>,
@@ -161,6 +165,18 @@ pub struct PartitionStatus {
     pub replicas: Vec<ReplicaStatus>,
 }
 
+impl PartitionStatus {
+    /// Its replicas, without one that is being built. That one comes last, and shows as down if its server is.
+    pub fn built(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.replicas.iter().take(3).filter(|replica| replica.state != ReplicaState::Building)
+    }
+
+    /// How many replicas make a majority.
+    pub fn majority(&self) -> usize {
+        crate::majority(self.built().count())
+    }
+}
+
 /// One replica.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -196,6 +212,11 @@ pub fn halt_pin(epoch: Epoch) -> String {
 }
 
 impl ClusterStatus {
+    /// How stale a read from the slowest server may be, in seconds, if that is known.
+    pub fn worst_lag(&self) -> Option<f64> {
+        self.lag.map(|lag| self.servers.iter().map(|server| server.lag).fold(lag, f64::max))
+    }
+
     /// If most replicas of some partition have halted, the last epoch at which the whole graph can be
     /// read. [`halt_pin`] keeps it.
     pub fn halted_at(&self) -> Option<Epoch> {

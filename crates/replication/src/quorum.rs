@@ -22,6 +22,15 @@ pub enum Heard {
     Silent,
 }
 
+/// How many of a group's voters must answer, itself included, before a starting voter may go on.
+pub fn needed_for_a_start(voters: usize) -> usize {
+    let is_enough = |&answering: &usize| {
+        let heard = |other| if other < answering { Heard::Trusted } else { Heard::Silent };
+        heard_enough(true, &Vec::from_iter((1..voters).map(heard)))
+    };
+    (1..voters).find(is_enough).unwrap_or(voters)
+}
+
 /// Whether a starting member may go on, given what it heard from each *other* voter of one configuration.
 pub fn heard_enough(is_voter: bool, others: &[Heard]) -> bool {
     let own = usize::from(is_voter);

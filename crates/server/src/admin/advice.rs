@@ -1,19 +1,20 @@
 //! What is wrong with a cluster, worst first, and what its operator should do.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shoal_catalog::Standing;
-use shoal_protocol::majority;
 use shoal_protocol::status::{
     ClusterStatus, DaysLeft, PartitionStatus, ReplicaState, ServerState, ServerStatus,
 };
+use shoal_protocol::{ServerId, majority};
+use shoal_replication::needed_for_a_start;
 
 use super::survey::Survey;
 
 /// The status warns about a server that will be full within this many days.
 const WARNING_DAYS: f64 = 14.0;
 
-/// The status of a survey's graph, with its problems.
 pub(super) fn status(survey: &Survey) -> ClusterStatus {
     let mut status = survey.status();
     status.problems = problems(&status, survey);
@@ -27,26 +28,8 @@ pub(super) fn status(survey: &Survey) -> ClusterStatus {
 
 fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     let mut problems = Vec::new();
-    if !status.catalog.majority {
-        problems.push(format!(
-            "the catalog has no majority, so writes fail, reads stay at the last epoch, and this status may be \
-             out of date: bring back {} of its members ({})",
-            majority(status.catalog.members.len()),
-            listed(&status.catalog.members),
-        ));
-    }
-    let stopped: Vec<_> = status
-        .partitions
-        .iter()
-        .filter(|partition| !has_majority(partition))
-        .map(|p| p.id)
-        .collect();
-    if !stopped.is_empty() {
-        problems.push(format!(
-            "these partitions have no majority, so whatever touches them fails: {}. Bring back one of their servers",
-            listed(&stopped)
-        ));
-    }
+    problems.extend((!status.catalog.majority).then(|| of_catalog(status, survey)));
+    problems.extend(of_partitions(&status.partitions));
     problems.extend(status.servers.iter().filter_map(|server| of_server(server, status)));
 
     problems.extend(of_zones(status, survey));
@@ -95,6 +78,83 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
         problems.extend((count > 0).then(|| format!("{count} of the replicas are {doing}")));
     }
     problems
+}
+
+/// Says how many members a catalog without a majority needs back.
+fn of_catalog(status: &ClusterStatus, survey: &Survey) -> String {
+    let members = &status.catalog.members;
+    let silent = Vec::from_iter(members.iter().filter(|id| !survey.reports.contains_key(id)));
+    let voting = members.iter().filter_map(|id| survey.reports.get(id));
+    let voting = voting.filter(|report| report.waiting.is_none()).count();
+    // A member that was only paused or cut off votes at once. One that restarts must first hear from others.
+    let to_restart = needed_for_a_start(members.len()).saturating_sub(members.len() - silent.len());
+    let to_resume = majority(members.len()).saturating_sub(voting).min(to_restart);
+    let (names, some) = (listed(&silent), |count| match count == silent.len() {
+        true => "all".to_owned(),
+        false => format!("any {count}"),
+    });
+    let remedy = match (to_resume, to_restart) {
+        (0, _) => "Enough of its members answer, so wait for an election, or check that they can reach each other".into(),
+        _ if silent.len() == 1 => format!("Bring back server {names}"),
+        _ if to_resume == to_restart => format!("Bring back {} of servers {names}", some(to_resume)),
+        _ => format!(
+            "Bring back {} of servers {names} if they are only paused or cut off, or {} if they have to be started again",
+            some(to_resume),
+            some(to_restart),
+        ),
+    };
+    format!(
+        "the catalog has no majority, so writes fail, reads stay at the last epoch, and this status may be \
+         out of date. {remedy}"
+    )
+}
+
+/// Names the partitions that have no majority, and the servers that would give them one.
+fn of_partitions(partitions: &[PartitionStatus]) -> Option<String> {
+    let answers = |state| matches!(state, ReplicaState::Serving | ReplicaState::Behind);
+    let has_majority = |partition: &PartitionStatus| {
+        partition.replicas.iter().filter(|it| answers(it.state)).count() >= partition.majority()
+    };
+    let stopped = Vec::from_iter(partitions.iter().filter(|partition| !has_majority(partition)));
+    let remedy = match &servers_to_bring_back(&stopped)[..] {
+        [] => "Their replicas are catching up".to_owned(),
+        [one] => format!("Bringing back server {one} is enough for them"),
+        several => format!("Bringing back servers {} is enough for them", listed(several)),
+    };
+    let names = listed(&Vec::from_iter(stopped.iter().map(|partition| partition.id)));
+    (!stopped.is_empty()).then(|| {
+        format!(
+            "these partitions have no majority, so whatever touches them fails: {names}. {remedy}"
+        )
+    })
+}
+
+/// A set of down servers whose return gives each of these partitions a majority, and from which none can be
+/// left out. A replica that is catching up needs no help.
+fn servers_to_bring_back(partitions: &[&PartitionStatus]) -> Vec<ServerId> {
+    let mut partitions_of = BTreeMap::<_, Vec<_>>::new();
+    for partition in partitions {
+        for replica in partition.replicas.iter().filter(|it| it.state == ReplicaState::Down) {
+            partitions_of.entry(replica.server).or_default().push(partition);
+        }
+    }
+    // Start with all of them, and leave out first those that help the fewest partitions.
+    let mut needed = BTreeSet::from_iter(partitions_of.keys().copied());
+    let mut candidates = Vec::from_iter(partitions_of);
+    candidates.sort_by_key(|(server, partitions)| (partitions.len(), Reverse(*server)));
+    for (server, partitions) in candidates {
+        let can_do_without = partitions.iter().all(|partition| {
+            let left = partition.built().filter(|replica| {
+                replica.state != ReplicaState::Down
+                    || (replica.server != server && needed.contains(&replica.server))
+            });
+            left.count() >= partition.majority()
+        });
+        if can_do_without {
+            needed.remove(&server);
+        }
+    }
+    needed.into_iter().collect()
 }
 
 /// Names the server that will be the first to run out of a resource, if that is soon.
@@ -160,19 +220,48 @@ fn of_server(server: &ServerStatus, status: &ClusterStatus) -> Option<String> {
     Some(format!("server {id} ({address}) {advice}"))
 }
 
-fn has_majority(partition: &PartitionStatus) -> bool {
-    let count = |states: &[ReplicaState]| {
-        partition.replicas.iter().filter(|replica| states.contains(&replica.state)).count()
-    };
-    let replicas = (partition.replicas.len() - count(&[ReplicaState::Building])).min(3);
-    count(&[ReplicaState::Serving, ReplicaState::Behind]) >= majority(replicas)
-}
-
 fn listed(items: &[impl ToString]) -> String {
     const NAMED: usize = 16;
     let names = Vec::from_iter(items.iter().take(NAMED).map(ToString::to_string)).join(", ");
     match items.len().saturating_sub(NAMED) {
         0 => names,
         more => format!("{names} and {more} more"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_protocol::status::ReplicaStatus;
+    use shoal_types::{Epoch, PartitionId};
+
+    use super::*;
+
+    /// The advice for partitions on these servers, of which 0 and 1 are up and 2 is catching up.
+    fn advice(placement: &[[u32; 3]]) -> String {
+        let replica = |server| {
+            let state = match server {
+                0 | 1 => ReplicaState::Serving,
+                2 => ReplicaState::CatchingUp,
+                _ => ReplicaState::Down,
+            };
+            ReplicaStatus { server: ServerId(server), state, epoch: Epoch(1), copied: None }
+        };
+        let partitions = (0..).map(PartitionId).zip(placement).map(|(id, servers)| {
+            PartitionStatus { id, nodes: 0, entries: 0, replicas: servers.map(replica).into() }
+        });
+        of_partitions(&Vec::from_iter(partitions)).unwrap_or_default()
+    }
+
+    #[test]
+    fn it_asks_for_only_the_servers_that_the_partitions_need() {
+        assert_eq!(advice(&[[0, 1, 3]]), "");
+        for (placement, expected) in [
+            (&[[0, 2, 3]][..], "0. Their replicas are catching up"),
+            (&[[0, 1, 3], [0, 3, 4], [1, 4, 5]], "1, 2. Bringing back server 4 is"),
+            (&[[0, 3, 4], [1, 5, 6]], "servers 3, 5 is"),
+            (&[[3, 4, 5], [0, 5, 6]], "servers 3, 5 is"),
+        ] {
+            assert!(advice(placement).contains(expected), "{}", advice(placement));
+        }
     }
 }

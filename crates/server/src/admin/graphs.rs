@@ -93,6 +93,7 @@ impl Server {
 /// Adds what another graph contributes to the cluster's status.
 fn include(status: &mut ClusterStatus, name: &str, other: ClusterStatus) {
     status.healthy &= other.healthy;
+    status.available = status.available.zip(other.available).map(|(own, other)| own && other);
     for (server, other) in status.servers.iter_mut().zip(other.servers) {
         server.replicas += other.replicas;
         server.disk_bytes += other.disk_bytes;

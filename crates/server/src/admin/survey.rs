@@ -139,6 +139,7 @@ impl Survey {
                 && all_take_writes
                 && !self.lacks_members()
                 && seats.values().all(|&well| well),
+            available: Some(self.majority && partitions.iter().all(|it| self.is_available(it))),
             problems: Vec::new(),
             lag: self.lag.map(|lag| lag.as_secs_f64()),
             horizon: state.horizon,
@@ -186,6 +187,16 @@ impl Survey {
             && shoal_catalog::repair::seats(&self.state.layout, &members).len() > members.len()
     }
 
+    /// Whether a majority of a partition's replicas keep up, and are on servers that accept writes.
+    fn is_available(&self, partition: &PartitionStatus) -> bool {
+        let works = |replica: &&ReplicaStatus| {
+            let report = self.reports.get(&replica.server);
+            replica.state == ReplicaState::Serving
+                && report.is_some_and(|report| report.vitals.write_trouble.is_none())
+        };
+        partition.replicas.iter().filter(works).count() >= partition.majority()
+    }
+
     fn server_at(&self, address: &str) -> Option<ServerId> {
         self.servers.iter().find(|(_, known)| *known == address).map(|(&id, _)| id)
     }
@@ -196,6 +207,7 @@ impl Survey {
             report.map_or(0, |report| report.replicas.iter().map(of).sum())
         };
         let serving = report.iter().flat_map(|it| &it.replicas).filter(|replica| replica.serving);
+        let backlog = serving.map(|replica| self.backlog(replica)).max().unwrap_or_default();
         ServerStatus {
             id,
             address: address.to_owned(),
@@ -220,11 +232,7 @@ impl Survey {
             disk_bytes: sum(|replica| replica.disk_bytes),
             free_bytes: report.map_or(0, |report| report.free_bytes),
             days_left: report.map(|report| report.vitals.days_left).unwrap_or_default(),
-            lag: serving
-                .map(|replica| self.backlog(replica))
-                .max()
-                .unwrap_or_default()
-                .as_secs_f64(),
+            lag: report.map_or(0.0, |_| (self.lag.unwrap_or_default() + backlog).as_secs_f64()),
         }
     }
 

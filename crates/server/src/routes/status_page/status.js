@@ -35,7 +35,7 @@ function drawFigures({ nodes, edges, epoch, lag, servers }) {
     nodes: count(nodes),
     edges: count(edges),
     "graph epoch": count(epoch),
-    lag: lag === null ? "unknown" : seconds(lag),
+    "lag, at most": lag === null ? "unknown" : seconds(Math.max(lag, ...servers.map((server) => server.lag))),
     "servers up": `${servers.filter((server) => server.state === "up").length} of ${servers.length}`,
     "memory full in": daysLeft(servers, "memory"),
     "disk full in": daysLeft(servers, "disk"),
@@ -75,12 +75,12 @@ function drawServers(zones, catalog) {
   byId("servers").replaceChildren(...zones.map(zone));
 }
 
-// One bar for each server. The axis reaches at least `top`, and a bar is marked once it is `high`.
+// One bar for each server, or a cross if it is down. The axis reaches at least `top`, and a bar is marked once it is `high`.
 function chart(title, servers, value, format, top, high) {
   const values = servers.filter((server) => server.state !== "down").map(value);
   const [most, mean] = [Math.max(0, ...values), values.reduce((sum, one) => sum + one, 0) / (values.length || 1)];
   const bar = (server) => {
-    if (server.state === "down") return element("i", { className: "down", title: `Server ${server.id} is down` });
+    if (server.state === "down") return element("i", { className: "absent", title: `Server ${server.id} is down` }, "×");
     const className = server.id === selected ? "selected" : value(server) > high(mean) ? "high" : "";
     const node = element("i", { className, title: `Server ${server.id}: ${format(value(server))}` });
     node.style.height = `${(100 * value(server)) / Math.max(most, top)}%`;
@@ -91,13 +91,13 @@ function chart(title, servers, value, format, top, high) {
     element("div", { className: servers.length > 100 ? "bars" : "bars few" }, ...servers.map(bar)));
 }
 
-function drawCharts(servers) {
+function drawCharts(servers, knowsLag) {
   const share = (used, all) => (all > 0 ? used / all : 0);
   const memory = (server) => share(server.memory_bytes, server.memory_limit_bytes);
   const disk = (server) => share(server.disk_bytes, server.disk_bytes + server.free_bytes);
   byId("charts").replaceChildren(
     chart("Reads a second", servers, (server) => server.reads_per_s, count, 1, (mean) => 1.5 * mean + 1),
-    chart("Lag", servers, (server) => server.lag, seconds, 1, () => 3),
+    knowsLag ? chart("Lag", servers, (server) => server.lag, seconds, 1, () => 3) : element("h2", {}, "Lag ", element("small", {}, "unknown")),
     chart("Memory used", servers, memory, percent, 1, () => 0.75),
     chart("Disk used", servers, disk, percent, 1, () => 0.75));
 }
@@ -133,13 +133,15 @@ function draw(status) {
   const sorted = [...zones].sort(([one], [other]) => String(one).localeCompare(String(other), "en", { numeric: true }));
   const chosen = status.servers.find((server) => server.id === selected);
 
-  showHealth(status.healthy ? "healthy" : "not healthy", status.healthy ? "up" : "down");
+  if (status.healthy) showHealth("healthy", "up");
+  else if (status.available) showHealth("degraded, but all reads and writes work", "behind");
+  else showHealth("outage: some reads or writes fail", "down");
   drawGraphs(status);
   drawFigures(status);
   byId("problems").replaceChildren(...status.problems.map((problem) => element("li", {}, problem)));
   drawServers(sorted, status.catalog);
   byId("detail").textContent = chosen ? describe(chosen) : "Select a server to see its figures and its partitions.";
-  drawCharts(sorted.flatMap(([, servers]) => servers));
+  drawCharts(sorted.flatMap(([, servers]) => servers), status.lag !== null);
   drawPartitions(status.partitions);
   drawList("repairs", repairs(status.partitions));
   const pin = ([name, epoch]) => [`${name}: graph epoch ${count(epoch)}, which holds back ${bytes(status.pin_bytes[name])}`];
