@@ -50,6 +50,8 @@ pub struct Ceiling {
 pub struct Speed {
     /// To all trainers together.
     pub batches_per_s: f64,
+    /// The share of the lowest ceiling that is delivered.
+    pub usable: f64,
     /// Each resource's limit, lowest first, so the first is the bottleneck.
     pub ceilings: Vec<Ceiling>,
     /// What each server then sends.
@@ -97,6 +99,7 @@ impl Speed {
         let bytes_per_s = batches_per_s * batch.bytes;
         Self {
             batches_per_s,
+            usable,
             ceilings,
             server_bytes_per_s: bytes_per_s / server_count,
             trainer_bytes_per_s: bytes_per_s / trainer_count,

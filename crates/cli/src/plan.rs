@@ -163,9 +163,20 @@ fn describe(Estimate { batch, speed, memory }: &Estimate) -> String {
         ("a batch", format!("{:.0} nodes, {hits:.0}% of them cached", batch.nodes)),
         ("", format!("{bytes} and {:.0} calls over the network", batch.calls)),
         ("speed", format!("{:.0} batches/s, limited by {bottleneck}", speed.batches_per_s)),
+        (
+            "",
+            format!(
+                "That is {:.0}% of their ceiling of {:.0}. A batch waits for its slowest server, so \
+                 nothing is busy all the time.",
+                100.0 * speed.usable,
+                speed.ceilings[0].batches_per_s
+            ),
+        ),
     ];
-    lines.extend(speed.ceilings.iter().map(|ceiling| {
-        ("", format!("{:.0} would use up {}", ceiling.batches_per_s, name(ceiling.resource)))
+    lines.extend(speed.ceilings.iter().enumerate().map(|(at, ceiling)| {
+        let (rate, resource) = (ceiling.batches_per_s, name(ceiling.resource));
+        let label = if at == 0 { "ceilings" } else { "" };
+        (label, format!("{rate:.0} batches/s would keep {resource} busy all the time"))
     }));
     lines.push(("network", format!("{sent} out of each server, {received} into each trainer")));
     lines.push(("writes", format!("{:.2} cores of each server", speed.write_cores)));

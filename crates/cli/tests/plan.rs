@@ -54,6 +54,21 @@ fn the_bottleneck_is_whatever_is_scarce() {
 }
 
 #[test]
+fn it_explains_why_the_speed_is_below_its_ceiling() {
+    let arguments = format!("{L} --server-gbit 1");
+    let speed = &plan(&arguments)["speed"];
+    let [rate, ceiling] = [speed, &speed["ceilings"][0]].map(|it| number(&it["batches_per_s"]));
+    let words = Vec::from_iter(["plan"].into_iter().chain(arguments.split_whitespace()));
+    let text = String::from_utf8(common::shoal(&words).stdout).expect("text");
+    let expected = format!(
+        "{rate:.0} batches/s, limited by the servers' links That is {:.0}% of their ceiling of \
+         {ceiling:.0}. A batch waits for its slowest server",
+        100.0 * rate / ceiling
+    );
+    assert!(Vec::from_iter(text.split_whitespace()).join(" ").contains(&expected), "{text}");
+}
+
+#[test]
 fn writes_fill_memory_and_a_graph_may_never_fit() {
     let days = |more: &str| plan(&format!("{L} {more}"))["memory"]["days_until_full"].clone();
     assert_eq!(days("--server-memory 1GB"), 0.0);
