@@ -129,6 +129,23 @@ fn a_killed_importer_goes_on_where_it_was() {
 }
 
 #[test]
+fn an_import_in_several_passes_says_which_it_is_in_and_how_many_are_left() {
+    let site = Site::start();
+    let passes = |more: &str| {
+        let size = "--generate=payments --nodes=1000 --edges=5000 --dim=4 --partitions=3";
+        let words = format!("import --cluster {} {size} {more}", site.address);
+        let output = shoal(&Vec::from_iter(words.split(' ')));
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{said}");
+        Vec::from_iter(said.lines().filter(|line| line.starts_with("pass ")).map(String::from))
+    };
+    let expected =
+        [1, 2, 3].map(|it| format!("pass {it} of 3 (1 partition), {} left after it", 3 - it));
+    assert_eq!(passes("--graph=several --disk=1B"), expected);
+    assert!(passes("--graph=one --disk=1GB").is_empty());
+}
+
+#[test]
 fn a_server_that_dies_is_left_behind_and_catches_up() {
     let site = Site::start();
     let kill = |wave, cluster: &mut Cluster| {

@@ -40,6 +40,9 @@ pub trait Progress: Sync {
     /// Reports that a step with about this much `work` has begun, and so that the previous one has
     /// ended.
     fn begin(&self, step: Step, work: u64);
+    /// Reports that the next `Scatter` and `Build` are pass `number` of `total`, counted from one, and build
+    /// this many `partitions`. The total is an estimate, since the free space on the disk may change.
+    fn begin_pass(&self, _number: usize, _total: usize, _partitions: usize) {}
     /// This much more of the step's work is done.
     fn advance(&self, work: u64);
     /// Something that the user would want to know, such as a server that is being waited for.

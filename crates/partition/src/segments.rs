@@ -57,6 +57,7 @@ impl Plan<'_> {
         progress: &dyn Progress,
         deliver: impl Fn(Built<'_>) -> Result<(), E> + Sync,
     ) -> Result<(), E> {
+        let mut done = 0;
         while !partitions.is_empty() {
             let room = match self.options.disk_bytes {
                 Some(bytes) => bytes,
@@ -64,7 +65,10 @@ impl Plan<'_> {
             };
             let now;
             let sizes = partitions.iter().map(|&partition| self.bytes(partition));
-            (now, partitions) = partitions.split_at(stretches(sizes, room)[0].end);
+            let waves = stretches(sizes, room);
+            (now, partitions) = partitions.split_at(waves[0].end);
+            progress.begin_pass(done + 1, done + waves.len(), now.len());
+            done += 1;
             let wave = Wave::scatter(self, self.schema(graph), now, progress)?;
             progress.begin(Step::Build, now.iter().map(|&partition| self.bytes(partition)).sum());
             workers::run(self.budget.builders, now.len(), Vec::new, |buffer, at| {

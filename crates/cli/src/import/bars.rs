@@ -6,7 +6,7 @@ use indicatif::{HumanDuration, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use shoal_import::partition::{Progress, Step};
 
-const TEMPLATE: &str = "{msg:<24} {bar:40} {percent:>3}%  {eta} left";
+const TEMPLATE: &str = "{msg:<36} {bar:28} {percent:>3}%  {eta} left";
 /// The time between progress lines when standard error is not a terminal.
 const LINE_GAP: Duration = Duration::from_secs(10);
 
@@ -20,6 +20,8 @@ struct State {
     current: Option<(Step, Instant)>,
     ended: Vec<(Step, Duration)>,
     last_line: Instant,
+    /// Such as ", pass 2 of 5". It is empty if all partitions are built in one pass.
+    pass: String,
 }
 
 /// How long an import took.
@@ -34,7 +36,8 @@ impl Bars {
         let style = ProgressStyle::with_template(TEMPLATE);
         let style = style.unwrap_or_else(|_| ProgressStyle::default_bar());
         let (bar, start) = (ProgressBar::new(0).with_style(style), Instant::now());
-        let state = State { current: None, ended: Vec::new(), last_line: start };
+        let state =
+            State { current: None, ended: Vec::new(), last_line: start, pass: String::new() };
         Self { bar, start, state: Mutex::new(state) }
     }
 
@@ -59,7 +62,28 @@ impl Progress for Bars {
         (state.current, state.last_line) = (Some((step, Instant::now())), Instant::now());
         self.bar.reset();
         self.bar.set_length(work);
-        self.bar.set_message(format!("{step} ({}/{})", step as u8 + 1, Step::Build as u8 + 1));
+        let (number, steps) = (step as u8 + 1, Step::Build as u8 + 1);
+        self.bar.set_message(format!("{step} ({number}/{steps}){}", state.pass));
+    }
+
+    fn begin_pass(&self, number: usize, total: usize, partitions: usize) {
+        let mut state = self.state.lock();
+        self.end_step(&mut state);
+        state.pass.clear();
+        if total == 1 {
+            return;
+        }
+        if number == 1 {
+            self.note(&format!(
+                "The scratch disk cannot hold all partitions at once, so they take {total} passes.\n\
+                 Each pass reads the input again. More room (--disk, --scratch) makes fewer."
+            ));
+        }
+        state.pass = format!(", pass {number} of {total}");
+        let (plural, left) = (if partitions == 1 { "" } else { "s" }, total - number);
+        self.note(&format!(
+            "pass {number} of {total} ({partitions} partition{plural}), {left} left after it"
+        ));
     }
 
     fn advance(&self, work: u64) {
