@@ -37,7 +37,8 @@ fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
         state = state.wrapping_add(GOLDEN);
         ((u128::from(mix(state)) * u128::from(last + 1)) >> 64) as u64
     };
-    // Floyd's algorithm: a position drawn twice is replaced by the one that has just come in range.
+    // This is Floyd's algorithm. Each step draws from a range that is one longer than the last. If the
+    // position has been drawn before, the range's new last position is taken instead.
     let (scans, mut taken) =
         (out.len() <= SCAN_LIMIT, HashSet::with_hasher(RandomState::default()));
     for (at, last) in (0..out.len()).zip(first_last..) {

@@ -81,8 +81,8 @@ pub enum ApplyError {
     Bug(#[from] BrokenInvariant),
 }
 
-/// A committed epoch contradicts the ones before it. The replica's files are sound, and a copy of them
-/// would meet the same contradiction.
+/// A committed epoch contradicts the ones before it. The replica's files are not damaged, so copying
+/// them from a peer would not help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("epoch {epoch} cannot be applied: {problem}")]
 pub struct BrokenInvariant {
@@ -144,7 +144,7 @@ pub enum ReadError {
 }
 
 impl ReadError {
-    /// The same error, with its position shifted by `nodes`.
+    /// The same error, for a request that has this many more `nodes` before the part in which it arose.
     pub(crate) fn after(self, nodes: usize) -> Self {
         match self {
             Self::Unknown(at) => Self::Unknown(nodes + at),

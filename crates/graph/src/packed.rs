@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::Handle;
 
-/// Numbers as they are.
+/// Serializes an array of plain numbers.
 pub(crate) mod numbers {
     use super::*;
 

@@ -41,12 +41,13 @@ pub struct Part {
     pub contingent: Contingent,
 }
 
-/// What a part does differently for an [unborn](Handle::unborn) node that turns out to exist, apart from
-/// not creating it. [`Part::place`] folds this into the rest of the part.
+/// A write that creates a node may find at its commit that another write has created it first. This
+/// says what the part must then do differently, besides not creating the node. [`Part::place`] applies
+/// it to the rest of the part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contingent {
-    /// The rows that then get another time, or are left out if there is `None`. They are in the order of
-    /// [`Part::nodes`], and come before any other rows of their nodes.
+    /// For each such node, the time that its row gets instead, or `None` if the row is then left out.
+    /// They are in the order of [`Part::nodes`], and each concerns the first row of its node.
     pub rows: Vec<(Handle, Option<Time>)>,
     /// More [`Part::active_ids`], each of which counts only if the node with that handle is new.
     pub active_if_new: Vec<(Handle, NodeId, Time)>,
@@ -55,7 +56,7 @@ pub struct Contingent {
 }
 
 impl Part {
-    /// The version of the encoding of a part in which nothing is contingent.
+    /// The version of the encoding of a part that has no [`Contingent`].
     pub const VERSION: u8 = 2;
 
     /// Whether it changes nothing.

@@ -17,14 +17,14 @@ use crate::{Epoch, Handle, Schema};
 pub(crate) struct State {
     pub schema: Schema,
     pub applied: Epoch,
-    /// At `applied`.
+    /// How much the partition has been given, up to the epoch `applied`.
     pub totals: Totals,
-    /// Their tails may hold later epochs too.
+    /// The neighbor lists. Their tails are shared with later states, and may already hold later epochs.
     pub lists: Arc<Lists>,
     pub nodes: Nodes,
     /// The epochs that views of this state may be for.
     pub readable: Arc<Readable>,
-    /// As the last step of compaction left it, so that its stripes are those of `lists`.
+    /// The description of the stripes in `lists`, as the last step of compaction wrote it.
     pub layout: Arc<ListsLayout>,
     /// How far each stripe's tails are filled.
     pub filled: Arc<[Filled]>,

@@ -58,7 +58,8 @@ const KINDS: [(Kind, &str); 15] = [
 ];
 
 impl Kind {
-    /// The kind of a file, if it has one of our names. Such a name cannot lead out of a folder.
+    /// The kind of a file, if its name is one that a replica uses. Such a name has no `/` or `..`, so
+    /// it is safe to join to a path.
     pub fn of(name: &str) -> Option<Self> {
         parse(name).map(|(kind, _)| kind)
     }
@@ -133,7 +134,8 @@ impl FileEntry {
         Ok(file)
     }
 
-    /// Hands over the file piece by piece. The pieces are known to be right only once this succeeds.
+    /// Passes the file's contents to the caller piece by piece. The checksum is compared only at the
+    /// end, so the pieces can be trusted only once this succeeds.
     pub(crate) fn read(
         &self,
         dir: &Path,
@@ -173,7 +175,7 @@ impl Salt {
 #[derive(Clone)]
 pub(crate) struct Folder {
     pub dir: PathBuf,
-    /// Stands for the graph and the partition.
+    /// A hash of the graph's id and the partition's number, which goes into every checksum.
     identity: u64,
 }
 
@@ -207,7 +209,7 @@ impl Folder {
 pub(crate) struct FileSet {
     pub folder: Folder,
     pub epoch: Epoch,
-    /// Tells apart sets of one epoch, and a second try from the first.
+    /// A number that tells apart two sets of the same epoch, such as a failed attempt and the next.
     pub serial: u64,
     /// Whether each file is fsynced as it is finished.
     pub durable: bool,

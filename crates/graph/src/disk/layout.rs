@@ -16,7 +16,8 @@ pub(crate) struct Totals {
     pub slots: u32,
     /// The entries that were imported or written, including those that have left the window.
     pub entries: EntryCount,
-    /// The weight of all the log's records, including those that have been cut from it.
+    /// The cost of replaying every record that the log has ever had, counted in neighbor entries. It
+    /// serves as a position in the log.
     pub logged: u64,
 }
 
@@ -46,12 +47,14 @@ pub(crate) struct ListsLayout {
     pub stripes: Vec<(StripeLayout, Progress)>,
     /// How much of the log the files of nodes include.
     pub nodes: Progress,
-    /// No node that was active before this time has been dropped yet, unless only a pin needs it.
+    /// Idle nodes have been dropped up to this time. A node that was last active before it is kept only
+    /// if a pinned epoch needs it.
     pub dropped_before: Time,
 }
 
 impl ListsLayout {
-    /// The log is needed only after this point.
+    /// The point of the log that every stripe and the files of nodes have reached. Older records are no
+    /// longer needed.
     pub fn oldest(&self) -> Progress {
         let stripes = self.stripes.iter().map(|(_, progress)| *progress);
         stripes.chain([self.nodes]).min_by_key(|it| (it.epoch, it.logged)).unwrap_or(self.nodes)

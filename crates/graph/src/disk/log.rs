@@ -1,7 +1,8 @@
 //! The log of what each epoch changed in a partition's lists and nodes.
 //!
-//! A checkpoint writes the records of its epochs end to end. Opening a replica replays whatever of them
-//! its stripes and its table of nodes do not hold yet. A file of the log goes once they all hold it.
+//! A checkpoint appends the records of its epochs. Opening a replica replays the records that its
+//! stripes and its table of nodes do not include yet. A file of the log is deleted once they all
+//! include it.
 
 use std::path::{Path, PathBuf};
 

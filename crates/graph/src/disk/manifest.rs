@@ -17,7 +17,7 @@ use crate::envelope::Envelope;
 use crate::retention::Retention;
 use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
 
-/// Its version stands for the format of every file that it names.
+/// The version in this envelope also covers the format of every file that the manifest names.
 const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 4 };
 
 const NAME: &str = "manifest";
@@ -29,7 +29,7 @@ const MAX_ROW_BYTES: usize = 64 << 20;
 /// The files that make up one partition at one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
-    /// The graph's.
+    /// The graph's schema.
     pub schema: Schema,
     /// Which partition this is.
     pub partition: PartitionId,
@@ -93,7 +93,8 @@ impl Manifest {
 
     /// An estimate of the memory that opening these files takes, without the feature rows.
     pub fn fixed_bytes(&self) -> u64 {
-        /// What a node takes beyond its files: the index of its row, and the head of its written entries.
+        /// The memory that a node takes besides what is in its files: its entry in the index of rows,
+        /// and the record of its list's tail.
         const NODE_BYTES: u64 = 64;
         let loaded = self.files.iter().filter(|it| !it.is(Kind::Rows) && !it.is(Kind::Versions));
         loaded.map(|file| file.bytes).sum::<u64>() + u64::from(self.lists.totals.slots) * NODE_BYTES
@@ -108,7 +109,8 @@ impl Manifest {
         self.files.iter().filter(move |file| file.is(kind))
     }
 
-    /// The first step of replacing the manifest, which changes nothing yet. The files are fsynced.
+    /// The first step of replacing the manifest. It writes and syncs the new one under another name, so
+    /// the replica does not change yet.
     pub(crate) fn draft(&self, dir: &Path) -> Result<(), StoreError> {
         let path = dir.join(DRAFT_NAME);
         let written = File::create(&path).and_then(|mut file| {
@@ -119,7 +121,8 @@ impl Manifest {
         written.map_err(StoreError::at(&path))
     }
 
-    /// The second step. If it fails, either manifest may be the one that survives a crash.
+    /// The second step, which renames the new manifest into place. If it fails, either manifest may be
+    /// the one that survives a crash.
     pub(crate) fn commit(dir: &Path) -> Result<(), StoreError> {
         let renamed = fs::rename(dir.join(DRAFT_NAME), dir.join(NAME));
         renamed.and_then(|()| File::open(dir)?.sync_all()).map_err(StoreError::at(dir))

@@ -12,13 +12,14 @@ use crate::disk::log::Record;
 use crate::machine::prefetch_all;
 use crate::{Epoch, Handle, Repeats, Schema, mix};
 
-/// How many entries are prefetched for together.
+/// Entries are appended in groups of this size, and the memory for a whole group is prefetched first.
 const APPENDED_TOGETHER: usize = 256;
 
 /// How many lists are searched for a repeat side by side.
 const SEARCHES: usize = 32;
 
-/// A stripe's set of written entries is in this many pieces, so that growing it never rehashes much.
+/// In a graph that merges repeated edges, each stripe has a hash set of the entries in its tails. The
+/// set is in this many pieces, so that growing one piece never takes long.
 const SEEN_SHARDS: usize = 16;
 
 /// What an entry takes in that set, with the room left for others.
@@ -27,7 +28,7 @@ const SEEN_BYTES: u64 = 20;
 /// What only the writer needs to know of one stripe's tails.
 struct Written {
     filled: Filled,
-    /// Their entries, if the graph merges repeats.
+    /// The entries that are in the tails, if the graph merges repeated edges.
     seen: Vec<HashSet<(u32, Handle), RandomState>>,
 }
 
@@ -57,7 +58,8 @@ impl Appender {
         }
     }
 
-    /// One appender for the stripes of several, which follow one another from the first slot to the last.
+    /// Combines several appenders into one. Their stripes must be in order, and together cover all
+    /// slots.
     pub fn join(shares: Vec<Self>) -> Self {
         let stripes = shares.iter().flat_map(|share| share.lists.stripes.clone()).collect();
         let (schema, lists) = (shares[0].schema, Arc::new(Lists::new(stripes)));
@@ -65,7 +67,7 @@ impl Appender {
         Self { schema, lists, slots: 0..u64::MAX, written }
     }
 
-    /// Takes over the stripes of `new` in place of a run of its own, and returns what it has dropped.
+    /// Replaces the stripes at `old` by those of `new`, and returns the replaced ones.
     pub fn replace(&mut self, old: Range<usize>, new: Self) -> impl Send + Sync + use<> {
         let lists = Arc::new(self.lists.replacing(old.clone(), &new.lists.stripes));
         self.lists = lists;
@@ -110,7 +112,8 @@ impl Appender {
         }
     }
 
-    /// Appends the entries that the stripes lack, of a record that another appender has had before.
+    /// Appends a record that has been applied before. Opening a replica and merging both do this, to
+    /// bring new tails up to date. Entries that a stripe's files already include are skipped.
     pub fn replay(&mut self, record: &Record) {
         if self.schema.repeats == Repeats::Merge {
             for (&slot, &neighbor) in record.lists.iter().zip(&record.neighbors) {
@@ -140,15 +143,17 @@ impl Appender {
         }
     }
 
-    /// Whether a slot is one of ours, in a stripe that was made before `epoch`.
+    /// Whether this appender must add an entry of `epoch` to a slot's tail. It must if the slot is in
+    /// its range, and the slot's stripe was written before that epoch.
     #[inline(always)]
     fn lacks(&self, slot: u32, epoch: Epoch) -> bool {
         self.slots.contains(&slot.into()) && self.lists.find(slot).0.stripe.epoch() < epoch
     }
 
-    /// Notes an entry of a tail, and says whether it is new there.
+    /// Adds an entry to the set of those in the tails, and returns whether it was new.
     fn see(&mut self, slot: u32, neighbor: Handle) -> bool {
-        // Sets move from one appender to another, so all must choose the same piece for an entry.
+        // A set may later be taken over by another appender, so the piece must not depend on a random
+        // hasher.
         let shard = mix(neighbor.0 ^ u64::from(slot) << 32) as usize % SEEN_SHARDS;
         self.written[self.lists.index_of(slot)].seen[shard].insert((slot, neighbor))
     }

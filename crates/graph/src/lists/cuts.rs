@@ -1,10 +1,14 @@
-//! Where the window was last found to begin in each list, so that few reads have to search for it.
+//! Remembers where the time window begins in each neighbor list, so that few reads have to search for
+//! it.
 //!
-//! The place moves only when one of the list's entries leaves the window, which for most lists happens far
-//! less often than they are read. So a reader that has searched leaves a *cut* for the others: how many entries
-//! had expired, and the times on either side of that place. The times are coarse, and rounded so that a cut is
-//! used only for a horizon that is certainly between them. A cut thus proves itself, at any epoch, and readers
-//! may overwrite each other's without a lock.
+//! That place moves only when one of the list's entries leaves the window, which for most lists happens
+//! far less often than they are read. So a reader that has searched leaves a *cut* for the others. A
+//! cut says how many entries had expired, and gives the times of the last expired entry and of the next
+//! one.
+//!
+//! Another reader can use the cut if the start of its own window lies between those two times. To fit
+//! in one word the times are coarse, and they are rounded so that the test never passes wrongly. Any
+//! cut is therefore safe to test at any epoch, and readers may overwrite each other's without a lock.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,14 +20,15 @@ const TIME_BITS: u32 = 20;
 const LAST_TICK: u64 = (1 << TIME_BITS) - 1;
 const MOST_EXPIRED: u64 = u64::MAX >> (2 * TIME_BITS);
 
-/// How the cuts of one stripe make times coarse: to steps of `1 << shift` since `origin`.
+/// The coarse unit in which the cuts of one stripe keep times. A *tick* is `1 << shift` of the graph's
+/// units, counted from `origin`.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Ticks {
     origin: Time,
     shift: u32,
 }
 
-/// Where one list's cut is.
+/// A reference to one list's cut.
 #[derive(Clone, Copy)]
 pub(crate) struct Cut<'a> {
     pub word: &'a AtomicU64,
@@ -31,7 +36,8 @@ pub(crate) struct Cut<'a> {
 }
 
 impl Ticks {
-    /// Ticks that tell apart the horizons within two windows of `latest`. At others, every read searches.
+    /// Chooses ticks that cover the times within two windows of `latest`. If the window's start moves
+    /// beyond those, cuts are of no use and every read searches.
     pub fn new(window: i64, latest: Time) -> Self {
         let reach = window.max(1).saturating_mul(2);
         let shift = ((reach.unsigned_abs() * 2).ilog2() + 1).saturating_sub(TIME_BITS);

@@ -25,13 +25,15 @@ struct Packing {
     stride: usize,
     /// Which bits of an entry's first word are its neighbor.
     mask: u64,
-    /// Where its last word begins, and how many bits of that come before the time.
+    /// The offset of an entry's last eight bytes, and how many low bits of those are not part of its
+    /// time.
     last_word: usize,
     time_shift: u32,
     earliest: Time,
 }
 
-/// Where an entry is. It has not been read.
+/// The address of an entry. Making one does not touch the entry's memory, so it can be prefetched
+/// first.
 #[derive(Clone, Copy)]
 pub(crate) struct Entry<'a> {
     bytes: &'a [u8; 2 * WORD_BYTES],
@@ -132,7 +134,8 @@ impl Entries {
         }
     }
 
-    /// Some entries as they lie in a file of neighbors of this width, if that is how they lie in memory.
+    /// The bytes of a run of entries, if they can be copied as they are into a file whose neighbors
+    /// have this width.
     #[inline]
     pub fn as_in_file(&self, positions: Range<u64>, width: usize) -> Option<&[u8]> {
         let bytes = positions.start as usize * width..positions.end as usize * width;

@@ -15,7 +15,8 @@ use crate::{EdgeData, Epoch, Handle, Schema, Time};
 /// tail.
 const SHORT_ENTRIES: u64 = 4;
 
-/// Positions count from the first entry that is stored, which may have left the window.
+/// One node's neighbor list. Positions count from the first entry that is stored, even if that has left
+/// the window.
 #[derive(Clone, Copy)]
 pub(crate) struct List<'a> {
     pub stripe: &'a Stripe,
@@ -27,7 +28,8 @@ pub(crate) struct List<'a> {
     pub len: u64,
 }
 
-/// Where the records of one node's list are. They have not been read.
+/// The addresses of what describes one node's list: its bounds in the stripe, and the record of its
+/// tail. Making one reads neither, so they can be prefetched first.
 pub(crate) struct Place<'a> {
     live: &'a LiveStripe,
     node: u32,
@@ -80,7 +82,7 @@ impl<'a> Place<'a> {
         self.live.stripe.starts.cut(self.node)
     }
 
-    /// Asks for what [`Place::newest`] reads.
+    /// Prefetches what [`Place::newest`] reads.
     #[inline(always)]
     pub fn prefetch(&self, fetch: &mut Prefetcher<'_, 'a>) {
         fetch.add(Some(self.bounds.start));
@@ -88,7 +90,8 @@ impl<'a> Place<'a> {
         fetch.add(Some(self.record));
     }
 
-    /// Asks for the first of the two further things that [`Place::at`] reads if the list has grown.
+    /// If the list has grown since `epoch`, [`Place::at`] looks up its [past](super::past) length,
+    /// which takes two dependent reads. This prefetches the first.
     #[inline(always)]
     pub fn prefetch_growth_index(&self, epoch: Epoch, fetch: &mut Prefetcher<'_, 'a>) {
         match epoch < self.live.stripe.epoch() {
@@ -97,7 +100,7 @@ impl<'a> Place<'a> {
         }
     }
 
-    /// Asks for the second, once the first has arrived.
+    /// Prefetches the second of those reads, once the first has arrived.
     #[inline(always)]
     pub fn prefetch_growth(&self, epoch: Epoch, fetch: &mut Prefetcher<'_, 'a>) {
         match epoch < self.live.stripe.epoch() {
@@ -131,7 +134,7 @@ impl<'a> List<'a> {
         }
     }
 
-    /// Asks for the time at which a search from this position begins.
+    /// Prefetches the time that a search from this position reads first.
     #[inline(always)]
     pub fn prefetch_first(&self, from: u64, fetch: &mut Prefetcher<'_, 'a>) {
         fetch.add(Some(self.stripe.entries.at(self.start + from.min(self.in_stripe)).last_byte()));
@@ -140,7 +143,7 @@ impl<'a> List<'a> {
         }
     }
 
-    /// Asks for the last time in the stripe, which a search reads next.
+    /// Prefetches the list's last time in the stripe, which a search reads next.
     #[inline(always)]
     pub fn prefetch_last(&self, fetch: &mut Prefetcher<'_, 'a>) {
         let last = self.start + self.in_stripe.saturating_sub(1);
@@ -185,7 +188,8 @@ impl<'a> List<'a> {
         )
     }
 
-    /// The answer of a search that has no step left. It goes on into the tail if it must.
+    /// The result of a search that has taken all its steps. If every entry in the stripe was too early,
+    /// this searches the tail too.
     #[inline(always)]
     pub fn finish(&self, search: &Search) -> u64 {
         let (mut low, mut high) = (search.found() - self.start, self.len);

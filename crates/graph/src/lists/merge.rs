@@ -59,7 +59,7 @@ pub(crate) struct Merge<'a> {
     /// The epoch of the new stripes.
     epoch: Epoch,
     plan: &'a Plan,
-    /// The epochs of the plan's `kept`, with their horizons.
+    /// The epochs that must stay readable, each with the start of its window.
     readable: &'a Readable,
     /// The entries that have left the window since the old stripes were made.
     pub expired: EntryCount,
@@ -117,7 +117,8 @@ impl<'a> Merge<'a> {
         Ok(())
     }
 
-    /// Writes the entries that some kept epoch holds, and finds the list's past.
+    /// Writes the entries of one list that some readable epoch holds, and works out the list's length
+    /// at each of those epochs.
     fn write_list(
         &mut self,
         old: &LiveStripe,
@@ -156,13 +157,15 @@ impl<'a> Merge<'a> {
         let of_tail = in_tail.map(|position| old.tails.epoch(list.tail.address(position)));
         let of_stripe = stripe.past.of(node).after(horizon, &stripe.layout.kept);
         self.recent.extend(of_stripe.chain(of_tail).map(|epoch| (epoch.0 - horizon.0) as u32));
-        // A pin with no mark at or after it has the degree of the horizon.
+        // A reader takes a pin without a mark at or after it to have the degree of the oldest unpinned
+        // epoch.
         let at_horizon = count.saturating_sub(self.recent.len() as u64);
         self.marks.pop_if(|&mut (_, degree)| degree == at_horizon);
         Ok(())
     }
 
-    /// Notes the degree at a pin. Of the pins that have one degree, only the last needs a mark.
+    /// Records the list's degree at a pin. If several pins in a row have the same degree, only the last
+    /// needs a mark.
     fn mark(&mut self, pin: u32, degree: u64) {
         self.marks.pop_if(|&mut (_, earlier)| earlier == degree);
         self.marks.push((pin, degree));
@@ -204,7 +207,8 @@ impl<'a> Merge<'a> {
         Ok(())
     }
 
-    /// Writes a list's old members and its tail as one ascending run.
+    /// In a graph that merges repeated edges, writes the sorted copy of a list, by merging the old
+    /// sorted copy with the tail.
     fn write_members(&mut self, list: &List, writer: &mut ListsWriter) -> Result<(), StoreError> {
         self.neighbors.clear();
         self.neighbors.extend((list.in_stripe..list.len).map(|position| list.neighbor(position)));

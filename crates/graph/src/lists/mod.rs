@@ -40,8 +40,9 @@ use self::tails::Tails;
 const BUCKET_BITS: u32 = 6;
 const BUCKETS: usize = bucket_of(u32::MAX) + 1;
 
-/// A stripe is a run of whole buckets. The first slots have a bucket each and later ones share wider
-/// and wider buckets, which suits an import that numbers its nodes by falling degree.
+/// Slots are grouped into *buckets*, and a stripe is a run of whole buckets, so a small table leads
+/// from a slot to its stripe. The first slots have a bucket each and later ones share wider and wider
+/// buckets. That suits an import, which gives the first slots to the nodes with the longest lists.
 #[inline(always)]
 const fn bucket_of(slot: u32) -> usize {
     let shift = (slot | 1 << BUCKET_BITS).ilog2() - BUCKET_BITS;
@@ -93,7 +94,7 @@ impl Lists {
         (live, slot - live.stripe.layout.first)
     }
 
-    /// Where the records of a slot's list are.
+    /// The addresses of what describes a slot's list.
     #[inline(always)]
     pub fn place(&self, slot: u32) -> Place<'_> {
         let (live, node) = self.find(slot);

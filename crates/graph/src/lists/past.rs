@@ -1,12 +1,15 @@
 //! The degrees that a stripe's nodes had at the earlier epochs that can still be read.
 //!
-//! Lists only grow, so an earlier list is a prefix and its length says everything. A node that has
-//! gained no entry since the oldest readable epoch has nothing here. Any other has a run of 32-bit words:
+//! Lists only grow, so a list at an earlier epoch is a prefix of the stored one, and only its length is
+//! needed. The readable epochs are the pinned ones, and all from the *retention horizon* on. A node
+//! that has gained no entry since the oldest of them has nothing here. Any other has a run of 32-bit
+//! words. The first is the number of *marks*.
 //!
-//! 1. The number of marks.
-//! 2. The marks, each a pin's place among the stripe's pins and the degree then, in two words. A pin
-//!    has a mark only if the list grew between it and the next readable epoch.
-//! 3. For each entry that was written after the retention horizon, how many epochs after.
+//! The marks follow, of two words each: a pin's index among the stripe's pins, and the degree at that
+//! pin. A pin has a mark only if the list grew between it and the next readable epoch.
+//!
+//! Last comes a word for each entry that was written after the retention horizon, which says how many
+//! epochs after.
 
 use crate::Epoch;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
@@ -100,7 +103,7 @@ impl<'a> Growth<'a> {
         let horizon = kept.horizon();
         let epoch_of =
             move |word: &Word| Epoch(horizon.0.saturating_add(u32::from_le_bytes(*word).into()));
-        // Most reads are of the newest epochs, which the last entry settles.
+        // Most reads are of the newest epochs, and for those it is enough to look at the last entry.
         let first = match self.recent.last() {
             Some(last) if epoch_of(last) > epoch => {
                 self.recent.partition_point(|word| epoch_of(word) <= epoch)
@@ -115,7 +118,8 @@ impl<'a> Growth<'a> {
 pub(super) struct PastWriter {
     starts: FileWriter,
     words: FileWriter,
-    /// How many nodes came before the first that has a past. Their starts are written when it comes.
+    /// How many nodes have been added so far, while none of them has had any words. Their starts are
+    /// written only once one has, so that a stripe with no past gets an empty file.
     without: u64,
     word_count: u64,
 }

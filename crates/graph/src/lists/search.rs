@@ -14,7 +14,8 @@ use crate::machine::LINE_BYTES;
 /// A search interpolates for this many steps, and then falls back on binary search.
 const GUESSES: u32 = 4;
 
-/// For each size of an entry, how many entries fit into 256 bytes. A division would cost more than a step.
+/// For each size of an entry, how many entries fit into 256 bytes. It is a table because a division
+/// would cost more than a step of the search.
 const IN_256_BYTES: [u64; 17] =
     [0, 256, 128, 85, 64, 51, 42, 36, 32, 28, 25, 23, 21, 19, 18, 17, 16];
 
@@ -30,7 +31,8 @@ pub(crate) struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    /// Reads the line of the first time. Unless that has the answer, the first step reads the last.
+    /// Begins a search, by reading the cache line of the first time. If the answer is not in that line,
+    /// the first step reads the line of the last time.
     #[inline(always)]
     pub fn new(entries: &'a Entries, Range { start, end }: Range<u64>, time: Time) -> Self {
         let mut search = Self { entries, time, low: start, high: end, probe: start, steps: 0 };

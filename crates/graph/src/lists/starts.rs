@@ -11,15 +11,16 @@ use crate::machine::SharedWords;
 static NO_LIST: AtomicU64 = AtomicU64::new(0);
 
 pub(crate) struct Starts {
-    /// For each list, and then for the end of the last: its start, and in a graph with a window its cut.
+    /// For each list, the position at which it starts, followed by its cut if the graph has a window. A
+    /// last position gives the end of the last list.
     words: SharedWords,
-    /// How many words that is for each.
+    /// How many words each list has in `words`.
     step: usize,
     nodes: u32,
     ticks: Ticks,
 }
 
-/// Where one list's start and end are. They have not been read.
+/// The addresses of one list's start and end, which can be prefetched before they are read.
 #[derive(Clone, Copy)]
 pub(crate) struct Bounds<'a> {
     pub start: &'a AtomicU64,

@@ -39,7 +39,7 @@ pub(crate) struct StripeLayout {
     pub kept: Retention,
     /// The window's horizon at its epoch. Entries before it have been counted as expired.
     pub horizon: Time,
-    /// The time of the oldest entry that is kept for an epoch that is not a pin.
+    /// The time of the stripe's oldest entry, leaving out those that are kept only for pinned epochs.
     pub oldest: Time,
     /// For each pin that needs entries which have left the window, the bytes that those take.
     pub held: Vec<(Epoch, u64)>,
@@ -219,8 +219,9 @@ impl Stripe {
         }
     }
 
-    /// One step of the search for `wanted` in a list of a graph that merges repeats. It narrows
-    /// `positions`, which at first are the whole list's, and empties them if it returns true.
+    /// Takes one step of a binary search for the neighbor `wanted` in a list, to find out whether an
+    /// edge is a repeat. `positions` begins as the whole list, and each step narrows it. Returns true,
+    /// and empties it, if the neighbor is found.
     #[inline(always)]
     pub(super) fn seek(&self, positions: &mut Range<u64>, is_first: bool, wanted: Handle) -> bool {
         if is_first && positions.end - positions.start <= SCAN_ENTRIES {

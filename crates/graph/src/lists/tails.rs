@@ -20,19 +20,21 @@ const RECORD_WORDS: usize = 4;
 const INLINE_BLOCKS: u32 = 5;
 const INLINE_ENTRIES: u64 = UNIT * ((1 << INLINE_BLOCKS) - 1);
 
-/// A spine has a word for each further block of the longest tail.
+/// The length of a spine. It has a word for every block after the fifth that the longest possible tail
+/// could have.
 const SPINE_WORDS: u64 = 32;
 
-/// The position of the stamp in a word. A *stamp* is an epoch, counted from just before the first
-/// entry's. An entry's first word is its stamp above its neighbor. A record's first word is the
-/// last entry's stamp above the count.
+/// A *stamp* is an epoch, counted from just before the epoch of the stripe's first written entry. It
+/// takes the bits of a word from this one up. In an entry's first word, the bits below hold the
+/// neighbor. In a record's first word, they hold the count, and the stamp is that of the last entry.
 const STAMP_SHIFT: u32 = Handle::BITS;
 const BELOW_STAMP: u64 = (1 << STAMP_SHIFT) - 1;
 
 /// The limit on the epochs that tails can span. It is six days at the highest rate of epochs.
 pub(crate) const MOST_EPOCHS: u64 = 1 << (u64::BITS - STAMP_SHIFT);
 
-/// Tails with no more entries than this have room for any epoch's, however these fall into blocks.
+/// As long as the tails have no more entries than this, the next epoch's entries are sure to fit,
+/// however they fall into blocks.
 pub(crate) const MOST_ENTRIES: u64 = 1 << 30;
 
 pub(crate) type TailRecord = [AtomicU64; RECORD_WORDS];
@@ -40,7 +42,8 @@ pub(crate) type TailRecord = [AtomicU64; RECORD_WORDS];
 static NO_RECORD: TailRecord = [const { AtomicU64::new(0) }; RECORD_WORDS];
 
 pub(crate) struct Tails {
-    /// For each of the stripe's slots: the stamp and count, then six places of 32 bits, the last the spine's.
+    /// The record of each of the stripe's slots: one word for the stamp and the count, and then six
+    /// addresses of 32 bits. Five are those of its first blocks, and the last is that of its spine.
     records: Words,
     /// The blocks. An entry is its first word, then its time, its id and its attributes, if it has any.
     entries: Words,
@@ -247,7 +250,8 @@ impl<'a> Tail<'a> {
         (position < self.count()).then(|| self.tails.entries.word(self.address(position)))?
     }
 
-    /// The first word of the last entry, beside which the next one most likely goes.
+    /// The first word of the last entry. The next entry most likely goes in the same cache line, so the
+    /// appender prefetches this.
     #[inline(always)]
     pub fn last_word(&self) -> Option<&'a AtomicU64> {
         self.entry_word(self.count().wrapping_sub(1))
@@ -264,7 +268,8 @@ impl<'a> Tail<'a> {
         self.inline(INLINE_BLOCKS) * SPINE_WORDS
     }
 
-    /// Gallops back from the end, so the cost follows how far behind the reader is, not the degree.
+    /// Counts the entries up to a stamp. It searches back from the end in doubling steps, so the cost
+    /// depends on how many entries are newer than the reader, and not on the degree.
     fn search(&self, stamp: u64) -> u64 {
         let is_later = |at| self.tails.entries.get(self.address(at)) >> STAMP_SHIFT > stamp;
         // The entries from `high` on are later than the reader, and those before `low` are not.

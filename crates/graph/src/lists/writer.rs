@@ -14,7 +14,7 @@ use crate::{EdgeData, Epoch, Handle, Schema, StoreError, Time};
 /// What the stripes that one writer makes have in common.
 pub(crate) struct Plan {
     pub schema: Schema,
-    /// A stripe ends at the first bucket after it has this many bytes.
+    /// A stripe ends at the first bucket boundary after it has reached this many bytes.
     pub stripe_bytes: u64,
     /// The bytes that each neighbor takes.
     pub width: u8,
@@ -87,7 +87,8 @@ impl ListsWriter {
         self.open.layout.first + self.open.layout.nodes
     }
 
-    /// Begins the next list. If the stripe is full, that is the first of a new one, in `next_files`.
+    /// Begins the next list. If the stripe is full, this first begins a new stripe, in the files that
+    /// `next_files` gives.
     #[inline]
     pub fn begin_list(&mut self, next_files: impl FnOnce() -> FileSet) -> Result<(), StoreError> {
         let Self { plan, open, .. } = &*self;

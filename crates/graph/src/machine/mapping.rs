@@ -15,7 +15,7 @@ pub(crate) struct Mapping {
 }
 
 impl Mapping {
-    /// The last huge page is used if at least half of it is needed.
+    /// Maps `len` bytes. The end gets a huge page too if it would fill at least half of one.
     pub fn new(len: usize) -> io::Result<Self> {
         let huge_bytes = (len + HUGE_PAGE_BYTES / 2) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
         if huge_bytes == 0 {

@@ -11,12 +11,13 @@ use parking_lot::Mutex;
 
 use super::prefetch;
 
-/// The first mapping holds this many words: 1 MiB, which is no huge page, for small graphs.
+/// The first mapping holds this many words. That is 1 MiB, so a small graph takes no huge page.
 const FIRST_WORDS: u64 = 1 << 17;
 
 /// One thread writes and any number read. Whoever reads a word also sees all that was written before it.
 pub(crate) struct Words {
-    /// At `k`, null or the start of a mapping of `2^k` words. An index's is found by adding `FIRST_WORDS`.
+    /// Element `k` is null, or the start of a mapping of `2^k` words. The word at an index is in the
+    /// mapping given by the highest set bit of `index + FIRST_WORDS`.
     starts: [AtomicPtr<AtomicU64>; 64],
     mappings: Mutex<Vec<MmapRaw>>,
 }
@@ -60,7 +61,7 @@ impl Words {
         (0..count).step_by(FIRST_WORDS as usize).for_each(|index| self.set(index, self.get(index)));
     }
 
-    /// The `group`th `N` words, unless they were never written.
+    /// The words from `group * N` to just before `(group + 1) * N`, unless they were never written.
     #[inline(always)]
     pub fn group<const N: usize>(&self, group: u64) -> Option<&[AtomicU64; N]> {
         const { assert!(FIRST_WORDS.is_multiple_of(N as u64)) };
@@ -92,7 +93,8 @@ impl Words {
     fn grow(&self, index: u64) -> &[AtomicU64; 1] {
         let (size, _) = Self::place(index);
         let memory = MmapMut::map_anon((1_usize << size).saturating_mul(8));
-        // A server recognizes the system's words for a lack of memory, and stops at once.
+        // The message must include the system's error, by which a server recognizes that it is out of
+        // memory and stops at once.
         let memory = memory.unwrap_or_else(|error| panic!("a table cannot grow: {error}"));
         // This is only advice. If it fails, small pages still work but are slower.
         #[cfg(target_os = "linux")]

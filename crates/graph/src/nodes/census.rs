@@ -1,11 +1,13 @@
-//! How many nodes exist, in a graph that drops idle ones.
+//! Counts the nodes that exist, in a graph that drops idle ones.
 //!
-//! A node goes when the horizon passes its last activity, and no write says so. The census therefore keeps, for
-//! each block of slots, how many nodes it has and the earliest activity among them. That number holds until
-//! a node is created in the block or the horizon passes that time, and only then is the block read again.
+//! A node ceases to exist when its last row or edge leaves the window, and no write marks that moment.
+//! So for each block of slots, the census keeps how many nodes it has, and the earliest time at which
+//! any of them was last active. The count stays right until a node is created in the block or that time
+//! leaves the window, and only then is the block counted again.
 //!
-//! A write to an existing node costs nothing here. It may leave a block's time too early, so that the block is
-//! read once in vain. So a node causes at most one reading for each window that it lives through, and one at each end.
+//! A write to an existing node costs nothing here. It may leave the block's time too early, which only
+//! causes one needless recount. So a node causes at most one recount for each window's length that it
+//! lives, one when it is created and one when it is dropped.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +17,7 @@ use super::When;
 use super::slots::Slots;
 use crate::Time;
 
-/// The slots in a block, whose lives take 2 KiB.
+/// The number of slots in a block. Counting a block reads 2 KiB.
 const BLOCK_SLOTS: u32 = 64;
 
 #[derive(Clone, Copy, Default)]

@@ -18,10 +18,10 @@ pub(super) const PIECES: usize = 256;
 
 /// The most ids for which the pieces are locked at a time.
 const TOGETHER: usize = 4096;
-/// How many imported ids are prefetched for at a time.
+/// Imported ids are looked up in groups of this size, and a whole group is prefetched first.
 const PREFETCHED: usize = 256;
 
-/// A life, without its id.
+/// A node's [`Life`] without its id, which is the table's key.
 #[derive(Clone, Copy)]
 struct Entry {
     handle: Handle,
@@ -59,7 +59,8 @@ impl Piece {
     }
 }
 
-/// A table has a power of two of places, each with a byte of its own, and fills up to seven eighths of them.
+/// Estimates a hash table's memory. Its number of places is a power of two, each has one control byte,
+/// and it grows when seven eighths are full.
 fn table_bytes<V>(table: &HashMap<NodeId, V, RandomState>) -> usize {
     let places = if table.capacity() == 0 { 0 } else { table.capacity().next_power_of_two() };
     places * (size_of::<(NodeId, V)>() + 1)
@@ -132,7 +133,8 @@ impl Directory {
             !entries.is_empty()
         });
         latest.retain(|&id, entry| needed(&entry.of(id)) || earlier.contains_key(&id));
-        // Removed entries leave marks, and a table that is full of marks doubles although it holds no more.
+        // Removed entries leave tombstones, and a table that fills up with them doubles although it
+        // holds no more.
         latest.shrink_to(latest.len() + latest.len() / 8);
         earlier.shrink_to(earlier.len() + earlier.len() / 8);
     }
@@ -151,8 +153,8 @@ impl Directory {
         (self.imported.0.bytes().len() + written) as u64
     }
 
-    /// Locks the pieces that hold some ids, in ascending order. Taking a lock waits for the cache misses
-    /// before it, so with a lock for each id no two look-ups would overlap.
+    /// Locks all the pieces that hold these ids, in ascending order. Taking a lock waits for all
+    /// earlier cache misses, so with a lock for each id no two look-ups would overlap.
     fn lock<'a, Guard>(
         &'a self,
         ids: impl Iterator<Item = NodeId>,

@@ -27,7 +27,8 @@ struct Bucket {
 
 pub(crate) struct ImportedDirectory(pub Loaded);
 
-/// The bucket where the search for `id` starts. The shard was chosen by the hash's upper half.
+/// The bucket where the search for `id` starts. It uses the lower half of the hash, since the upper
+/// half has chosen the partition.
 #[inline]
 fn home(id: NodeId, buckets: usize) -> usize {
     ((u128::from(mix(id.0 as u64).rotate_left(32)) * buckets as u128) >> 64) as usize

@@ -10,9 +10,9 @@ use crate::{Epoch, Handle, NodeId, Schema, Time};
 /// The lifetime of one node, from its creation until it is dropped. An id that is created again has
 /// another life.
 ///
-/// A write to a node is accepted only while the node exists. So if `active` has advanced since some
-/// epoch, the node existed at that epoch, and the newest value of `active` is valid for every
-/// earlier epoch too.
+/// Only the newest value of `active` is kept, and it also serves for earlier epochs. That is right
+/// because a write can refresh a node only while it exists. So a node that was active later than some
+/// epoch, and was created before it, existed at that epoch.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Life {
@@ -54,7 +54,8 @@ impl Readable {
         Self { at_pins, at_oldest: horizon(epochs.horizon()), epochs }
     }
 
-    /// Whether the node exists at any of the epochs, or may at a later one.
+    /// Whether a node must be kept, because it exists at one of the readable epochs or was created
+    /// after them.
     pub fn needs(&self, life: &Life) -> bool {
         let first_pin = self.epochs.pins().partition_point(|&pin| pin < life.born);
         is_alive(life.active, *self.at_pins.get(first_pin).unwrap_or(&self.at_oldest))

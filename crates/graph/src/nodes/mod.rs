@@ -54,7 +54,8 @@ pub(crate) struct Nodes {
     pub count: u64,
     /// What keeps `count` up to date in a graph that drops idle nodes. It follows the newest copy.
     census: Arc<Mutex<Census>>,
-    /// In a graph that drops idle nodes, all those of the epoch that is being scanned, in order.
+    /// In a graph that drops idle nodes, the handles of all nodes at the epoch that was last scanned,
+    /// in order. The next page of the scan is taken from here.
     scanned: Arc<Mutex<(Epoch, Arc<[Handle]>)>>,
 }
 
@@ -229,7 +230,8 @@ impl Nodes {
         slots.filter(|&slot| is_idle(self.slots.life(slot))).collect()
     }
 
-    /// Empties slots that [`Nodes::idle`] gave, and forgets the idle nodes of the directory.
+    /// Frees the slots that [`Nodes::idle`] returned, and removes idle nodes from this partition's
+    /// share of the directory.
     pub fn drop_idle(&self, slots: &[u32], readable: &Readable, epoch: Epoch) {
         slots.iter().for_each(|&slot| self.slots.set_life(slot, VACANT));
         for piece in 0..if self.drops_idle { PIECES } else { 0 } {

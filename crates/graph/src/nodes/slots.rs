@@ -11,7 +11,8 @@ use super::life::Life;
 use crate::machine::Words;
 use crate::{Epoch, Handle, NodeId, Time, mix};
 
-/// A slot's life is its handle, its birth and its activity, in half a cache line.
+/// A slot takes this many words, which is half a cache line. They hold its node's handle, the epoch of
+/// its creation and the time of its last activity.
 const LIFE_WORDS: u64 = 4;
 
 /// The life of a slot that holds no node.
@@ -78,7 +79,8 @@ impl Slots {
 /// checks the slot's life, and the table is made afresh whenever it is half full.
 #[derive(Clone)]
 pub(super) struct SlotTable {
-    /// Zero, or half of the handle's hash above one more than the slot.
+    /// Each word is zero if it is unused. Otherwise its upper half is part of the handle's hash, and
+    /// its lower half is the slot plus one.
     words: Arc<Words>,
     size: u64,
     used: u64,

@@ -47,7 +47,8 @@ impl Timeline {
         }
     }
 
-    /// A time that is not after the clock at any epoch, readable or not.
+    /// A lower bound on the graph's clock at `epoch`. It also works for an epoch that can no longer be
+    /// read.
     pub fn clock_by(&self, epoch: Epoch) -> Time {
         Some(self.at(epoch)).filter(|it| it.epoch <= epoch).map_or(Time::MIN, |it| it.clock)
     }

@@ -15,8 +15,9 @@ use crate::rows::{NewRow, RowStore};
 use crate::state::State;
 use crate::{ApplyError, BrokenInvariant, Epoch, Handle, Part, Repeats, Schema, StoreError, Time};
 
-/// [`View::changed_since`](crate::View::changed_since) remembers one row update for each node of the
-/// partition, within these bounds. A cache that has missed more than that has little left to keep.
+/// For [`View::changed_since`](crate::View::changed_since), a replica remembers as many recent row
+/// updates as it has nodes, within these bounds. A client's cache that has missed more updates than
+/// that has few valid rows left anyway.
 const LEAST_RECENT_ROWS: usize = 1 << 14;
 const MOST_RECENT_ROWS: usize = 1 << 18;
 
@@ -101,7 +102,8 @@ impl Replica {
         while self.schedule(|schedule| schedule.required(epoch)).is_some() {
             self.merge_step(|schedule| schedule.required(epoch), pacer)?;
         }
-        // On a full disk it is better to go on in memory than to fall behind. The next steps report it.
+        // If compaction fails, as on a full disk, applying goes on in memory. The background compaction
+        // will meet the same error and report it.
         if self.schedule(|schedule| schedule.overdue()).is_some()
             && !self.step_has_failed.load(std::sync::atomic::Ordering::Relaxed)
         {

@@ -15,11 +15,11 @@ use crate::nodes::life::Readable;
 use crate::retention::Retention;
 use crate::{Epoch, FileEntry, Manifest, StoreError};
 
-/// A file below this size is joined to the next when the chance comes.
+/// A file below this size is merged into the next checkpoint's file.
 const SMALL_FILE_BYTES: u64 = 4 << 20;
 
-/// An epoch that is not pinned is kept for at most this many later ones, which is two years of them.
-/// Stripes count back to it in 32 bits.
+/// An epoch that is not pinned expires at the latest after this many later ones, which takes two years.
+/// The limit lets stripes store differences between epochs in 32 bits.
 const MOST_KEPT_EPOCHS: u64 = 1 << 31;
 
 impl Replica {
@@ -64,7 +64,7 @@ fn save_log(
     pacer: &mut Pacer,
 ) -> Result<(), StoreError> {
     let mut file = set.create(Kind::Log);
-    // Encoding takes about a third off.
+    // A record takes about a third less on disk than in memory.
     let bytes = unsaved.iter().map(|record| record.bytes() * 2 / 3).sum();
     for small in take_small(files, Kind::Log, bytes) {
         small.read(&set.folder.dir, &mut |piece| file.write(piece))?;
@@ -78,8 +78,9 @@ fn save_log(
     file.finish(files)
 }
 
-/// Removes the last files of a kind while they are small, and not much larger than the new file of
-/// `bytes` that takes them in. A byte is thus copied a logarithmic number of times.
+/// Picks the latest files of a kind that the new file of `bytes` should absorb, and removes them from
+/// `files`. It takes those that are small and not much larger than the new one, so each byte is copied
+/// only a logarithmic number of times.
 fn take_small(files: &mut Vec<FileEntry>, kind: Kind, mut bytes: u64) -> Vec<FileEntry> {
     let mut taken = Vec::new();
     while let Some(last) = files.iter().rposition(|file| file.is(kind))

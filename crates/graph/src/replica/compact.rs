@@ -19,7 +19,8 @@ const UNSAVED_BYTES: u64 = 16 << 20;
 /// `pace` is called about this often.
 const PACE_BYTES: u64 = 1 << 20;
 
-/// The right to replace the manifest.
+/// The state of the thread that writes checkpoints. Only the holder of its lock may replace the
+/// manifest.
 #[derive(Default)]
 pub(super) struct Saver {
     /// Manifests that a crash might bring back, because replacing the old one failed halfway.
@@ -114,7 +115,7 @@ impl Replica {
         FileSet { folder: self.folder.clone(), epoch, serial, durable: true }
     }
 
-    /// The epochs that any view may be for.
+    /// The epochs that the oldest view still in use may read.
     pub(super) fn oldest_readable(&self) -> Arc<Readable> {
         let newest = self.state.load().readable.clone();
         let mut leftovers = self.leftovers.lock();
@@ -122,7 +123,8 @@ impl Replica {
         leftovers.readable.iter().find_map(Weak::upgrade).unwrap_or(newest)
     }
 
-    /// Makes `manifest` the folder's. Nothing after this may fail, up to publishing the state that fits it.
+    /// Atomically replaces the folder's manifest with `manifest`. The caller must then publish the
+    /// state that matches it, with no step in between that can fail.
     pub(super) fn commit(
         &self,
         saver: &mut Saver,
@@ -155,7 +157,8 @@ impl Replica {
         let manifests = held.iter().map(|manifest| &**manifest).chain(&saver.in_doubt);
         let needed: HashSet<&str> =
             manifests.flat_map(|it| &it.files).map(|file| &*file.name).collect();
-        // A merge may begin while the folder is being listed, so the mark is read for each file.
+        // A merge may begin writing files while the folder is being listed, so its first serial number
+        // is read again for each file.
         let swept = self.folder.sweep(|name, set| {
             needed.contains(name) || set.serial >= self.unswept_from.load(SeqCst)
         });

@@ -13,7 +13,7 @@ use crate::lists::stripe::Stripe;
 use crate::nodes::Nodes;
 use crate::{Damage, Epoch, Manifest, StoreError};
 
-/// Each share goes through the whole log, so there are no more than this.
+/// The most threads that load stripes. Each of them reads the whole log, so more would gain little.
 const MOST_SHARES: usize = 8;
 
 pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Nodes, Appender), StoreError> {

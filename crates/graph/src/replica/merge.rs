@@ -1,8 +1,10 @@
-//! One step of compaction: merging the tails of a stripe or two, or saving the nodes.
+//! One step of compaction, which merges the tails of a stripe or two into new stripes, or saves the
+//! nodes.
 //!
 //! A step reads one epoch as any reader would, and writes its files with no lock held. Meanwhile epochs
-//! are applied and checkpoints are made. It then commits the files, brings the new stripes' tails up to
-//! date beside the applier, and holds the applier only to swap them in.
+//! are applied and checkpoints are made. It then commits the files, and copies what has been written
+//! since into the new stripes' tails. Applying is paused only for the last of that copying, and to swap
+//! the new stripes in.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,7 +28,8 @@ use crate::nodes::{self, Nodes};
 use crate::state::State;
 use crate::{Epoch, FileEntry, Handle, StoreError};
 
-/// How often the new tails catch up beside the applier, before the applier is held for the rest.
+/// The new tails catch up with recent writes at most this many times while applying goes on. Then
+/// applying is paused for the rest.
 const CATCH_UP_ROUNDS: usize = 8;
 
 /// The lists and the nodes at the epoch that a step reads.
@@ -38,7 +41,7 @@ struct Source {
     nodes: Nodes,
 }
 
-/// Serves a merge of stripes.
+/// Gives a merge of stripes the files, handles and rate limit that it needs.
 struct Work<'a, 'p> {
     replica: &'a Replica,
     source: &'a Source,
@@ -143,8 +146,8 @@ impl Replica {
         let (stripes, expired) = self.write_stripes(run.clone(), &readable, work, &mut files)?;
         let new_layouts = Vec::from_iter(stripes.iter().map(|stripe| stripe.layout.clone()));
         let appender = Appender::new(&self.schema, stripes, end);
-        // Reserve the memory now, or the applier would clear a huge page for nearly every entry of
-        // its next epochs.
+        // Reserve the new tails' memory now. Otherwise the thread that applies writes would have to
+        // wait while the kernel clears a huge page for nearly every entry.
         appender.lists.stripes.iter().for_each(|live| live.tails.reserve(live.stripe.layout.nodes));
 
         let names = |live: &LiveStripe| Stripe::KINDS.map(|kind| live.stripe.layout.files.of(kind));
@@ -177,7 +180,7 @@ impl Replica {
             widths.chain(filled.iter().map(|it| width_for(it.neighbor_bits))).fold(0, u8::max);
         let bytes = old.iter().map(|live| live.stripe.bytes).sum::<u64>()
             + filled.iter().map(|it| it.entries * entry_bytes(&self.schema, width)).sum::<u64>();
-        // A stripe is split into even parts once it has doubled.
+        // A stripe that has grown to twice the target size is split into equal parts.
         let parts = bytes / self.state.load().layout.stripe_bytes;
         let plan = || Plan {
             schema: self.schema,
@@ -220,7 +223,8 @@ impl Replica {
     /// Drops the nodes that no reader can see any more, and saves the others.
     fn save_nodes(&self, source: &Source, pacer: &mut Pacer) -> Result<(), StoreError> {
         let (epoch, in_use) = (source.progress.epoch, self.oldest_readable());
-        // Which nodes are idle is known only for an epoch that the source has reached.
+        // A node may be dropped only if it is idle at every readable epoch, and this step knows that
+        // only up to the epoch that it reads.
         let readable =
             Readable::new(in_use.epochs.up_to(epoch), &source.nodes.timeline, &self.schema);
         let idle = source.nodes.idle(&readable, epoch);

@@ -66,7 +66,7 @@ struct Applier {
     appender: Appender,
     /// What the epochs after the checkpoint changed, in order.
     unsaved: Vec<Arc<Record>>,
-    /// During a step of merging, what the epochs after the step's changed.
+    /// While a merge is under way, the changes of the epochs after the one that it reads.
     since_step: Option<Vec<Arc<Record>>>,
     /// The slots that hold no node. The last is used first.
     vacant: Vec<u32>,
@@ -75,17 +75,19 @@ struct Applier {
 /// How much a replica holds, at the last epoch applied.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// Imported and written. One that was dropped as idle counts until compaction has freed its slot.
+    /// The nodes that it stores, imported and written. One that was dropped as idle counts until
+    /// compaction has freed its slot.
     pub nodes: u64,
     /// The nodes that exist at the last epoch applied.
     pub existing_nodes: u64,
-    /// In all its lists. One that has left the window counts until compaction has come upon it.
+    /// The entries in all its neighbor lists. One that has left the window counts until compaction has
+    /// removed it.
     pub entries: u64,
     /// Twice its share of the edges: the sum over all partitions, halved, is the graph's edges.
     pub edge_ends: u64,
     /// An estimate of the memory that reads of recent epochs use: the rows, the lists and the nodes.
     pub memory_bytes: u64,
-    /// In the files of its checkpoint.
+    /// The size of the files of its checkpoint.
     pub disk_bytes: u64,
 }
 

@@ -5,9 +5,9 @@ use super::compact::{Pacer, Saver};
 use crate::{Damage, Epoch, Manifest, RowMemory, StoreError, Time};
 
 impl Replica {
-    /// A partition that holds this many versions of rows must be sent no more. Applying does not stop
-    /// there: cells on disk are numbered in 32 bits, which leaves room for as many dead ones again, and
-    /// for the writes that were under way.
+    /// A partition that holds this many versions of rows must be sent no more. Writes that are already
+    /// committed are still applied. Versions on disk are numbered in 32 bits, which leaves room for
+    /// those writes, and for as many expired versions as live ones.
     pub const MAX_ROW_VERSIONS: u64 = 1 << 30;
 
     /// How many versions of rows it holds. Each node has at least one.
@@ -26,9 +26,10 @@ impl Replica {
         self.rows.limit(bytes);
     }
 
-    /// Gives back the memory of rows that were replaced by the epoch `in_use`, and of the least read rows
-    /// if the limit is near, and in time the memory of a past peak. Most reads should be of that epoch or a
-    /// later one. Call it about twice a second.
+    /// Frees memory. It evicts the rows that had been replaced by the epoch `in_use`, which should be
+    /// the oldest that most reads are of. If memory is short, it also evicts the least read rows. And
+    /// it gradually returns to the kernel what was needed only at a past peak. Call it about twice a
+    /// second.
     pub fn evict(&self, in_use: Epoch) {
         let wanted = self.wanted.load();
         self.rows.expire(&wanted);

@@ -1,13 +1,13 @@
 //! Decides which step of compaction is due.
 //!
-//! The stripes and the table of nodes are rewritten in turn, and the turns are spread evenly over
-//! the writes. One round of turns lasts while a large partition grows by a fourteenth. So about
-//! fifteen entries are rewritten for each new one, the tails hold a twenty-eighth of the entries on
-//! average, and opening a replica replays no more than one round. A small partition has relatively
-//! longer rounds, because its tails cost little.
+//! The stripes and the table of nodes are rewritten one after another, and one *round* rewrites them
+//! all. The steps are spread evenly over the writes, so that a large partition grows by a fourteenth
+//! during a round. So about fifteen entries are rewritten for each new one, the tails hold a
+//! twenty-eighth of the entries on average, and opening a replica replays no more than one round. A
+//! small partition may grow by more during a round, because its tails cost little.
 //!
-//! A stripe also gets a turn when much of it has left the window, or was needed only by a pin that
-//! has been removed.
+//! A stripe is also rewritten when much of it has left the window, or was needed only by a pin that has
+//! been removed.
 
 use std::ops::Range;
 
@@ -18,23 +18,24 @@ use crate::retention::Retention;
 use crate::state::State;
 use crate::{Epoch, Time};
 
-/// A round lasts while a large partition grows by one part in this many.
+/// During one round, a large partition grows by its size divided by this.
 const LARGE_SHARE: u64 = 14;
-/// The same share for a small partition, and the most bytes of tails on disk for which a partition
-/// counts as small.
+/// The same divisor for a small partition, and the most that a partition may grow by in a round at that
+/// rate, in bytes on disk.
 const SMALL_SHARE: u64 = 4;
 const SMALL_TAIL_BYTES: u64 = 64 << 20;
 
-/// No round is worth its fsyncs for fewer entries than this.
+/// A round lasts for at least this many written entries, since a shorter one would not be worth its
+/// fsyncs.
 const LEAST_ROUND: u64 = 1 << 19;
 
-/// With this many rounds of steps overdue, no more is applied until one has been taken.
+/// If compaction falls this many rounds behind, applying waits until it has taken a step.
 const MOST_ROUNDS: u64 = 3;
 
-/// Expired entries are removed at the latest when they have been out of the window for its length
-/// divided by this.
+/// An entry that has left the window is removed within this fraction of the window's length, here a
+/// third.
 const BUSY_SLACK: i64 = 3;
-/// The same, if the clock has not moved for the whole retention time.
+/// The same fraction for a graph whose clock has not moved for the whole retention time.
 const QUIET_SLACK: i64 = 8;
 
 #[derive(Clone, Debug)]
@@ -87,7 +88,8 @@ impl<'a> Schedule<'a> {
         (Step::Stripes(run), next)
     }
 
-    /// A stripe whose tails have used one part in `share` of their room.
+    /// Finds a stripe whose tails have used at least `1 / share` of the entries or epochs that they
+    /// have room for.
     fn full(&self, epoch: Epoch, share: u64) -> Option<Step> {
         let mut stripes = self.state.lists.stripes.iter().zip(&*self.state.filled);
         let full = stripes.position(|(live, filled)| {
@@ -100,8 +102,8 @@ impl<'a> Schedule<'a> {
         let (oldest, round) = (self.oldest(), self.round());
         let since_last = self.turns().map(|turn| self.since(turn.progress)).min()?;
         let share = oldest.size as f64 / self.turns().map(|turn| turn.size).sum::<u64>() as f64;
-        // The oldest participant is due when its share of a round has been written since the last
-        // step, and after one whole round at the latest.
+        // The stripe or table that was rewritten longest ago goes next. It is due once its own share of
+        // a round has been written since the last step, or a whole round since it was last rewritten.
         let is_due = since_last as f64 >= (round as f64 * share).max(LEAST_ROUND as f64)
             || self.since(oldest.progress) >= round;
         is_due.then(|| self.step(oldest.stripe))

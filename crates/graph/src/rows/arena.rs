@@ -9,7 +9,7 @@ use crate::mix;
 
 /// Loading from disk uses no more frames than this, which leaves the rest for written rows.
 const MAX_CAPACITY: u32 = Frame::MAX - (1 << 26);
-/// Eviction keeps one frame in this many free.
+/// Eviction keeps the capacity divided by this free.
 pub(super) const SLACK: u32 = 32;
 
 pub(super) struct Arena {
@@ -36,7 +36,7 @@ impl Arena {
         self.capacity.store(frames.min(MAX_CAPACITY.into()) as u32, Relaxed);
     }
 
-    /// Whether the free frames are no more than `slacks` times as many as eviction keeps free.
+    /// Whether the free frames are at most `slacks` times the number that eviction keeps free.
     pub fn is_nearly_full(&self, slacks: u32) -> bool {
         let capacity = self.capacity();
         self.frames.used() + slacks * (capacity / SLACK) >= capacity

@@ -1,14 +1,16 @@
-//! Saving written rows, and giving back the space of those that have expired.
+//! Saves written rows, and gives back the space of those that have expired.
 //!
 //! A checkpoint appends the rows written since the last one, as one new file. *Pruning* drops from the
-//! index the versions that no readable epoch needs. A file that is then under half alive is *rewritten*:
-//! its live versions move to a new file, which costs less than its dead ones cost to write. So the work
-//! follows what was written, and the imported file, which is most of the bytes, is never rewritten.
+//! index the versions that no readable epoch needs. Once less than half of a file's versions are still
+//! needed, it is *rewritten*: those versions move to a new file. That copies fewer bytes than it frees,
+//! so the work is proportional to what was written. The imported file, which is most of the bytes, is
+//! never rewritten.
 //!
 //! Pruning is not durable, and need not be: a version that comes back after a restart is pruned again.
 //! But a rewrite deletes versions, so its manifest records which epochs can still be read.
 //!
-//! Only one thread at a time may save, prune or rewrite, up to adopting the new file.
+//! Only one thread at a time may save, prune or rewrite, from writing a new file until that file is in
+//! use.
 
 use std::sync::Arc;
 
@@ -22,7 +24,7 @@ use crate::disk::folder::{FileSet, Kind};
 use crate::retention::Retention;
 use crate::{Epoch, Manifest, StoreError};
 
-/// Pruning is due when it may drop one old version in this many.
+/// Pruning is due when it could drop at least the number of old versions divided by this.
 const PRUNING_SHARE: u64 = 8;
 /// A rewrite copies about this much at most, so that the next checkpoint does not wait long.
 const STEP_BYTES: u64 = 256 << 20;
@@ -176,7 +178,9 @@ impl RowStore {
             || !self.files_to_rewrite(&ledger, false).is_empty()
     }
 
-    /// A file's versions can all replace earlier ones for good once its newest epoch is the oldest kept.
+    /// Estimates whether pruning would drop enough versions to be worth its time. Once every epoch
+    /// before a file's newest has expired, each version in that file may have made an older one
+    /// needless.
     fn is_pruning_due(&self, ledger: &Ledger, horizon_at: HorizonAt) -> bool {
         let (kept, last) = (ledger.garbage.readable(), &ledger.last_pruning);
         let old = ledger.versions.saturating_sub(ledger.nodes.into());
@@ -212,7 +216,8 @@ impl RowStore {
             (ledger.nodes, ledger.garbage.readable().clone())
         };
         while self.evict_replaced(kept.horizon(), &kept) {}
-        // Nearly every version is asked about at one of these few epochs.
+        // Nearly every look-up of the window's start is for one of these few epochs, so they are worked
+        // out once.
         let horizons = kept.pins().iter().copied().chain([kept.horizon()]);
         let horizons = Vec::from_iter(horizons.map(|epoch| (epoch, horizon_at(epoch))));
         let horizon_at = &|epoch| match horizons.binary_search_by_key(&epoch, |it| it.0) {
@@ -251,8 +256,8 @@ impl RowStore {
         ledger.keep_only(&self.index, slot, |at| stays[at]);
     }
 
-    /// Whether each of a node's versions must stay. One that is replaced by an unsaved version
-    /// must, as a restart may find the replica without that version.
+    /// For each of a node's versions, whether it must be kept. A version whose successor is not on disk
+    /// yet is always kept, since after a crash it would be the newest again.
     fn needs<'a>(
         &'a self,
         history: History<'a>,

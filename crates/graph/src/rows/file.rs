@@ -69,7 +69,7 @@ impl StoredKey {
     }
 }
 
-/// The sizes of things in one file.
+/// The sizes of the cells, keys and blocks in one file.
 #[derive(Clone, Copy)]
 pub(super) struct Shape {
     pub cell_bytes: usize,
@@ -174,7 +174,8 @@ impl RowFile {
         cells.map(|(location, bytes)| self.check(location, bytes)).collect()
     }
 
-    /// Reads a cell if the kernel has it cached. Otherwise it has the disk start on it, and returns false.
+    /// Reads a cell if the kernel has it cached. Otherwise it starts the disk read without waiting for
+    /// it, and returns false.
     fn read_or_request(&self, location: Location, cell: &mut [u8]) -> bool {
         #[cfg(target_os = "linux")]
         {
@@ -242,7 +243,7 @@ pub(super) fn read_cells(
     cells.into_iter().try_for_each(|(file, location, cell)| file.read(location, cell))
 }
 
-/// Leaves in `cells` those that it could not read.
+/// Reads cells with direct I/O. Those that it could not read are left in `cells`.
 #[cfg(target_os = "linux")]
 fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>) {
     let reads = cells.iter().map(|&(file, location, _)| {

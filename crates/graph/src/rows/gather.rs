@@ -1,12 +1,13 @@
-//! Finding many rows at once, and lending them to a reader.
+//! Finds many rows at once, and passes them to a reader without copying them.
 //!
-//! A row costs two cache misses in a chain: its node's head in the index, and then the row itself. Usually the
-//! head leads straight to a row in memory. The rows then go through a pipeline, a small group at a time. While
-//! one group is lent, the rows of the next are on their way from memory, and so are the heads of the group after
-//! that. Each kind of prefetch has a short loop of its own, so that its misses in the TLB overlap.
+//! A row costs two cache misses in a chain: its node's entry in the index (its *head*), and then the
+//! row itself. Usually the head leads straight to a row in memory. The rows then go through a pipeline,
+//! a small group at a time. While the reader gets one group, the rows of the next are being prefetched,
+//! and so are the heads of the group after that. Each kind of prefetch has a short loop of its own, so
+//! that its TLB misses overlap.
 //!
-//! Rows as of a time need a search, and rows that are only on disk are best read together. Those are all found
-//! first, and the pipeline then only prefetches and lends them.
+//! Rows as of a time need a search, and rows that are only on disk are best read together. Those are
+//! all found first, and the pipeline then only prefetches them and passes them on.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -38,7 +39,7 @@ pub(crate) struct Gathered<'a> {
     prefetched: usize,
     next: usize,
     misses: Vec<Miss>,
-    /// The cells of the misses, end to end.
+    /// The bytes of the rows that had to be read from disk, end to end.
     fetched: Vec<u8>,
     next_fetched: usize,
 }
@@ -191,7 +192,7 @@ impl<'a> Gathered<'a> {
 
 #[inline(always)]
 fn prefetch_rows(rows: &[(NodeId, Option<&[u8]>)], row_bytes: usize) {
-    // Unless rows are whole lines, each may reach into one more.
+    // A row that is not a whole number of cache lines may straddle one more.
     let lines = row_bytes.min(PREFETCH_BYTES).div_ceil(LINE_BYTES)
         + usize::from(!row_bytes.is_multiple_of(LINE_BYTES));
     for (_, row) in rows {
@@ -265,10 +266,12 @@ impl Lease {
         Ok(())
     }
 
-    /// Calls `each` with every slot's history in turn, and the place in it of the version that answers for
-    /// its time, or else of the newest. A node that was created after that time gets its first version.
+    /// Finds the version of each slot's row that a read as of its time gets, or the newest if there are
+    /// no times. It calls `each` with the slot's history and that version's index in it. A node that
+    /// was created after its time gets its first version.
     ///
-    /// Only the times are searched at first, since the version found is seldom newer than the epoch.
+    /// The search looks only at times. The version that it finds is seldom newer than the reader's
+    /// epoch, and is corrected afterwards if it is.
     #[inline(always)]
     fn search(
         &self,

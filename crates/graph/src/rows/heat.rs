@@ -73,7 +73,8 @@ impl Heat {
     /// Sets the heat that a row from disk needs to stay, after rows of up to `cutoff` have been evicted.
     /// `ran_out` says whether every frame had been taken before that eviction.
     pub fn adjust_admission(&self, cutoff: u8, ran_out: bool) {
-        // If the frames ran out, the rows that came first took them, and not the hottest.
+        // If memory filled up before this eviction, it went to the rows that came first and not to the
+        // hottest, so raise the threshold.
         let last = self.to_stay.load(Relaxed);
         let change = last / 4 + 1;
         let adjusted =

@@ -19,8 +19,9 @@ use crate::{Epoch, NodeId};
 /// A head has room for epochs below this. A row that is written later is found through its history.
 const HEAD_EPOCHS: u64 = (1 << (64 - Frame::BITS)) - 1;
 
-/// An array's length takes this many bits of a word, and its start the rest. So there can be eight
-/// records for each version that a partition may hold, of which growing arrays waste at most three.
+/// A word describes an array of versions: this many bits hold its length, and the rest hold its start.
+/// The start can then address eight records for each version that a partition may hold. Arrays that
+/// grow by doubling waste at most three.
 const LENGTH_BITS: u32 = 31;
 
 const NO_LOCATION: u32 = u32::MAX;
@@ -39,7 +40,8 @@ pub(super) struct Index {
     times: Words,
 }
 
-/// A range of records. It has room for the next power of two.
+/// The range of records that holds one node's versions. Its room is its length rounded up to a power of
+/// two.
 #[derive(Clone, Copy)]
 pub(super) struct Array {
     start: u64,
@@ -150,7 +152,8 @@ impl<'a> History<'a> {
         if let Some(times) = self.index.times.run(start, length as usize).filter(|_| length > 0) {
             return TimeSearch { times, time, place: 0, left: length };
         }
-        // The node has no array, or one of the few whose times lie in two mappings.
+        // This is the slow path. The node has no array, or is one of the few whose array straddles two
+        // memory mappings.
         let place = count_while(length, |at| self.get(at).time <= time).saturating_sub(1);
         TimeSearch { times: &[], time, place, left: 1 }
     }
@@ -161,7 +164,7 @@ impl<'a> History<'a> {
         Some((at, self.get(at))).filter(|(_, version)| version.stamp == stamp)
     }
 
-    /// Asks for the version at a place.
+    /// Prefetches the version at an index.
     #[inline(always)]
     pub fn prefetch_version(&self, at: u32, fetch: &mut Prefetcher<'_, 'a>) {
         let record = self.index.records.word(2 * self.array.record(at));
@@ -207,7 +210,7 @@ impl<'a> TimeSearch<'a> {
         self.left -= half;
     }
 
-    /// Asks for what [`TimeSearch::finish`] reads.
+    /// Prefetches what [`TimeSearch::finish`] reads.
     #[inline(always)]
     pub fn prefetch_rest(&self, fetch: &mut Prefetcher<'_, 'a>) {
         let time = |after: u32| self.times.get((self.place + after) as usize);
@@ -215,7 +218,8 @@ impl<'a> TimeSearch<'a> {
         fetch.add(time(self.left - 1).filter(|_| self.left > 2));
     }
 
-    /// The place of the version that was sought. The search must no longer be wide.
+    /// Takes the last steps, and returns the index of the version that was sought. Call it only once
+    /// [`TimeSearch::is_wide`] is false.
     #[inline(always)]
     pub fn finish(mut self) -> u32 {
         if self.left > 1 {
@@ -256,7 +260,7 @@ impl Index {
         self.heads.prefetch(2 * u64::from(slot));
     }
 
-    /// Fetches the histories of a few hundred nodes into the cache together, from either end.
+    /// Prefetches both ends of the histories of a few hundred nodes.
     pub fn prefetch_histories(&self, slots: impl Iterator<Item = u32> + Clone) {
         prefetch_all(slots.clone(), |slot, fetch| self.prefetch_node(slot, fetch));
         let arrays = slots.map(|slot| self.array(slot)).filter(|array| array.length > 0);
@@ -274,7 +278,7 @@ impl Index {
         self.heads.word(2 * u64::from(slot)).map_or(std::ptr::null(), std::ptr::from_ref)
     }
 
-    /// Asks for what [`Index::history`] reads.
+    /// Prefetches what [`Index::history`] reads.
     #[inline(always)]
     pub fn prefetch_node<'a>(&'a self, slot: u32, fetch: &mut Prefetcher<'_, 'a>) {
         fetch.add(self.heads.word(2 * u64::from(slot)));
@@ -323,7 +327,8 @@ impl Index {
         }
     }
 
-    /// Adds a node's newest version, and returns the array that readers must leave.
+    /// Adds a node's newest version. If its array had to move, returns the old one, which may be reused
+    /// only after present readers have finished.
     pub fn push(&self, heap: &mut Heap, slot: u32, version: Version) -> Option<Array> {
         let history = self.history(slot);
         let Array { start, length } = history.array;
@@ -337,7 +342,8 @@ impl Index {
         None
     }
 
-    /// Replaces a node's history, and returns the array that readers must leave.
+    /// Replaces a node's history. Returns the old array, which may be reused only after present readers
+    /// have finished.
     pub fn replace(&self, heap: &mut Heap, slot: u32, versions: &[Version]) -> Option<Array> {
         let old = self.history(slot).array;
         if let Some(&newest) = versions.last() {

@@ -47,8 +47,8 @@ impl Lease {
         unsafe { self.store.arena.frames.get(frame) }
     }
 
-    /// Calls `each` with the place and the [checked](Lease::checked) row of each of some slots' versions,
-    /// which must all be in memory.
+    /// For some slots and versions, which must all be in memory, calls `each` with the index and the
+    /// row of each, after [checking](Lease::checked) it.
     pub(super) fn check_all<E: From<Damage>>(
         &self,
         versions: &[(u32, Version)],

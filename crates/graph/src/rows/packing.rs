@@ -8,9 +8,11 @@ use std::ops::Range;
 
 use crate::machine::{Frames, HUGE_PAGE_BYTES};
 
-/// The need is the most frames that were in use during this many calls, and up to as many before them.
+/// The number of frames that are needed is taken as the most that were in use during the present period
+/// and the one before. A period is this many calls.
 const CALLS_A_PERIOD: u32 = 60;
-/// Packing is due when it would give back one frame in this many, and at least `LEAST_GAIN_BYTES`.
+/// Packing is due when it would give back at least the frames divided by this, and at least
+/// `LEAST_GAIN_BYTES`.
 const GAIN_SHARE: u32 = 32;
 const LEAST_GAIN_BYTES: usize = 2 * HUGE_PAGE_BYTES;
 /// One call looks at this many nodes at most.
@@ -39,7 +41,8 @@ impl Packing {
         let gain = frames.last().saturating_sub(need);
         let is_worth =
             gain > need / GAIN_SHARE && gain as usize * frames.row_bytes >= LEAST_GAIN_BYTES;
-        // A crowded store keeps some frames free on purpose, and will soon fill them.
+        // A store that is short of memory keeps some frames free on purpose, and will soon fill them,
+        // so it is not packed.
         let first = self.next_slot.or((is_worth && !is_crowded).then_some(0))?;
         let nodes = nodes();
         let end = nodes.min(first.saturating_add(SLOTS_A_CALL));

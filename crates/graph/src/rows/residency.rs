@@ -119,7 +119,8 @@ impl RowStore {
             true => self.heat.start_counting(self.ledger.lock().nodes),
             false => self.heat.stop_counting(),
         }
-        // Frames above the capacity must all go before their pages can be given back.
+        // Memory can be returned to the kernel only from the end, so every row in a frame above the
+        // capacity must go.
         let capacity = self.arena.capacity();
         let over = self.arena.frames.last().saturating_sub(capacity) as usize;
         if over > (capacity / SLACK) as usize
@@ -159,8 +160,8 @@ impl RowStore {
         true
     }
 
-    /// Evicts about `count` saved rows for which `test` holds of the slot and the frame's number. It goes
-    /// round the slots at most once, from where it last stopped.
+    /// Evicts about `count` rows that are on disk too, and whose slot and frame number pass `test`. It
+    /// goes round the slots at most once, from where it last stopped.
     fn evict_where(self: &Arc<Self>, mut count: u32, test: impl Fn(u32, u32) -> bool) {
         let (nodes, mut hand) = {
             let ledger = self.ledger.lock();
@@ -198,7 +199,8 @@ impl RowStore {
         self.arena.frames.used() - ledger.garbage.frames()
     }
 
-    /// The heat below which the coldest rows in memory lie, by a sample. It also ages the counts.
+    /// Estimates from a sample how often the least read rows in memory have been read. It also halves
+    /// all counts when that is due.
     fn cold_heat(&self) -> u8 {
         let (nodes, seed) = {
             let ledger = self.ledger.lock();

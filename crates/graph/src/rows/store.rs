@@ -135,8 +135,9 @@ impl RowStore {
         }
     }
 
-    /// Drops the rows that the files still hold of earlier nodes in each slot. It takes the slots with
-    /// the epoch at which their present node was created, which for a vacant slot is the greatest.
+    /// A slot may have been reused, and the files may still hold rows of its earlier nodes. This drops
+    /// those. `births` gives each slot with the epoch at which its present node was created, or the
+    /// greatest epoch if it is vacant.
     pub fn forget_earlier_nodes(&self, births: impl Iterator<Item = (u32, Epoch)>) {
         let ledger = &mut *self.ledger.lock();
         for (slot, born) in births.filter(|&(_, born)| born > Epoch::IMPORT) {

@@ -78,10 +78,11 @@ impl Step {
         from..=next.map_or(i64::MAX, |next| self.ceiling(next.time).saturating_sub(1))
     }
 
-    /// Whether a read as of `horizon` or later can return a version that `next` has replaced.
+    /// Whether a version that `next` has replaced can still be returned by a read as of `horizon` or
+    /// later.
     ///
-    /// A node's first row counts even if it was replaced at once, for as long as its own time is in the
-    /// window, because the ends of a labelled edge may ask for it.
+    /// A node's first row is kept for as long as its time is in the window, even if it was replaced at
+    /// once. A link loader reads that row for a node that was created at the time of the labelled edge.
     pub fn shows(self, version: &Version, next: &Version, horizon: i64) -> bool {
         let range = self.range(version, Some(next));
         (!range.is_empty() && horizon <= *range.end())

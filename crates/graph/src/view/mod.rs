@@ -122,7 +122,8 @@ impl View {
         Ok(())
     }
 
-    /// The first step of every kernel: checks the handles, and gives their slots to the rest.
+    /// Checks that the nodes exist here, and calls `rest` with their slots. Every kind of read begins
+    /// with this.
     #[inline(always)]
     fn with_slots(
         &self,

@@ -1,7 +1,8 @@
-//! Reading the entries that were picked from a block of lists.
+//! Reads the sampled entries, or *picks*, of a block of lists.
 //!
-//! Whether an entry lies in its stripe or in its tail is as random as the draw, so picking does not branch on
-//! that. Every pick first gets an entry of the stripe, and those that lie in tails are corrected afterwards.
+//! Whether a sampled entry lies in the stripe or in the list's tail is unpredictable, so a branch on
+//! that would often be mispredicted. Instead, every pick first reads some entry of the stripe, and
+//! those that really lie in tails are corrected afterwards.
 
 use super::spans::Span;
 use crate::lists::entries::Entry;
@@ -10,7 +11,8 @@ use crate::lists::tails::Tails;
 use crate::machine::{prefetch, prefetch_all};
 use crate::{EdgeData, Handle, Schema};
 
-/// The most picks that wait to be read. Their lines stay in the core's own cache.
+/// The most picks that are collected before they are read. Their cache lines then fit in the core's own
+/// cache.
 const CAPACITY: usize = 2048;
 /// How many picks lie between the prefetch of a neighbor and its use.
 const AHEAD: usize = 64;
@@ -30,8 +32,8 @@ pub(super) struct Picks<'a> {
     /// The first `count` say where each pick's entry is, unless that is in a tail.
     entries: Vec<Entry<'a>>,
     count: usize,
-    /// The first `noted_count` are the picks that need more: those in tails, or all if their
-    /// attributes or ids are wanted.
+    /// The first `noted_count` of these are the picks that need a second look: those in tails, or all
+    /// of them if attributes or edge ids are wanted.
     noted: Vec<Pick>,
     noted_count: usize,
     wants_values: bool,

@@ -80,14 +80,12 @@ impl View {
         Rows { as_of: Some(times), ..self.rows(nodes) }
     }
 
-    /// For each node, the range of times for which [`View::rows_as_of`] gives the same version as for its
-    /// time. The range ends at `Time::MAX` if this epoch has no later version.
+    /// For each node, the range of times for which [`View::rows_as_of`] gives the same version as for
+    /// its time. The range ends at `Time::MAX` if this epoch has no later version.
     ///
-    /// The start of a range is the same on every replica, and names the version for all times below the
-    /// clock. It is after the node's time only if the node had not been created by then.
-    ///
-    /// # Panics
-    /// If there are not as many times as nodes.
+    /// The start of a range is the same on every replica, so a client can use it to identify the
+    /// version, for any time before the clock. The start is later than the node's time only if the node
+    /// had not been created by then.
     pub fn row_ranges(
         &self,
         nodes: &[Handle],
@@ -118,7 +116,7 @@ impl View {
         self.some_row_versions(node, horizon, 0..usize::MAX, each)
     }
 
-    /// Lends a stretch of [`View::row_versions`]. The rows outside it are not read.
+    /// As [`View::row_versions`], for only some of the versions. The rows of the others are not read.
     pub fn some_row_versions(
         &self,
         node: Handle,

@@ -16,7 +16,7 @@ use crate::{NodeId, ReadError, Time};
 /// The most nodes in a block.
 pub(super) const BLOCK: usize = 256;
 
-/// A run of one node's entries.
+/// The part of one node's list that a read may see.
 pub(super) struct Span<'a> {
     pub list: List<'a>,
     pub id: NodeId,
@@ -108,7 +108,8 @@ impl<'a> Spans<'a> {
             span.begin_at(expired.min(span.list.len));
         }
 
-        // A cut that is out of date is seldom more than an entry or two behind, so the search begins there.
+        // A remembered start of the window that is out of date is seldom more than an entry or two
+        // behind, so the search begins there.
         let doubtful = || unknown.iter().map(|at| &found[at]);
         prefetch_all(doubtful(), |span, fetch| span.list.prefetch_first(span.first, fetch));
         searches.clear();
