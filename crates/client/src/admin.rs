@@ -3,10 +3,9 @@
 //! They need no graph and no map, only one server that answers. Each is safe to repeat, so servers
 //! are asked one after another, without waiting long for any, until one gives a good answer.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use shoal_protocol::hedging::Hedged;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 pub use shoal_protocol::proto::PlanRestoreReply as RestorePlan;
 use shoal_protocol::proto::admin_client::AdminClient;
@@ -17,8 +16,7 @@ use shoal_protocol::proto::{
 };
 pub use shoal_protocol::status::*;
 use shoal_protocol::{Channel, Dialer, Error, ServerId};
-use shoal_scheduler::Attempts;
-use tokio::time::sleep_until;
+use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Status};
 
 use crate::channels::Channels;
@@ -145,24 +143,15 @@ impl Admin {
         good: fn(&T) -> bool,
     ) -> Result<T, Error> {
         self.channels.runtime()?.block_on(async {
-            let (count, mut calls) = (self.servers.len(), FuturesUnordered::new());
-            let mut attempts = Attempts::among(count, NEXT_SERVER_AFTER, Instant::now());
+            let call = async |at: usize| (at, ask(self.servers[at].1.clone()).await);
+            let ask_each = || (0..self.servers.len()).map(&call);
+            let mut calls = Hedged::new(ask_each(), NEXT_SERVER_AFTER, TIMEOUT);
+            // Each server is asked once, and once more if one hangs up, as it does when it restarts.
+            let mut second_turn = Some(ask_each());
             let (mut deadline, mut answer, mut refusal) = (Instant::now() + TIMEOUT, None, None);
             let mut cause = "all are silent".to_owned();
-            // Each server is asked once, and once more if one hangs up, as it does when it restarts.
-            let mut turns = 1;
-            while Instant::now() < deadline {
-                let unasked = Some(attempts.sent()).filter(|&sent| sent < turns * count);
-                let unasked = unasked.map(|sent| sent % count);
-                let next = attempts.next(Instant::now(), |_| unasked);
-                calls.extend(next.map(async |at| (at, ask(self.servers[at].1.clone()).await)));
-                let (at, reply) = tokio::select! {
-                    call = calls.next(), if !calls.is_empty() || attempts.sent() == turns * count => {
-                        if let Some(call) = call { call } else { break }
-                    }
-                    () = sleep_until(deadline.min(attempts.next_at()).into()) => continue,
-                };
-                attempts.failed(at, Instant::now());
+            while let Ok(Some((at, reply))) = timeout_at(deadline, calls.next()).await {
+                calls.failed();
                 let address = &self.servers[at].0;
                 match reply.map_err(|status| (Error::from_status(&status), status)) {
                     Ok(reply) if good(&reply) => return Ok(reply),
@@ -174,7 +163,9 @@ impl Admin {
                     Err((Some(error), _)) => return Err(error),
                     Err((None, status)) => {
                         cause = format!("{address}: {}", status.message());
-                        turns = if never_connected(&status) { turns } else { 2 };
+                        if !never_connected(&status) {
+                            calls.extend(second_turn.take().into_iter().flatten());
+                        }
                     }
                 }
             }

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use shoal_protocol::hedging::Attempts;
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, GRAPH_HEADER, MARK_HEADER, ServerId, proto};
-use shoal_scheduler::Attempts;
 use shoal_types::Epoch;
 use tonic::{Request, Response, Status};
 

@@ -9,6 +9,7 @@ pub mod edge_data;
 mod error;
 pub mod frames;
 pub mod handles;
+pub mod hedging;
 pub mod history;
 pub mod limits;
 mod map;

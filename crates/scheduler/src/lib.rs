@@ -19,9 +19,7 @@
 //! | sparing a host whose trainers are behind | `hosts` |
 //! | which of a process's batches gets its link | `window` |
 //! | the message of a read that ran out of time | `round::timeout` |
-//! | hedging a write, or any other request that one server answers | `attempts` |
 
-mod attempts;
 mod call;
 mod evidence;
 mod health;
@@ -33,7 +31,6 @@ mod round;
 mod step;
 mod window;
 
-pub use attempts::Attempts;
 pub use call::Ask;
 pub use health::{Health, Location};
 pub use lag::Lag;

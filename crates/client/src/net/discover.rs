@@ -4,10 +4,10 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
+use shoal_protocol::hedging::Attempts;
 use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH, check_graph_name};
 use shoal_protocol::reads::{Reply, Request};
 use shoal_protocol::{ClusterMap, Dialer, Error};
-use shoal_scheduler::Attempts;
 use shoal_types::Schema;
 
 use super::link::{self, Link};

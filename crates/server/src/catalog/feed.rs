@@ -9,9 +9,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::stream::{BoxStream, FuturesUnordered};
+use futures::stream::BoxStream;
 use rand::seq::{IteratorRandom, SliceRandom};
 use shoal_catalog::States;
+use shoal_protocol::hedging::Hedged;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::member::BEAT;
@@ -135,15 +136,14 @@ impl Feeder {
         state: &States,
         changed: Instant,
     ) -> Option<Source> {
-        let mut calls = FuturesUnordered::new();
-        for address in candidates {
-            calls.push(self.open(address, state, changed));
-            if let Ok(Some(Some(source))) = timeout(LATE, calls.next()).await {
-                return Some(source);
+        let open = |address| self.open(address, state, changed);
+        let mut calls = Hedged::new(candidates.into_iter().map(open), LATE, GRACE);
+        loop {
+            match calls.next().await? {
+                Some(source) => return Some(source),
+                None => calls.failed(),
             }
         }
-        let late = calls.filter_map(std::future::ready);
-        timeout(GRACE, std::pin::pin!(late).next()).await.ok()?
     }
 
     async fn open(&self, address: String, state: &States, changed: Instant) -> Option<Source> {

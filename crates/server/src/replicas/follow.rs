@@ -12,11 +12,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use shoal_catalog::{Log, State, WriteId, WriteRecord};
 use shoal_graph::{ApplyError, BrokenInvariant, Part, Replica, StoreError};
 use shoal_protocol::ServerId;
+use shoal_protocol::hedging::Hedged;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -189,16 +188,11 @@ impl<'a> Follower<'a> {
         let first = *question.writes.first()?;
         let mut peers = replicas.peers_of(state, partition);
         peers.sort_by_key(|&peer| Some(peer) != self.helper);
-        let ask = |(turn, peer)| {
+        let ask = |peer| {
             let question = question.clone();
-            async move {
-                if turn > 0 {
-                    sleep(FETCH_HEDGE * turn).await;
-                }
-                (peer, replicas.ask(graph, peer, question).await)
-            }
+            async move { (peer, replicas.ask(graph, peer, question).await) }
         };
-        let mut answers: FuturesUnordered<_> = (0..).zip(peers).map(ask).collect();
+        let mut answers = Hedged::new(peers.into_iter().map(ask), FETCH_HEDGE, FETCH_TIMEOUT);
         let (mut deadline, mut checkpoint) = (Instant::now() + FETCH_TIMEOUT, None);
         loop {
             let name = PartName { write: first, partition };
