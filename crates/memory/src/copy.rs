@@ -62,14 +62,20 @@ pub unsafe fn stream(source: *const u8, target: *mut u8, bytes: usize) {
     }
 }
 
-/// Starts to bring a line into the cache.
+/// Starts to fetch the cache line at `address`, which need not be valid.
 #[inline(always)]
-pub fn prefetch(_address: *const u8) {
+pub fn prefetch<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch reads nothing, whatever the address.
+    // SAFETY: a prefetch is a hint. It never faults, and every x86-64 has the instruction.
     unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
     }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: as above.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    let _ = address;
 }
 
 /// Reads a byte and discards it, which waits for its line.

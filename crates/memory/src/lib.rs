@@ -23,6 +23,7 @@ mod subset;
 
 pub use ahead::{fetch_ahead, fetched_ahead};
 pub use array::{Array, Destination, Region};
+pub use copy::prefetch;
 pub use limits::{Memory, memory_bytes};
 pub use mapping::HUGE_PAGE_BYTES;
 pub use matrix::Matrix;

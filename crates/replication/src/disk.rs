@@ -3,7 +3,7 @@
 //! Every write is durable when it returns, so there is no separate sync to forget. A simulation
 //! replaces the whole of it.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -11,6 +11,8 @@ use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+
+use crate::durable::{replace_file, sync_parent};
 
 /// Durable storage for one member. After an error or a power loss, an `append` may have left any
 /// part of its bytes, and a `replace` the old contents or the new.
@@ -73,20 +75,7 @@ impl Disk for Folder {
     }
 
     fn replace(&self, name: &str, contents: Bytes) -> BoxFuture<'static, io::Result<()>> {
-        self.on_file(name, move |path| {
-            let draft = path.with_extension("draft");
-            let written = File::create(&draft).and_then(|mut file| {
-                file.write_all(&contents)?;
-                file.sync_all()
-            });
-            if written.is_err() {
-                // On a full disk, the half-written draft would hold the last free bytes.
-                fs::remove_file(&draft).ok();
-            }
-            written?;
-            fs::rename(&draft, path)?;
-            sync_parent(path)
-        })
+        self.on_file(name, move |path| replace_file(path, &contents))
     }
 
     fn append(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
@@ -100,10 +89,6 @@ impl Disk for Folder {
     fn disk_id(&self) -> u64 {
         self.disk_id
     }
-}
-
-fn sync_parent(path: &Path) -> io::Result<()> {
-    path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }
 
 fn at(path: &Path, error: io::Error) -> io::Error {

@@ -18,12 +18,14 @@
 //! | `network`, `handler`, `wire` | send Raft's messages, answer them, and encode them |
 //! | `member`, `report` | the state that those modules share, and the status that the user sees |
 //! | `store` | the log and the snapshot on disk |
+//! | [`durable`] | replaces a file atomically, for the store and for the rest of a server |
 //!
 //! The user supplies a [`StateMachine`], a [`Transport`] and a [`Disk`], and holds a [`Group`]. Time comes
 //! from tokio and random numbers from [`Config::seed`], so a simulation can run all of it.
 
 mod config;
 mod disk;
+pub mod durable;
 mod error;
 mod founding;
 #[cfg(feature = "fuzzing")]

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shoal_catalog::ClusterId;
 use shoal_protocol::version::Versions;
+use shoal_replication::durable::replace_file;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Space;
@@ -74,7 +75,7 @@ struct Versioned {
 pub(crate) struct DataFolder {
     path: PathBuf,
     /// The folder itself. The lock ends with the process, however that ends.
-    locked: File,
+    _locked: File,
 }
 
 impl DataFolder {
@@ -97,7 +98,7 @@ impl DataFolder {
         if let Some(parent) = path.parent().and_then(|parent| File::open(parent).ok()) {
             parent.sync_all().map_err(failed)?;
         }
-        Ok(Self { path, locked })
+        Ok(Self { path, _locked: locked })
     }
 
     pub fn path(&self) -> &Path {
@@ -183,13 +184,9 @@ impl DataFolder {
 
     /// Durably replaces a file with a line of JSON and a line with its checksum.
     fn write(&self, name: &str, json: serde_json::Value) -> io::Result<()> {
-        let (json, path) = (json.to_string(), self.path.join(name));
-        let draft = path.with_extension("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        self.locked.sync_all()
+        let json = json.to_string();
+        let contents = format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()));
+        replace_file(&self.path.join(name), contents.as_bytes())
     }
 
     /// Finds out whether the disk takes a write, and leaves nothing behind.
@@ -240,7 +237,7 @@ mod tests {
     #[test]
     fn a_folder_of_an_earlier_release_is_refused() {
         let dir = tempfile::tempdir().unwrap();
-        let folder = DataFolder { path: dir.path().to_owned(), locked: File::open(&dir).unwrap() };
+        let folder = DataFolder { path: dir.path().to_owned(), _locked: File::open(&dir).unwrap() };
         folder.write(IDENTITY, json!({ "version": 1 })).unwrap();
         let refusal = folder.version();
         assert!(matches!(refusal, Err(StartError::FolderVersion { found: 1, .. })));

@@ -65,12 +65,6 @@ impl Timed {
         };
         to.saturating_sub(from) > ticks.max(1)
     }
-
-    /// The start of the row step that holds `time`.
-    #[inline]
-    pub fn step_start(&self, time: Time) -> Time {
-        time.saturating_sub(time.rem_euclid(self.row_step))
-    }
 }
 
 /// What a timestamp counts.

@@ -10,10 +10,11 @@
 //! A replica is never repaired in place. Its successor is built beside it and renamed to a number that
 //! was never used, so a compaction that is still running in the old folder can do no harm.
 
-use std::fs::{self, File};
+use std::fs::{self};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use shoal_replication::durable::sync_parent;
 use shoal_types::{GraphId, PartitionId};
 
 /// The folder of one partition. All its methods that touch the disk block.
@@ -95,9 +96,4 @@ pub(crate) fn create(dir: &Path) -> io::Result<()> {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
         _ => sync_parent(dir),
     }
-}
-
-/// Makes the name of a file or folder survive a loss of power.
-pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
-    path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
 }

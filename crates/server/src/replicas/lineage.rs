@@ -7,17 +7,18 @@
 //! checkpoint holds an epoch that the catalog has lost. Such a replica is copied again from a peer, and
 //! its files are deleted only after that has succeeded.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs::{self};
+use std::io::{self};
 use std::path::{Path, PathBuf};
 
 use shoal_catalog::State;
 use shoal_graph::{Epoch, Manifest};
 use shoal_protocol::history::{BranchId, Lineage};
+use shoal_replication::durable::{replace_file, sync_parent};
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::folder::{Home, sync_parent};
+use super::folder::Home;
 use super::messages::{decode, encode};
 use super::{Disk, Ports};
 
@@ -97,10 +98,5 @@ fn read(path: &Path) -> io::Result<Option<Lineage>> {
 }
 
 fn write(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let draft = path.with_extension("draft");
-    let mut file = File::create(&draft)?;
-    file.write_all(&[contents, &xxh3_64(contents).to_le_bytes()].concat())?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    sync_parent(path)
+    replace_file(path, &[contents, &xxh3_64(contents).to_le_bytes()].concat())
 }

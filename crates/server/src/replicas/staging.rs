@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use shoal_graph::{FileEntry, Manifest, StoreError};
+use shoal_replication::durable::sync_parent;
 
 use super::folder;
 
@@ -99,6 +100,6 @@ impl Staging {
         }
         fs::rename(&self.dir, to)?;
         let _ = fs::remove_file(to.join(EXPECTED));
-        folder::sync_parent(to)
+        sync_parent(to)
     }
 }

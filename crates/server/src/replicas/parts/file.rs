@@ -16,13 +16,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shoal_catalog::{Time, WriteId};
+use shoal_replication::durable::sync_parent;
 use shoal_types::PartitionId;
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, Unaligned};
 
 use super::{PartName, SealedPart};
-use crate::replicas::{Disk, folder};
+use crate::replicas::Disk;
 
 const MAGIC: [u8; 4] = *b"SHpl";
 const VERSION: u32 = 1;
@@ -102,7 +103,7 @@ impl PartFile {
         let file = File::options().read(true).write(true).create_new(true).open(&path)?;
         let header = Checked::new(Header { magic: MAGIC, version: VERSION.into() });
         let made = file.write_all_at(header.as_bytes(), 0);
-        if let Err(error) = made.and_then(|()| folder::sync_parent(&path)) {
+        if let Err(error) = made.and_then(|()| sync_parent(&path)) {
             let _ = std::fs::remove_file(&path);
             return Err(error);
         }
