@@ -34,7 +34,7 @@ pub struct Time(pub u64);
 impl Time {
     /// The time `duration` later.
     #[must_use]
-    pub fn after(self, duration: Duration) -> Self {
+    pub(crate) fn after(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(micros(duration)))
     }
 

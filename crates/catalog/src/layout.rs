@@ -97,7 +97,7 @@ impl Layout {
     }
 
     /// Whether a server can be given a replica or made a member of the catalog.
-    pub fn is_available(&self, server: ServerId) -> bool {
+    pub(crate) fn is_available(&self, server: ServerId) -> bool {
         self.servers.get(&server).is_some_and(Server::is_available)
     }
 
@@ -107,7 +107,7 @@ impl Layout {
     }
 
     /// Whether two servers may fail together.
-    pub fn share_a_zone(&self, one: ServerId, other: ServerId) -> bool {
+    pub(crate) fn share_a_zone(&self, one: ServerId, other: ServerId) -> bool {
         self.zone(one).is_some_and(|zone| self.zone(other) == Some(zone))
     }
 

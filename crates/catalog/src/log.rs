@@ -105,7 +105,7 @@ impl Log {
     }
 
     /// The newest epoch.
-    pub fn newest(&self) -> Epoch {
+    pub(crate) fn newest(&self) -> Epoch {
         Epoch(self.base.0 + self.records.len() as u64)
     }
 

@@ -41,12 +41,12 @@ impl Placement {
     }
 
     /// Whether a server has a replica, or is building one.
-    pub fn is_held_by(&self, server: ServerId) -> bool {
+    pub(crate) fn is_held_by(&self, server: ServerId) -> bool {
         self.holders().any(|holder| holder == server)
     }
 
     /// The replicas as they will be once the move, if any, is finished.
-    pub fn future(&self) -> impl Iterator<Item = ServerId> + '_ {
+    pub(crate) fn future(&self) -> impl Iterator<Item = ServerId> + '_ {
         self.holders()
             .filter(|&server| self.moving.is_none_or(|moving| moving.from != Some(server)))
     }

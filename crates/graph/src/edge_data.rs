@@ -21,7 +21,7 @@ pub struct EdgeData {
 
 impl EdgeData {
     /// Whether it has just the schema's columns, for this many entries.
-    pub fn fits(&self, entries: usize, schema: &Schema) -> bool {
+    pub(crate) fn fits(&self, entries: usize, schema: &Schema) -> bool {
         self.times.len() == if schema.timed.is_some() { entries } else { 0 }
             && self.ids.len() == if schema.edge_ids { entries } else { 0 }
             && Some(self.attrs.len()) == entries.checked_mul(schema.attr_bytes())
@@ -37,7 +37,7 @@ impl EdgeData {
     }
 
     /// Appends all the values of `other`.
-    pub fn append(&mut self, other: &Self) {
+    pub(crate) fn append(&mut self, other: &Self) {
         self.times.extend_from_slice(&other.times);
         self.attrs.extend_from_slice(&other.attrs);
         self.ids.extend_from_slice(&other.ids);
@@ -51,7 +51,7 @@ impl EdgeData {
     }
 
     /// The size of all its values.
-    pub fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         size_of_val(&self.times[..]) + self.attrs.len() + size_of_val(&self.ids[..])
     }
 }

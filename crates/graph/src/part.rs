@@ -57,7 +57,7 @@ pub struct Contingent {
 
 impl Part {
     /// The version of the encoding of a part that has no [`Contingent`].
-    pub const VERSION: u8 = 2;
+    pub(crate) const VERSION: u8 = 2;
 
     /// Whether it changes nothing.
     pub fn is_empty(&self) -> bool {

@@ -14,7 +14,7 @@ pub struct Share {
 
 impl Share {
     /// The whole import.
-    pub const ALL: Self = Self { number: 1, of: 1 };
+    pub(crate) const ALL: Self = Self { number: 1, of: 1 };
 
     pub(crate) fn holds(self, partition: PartitionId) -> bool {
         partition.0 % self.of == self.number - 1

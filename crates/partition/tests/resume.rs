@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use common::{Steps, build, generated, is_empty, manifests, skewed};
-use shoal_partition::source::{EdgeRun, Memory, NodeRun, Shape, Source};
+use shoal_partition::source::{EdgeSink, Memory, NodeSink, Shape, Source};
 use shoal_partition::{Options, Plan, Result, Silent, Step};
 use shoal_workload::Shape::{Flat, Payments};
 
@@ -82,18 +82,10 @@ impl Source for Fickle {
     fn identity(&self) -> Option<u64> {
         None
     }
-    fn read_nodes(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         self.now().read_nodes(chunk, each)
     }
-    fn read_edges(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()> {
         self.now().read_edges(chunk, each)
     }
 }

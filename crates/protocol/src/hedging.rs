@@ -48,11 +48,6 @@ impl<T: Copy + PartialEq> Attempts<T> {
         self.next_at
     }
 
-    /// The servers that have a copy and have not answered.
-    pub fn waiting(&self) -> &[T] {
-        &self.waiting
-    }
-
     /// How many copies have been sent.
     pub fn sent(&self) -> usize {
         self.sent
@@ -163,7 +158,7 @@ mod tests {
         assert_eq!(attempts.next_in_turn(3, now + DELAY), Some(1));
         attempts.failed(1, now + DELAY);
         assert_eq!(attempts.next_in_turn(3, now + DELAY), Some(2));
-        assert_eq!(attempts.waiting(), [0, 2]);
+        assert_eq!(attempts.waiting, [0, 2]);
     }
 
     #[test]

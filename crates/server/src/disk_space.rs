@@ -18,7 +18,7 @@ impl Space {
 
     /// The space on the file system that holds `path`.
     #[allow(clippy::useless_conversion, reason = "the widths differ between platforms")]
-    pub fn of(path: &Path) -> io::Result<Self> {
+    pub(crate) fn of(path: &Path) -> io::Result<Self> {
         // This goes through the C library, unlike `rustix`, so that the fault tests can imitate a full disk.
         let disk = nix::sys::statvfs::statvfs(path)?;
         let bytes = |blocks: u64| blocks.saturating_mul(disk.fragment_size().into());

@@ -5,13 +5,10 @@
 //! of several can take a [`Share`] of the batches, and leave its verdicts among the logs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::path::Path;
-use std::str::FromStr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Context, Result, ensure};
 use shoal_balance::Piece;
 use shoal_types::Dtype;
 use shoal_workload::{Graph, Seeds};
@@ -19,39 +16,7 @@ use shoal_workload::{Graph, Seeds};
 use crate::logs::{Log, Run, Verdict};
 use crate::plan::BATCH_SIZE;
 use crate::recompute::{Case, Written, recompute};
-
-/// One of several equal parts of a run's batches, written as `2/8`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Share {
-    /// How many parts there are.
-    pub count: u32,
-    /// Which this is, from zero.
-    pub index: u32,
-}
-
-impl Share {
-    /// Every batch.
-    pub const ALL: Self = Self { count: 1, index: 0 };
-
-    /// Its part of `total` items.
-    fn of(self, total: usize) -> Range<usize> {
-        let start = |index: u32| total * index as usize / self.count as usize;
-        start(self.index)..start(self.index + 1)
-    }
-}
-
-impl FromStr for Share {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let numbers =
-            text.split_once('/').and_then(|(nth, count)| nth.parse().ok().zip(count.parse().ok()));
-        match numbers {
-            Some((nth, count)) if (1..=count).contains(&nth) => Ok(Self { count, index: nth - 1 }),
-            _ => bail!("write a share as 1/8, 2/8 and so on up to 8/8"),
-        }
-    }
-}
+use crate::share::Share;
 
 impl Run {
     /// Verdicts that together cover every batch, if there are such.

@@ -20,14 +20,16 @@ mod plan;
 mod recompute;
 mod report;
 pub mod roles;
+mod share;
 pub mod tcp;
 mod time;
 mod timed;
 
-pub use check::{Share, check};
+pub use check::check;
 pub use conductor::conduct;
 pub use local_run::LocalRun;
 pub use plan::{PhaseKind, Plan, SeedKind, Size, Writes};
 pub use report::{Report, timeline};
+pub use share::Share;
 pub use time::Moment;
 pub use timed::Timed;

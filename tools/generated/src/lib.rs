@@ -8,7 +8,9 @@ use std::ops::Range;
 use rayon::prelude::*;
 use shoal_graph::EdgeData;
 use shoal_partition::Result;
-use shoal_partition::source::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
+use shoal_partition::source::{
+    EdgeColumns, EdgeRun, EdgeSink, NodeRun, NodeSink, Place, Shape, Source,
+};
 use shoal_types::Dtype;
 use shoal_workload::{Graph, Node, Timeline};
 use xxhash_rust::xxh3::xxh3_64;
@@ -48,11 +50,7 @@ impl Source for Generated {
         Some(xxh3_64(format!("{:?}", self.0.spec()).as_bytes()))
     }
 
-    fn read_nodes(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         let rows = range(chunk, self.chunk_nodes(), self.0.spec().nodes);
         let place = Place { file: "generated nodes", row: rows.start };
         let ids: Vec<i64> = self.0.node_ids(rows).collect();
@@ -66,11 +64,7 @@ impl Source for Generated {
         })
     }
 
-    fn read_edges(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()> {
         let rows = range(chunk, CHUNK_EDGES, self.0.spec().edges);
         let place = Place { file: "generated edges", row: rows.start };
         let (src, dst): (Vec<i64>, Vec<i64>) = self.0.edge_ids(rows).unzip();
@@ -120,11 +114,7 @@ impl Source for GeneratedWithTimes {
         Some(self.plain.identity()? ^ xxh3_64(format!("{:?}", self.timeline).as_bytes()))
     }
 
-    fn read_nodes(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         let Some(later) = chunk.checked_sub(self.plain.shape().node_chunks) else {
             let mut first =
                 |run: NodeRun<'_>| each(NodeRun { time: &vec![0; run.ids.len()], ..run });
@@ -143,11 +133,7 @@ impl Source for GeneratedWithTimes {
         })
     }
 
-    fn read_edges(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()> {
         let graph = &self.plain.0;
         let made = self.timeline.edge_data(graph, range(chunk, CHUNK_EDGES, graph.spec().edges));
         let data = EdgeData { times: made.time, attrs: made.attr, ids: made.e_id };

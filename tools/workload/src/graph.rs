@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::payments::Payments;
 use crate::random::{Random, Shuffle, derive};
-use crate::{Version, fill_row, rmat};
+use crate::{Node, Version, fill_row, rmat};
 
 /// How edges are distributed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,13 +87,6 @@ pub enum SpecError {
     #[error("cannot generate rows of {0} features: choose a number in {range:?}", range = Spec::DIM)]
     Dim(u32),
 }
-
-/// A node, by the generator's own number. That number gives away the node's region, so the service
-/// never sees it.
-///
-/// Generated nodes are `0..nodes`. One that a write creates has a number far above them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Node(pub u64);
 
 /// The separate random streams that are derived from the graph's seed.
 #[derive(Clone, Copy)]

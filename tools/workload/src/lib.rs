@@ -8,6 +8,7 @@
 //! This crate depends on no part of the service.
 
 mod graph;
+mod node;
 mod payments;
 pub mod random;
 mod rmat;
@@ -16,7 +17,8 @@ mod seeds;
 mod timeline;
 mod writes;
 
-pub use graph::{Graph, Node, Shape, Spec, SpecError};
+pub use graph::{Graph, Shape, Spec, SpecError};
+pub use node::Node;
 pub use rows::{Version, fill_row};
 pub use seeds::{Pool, Seeds};
 pub use timeline::{EdgeData, RowVersions, Timeline};

@@ -143,7 +143,7 @@ impl Entries {
     }
 
     #[cfg(test)]
-    pub fn of(entries: &[(u64, Time)], width: usize) -> Self {
+    pub(crate) fn of(entries: &[(u64, Time)], width: usize) -> Self {
         let bytes = entries.iter().flat_map(|it| it.0.to_le_bytes().into_iter().take(width));
         let fill = |memory: &mut [u8]| memory.iter_mut().zip(bytes).for_each(|(to, it)| *to = it);
         let neighbors = Loaded::filled(entries.len() * width, fill).unwrap();

@@ -5,7 +5,7 @@ use std::ops::Range;
 use shoal_graph::EdgeData;
 use shoal_types::{Dtype, Time};
 
-use super::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
+use super::{EdgeColumns, EdgeRun, EdgeSink, NodeRun, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
 const CHUNK: usize = 1 << 14;
@@ -48,11 +48,7 @@ impl Source for Memory {
         None
     }
 
-    fn read_nodes(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         let (rows, row_bytes) = (range(chunk, self.ids.len()), self.shape().row_bytes());
         if self.x.len() != self.ids.len() * row_bytes {
             let problem = format!("x has {} bytes for {} ids", self.x.len(), self.ids.len());
@@ -68,11 +64,7 @@ impl Source for Memory {
         })
     }
 
-    fn read_edges(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()> {
         if self.src.len() != self.dst.len() {
             let problem = format!("src has {} ids and dst {}", self.src.len(), self.dst.len());
             return Err(Error::input("edges", problem, "Give both ends of each edge"));
@@ -111,20 +103,12 @@ impl Source for MemoryWithData {
         None
     }
 
-    fn read_nodes(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         let time = stretch(&self.row_times, range(chunk, self.graph.ids.len()), 1);
         self.graph.read_nodes(chunk, &mut |run| each(NodeRun { time, ..run }))
     }
 
-    fn read_edges(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()> {
         let rows = || range(chunk, self.graph.src.len());
         let attr_bytes = self.columns.attr_dim as usize * size_of::<f32>();
         let data = EdgeData {

@@ -37,18 +37,15 @@ pub trait Source: Sync {
         name.map_or_else(|| id.to_string(), |name| format!("{name:?}"))
     }
     /// Hands over one chunk's nodes, a run at a time, and stops at the first error.
-    fn read_nodes(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
-    ) -> Result<()>;
+    fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()>;
     /// Hands over one chunk's edges, a run at a time, and stops at the first error.
-    fn read_edges(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
-    ) -> Result<()>;
+    fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()>;
 }
+
+/// Receives a source's nodes, a run at a time.
+pub type NodeSink<'a> = &'a mut dyn FnMut(NodeRun<'_>) -> Result<()>;
+/// Receives a source's edges, a run at a time.
+pub type EdgeSink<'a> = &'a mut dyn FnMut(EdgeRun<'_>) -> Result<()>;
 
 /// The size of a source.
 #[derive(Clone, Copy, Debug)]
@@ -113,7 +110,7 @@ impl NodeRun<'_> {
     }
 
     /// Orders a node's rows that have the same time: 0 for a row that is marked as the first, else 1.
-    pub fn tie_break(&self, at: usize) -> u8 {
+    pub(crate) fn tie_break(&self, at: usize) -> u8 {
         (self.is_first.get(at) != Some(&true)).into()
     }
 }
@@ -145,7 +142,7 @@ pub struct Place<'a> {
 impl Place<'_> {
     /// The place this many rows further on.
     #[must_use]
-    pub fn after(self, rows: usize) -> Self {
+    pub(crate) fn after(self, rows: usize) -> Self {
         Self { row: self.row + rows as u64, ..self }
     }
 }

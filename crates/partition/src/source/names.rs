@@ -6,7 +6,7 @@ use shoal_types::Dtype;
 use shoal_types::names::{NameTable, candidate};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{EdgeColumns, EdgeRun, NodeRun, Place, Shape, Source};
+use super::{EdgeColumns, EdgeSink, NodeRun, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
 /// The smallest and the largest width of a row in the table of names.
@@ -64,7 +64,7 @@ impl Names {
     }
 
     /// What a graph's schema says of these names.
-    pub fn table(&self) -> NameTable {
+    pub(crate) fn table(&self) -> NameTable {
         self.table
     }
 
@@ -107,11 +107,7 @@ impl Source for Names {
         Some(self)
     }
 
-    fn read_nodes(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         let (mut ids, mut x) = (Vec::new(), Vec::new());
         for (id, name) in self.entries.iter().skip(chunk * CHUNK_NAMES).take(CHUNK_NAMES) {
             ids.push(*id);
@@ -121,7 +117,7 @@ impl Source for Names {
         each(NodeRun { place, ids: &ids, x: &x, time: &[], is_first: &[], near: &[] })
     }
 
-    fn read_edges(&self, _: usize, _: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>) -> Result<()> {
+    fn read_edges(&self, _: usize, _: EdgeSink<'_>) -> Result<()> {
         Ok(())
     }
 }

@@ -110,13 +110,8 @@ impl Gateway {
         }
     }
 
-    /// How many writes are under way.
-    pub fn writes(&self) -> usize {
-        self.traffic.writes()
-    }
-
     /// Whether it has more writes than one server should take.
-    pub fn is_busy(&self) -> bool {
+    pub(crate) fn is_busy(&self) -> bool {
         IN_FLIGHT_BYTES - self.room.available_permits() > BUSY_BYTES
     }
 

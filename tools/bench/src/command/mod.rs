@@ -12,12 +12,13 @@ use anyhow::{Context, Result, ensure};
 use shoal_workload::Graph;
 use workload::Workload;
 
-use crate::check::{Share, check};
+use crate::check::check;
 use crate::conductor::conduct;
 use crate::local_run::LocalRun;
 use crate::logs::Run;
 use crate::plan::Plan;
 use crate::report::{Report, timeline};
+use crate::share::Share;
 use crate::{roles, tcp};
 
 /// The exit status of a program that was interrupted, by the shell's convention.

@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::distinct::distinct;
 use self::numbers::Numbers;
-use super::{EdgeColumns, EdgeRun, Names, NodeRun, Place, Shape, Source};
+use super::{EdgeColumns, EdgeRun, EdgeSink, Names, NodeRun, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
 pub use columns::{Columns, FIRST_ROW};
@@ -335,11 +335,7 @@ impl Source for Tables {
         if let Naming::Imported(names) = &self.naming { Some(names) } else { None }
     }
 
-    fn read_nodes(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(NodeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         if let Some(ids) = self.implied_nodes.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
             let place =
                 Place { file: "the ends of the edges", row: (chunk * IMPLIED_CHUNK_NODES) as u64 };
@@ -363,11 +359,7 @@ impl Source for Tables {
         })
     }
 
-    fn read_edges(
-        &self,
-        chunk: usize,
-        each: &mut dyn FnMut(EdgeRun<'_>) -> Result<()>,
-    ) -> Result<()> {
+    fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()> {
         self.edges.read(chunk, RUN_BYTES / 64, |place, read| {
             let src = self.ids(&read[0], &self.columns.src, place)?;
             let dst = self.ids(&read[1], &self.columns.dst, place)?;

@@ -163,7 +163,7 @@ impl PartStore {
     }
 
     /// Whether the store has this part. It may still prove damaged when [`PartStore::get`] reads it.
-    pub fn contains(&self, name: PartName) -> bool {
+    pub(crate) fn contains(&self, name: PartName) -> bool {
         let is_queued = self.queued.lock().contains_key(&name);
         is_queued || self.index.lock().contains_key(&name)
     }
