@@ -20,6 +20,7 @@ in the history, at the commit that its entry names.
 | [history](history.md) | A restore begins a new history, so that an epoch number never stands for two contents. |
 | [named-graphs](named-graphs.md) | A cluster holds several graphs, each with its own catalog state and replicas. |
 | [upgrades](upgrades.md) | One version covers all formats, so that servers can be upgraded one at a time. |
+| [tidying](tidying.md) | Which repeated code was merged, which was left apart, and how the circles of imports were broken. |
 
 | writes and storage | decided |
 | --- | --- |

@@ -43,7 +43,7 @@ A batch's arrays are *not* made ahead, since their size is known only after the 
 
 There were five copies. A round has one rule: the pieces of a call that fails, is refused or is late become unassigned again. Asking
 about the epoch alone is now such a round. Requests that one server answers (finding the cluster, writes, pins, an operator's commands)
-share `Attempts`.
+share `Attempts`, which [servers now use too](tidying.md#hedging).
 
 ## Errors
 
