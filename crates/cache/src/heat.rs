@@ -89,8 +89,9 @@ impl Score {
         self.0 > other.0 + other.0 / 4 + 1
     }
 
-    /// The score of a row of this class that has been missed `sightings` times recently. Two misses
-    /// are mostly chance. Each further one counts as a read in every period.
+    /// The score of a row that its class gives this score, once it has been missed `sightings` times
+    /// recently. Two misses are mostly chance, and add nothing. Each further one adds as much as one
+    /// read in every period.
     #[inline]
     pub fn given_sightings(self, sightings: u16) -> Self {
         Self((self.0 + sightings.saturating_sub(2) * Self::ONE_READ).min(Self::MAX))
@@ -128,7 +129,8 @@ impl Forecast {
     }
 }
 
-/// By what factor the reads of each partition changed when the seeds moved.
+/// For each partition, the factor by which its share of the reads changed when the seeds moved to
+/// another part of the graph.
 pub struct Move(Vec<f32>);
 
 impl Move {
@@ -141,7 +143,7 @@ impl Move {
 struct Counters<'a> {
     /// A moving average.
     price: &'a AtomicU64,
-    /// The reads since they were last compared with history.
+    /// The reads since they were last compared with the long-term counts.
     recent: &'a AtomicU64,
     /// The reads of each class within the current window of look-ups.
     by_class: &'a [AtomicU64; CLASSES],
@@ -169,9 +171,10 @@ pub struct Heat<'a> {
     /// The number of look-ups that the counts cover. It and the counts are halved now and then, so
     /// that they follow changes in the workload.
     window: &'a AtomicU64,
-    /// Reads since the last comparison with history.
+    /// The reads of all partitions since they were last compared with the long-term counts.
     recent: &'a AtomicU64,
-    /// A moving average of how far recent reads were from history, as the bits of an `f32`.
+    /// A moving average of how much the recent reads differed from the long-term counts, as the bits of
+    /// an `f32`.
     usual_distance: &'a AtomicU64,
     partitions: &'a [[AtomicU64; PARTITION_WORDS]],
     capacity: u64,
@@ -189,8 +192,8 @@ impl<'a> Heat<'a> {
         Self { clock, window, recent, usual_distance, partitions, capacity }
     }
 
-    /// Counts a request's look-ups. Every row is aged once a period, in turns of `rows_a_turn` rows, and
-    /// this returns the turns that have now come due.
+    /// Counts a request's look-ups. Every cached row's score is updated once a period, in groups of
+    /// `rows_a_turn` rows. Returns the groups that are now due.
     pub fn advance(&self, lookups: usize, rows_a_turn: usize) -> std::ops::Range<u64> {
         let lookups = lookups as u64;
         let halve = |window| (window > 2 * PERIOD * self.capacity).then_some(window / 2);
@@ -247,7 +250,7 @@ impl<'a> Heat<'a> {
             return None;
         }
 
-        // The window shrinks to the recent reads, and each partition gets its recent share of it.
+        // Forget all but the recent reads. Each partition's counts are scaled to its share of those.
         let shrink = reads as f32 / self.window.swap(reads, Relaxed).max(reads) as f32;
         let change = |(new, old): (&f32, &f32)| {
             // A small change is mostly the noise of one batch.

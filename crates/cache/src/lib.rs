@@ -37,7 +37,8 @@ pub use self::versions::{Version, VersionCache};
 const LAYOUT_VERSION: u64 = 5;
 /// How many nodes ahead sets and rows are prefetched.
 const AHEAD: usize = 12;
-/// A reader this many epochs behind a cached row is on a snapshot, and may put its own in its place.
+/// A reader that is this many epochs older than a cached row is taken to be reading a snapshot. It may
+/// replace the row with its own older one.
 const FAR_BEHIND: u64 = 256;
 
 /// A cache of one graph's rows.
@@ -53,7 +54,7 @@ pub struct Cache {
 pub struct Piece<'a> {
     /// Their owner.
     pub partition: PartitionId,
-    /// What a miss costs now.
+    /// How costly it is at present to fetch a row of this partition.
     pub price: Price,
     /// The nodes.
     pub nodes: &'a mut Vec<Handle>,
@@ -106,8 +107,8 @@ impl Cache {
         let usable =
             if bytes < 16 * HUGE_PAGE_BYTES { bytes } else { bytes - bytes % HUGE_PAGE_BYTES };
         let fit = usable.saturating_sub(size_of::<u64>() * fixed_words + 256) / set_bytes;
-        // A partition's handles are spaced by the number of partitions, and must still reach every
-        // set.
+        // The handles of one partition differ by multiples of the number of partitions. They reach
+        // every set only if the number of sets has no factor in common with that.
         let mut counts = (1..=fit.min(u32::MAX as usize / WAYS)).rev();
         let Some(sets) = counts.find(|&sets| coprime(sets, partitions)) else { return Ok(None) };
         let (words, rows) = (sets * (SET_WORDS + WAYS) + fixed_words, sets * WAYS * row_bytes);
@@ -154,8 +155,8 @@ impl Cache {
         words.spans[partition.index()][1].fetch_max(epoch.0, SeqCst);
     }
 
-    /// Skips a partition's invalidations up to `epoch`. Its rows from before that epoch then no
-    /// longer serve later epochs.
+    /// Gives up on a partition's invalidations up to `epoch`, which have been missed. Its rows from
+    /// before that epoch are then no longer used for later epochs.
     pub fn start_afresh(&self, partition: PartitionId, epoch: Epoch) {
         // Store the start first. A reader loads the end first, so it never sees a new end with an
         // old start.
@@ -247,7 +248,8 @@ impl Cache {
                 places.push(hit.place);
             }
         }
-        // A torn copy must not land after the true row that a server writes in its place.
+        // A hit that was found to be torn may have left bytes in `x`. Flush them now, so that they
+        // cannot overwrite the right row once a server has written it.
         x.publish();
     }
 
@@ -282,9 +284,9 @@ impl Cache {
         (self.owners.of(node), self.row_of(node))
     }
 
-    /// A node's tag and set. Rows are numbered by descending degree, so a remainder spreads the
-    /// popular ones more evenly than a hash would. A node whose tag does not fit in an entry is
-    /// never cached.
+    /// Splits a node's handle into its set, which is a remainder, and its tag, which is the quotient.
+    /// Rows are numbered by descending degree, so a remainder spreads the popular ones more evenly than
+    /// a hash would. A node whose tag is too large for an entry is never cached.
     #[inline]
     fn split(&self, node: Handle) -> (u32, usize) {
         let Some(index) = node.index() else {

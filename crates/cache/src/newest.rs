@@ -1,13 +1,15 @@
-//! Telling whether a shared cache holds the same history as a reader.
+//! Tells whether a shared cache holds the same history of the graph as a reader.
 //!
-//! A cache remembers the newest epoch that anyone has read through it, with a tag of that epoch's
-//! branch. Two histories that agree on one epoch's branch agree on everything up to that epoch.
+//! After a restore from disk images, an epoch number can be used again for other contents. So a cache
+//! remembers the newest epoch that anyone has read through it, with a short tag of that epoch's
+//! *branch*, which identifies the leader that committed it. Two histories that agree on one epoch's
+//! branch agree on everything up to that epoch.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use shoal_types::Epoch;
 
-/// The bits that are left beside an epoch in one word.
+/// The width of a branch's tag, which shares one word with an epoch.
 const TAG_BITS: u32 = 25;
 
 /// Whether a cache holds the same history as a reader.

@@ -27,11 +27,11 @@ const MISSED: usize = 7;
 const HIT_BITS: u32 = 6;
 const MAX_HITS: u16 = (1 << HIT_BITS) - 1;
 
-/// Each node that was missed has its number of sightings in this many low bits, and part of its tag
-/// above them.
+/// Each watched node has a 16-bit field. This many low bits count its misses, and the rest hold part of
+/// its tag.
 const SIGHTING_BITS: u32 = 3;
 const MAX_SIGHTINGS: u16 = (1 << SIGHTING_BITS) - 1;
-/// A set begins to watch the node of one miss in this many.
+/// Of this many misses, one makes the set begin to watch that node.
 const WATCHED_ONE_IN: u32 = 3;
 
 /// What a way holds: 24 bits of tag, 39 bits of epoch, and whether it is open. Zero means empty.
@@ -89,8 +89,8 @@ impl Set<'_> {
 
     /// Invalidates a node's row, which changed at or before `epoch`.
     pub fn close(self, tag: u32, epoch: Epoch) {
-        // Either this thread sees an entry that a writer is inserting, or that writer sees this
-        // epoch.
+        // This store comes before the entries are read, and a writer does the opposite. So if a writer
+        // is inserting this node just now, either this thread sees its entry, or it sees this epoch.
         self.0[INVALIDATED].fetch_max(epoch.0, SeqCst);
         if let Some((way, entry)) = self.find(tag).filter(|(_, entry)| entry.epoch() < epoch) {
             // If the way has changed meanwhile, its writer has seen the epoch stored above.
@@ -118,7 +118,8 @@ impl Set<'_> {
         fence(Release);
         write(way);
         self.0[way].store(entry.0, SeqCst);
-        // The row may have arrived after its own invalidation.
+        // An invalidation of this row may have come while the row was being fetched. It must then be
+        // closed at once.
         if self.0[INVALIDATED].load(SeqCst) > entry.epoch().0 {
             self.0[way].store(entry.0 & !Entry::OPEN, SeqCst);
         }

@@ -18,7 +18,8 @@ use shoal_memory::{Matrix, Segment};
 use shoal_types::{Handle, Time, mix};
 
 const WAYS: usize = 3;
-/// A set is its version, then each way's score, node and start, and then each way's id.
+/// The words of a set: its version for lock-free reads, then the score, node and start time of each of
+/// its slots (*ways*), and then each way's id.
 const SET_WORDS: usize = 16;
 const SCORES: usize = 1;
 const NODES: usize = SCORES + WAYS;

@@ -136,7 +136,8 @@ impl Admin {
         self.ask(ask, |_| true)
     }
 
-    /// The first good answer, or else the first answer, or else the most telling error.
+    /// Asks the servers in turn. Returns the first good answer, or else the first answer, or else the
+    /// most informative error.
     fn ask<T>(
         &self,
         ask: impl AsyncFn(AdminClient<Channel>) -> Result<T, Status>,

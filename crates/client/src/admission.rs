@@ -20,7 +20,8 @@ use crate::process::lock;
 
 /// Batches of fewer nodes are never held back.
 const LARGE_BATCH: usize = 20_000;
-/// A batch is admitted only if its time left exceeds the mean duration by this many deviations.
+/// A batch is admitted only if it has more time left than the mean duration of a batch, plus this many
+/// mean deviations.
 const DEVIATIONS: f32 = 4.0;
 /// The weight of one batch in the moving averages.
 const GAIN: f32 = 0.125;
@@ -38,7 +39,8 @@ pub struct Admission {
 struct State {
     start: Start,
     in_flight: usize,
-    /// The shape of the last large batch. A batch of another shape resets the averages.
+    /// A hash of the size and fanouts of the last large batch. A batch with another one resets the
+    /// averages.
     shape: Option<u64>,
     mean_s: f32,
     deviation_s: f32,
@@ -72,7 +74,8 @@ impl Default for Admission {
 }
 
 impl Admission {
-    /// Holds a batch of up to `most_nodes` back while the first is under way, unless it is the first.
+    /// Makes a batch of up to `most_nodes` wait while the process's first large batch is under way. If
+    /// this is the first, it returns a guard that holds the others back.
     pub fn ramp_up(
         &self,
         most_nodes: usize,
@@ -104,8 +107,8 @@ impl Admission {
             let mut state = lock(&self.state);
             let counted = state.shape == Some(shape);
             let needed = Duration::from_secs_f32(state.mean_s + DEVIATIONS * state.deviation_s);
-            // Cap the estimate, so that slow batches during a fault do not get a batch with a
-            // nearly full timeout refused.
+            // The estimate is capped. Otherwise, after slow batches during a fault, even a batch that
+            // has nearly all of its timeout left would be refused.
             let late = deadline.left() <= needed.min(deadline.usual / 2);
             let full = state.in_flight >= self.max_in_flight;
             if counted && late && state.in_flight > 0 {
@@ -188,7 +191,8 @@ mod tests {
     fn only_large_batches_wait_for_the_first_and_only_for_part_of_their_time() -> Result<(), Error>
     {
         let (admission, options) = (Admission::default(), Options::default());
-        // A batch that waits finds that it has been interrupted.
+        // If a batch has to wait, this call reports an interruption, so the test can tell that it
+        // waited.
         let call = Call { timeout: Some(Duration::from_secs(600)), interrupted: Some(&|| true) };
         let ramp_up = |nodes| admission.ramp_up(nodes, &Deadline::new(&call, &options));
         assert!(ramp_up(LARGE_BATCH - 1)?.is_none());

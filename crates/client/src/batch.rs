@@ -16,7 +16,7 @@ pub struct Sample<'a> {
     pub seeds: &'a [i64],
     /// For each hop, how many neighbors to sample for each node. `-1` takes all of them.
     pub fanouts: &'a [i32],
-    /// Fixes the draws.
+    /// The random seed of the sampling.
     pub seed: u64,
     /// Whether to fetch the nodes' rows.
     pub features: bool,
@@ -43,8 +43,8 @@ pub struct TimeRules {
     pub window: Option<i64>,
     /// Takes each node's latest edges, and not a uniform sample.
     pub last: bool,
-    /// Reads as of one tick earlier, which keeps a labelled edge out of its own neighborhood. A seed
-    /// that was created at its time has its first row.
+    /// Reads as of just before each seed's time, which keeps a labelled edge out of its own
+    /// neighborhood. A seed that was created at exactly its time gets its first row.
     pub just_before: bool,
 }
 
@@ -64,7 +64,8 @@ pub struct EdgeValues {
 pub struct Batch {
     /// The seeds as given, then the other nodes in order of first appearance.
     pub n_id: Buffer<i64>,
-    /// Two rows of positions in `n_id`: each edge's neighbor, then the node that drew it.
+    /// PyG's `edge_index`. Its first row has the position in `n_id` of each sampled neighbor, and its
+    /// second that of the node it was sampled for.
     pub edge_index: Buffer<i64>,
     /// One row for each of `n_id`, end to end.
     pub x: Option<Buffer<u8>>,

@@ -1,12 +1,12 @@
 //! The arrays of a batch, and the pool that they return to.
 //!
-//! A batch is a hundred megabytes, and faulting in fresh pages costs more than gathering the batch.
-//! So large arrays live in reusable mappings, on huge pages where the system allows. A mapping is
-//! reused once its owner has dropped it and no server can still write to it.
+//! A batch is a hundred megabytes, and faulting in fresh pages costs more than gathering the batch. So
+//! large arrays live in reusable mappings, on huge pages where the system allows. A mapping is reused
+//! once its owner has dropped it and no server can still write to it.
 //!
-//! A paused server on this host keeps an array out of use, just when batches are late already.
-//! Making another can take ten times as long as a batch, so the pool keeps one spare, made in the
-//! background.
+//! If a server on this host is paused while it writes to an array, that array cannot be reused. Making
+//! another can take ten times as long as a batch, just when batches are late already. So the pool keeps
+//! one spare, which it makes in the background.
 //!
 //! How many idle mappings are worth keeping depends on how many batches the program holds at a time.
 //! The pool learns that: whenever it has to make a mapping like one that it has freed, it keeps one
@@ -35,7 +35,8 @@ const MAPPED_BYTES: usize = 256 << 10;
 const KEPT_IDLE: usize = 24;
 /// A mapping beyond those is freed once it has been idle for this long.
 const LONGEST_IDLE: Duration = Duration::from_secs(60);
-/// How many freed mappings a pool remembers: those of a loader's most batches.
+/// The pool remembers the sizes of this many freed mappings, which is enough for all the batches that a
+/// loader can hold.
 const REMEMBERED: usize = 512;
 
 /// What an array can hold: plain numbers, aligned to eight bytes at most.
@@ -86,7 +87,8 @@ fn fits(array_bytes: usize, mapping_bytes: usize) -> bool {
     (array_bytes..=2 * roomy(array_bytes)).contains(&mapping_bytes)
 }
 
-/// The size of a new mapping. The next batch will be about as large as this one.
+/// The size of a new mapping for an array of `bytes`. It has some room to spare, since the next batch
+/// may be a little larger.
 fn roomy(bytes: usize) -> usize {
     (bytes + bytes / 8).next_multiple_of(HUGE_PAGE_BYTES)
 }
@@ -162,7 +164,8 @@ impl Pool {
     fn array(self: &Arc<Self>, bytes: usize, shared: bool) -> std::io::Result<Array> {
         let mut idle = lock(&self.idle);
         let used = idle.take(bytes, shared).map(|mapped| mapped.array);
-        // A program that reads only once never gets here with a used array, and needs no spare.
+        // A spare is made only once an array has been reused, so a program that reads only once does
+        // not pay for one.
         let lacks_spare = shared && used.is_some() && idle.position(bytes, true).is_none();
         drop(idle);
         if lacks_spare {

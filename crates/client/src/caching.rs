@@ -1,9 +1,10 @@
-//! Decides when the feature cache is used. It is opened by the first request that could gain from
-//! it, and is mostly bypassed while its hit rate is too low.
+//! Decides when the feature cache is used. It is opened by the first request that could gain from it,
+//! and is mostly bypassed while its hit rate is too low.
 //!
-//! A cache is named by the graph's history, so it survives elections. If it turns out to hold
-//! epochs that were lost in an undetected restore, the client moves to another cache, named by its
-//! branch.
+//! Trainers find their shared cache by a name that is made from the graph's history, so an election
+//! does not change it. After a restore from disk images, which nobody can detect at the time, the cache
+//! may turn out to hold epochs that were lost. The client then moves to another cache, whose name also
+//! includes the present leader's branch of the history.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -19,7 +20,7 @@ use crate::process::lock;
 const ROWS_PER_CACHED_ROW: u64 = 50;
 /// The least room for each trainer by default, so that a small graph is cached whole.
 const MIN_TRAINER_BYTES: u64 = 256 << 20;
-/// By default a host's trainers together take at most one part in this many of its memory.
+/// By default, the cache of all of a host's trainers takes at most its memory divided by this.
 const HOST_BYTES_PER_CACHE_BYTE: u64 = 4;
 /// A request of at least this many rows counts towards the hit rate, and justifies committing the
 /// cache's memory.
@@ -44,7 +45,8 @@ impl<C> Default for Opened<C> {
 }
 
 impl<C> Opened<C> {
-    /// The cache, if it agrees with the lineage. `open` opens the one of a name.
+    /// Returns the cache, unless it holds epochs of another history than `lineage`. `open` opens the
+    /// cache with a given name.
     fn get(
         &mut self,
         (lineage, epoch): (&Lineage, Epoch),
@@ -138,7 +140,8 @@ impl Caching {
         options: &Options,
         reading: (&Lineage, Epoch),
     ) -> Option<Arc<VersionCache>> {
-        // Within one step, a dropped node's handle could then pass to a new node.
+        // If the window is shorter than the row step, a node could be dropped and its handle reused
+        // within one step. The cache could not tell the two nodes' rows apart.
         if schema.timed.is_some_and(|it| it.drop_idle && it.window < Some(it.row_step)) {
             return None;
         }

@@ -23,10 +23,11 @@ use crate::route::Route;
 
 /// The most servers that are waited for at a time.
 const MAX_COPIES: usize = 5;
-/// The server's deadline is earlier than the caller's by one part in this many, so that its error
-/// arrives in time.
+/// The server gets a deadline that is earlier than the caller's, by the time left divided by this, so
+/// that its error arrives in time.
 const REPLY_SHARE: u32 = 10;
-/// A late copy of a change is left this long for its reply, unless the first copy had less.
+/// A later copy of a write or pin always leaves this much time for the reply to come back, unless the
+/// first copy left less.
 const REPLY_TIME: Duration = Duration::from_millis(200);
 /// How long a server may be silent about a small call before another is sent it.
 const HEDGE_DELAY: Duration = Duration::from_millis(700);
@@ -177,7 +178,8 @@ impl Cluster {
         })
     }
 
-    /// Adds to a message what it is meant for, and the time that the server has for it.
+    /// Wraps a message in a request that names the graph and its history, and gives the server this
+    /// much `time`.
     fn addressed<Q>(&self, message: Q, time: Duration) -> Request<Q> {
         let mut request = Request::new(message);
         request.set_timeout(time);

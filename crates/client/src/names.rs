@@ -22,7 +22,8 @@ pub struct Names {
     client: Client,
     /// The client of the graph that the names belong to.
     named: Client,
-    /// An epoch of that graph, all of whose names `client` is sure to find.
+    /// An epoch of the graph for which `client` has seen a new enough epoch of the table to find every
+    /// name.
     covered: AtomicU64,
 }
 
@@ -30,7 +31,8 @@ pub struct Names {
 #[derive(Clone, Copy)]
 enum Found {
     Id(i64),
-    /// The name has no id, and this is the first of its candidates that is free.
+    /// The name has no id yet. A name has a sequence of possible ids, and this is the first that no
+    /// other name has taken.
     Free(i64),
 }
 
@@ -213,7 +215,8 @@ impl Names {
             &Write { ids: &ids, x: &x, keep_rows: true, ids_have_names: true, ..Write::default() },
             call,
         ) {
-            // An id that nobody uses does no harm, and the caller's own write has not been sent.
+            // A registered name that is never used does no harm, and the caller's own write has not
+            // been sent. So nothing is in doubt for the caller.
             Err(Error::WriteInDoubt { cause, .. }) => Err(Error::unavailable(format!(
                 "nothing was written, since new string ids could not be recorded ({cause}): try again"
             ))),

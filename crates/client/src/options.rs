@@ -16,7 +16,8 @@ pub struct Options {
     pub companion_of: Option<HistoryId>,
     /// The deadline of every call that sets none of its own.
     pub timeout: Duration,
-    /// Memory for hot rows: zero for none, and 256 MiB if not given.
+    /// The memory for cached rows, or zero for none. By default, each trainer on the host adds 2% of
+    /// the graph's rows, and at least 256 MiB.
     pub cache_bytes: Option<usize>,
     /// Whether this user's clients on this host, with the same graph and `cache_bytes`, use one cache.
     pub share_cache: bool,
@@ -74,7 +75,7 @@ pub struct Call<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Deadline<'a> {
     pub timeout: Duration,
-    /// The client's own timeout, which this call's may be in place of.
+    /// The client's default timeout, even if this call has one of its own.
     pub usual: Duration,
     /// When the call was made.
     pub began: Instant,

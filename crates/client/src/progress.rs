@@ -1,8 +1,9 @@
-//! What is known of a gRPC call that has not succeeded so far, and whether to go on with it.
+//! Tracks a gRPC call that has not succeeded so far, and decides whether to go on with it.
 //!
-//! This does no I/O. A call is over once it is worth no further copy and no server holds one. A refusal
-//! may end it sooner. But if another copy of a write might not get the same refusal, the servers that hold
-//! one are waited for briefly, so that the outcome is known.
+//! The client may send *copies* of one call to several servers. The call is over once another copy
+//! could not help, and every server that got one has answered or failed. A refusal may end it sooner.
+//! But if another copy of a write might be accepted where this one was refused, the servers that have
+//! one are waited for briefly, so that the outcome is known. This module does no I/O.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -17,7 +18,8 @@ const WAIT_FOR_CERTAINTY: Duration = Duration::from_millis(2100);
 /// After a late refusal, the other copies still have this long. Gateways that waited for the same
 /// election answer at nearly the same time.
 const WAIT_AFTER_REFUSAL: Duration = Duration::from_millis(300);
-/// While servers say that their memory is full, no further copy is sent this long after the call began.
+/// If servers say that their memory is full, the client stops sending copies once the call has lasted
+/// this long.
 const WAIT_FOR_MEMORY: Duration = Duration::from_millis(1500);
 
 /// What a call does.
@@ -65,13 +67,14 @@ pub struct Progress {
     allowed: Duration,
     /// The servers that have been sent a copy and have not answered.
     holders: BTreeSet<ServerId>,
-    /// The most telling error that a server sent.
+    /// The most informative error that a server has sent.
     refusal: Option<Error>,
     /// When `refusal` arrived, if it is one that a new attempt would get too.
     refused_at: Option<Instant>,
     /// The last failure on the way to or from a server.
     transport: Option<String>,
-    /// The addresses at which another graph or history answers. One may merely have been reused.
+    /// The addresses at which another graph or history answered. A single one proves nothing, since
+    /// another cluster may have taken over that address.
     foreign: BTreeSet<String>,
     /// Whether a copy that has failed may have had its effect all the same.
     in_doubt: bool,
@@ -111,7 +114,8 @@ impl Progress {
             || self.foreign.len() >= majority(self.servers)
     }
 
-    /// Whether the call is refused, and the servers that hold a copy cannot help or have had their time.
+    /// Whether a refusal ends the call now. It does if the other copies cannot change the outcome, or
+    /// have been waited for long enough.
     fn is_ended_by_refusal(&self, now: Instant) -> bool {
         let (Some(refusal), Some(at)) = (&self.refusal, self.refused_at) else { return false };
         let has_waited = now >= self.began + WAIT_FOR_CERTAINTY && now >= at + WAIT_AFTER_REFUSAL;

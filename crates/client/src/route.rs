@@ -35,7 +35,8 @@ impl<'a> Route<'a> {
         Self { process, servers: servers.into(), is_routed: gateway.is_some(), latest: None }
     }
 
-    /// The server that gets the next copy of the call, now that `holders` have been too slow.
+    /// Chooses the server for the next copy of the call. `holders` are the servers that have a copy and
+    /// have not answered in time.
     pub fn next(&mut self, holders: &[ServerId], now: Instant) -> Option<ServerId> {
         let turn = self.servers.iter().position(|server| !holders.contains(server))?;
         let server = self.servers[turn];

@@ -93,7 +93,7 @@ fn until_error<T>(
     })
 }
 
-/// Nodes, each with its id, whose rows may have more than `position` versions.
+/// The nodes whose rows may have more than `position` versions, each with its id.
 struct OpenRows {
     nodes: Vec<(Handle, i64)>,
     position: usize,
@@ -103,7 +103,7 @@ struct Scan<'a> {
     snapshot: &'a Snapshot,
     partition: PartitionId,
     page_nodes: usize,
-    /// How many nodes have been scanned, unless that is all of them.
+    /// How many nodes have been scanned so far, or `None` once all have been.
     scanned: Option<u64>,
     /// The nodes whose lists may go on past `position`.
     open: Vec<Handle>,
@@ -137,10 +137,11 @@ impl<'a> Scan<'a> {
         Ok(Some(std::mem::take(&mut self.open)))
     }
 
-    /// Reads the next stretch of the versions of some of the last `open` nodes, or else of new ones.
+    /// Reads the next versions of some of the nodes that have more, or else the first versions of new
+    /// nodes.
     ///
-    /// A server must count its way past the versions before a stretch. So each stretch is as long as
-    /// all those before it, and a page has correspondingly fewer nodes.
+    /// A server must count its way past the versions that it skips. So each request asks for as many
+    /// versions as all the earlier ones together, and for correspondingly fewer nodes.
     fn next_versions(&mut self, open: &mut Vec<OpenRows>) -> Result<Option<NodePage>, Error> {
         let epoch = self.snapshot.epoch();
         let OpenRows { nodes: mut rest, position } = match open.pop() {
@@ -177,7 +178,8 @@ impl<'a> Scan<'a> {
         Ok(Some(page))
     }
 
-    /// Reads the same stretch of every open list. As the short ones end, the stretch grows.
+    /// Reads the next entries of every list that has more. As the short lists end, more entries are
+    /// asked of each of the others.
     fn next_edges(&mut self) -> Result<Option<EdgePage>, Error> {
         let Some(nodes) = self.take_open()? else { return Ok(None) };
         let (epoch, schema) = (self.snapshot.epoch(), self.snapshot.client().schema());

@@ -18,8 +18,8 @@ use crate::write_router::Trip;
 use crate::{Call, Client, Mark};
 
 thread_local! {
-    /// A thread that writes again before this spends most of its time waiting for acknowledgements, so
-    /// its writes are urgent.
+    /// If this thread writes again before this moment, it spends most of its time waiting for
+    /// acknowledgements. Its writes are then marked urgent, which makes the servers commit more often.
     static BUSY_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
@@ -69,7 +69,7 @@ pub struct Write<'a> {
 /// A move of a pipeline's bookmark, which says how far it has got. One that does not exist is empty.
 #[derive(Clone, Copy, Debug)]
 pub struct Bookmark<'a> {
-    /// The pipeline's.
+    /// The bookmark's name.
     pub name: &'a str,
     /// What it must hold now.
     pub from: &'a [u8],
@@ -77,7 +77,7 @@ pub struct Bookmark<'a> {
     pub to: &'a [u8],
 }
 
-/// A write is durable.
+/// The acknowledgement that a write is durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack {
     /// The first epoch that holds it.

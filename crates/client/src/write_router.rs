@@ -26,7 +26,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 /// write is.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 
-/// Substitutes are taken in this order. It is not that of the ids, since neighbors often fail together.
+/// The order in which servers replace a silent gateway. It is a hash and not the order of the ids,
+/// since servers with neighboring ids often fail together.
 pub fn rank(server: ServerId) -> u64 {
     mix(!u64::from(server.0))
 }
@@ -102,7 +103,8 @@ impl WriteRouter {
         if planned.is_none_or(|planned| planned == acknowledged_by) {
             self.usual_wait = (self.usual_wait * 15 + wait) / 16;
         }
-        // In an election every gateway is silent, and the substitute may be the one that has failed.
+        // During an election every gateway is silent. So if the substitute has not acknowledged
+        // anything either, it may be the server that really failed.
         if planned.is_some()
             && std::mem::take(&mut self.is_untried)
             && let Some(substitute) = self.gateway.filter(|&it| it != acknowledged_by)

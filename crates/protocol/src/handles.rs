@@ -1,9 +1,10 @@
-//! Handles, as the bodies of [reads](crate::reads) carry them.
+//! Encodes handles compactly, for the bodies of [reads](crate::reads).
 //!
-//! Each becomes a number: zero for one that is too wide to be an index, and otherwise one more than its index or, among the
-//! nodes of one partition, than its row. Every 128 numbers are packed in as many bits as the largest
-//! needs, after a byte that says how many. The last few take four bytes each, and the wide
-//! handles follow in full.
+//! Each handle becomes a 32-bit number. That is the handle plus one or, if all the nodes are in one
+//! partition, the row number plus one. A handle that is too wide for 32 bits becomes zero.
+//!
+//! Every 128 numbers are packed in as many bits as the largest needs, after a byte that says how many.
+//! Any numbers that are left over take four bytes each. The wide handles follow at the end, in full.
 
 use bitpacking::{BitPacker, BitPacker4x};
 use shoal_memory::fetch_ahead;
@@ -116,7 +117,8 @@ mod tests {
 
     use super::*;
 
-    /// Up to three blocks and a bit, of any width, with a few wide handles.
+    /// Generates lists of up to a little over three blocks of handles, of any width, with a few wide
+    /// ones.
     fn handles() -> impl Strategy<Value = Vec<Handle>> {
         (0..32u32).prop_flat_map(|shift| {
             let index = prop_oneof![0..=Handle::MAX_INDEX, Just(0), Just(Handle::MAX_INDEX)];

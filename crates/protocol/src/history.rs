@@ -46,7 +46,8 @@ pub struct Mark {
     pub epoch: Epoch,
 }
 
-/// What a reader believes about the history. It goes with every call.
+/// What a reader believes about the graph's history. It goes with every call, so that a server can
+/// refuse a reader from another one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     /// The newest epoch that the reader has seen.
@@ -114,7 +115,8 @@ impl Lineage {
         mark.history != self.history || self.has_lost(mark)
     }
 
-    /// Whether this lineage gives the mark's epoch another content, whatever the mark's history.
+    /// Whether the mark's epoch belongs to another branch in this lineage, so that its contents were
+    /// lost. The mark's history id is ignored.
     pub fn has_lost(&self, Mark { branch, epoch, .. }: Mark) -> bool {
         let found = self.branches.iter().position(|(_, own)| own.number == branch.number);
         match found {
@@ -135,8 +137,9 @@ impl Lineage {
         mark.branch.number > self.last().number && !self.contradicts(mark)
     }
 
-    /// Whether the mark's branch comes after the last one here, though this lineage is complete up to
-    /// the epoch `newest` and so covers the mark. Then the mark is of a lost history with more elections.
+    /// Whether a mark is from a lost history that had more elections than this one. That is so if its
+    /// branch comes after the last one here, although this lineage is complete up to `newest`, which is
+    /// at or after the mark's epoch.
     pub fn has_passed_by(&self, mark: Mark, newest: Epoch) -> bool {
         mark.epoch <= newest && mark.branch.number > self.last().number
     }

@@ -69,7 +69,7 @@ const MAX_GRAPH_NAME_BYTES: usize = 64;
 /// Refuses a graph's name unless it is short and safe to put in a header or a metric's label.
 pub fn check_graph_name(name: &str) -> Result<(), Error> {
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-    // A companion's name is one dot longer than its owner's.
+    // A hidden graph of string ids may be one character longer, because of its prefix.
     let own = name.strip_prefix(COMPANION_PREFIX).unwrap_or(name);
     if (1..=MAX_GRAPH_NAME_BYTES).contains(&own.len()) && own.bytes().all(is_plain) {
         return Ok(());

@@ -116,7 +116,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 fn ask_the_system(name: &str) -> io::Result<SocketAddr> {
-    // A name such as `localhost` often has both kinds of address, and servers listen on the first.
+    // A name such as `localhost` often has both an IPv4 and an IPv6 address. Prefer IPv4, which servers
+    // listen on.
     let address = name.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
     address.ok_or_else(|| io::Error::other("the name has no address"))
 }

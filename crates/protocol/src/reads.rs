@@ -19,9 +19,11 @@ use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 use crate::urgency::{Pace, Urgency, if_sent};
 use crate::{ClusterMap, ServerId, handles};
 
-/// The longest body of a request: a batch's nodes, all of them written ones, with their places.
+/// The longest body of a request. It has room for all of a batch's nodes, even if each has a wide
+/// handle and a position.
 pub const MAX_REQUEST_BYTES: usize = 16 * MAX_BATCH_NODES;
-/// The longest body of a reply: a batch's edges, all of them to written nodes.
+/// The longest body of a reply. It has room for all of a batch's edges, even if each leads to a node
+/// with a wide handle.
 pub const MAX_REPLY_BYTES: usize = 13 * MAX_BATCH_EDGES;
 
 /// The size of a chunk of rows. Rows are copied four times on their way, and a chunk this small
@@ -34,9 +36,9 @@ const CHUNK_NODES: usize = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Asks for a graph's [`Reply::Map`]. The graph is found by its history, if one is given and
-    /// matches, and otherwise by its name. The map has no schema if there is no such graph. The
-    /// name [`COMPANION_PREFIX`](crate::limits::COMPANION_PREFIX) alone asks for the companion of
-    /// the graph with that history.
+    /// matches, and otherwise by its name. The map has no schema if there is no such graph. If the name
+    /// is just [`COMPANION_PREFIX`](crate::limits::COMPANION_PREFIX), it asks for the hidden graph that
+    /// holds the string ids of the graph with that history.
     Map(String, Option<HistoryId>),
     /// The body is each piece's nodes in turn, as [`handles::put_piece`] writes them.
     Read(Read),
@@ -63,10 +65,11 @@ pub struct Read {
     pub dtype: Option<Dtype>,
     /// A partition and a number of nodes. A piece of no nodes asks only whether the epoch is held.
     pub pieces: Vec<(PartitionId, u32)>,
-    /// For the client's cache: these pieces begin with the [`Reply::Changes`] since the given
-    /// epoch.
+    /// For the client's cache: the answer for each of these partitions begins with the
+    /// [`Reply::Changes`] since the given epoch.
     pub changes_since: Vec<(PartitionId, Epoch)>,
-    /// How far behind the client is. This hint must stay last.
+    /// How far behind the client is. It must stay the last field, so that an older release can ignore
+    /// it.
     #[serde(deserialize_with = "if_sent")]
     pub urgency: Urgency,
 }
@@ -223,7 +226,8 @@ pub struct Report {
     pub busy: u32,
     /// The Unix socket at which a client on the same host can reach this server.
     pub local_socket: Option<LocalSocket>,
-    /// The pace of the trainers on this server's host, if it has any. This hint must stay last.
+    /// How fast the trainers on this server's host get their batches, if it has any. It must stay the
+    /// last field, so that an older release can ignore it.
     #[serde(deserialize_with = "if_sent")]
     pub host_pace: Option<Pace>,
 }

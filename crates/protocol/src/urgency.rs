@@ -15,15 +15,15 @@ use serde::{Deserialize, Deserializer, Serialize};
 /// within a data center. Without a limit, TCP puts megabytes in flight for each reader, and on a full
 /// link writes and heartbeats queue behind them.
 const SHARED_SEND_BYTES: usize = 2 << 20;
-/// Whatever its weight, a call gets twice an equal share of that, within these bounds. With less, it
-/// would crawl, and its client would ask another replica.
+/// However low its weight, a call's send buffer is at least twice an equal share of the total, kept
+/// within these bounds. With less, it would be so slow that its client would ask another replica.
 const LEAST_SEND_BYTES: (usize, usize) = (32 << 10, 128 << 10);
-/// The most for an ordinary call, and the most for any.
+/// The largest send buffer for a call of ordinary size, and the largest for any call.
 const MOST_SEND_BYTES: (usize, usize) = (256 << 10, 1 << 20);
-/// Between those two, a call may have one part in this many of its answer as its buffer.
+/// Between those two limits, a call's send buffer may be as large as its answer divided by this.
 const ANSWER_BYTES_PER_SEND_BYTE: usize = 8;
 
-/// Batches that are younger than the first of these count as equally old, as do those beyond the second.
+/// A batch's age is clamped to this range before it is turned into a weight.
 const AGES: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(10));
 /// The pace of a client that has yet to get a batch.
 const ORDINARY_PACE: Pace = Pace(1000);
@@ -50,10 +50,11 @@ pub struct Urgency {
 }
 
 impl Urgency {
-    /// The weight on its server's link of a call for this many bytes, which arrived `since` ago.
+    /// The weight by which a call shares its server's link. The call is for this many bytes, and
+    /// arrived `since` ago.
     ///
-    /// Being in proportion to the bytes, it lets calls of any size end together. The powers are so high
-    /// that an older batch nearly has the link to itself, yet no call falls silent.
+    /// The weight is proportional to the bytes, so equally urgent calls of any size end together. It
+    /// rises so steeply with the batch's age that an older batch nearly has the link to itself.
     pub fn weight(self, answer_bytes: usize, since: Duration) -> f64 {
         let age = self.age.saturating_add(since).clamp(AGES.0, AGES.1).as_secs_f64();
         let pace = f64::from(self.pace.unwrap_or(ORDINARY_PACE).0.max(1));

@@ -12,10 +12,11 @@ use shoal_protocol::urgency::Pace;
 
 /// The weight of one batch in a client's own pace.
 const GAIN: f32 = 0.25;
-/// A server's price is its host's pace over the mean of all hosts, to this power.
+/// Work on a server counts as more costly the slower its host's trainers are. The factor, its *price*,
+/// is the host's time for each node over the mean of all hosts, to this power.
 const STEEPNESS: f32 = 4.0;
-/// The bounds on the natural logarithm of that price. Within them, a server that has become slow is still
-/// dearer than one whose trainers are merely behind.
+/// The bounds on the natural logarithm of that price. They are narrow enough that a server which is
+/// itself slow still costs more than one whose trainers are only behind.
 const LOG_PRICES: (f32, f32) = (-1.0, 2.0);
 
 /// The pace of this client, and of the trainers on each server's host.

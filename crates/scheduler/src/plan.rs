@@ -1,11 +1,12 @@
-//! Which replica is asked for which piece.
+//! Decides which replica is asked for which partition's nodes (its *piece*).
 //!
 //! A call has a fixed cost at both ends, so few calls are cheaper than many. But a round lasts as long
 //! as its longest call, and servers should be equally busy. The plan weighs these as a greedy set cover
 //! does: again and again, the server that would do the work at the lowest price takes a few of the
 //! pieces that it holds. So small pieces gather on few servers, and large ones spread over all.
 //!
-//! Costs are in bytes of rows, or in what takes a server as long.
+//! Costs are measured in bytes of rows. Other work counts as the bytes that a server could send in the
+//! same time.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -16,8 +17,8 @@ use shoal_types::PartitionId;
 
 use crate::health::{Location, Opinion};
 
-/// The least and the most that a call's fixed cost is taken to be. A greater one would gather rows too,
-/// and clients that start together would then all choose the same few servers.
+/// The bounds on the fixed cost of a call. If it were higher, even large requests for rows would gather
+/// on a few servers, and clients that start together would all choose the same ones.
 const CALL_COST: (usize, usize) = (256 << 10, 1 << 20);
 /// Once a round has this many calls to keep servers busy, more would only add to its cost.
 const ENOUGH_CALLS: usize = 24;
@@ -75,7 +76,7 @@ pub struct Planned {
     pub confirmations: Vec<PartitionId>,
     pub cost: usize,
     pub is_local: bool,
-    /// That of its server.
+    /// The price of its server's host: see [`hosts`](crate::hosts).
     pub host_price: f32,
     /// The server was chosen although it was being avoided.
     pub was_avoided: bool,
@@ -143,8 +144,9 @@ impl Plan {
             }
         }
         self.random.shuffle(&mut bidders);
-        // A price can only rise, so one that has not risen since it was queued is the lowest. The bits of
-        // positive floats are in the same order as their values.
+        // A server's price only rises as it takes pieces. So the head of the queue is really the
+        // cheapest if its price has not changed since it was queued. Prices are queued by their bits,
+        // which for positive floats are in the same order as their values.
         let mut queue: BinaryHeap<_> = (0..bidders.len()).map(|at| Reverse((0, at))).collect();
         let mut is_assigned = vec![false; pieces.len()];
         while let Some(Reverse((queued_price, place))) = queue.pop() {
@@ -213,9 +215,9 @@ impl Plan {
         calls
     }
 
-    /// The last pieces often find all their replicas taken while other servers have nothing, and a
-    /// round lasts as long as its longest call. So large pieces move along to make room, as in
-    /// bipartite matching.
+    /// Evens out the calls, since a round lasts as long as its longest call. The last pieces to be
+    /// assigned often find all their replicas busy, while other servers have nothing. So large pieces
+    /// are moved along chains of servers to make room, as in bipartite matching.
     fn even_out(&mut self) {
         if self.large.is_empty() {
             return;
@@ -231,8 +233,8 @@ impl Plan {
         }
     }
 
-    /// Brings a server's load down to `limit` by moving one piece to a server that then has no more, or
-    /// that can be relieved in its turn.
+    /// Brings a server's load down to `limit`, by moving one of its pieces to another server. That one
+    /// must stay within the limit too, if need be by passing on a piece in its turn.
     fn relieve(&mut self, server: ServerId, limit: usize, tried: &mut Vec<ServerId>) -> bool {
         let Some(&place) = self.places.get(&server) else { return false };
         let excess = self.load(server).saturating_sub(limit);

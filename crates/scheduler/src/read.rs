@@ -21,7 +21,9 @@ use crate::lag::Lag;
 use crate::round::{Context, Goal, Limits, Round, Stop, Terms};
 use crate::step::Step;
 
-/// The longest that a read looks for other witnesses before it starts again at a newer epoch.
+/// A *witness* is a replica that has said that it holds the epoch. If a majority of witnesses includes
+/// one that has restarted since, the read looks for others for at most this long, and then starts again
+/// at a newer epoch.
 const REPLACEMENT_WAIT: Duration = Duration::from_millis(500);
 
 /// Which epoch a read is for.
@@ -104,8 +106,8 @@ impl Read {
         self.round.terms.evidence.lag
     }
 
-    /// Reads this epoch in place of the one just chosen, or else the oldest that the read allows.
-    /// Call it only between [`Next::Fetch`] and the fetch's first round.
+    /// Reads this epoch in place of the one just chosen. If it is older than the read allows, the
+    /// oldest allowed one is read. Call it only between [`Next::Fetch`] and the fetch's first round.
     pub fn prefer(&mut self, epoch: Epoch, now: Instant) {
         let terms = &mut self.round.terms;
         terms.epoch = epoch.max(terms.min_epoch);
@@ -141,8 +143,8 @@ impl Read {
                 }
             }
             (_, Err(Stop::SettleFor(epoch))) => self.fetch_at(epoch, cx.now),
-            // The epoch came from servers that are cut off, or this process slept. Whoever calls it
-            // expired has newer ones.
+            // The chosen epoch has expired. It came from servers that are cut off, or this process was
+            // asleep. The server that said so has newer epochs, so start again.
             (_, Err(Stop::Failed(Error::EpochExpired(_)))) if self.wants_newest => {
                 self.start_at(self.epoch().next())
             }
@@ -189,8 +191,9 @@ impl Read {
         Next::Fetch
     }
 
-    /// Hands an answer over, unless its majority needs a server that has restarted since the epoch.
-    /// Then the replicas that have not spoken yet are asked, which is far cheaper than starting again.
+    /// Finishes the read with this answer, unless one of the replicas that confirmed its epoch has
+    /// restarted since. In that case the replicas that have not answered yet are asked to confirm it,
+    /// which is far cheaper than starting again.
     fn conclude(&mut self, answer: Result<(), Error>, cx: &Context) -> Next {
         let evidence = &self.round.terms.evidence;
         if !self.wants_newest || evidence.start_epoch_above(cx.map, self.epoch()).is_none() {

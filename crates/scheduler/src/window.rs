@@ -1,9 +1,10 @@
-//! The window that a process's large rounds share, with the earliest deadline served first.
+//! Shares a process's network link among its batches, with the earliest deadline served first.
 //!
-//! Two batches that share a link equally both arrive late, and the link then idles while their successors
-//! sample. If the older one has the link, it arrives in half the time, and its successor samples while the
-//! other one's rows are coming. So a round *claims* what it wants of the window, and younger rounds get
-//! what is left.
+//! The *window* is the number of bytes that the process lets servers have in flight to it. Two batches
+//! that share the link equally both arrive late, and the link then idles while the next two are being
+//! sampled. If the older one has the link to itself, it arrives in half the time, and the next batch is
+//! sampled while the other one's rows are coming. So a round *claims* what it wants of the window, and
+//! younger rounds get what is left.
 
 use std::time::{Duration, Instant};
 

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 
 use shoal_types::Epoch;
 
-/// By the number of the batch, for those not yet handed over. Never descending.
+/// The epoch that each batch has chosen, by the batch's number, until the trainer has taken it. A later
+/// batch never has an earlier epoch.
 #[derive(Default)]
 pub struct Choices(BTreeMap<u64, Epoch>);
 

@@ -1,14 +1,14 @@
 //! Prefetches batches, and returns them in order.
 //!
 //! Each batch in flight has its own thread, which makes one ordinary call and then holds the result
-//! until it is taken. So a loader holds no more batches than were requested, and each deadline
-//! starts at the request. The caller decides which seeds make a batch.
+//! until it is taken. So a loader holds no more batches than were requested, and each deadline starts
+//! at the request. The caller decides which seeds make a batch.
 //!
-//! Overlapping calls [agree](choices) on epochs that are in order. But a fault can still push one
-//! back, and a batch grows stale while it waits. So when a batch is taken, it is fetched again if
-//! it is older than the one before it or its lag is over `max_lag`. In the first case it is
-//! refetched at the epoch of the one before. Using the newest epoch would make every batch behind
-//! it too old in turn, without end.
+//! Overlapping calls [agree](choices) on epochs that are in order. But a fault can still push one back,
+//! and a batch grows stale while it waits. So when a batch is taken, it is fetched again if its lag is
+//! over `max_lag`, or if it is older than the one before it. In the second case it is fetched at
+//! exactly the epoch of the one before. At the newest epoch it would be newer than the batches that
+//! wait behind it, and each of those would have to be fetched again too.
 
 mod choices;
 
@@ -39,7 +39,7 @@ pub struct Recipe {
     pub disjoint: bool,
     /// For the batches whose seeds have times.
     pub time_rules: TimeRules,
-    /// For fetching each batch, in place of the client's.
+    /// The timeout for fetching each batch, in place of the client's.
     pub timeout: Option<Duration>,
 }
 
@@ -62,8 +62,9 @@ impl Recipe {
 
 /// Fetches the batches that it is asked for, all at once. Dropping it stops them.
 ///
-/// It is a client of its own, which starts from what its source has seen. Each batch that it hands
-/// over counts as seen by that source. After a `fork`, the child may only drop it.
+/// A loader keeps its own record of the newest epoch that it has seen, which starts from that of its
+/// source. When it hands over a batch, the source counts that epoch as seen too. After a `fork`, the
+/// child may only drop it.
 pub struct Loader {
     /// The client that the loader was made from.
     origin: Client,
@@ -89,7 +90,7 @@ struct Shared {
 
 struct Order {
     number: u64,
-    /// What the loader had seen when it was asked.
+    /// The newest epoch that the loader had seen when this batch was asked for.
     min_epoch: Epoch,
     seeds: Vec<i64>,
     times: Option<Vec<Time>>,
@@ -157,7 +158,8 @@ impl Loader {
         Ok(())
     }
 
-    /// Waits for the earliest batch asked for and not yet taken. An error takes its place.
+    /// Waits for the earliest batch that was asked for and has not been taken. If it failed, its error
+    /// is returned, and the next call gives the next batch.
     pub fn take(&mut self, interrupted: &dyn Fn() -> bool) -> Result<Batch, Error> {
         let worker = self.busy.pop_front().ok_or_else(|| {
             Error::InvalidArgument("no batch is under way: ask for one first".into())

@@ -21,8 +21,8 @@ const SECOND_OPINION: Duration = Duration::from_secs(1);
 
 /// Asks one address after another, without waiting long for any, until one has a graph.
 ///
-/// Another cluster may have taken over one of the addresses. So a map whose roster has only a minority
-/// of them is used only if no server offers one that has more.
+/// Another cluster may have taken over one of the addresses. So a map that lists only a minority of the
+/// given addresses is used only if no server offers one that lists more.
 pub fn discover(
     addresses: &str,
     options: &Options,
@@ -89,7 +89,8 @@ pub fn discover(
                             .values()
                             .filter(|it| addresses.contains(&it.as_str()))
                             .count();
-                        // With none in common, the user calls the servers by other names.
+                        // If the map has none of the given addresses, the user must be calling the
+                        // servers by other names, so that proves nothing.
                         if known == 0 || 2 * known > addresses.len() {
                             return Ok((schema, map));
                         }

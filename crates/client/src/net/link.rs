@@ -111,7 +111,8 @@ impl Link {
         self.file.is_some()
     }
 
-    /// Abandons the call in flight. The result can tell when the server has stopped working on it.
+    /// Abandons the call in flight. The returned value can tell when the server has stopped working on
+    /// it.
     pub fn abandon(self) -> Straggler {
         self.socket.shutdown(Shutdown::Write).ok();
         Straggler(self.socket)
@@ -130,8 +131,9 @@ impl Link {
         self.outbox.len() - before
     }
 
-    /// Takes back the queued request if the TLS handshake has kept it waiting, and says whether it did.
-    /// The link can then serve another call, and the server's work on the handshake is not lost.
+    /// Takes back the queued request if it has not been sent because the TLS handshake is still under
+    /// way. Returns whether it did. The link can then be kept for another call, so the handshake is not
+    /// wasted.
     pub fn withdraw(&mut self) -> bool {
         let is_handshaking = self.tls.is_some()
             && self.sent == 0

@@ -1,4 +1,4 @@
-//! One hop's round of draws, and putting its answers back in the order of the nodes.
+//! Samples the neighbors for one hop, and puts the servers' answers back in the order of the nodes.
 
 use shoal_memory::{fetch_ahead, fetched_ahead};
 use shoal_protocol::limits::MAX_BATCH_EDGES;
@@ -9,7 +9,7 @@ use super::edge_values::EdgeCollector;
 use super::session::{Session, Stop};
 use super::task::{Chunk, Task};
 
-/// The draws of one hop, by partition, in the order of its pieces.
+/// The sampled neighbors of one hop, for each partition, in the order in which its nodes were sent.
 #[derive(Default)]
 pub struct Draws(Vec<Drawn>);
 
@@ -38,7 +38,7 @@ impl Draws {
         let room = MAX_BATCH_EDGES.min(EdgeCollector::max_edges(schema)) - earlier;
         let mut total = 0;
         session.round(task, &mut |Chunk { partition, nodes, body, .. }| {
-            // Past the limit the rest is thrown away as it comes.
+            // Once the batch is over its limit of edges, further answers are thrown away as they come.
             if total > room {
                 return Ok(());
             }
@@ -61,7 +61,8 @@ impl Draws {
         self.0.iter().map(|drawn| drawn.neighbors.len()).sum()
     }
 
-    /// The draws in the order of the nodes that were dealt.
+    /// Returns a cursor that gives the sampled neighbors in the order that the nodes had before they
+    /// were grouped by partition.
     pub fn merged(&self) -> Merged<'_> {
         let left = self.0.iter().map(|drawn| (&drawn.counts[..], &drawn.neighbors[..])).collect();
         Merged { owners: Owners::new(self.0.len() as u32), left }

@@ -8,10 +8,11 @@ use shoal_protocol::Error;
 use crate::Buffer;
 use crate::buffer::{Pool, Writers};
 
-/// A cache line of `edge_index`.
+/// The number of values of `edge_index` in one cache line.
 const LINE: usize = 8;
 
-/// Nodes are expanded once each, in the order of their labels, so an edge need not say who drew it.
+/// A batch's edges. Nodes are expanded once each, in the order of their positions in the batch (their
+/// *labels*). So it is enough to keep the sampled neighbors, and how many of them each node has.
 #[derive(Default)]
 pub struct Edges {
     /// The label of each neighbor drawn.

@@ -16,8 +16,8 @@ pub struct Invalidations<'a> {
 }
 
 impl Invalidations<'_> {
-    /// If the cache needs a partition's invalidations in order to serve `epoch`, the epoch after
-    /// which it needs them.
+    /// The epoch after which the cache needs a partition's invalidations, in order to be used at
+    /// `epoch`. `None` if it has them all.
     pub fn unheard(&self, partition: PartitionId, epoch: Epoch) -> Option<Epoch> {
         self.partitions.binary_search(&partition).ok()?;
         let heard = self.cache.invalidated_through(partition);

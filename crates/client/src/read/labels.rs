@@ -1,7 +1,7 @@
-//! Numbering a batch's nodes in order of first appearance.
+//! Numbers a batch's nodes in order of first appearance. A node's number is its *label*.
 //!
-//! Whether a neighbor is new is as good as random, so the table is made to be used without a branch: a
-//! bucket is one cache line, all of whose keys are compared at once.
+//! Whether a sampled neighbor is new is unpredictable, so the hash table is made to be used without a
+//! branch: a bucket is one cache line, all of whose keys are compared at once.
 
 use std::sync::Arc;
 
@@ -25,11 +25,13 @@ const AHEAD: usize = 64;
 const WAYS: usize = 8;
 /// If every neighbor were new, buckets would hold this many on average.
 const MAX_LOAD: usize = 6;
-/// Once a batch has reached the last one's size divided by this, it is assumed to be as large.
+/// Once a batch has reached the previous batch's size divided by this, the table grows straight to that
+/// size.
 const LIKE_THE_LAST: usize = 8;
 
-/// A bucket's ways, filled from the front. A handle plus one has 40 bits. Each way holds the lower 32 of them
-/// in the first array, and the upper 8 above the node's label in the second. Zero in both means empty.
+/// A bucket of the hash table, whose slots (*ways*) are filled from the front. The key is a handle plus
+/// one, which has 40 bits. The first array has each key's lower 32 bits. The second has its upper 8,
+/// above the node's label. Zero in both means empty.
 type Bucket = [[u32; WAYS]; 2];
 const LABEL_BITS: u32 = 2 * u32::BITS - Handle::BITS;
 const LABEL_MASK: u32 = (1 << LABEL_BITS) - 1;
@@ -44,7 +46,8 @@ pub struct Labels {
     /// How many of them have had their neighbors sampled.
     expanded: usize,
     table: Option<Buffer<Bucket>>,
-    /// The handles that the table has no room for, which stand in for seeds that are unknown.
+    /// The labels of handles that are too wide for the table. Those are placeholders for seeds that
+    /// were not found.
     others: HashMap<Handle, u32>,
     /// The room that this batch has asked for, and that the last one did.
     reserved: usize,
@@ -163,7 +166,7 @@ fn find_or_put(table: &mut [Bucket], node: Handle, new_label: u32) -> (u32, bool
         let is_held = differences.simd_eq(u32x8::splat(0)).to_bitmask();
         if is_empty | is_held != 0 {
             let way = (is_empty | is_held).trailing_zeros() as usize % WAYS;
-            // Written as a choice between two words, this is compiled to a branch.
+            // This is done with arithmetic, because the compiler would turn an `if` into a branch.
             let is_new = (is_empty >> way) & 1;
             let word = labels[way] | ((high | new_label) * is_new);
             (lows[way], labels[way]) = (low, word);

@@ -25,7 +25,7 @@ const AHEAD: usize = 12;
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
 pub struct PastRows {
-    /// Beside the pieces, the time as of which each row is wanted.
+    /// The time as of which each row is wanted, grouped by partition as the nodes are.
     pub times: Vec<Vec<Time>>,
     /// The nodes of the remote partitions alone.
     remote: Vec<Vec<Handle>>,
@@ -35,7 +35,7 @@ pub struct PastRows {
     distinct: Vec<Distinct>,
     /// The rows that were fetched, and that may be cached.
     fetched: Vec<Distinct>,
-    /// A place, and the earlier place that gets the same row.
+    /// Pairs of positions in the batch that get the same row: a later one, and the first.
     repeats: Vec<(u32, u32)>,
 }
 
@@ -48,12 +48,14 @@ struct Distinct {
     uses: u32,
 }
 
-/// The start given to the first row of a node that is wanted from before it was created. A later
-/// version may have the same time as that row, so that time would not tell the two apart.
+/// A seed of a link loader may be read as of a time before it was created, and then gets its first row.
+/// That row is identified by this start time, since a later version may have the same real time as the
+/// first.
 const BEFORE_CREATION: Time = Time::MAX;
 
 impl PastRows {
-    /// Takes out of the `remote` pieces every row that is a repeat, or that the cache can put in `x`.
+    /// Removes from the `remote` partitions' requests every row that appears earlier in the batch, and
+    /// every row that the cache can put in `x`.
     pub fn reduce(
         &mut self,
         session: &mut Session,
@@ -114,7 +116,8 @@ impl PastRows {
                 times.push(row.time);
             }
         }
-        // A torn copy from the cache must not land after the true row.
+        // A cache hit that was found to be torn may have left bytes in `x`. Flush them now, so that
+        // they cannot overwrite the right row later.
         x.publish();
         Ok(())
     }

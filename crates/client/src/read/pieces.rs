@@ -13,7 +13,8 @@ pub struct Pieces {
 }
 
 impl Pieces {
-    /// Starts again, with nodes and their places.
+    /// Groups these nodes by partition, in place of whatever it held. Each comes with its position in
+    /// the input.
     pub fn deal(&mut self, partitions: u32, nodes: impl IntoIterator<Item = (u32, Handle)>) {
         self.nodes.resize_with(partitions as usize, Vec::new);
         self.places.resize_with(partitions as usize, Vec::new);

@@ -29,7 +29,7 @@ use crate::process::lock;
 const READS_A_TURN: usize = 64;
 /// A round that is waiting both for replies and for a free connection looks for the latter this often.
 const LEASE_TICK: Duration = Duration::from_millis(1);
-/// A round that has had nothing to do for this long, for lack of a connection, opens one more.
+/// If a round has waited this long for a free connection, it opens an extra one.
 const INSIST_AFTER: Duration = Duration::from_millis(250);
 
 pub struct Session<'a> {
@@ -91,7 +91,8 @@ impl<'a> Session<'a> {
         next
     }
 
-    /// Reads this epoch in place of the one just chosen, or else the oldest that the read allows.
+    /// Reads this epoch in place of the one just chosen. If it is older than the read allows, the
+    /// oldest allowed one is read.
     pub fn prefer(&mut self, epoch: Epoch) {
         self.read.prefer(epoch, Instant::now());
         self.epoch = self.read.epoch();

@@ -68,7 +68,8 @@ impl Steps<'_> {
 
     pub fn handles(&mut self) -> Result<(Epoch, Vec<Handle>), Stop> {
         let Scratch { given, fetcher, .. } = &mut *self.scratch;
-        // Only its owner can say that a node exists.
+        // Only a node's owner can confirm that it exists at this epoch, so the owners are asked for the
+        // ids.
         fetcher.fetch(&mut self.session, given, false)?;
         Ok((self.session.epoch, given.clone()))
     }
@@ -94,8 +95,9 @@ impl Steps<'_> {
         Ok(())
     }
 
-    /// Finds the handles that depend on the epoch, which has now been chosen. They are those of nodes that
-    /// were written recently, and all in a graph that drops idle nodes. The next step reports any that is left.
+    /// Looks up again, at the epoch that has now been chosen, the ids whose existence depends on the
+    /// epoch. Those are nodes that were written recently, and all nodes in a graph that drops idle
+    /// ones. The next step reports any that is still not found.
     pub fn locate_at_epoch(&mut self) -> Result<(), Stop> {
         if self.scratch.unlocated.is_empty() {
             return Ok(());

@@ -17,7 +17,7 @@ pub struct Forest {
     /// By label, each node and the subgraph that it is in.
     nodes: Vec<Handle>,
     subgraph_of: Vec<u32>,
-    /// The labels that each subgraph gained: all the subgraphs for the seeds, then for each hop.
+    /// For the seeds and then for each hop, the range of labels that each subgraph gained.
     gained: Vec<Range<usize>>,
     subgraphs: usize,
     table: Table,
@@ -68,7 +68,8 @@ impl Forest {
     }
 }
 
-/// The labels of one subgraph's nodes. It is emptied by beginning a new generation.
+/// A hash table from one subgraph's nodes to their labels. Each entry records a generation, so raising
+/// the generation empties the table at no cost.
 #[derive(Default)]
 struct Table {
     /// A node, its label, and the generation that put it there.

@@ -24,7 +24,8 @@ pub struct Task<'a> {
     pub in_place: Option<(BorrowedFd<'a>, &'a [Vec<u32>])>,
     /// Receives the invalidations of each partition that has a piece.
     pub invalidations: Option<&'a Invalidations<'a>>,
-    /// Beside the pieces, the seed that each node draws with, and the time as of which it is read.
+    /// If each seed has its own subgraph: the random seed for sampling each node, and the time as of
+    /// which it is read. They are grouped by partition as the nodes are.
     pub seeds: Option<&'a [Vec<u64>]>,
     pub times: Option<&'a [Vec<Time>]>,
     pub time_rules: TimeRules,
@@ -39,7 +40,7 @@ pub struct Chunk<'a> {
     pub body: &'a [u8],
 }
 
-/// Takes each chunk once, and each partition's in order.
+/// Receives the chunks of an answer. It gets each chunk once, and those of one partition in order.
 pub type Sink<'a> = dyn FnMut(Chunk) -> Result<(), Malformed> + 'a;
 
 impl<'a> Task<'a> {

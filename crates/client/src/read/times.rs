@@ -12,7 +12,7 @@ use super::steps::{Scratch, Steps};
 use super::task::{Chunk, Task};
 use crate::batch::{Rows, TimeRules};
 
-/// Rows need no edges, so they reach no further back than their own time.
+/// The rules for a read of rows alone. It needs no edges, so its time window has no length.
 pub const ROWS_ALONE: TimeRules = TimeRules { window: Some(0), last: false, just_before: false };
 
 /// Refuses a request about the past that no epoch of this graph could answer.
@@ -98,7 +98,8 @@ impl Steps<'_> {
     pub fn created(&mut self) -> Result<Vec<Time>, Stop> {
         let before_all = vec![Time::MIN; self.scratch.given.len()];
         let (clock, starts) = self.given_row_starts(&before_all, true)?;
-        // Whether an older node still has its first row depends on compaction, which must not show.
+        // For a node that was created before the window begins, the answer would depend on whether
+        // compaction has run. So all such nodes get the same value.
         let horizon = self.session.cluster.schema.horizon(clock);
         Ok(starts.into_iter().map(|at| if at <= horizon { Time::MIN } else { at }).collect())
     }

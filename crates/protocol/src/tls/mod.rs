@@ -278,7 +278,7 @@ fn answer<Side>(
             messages.done();
             Ok(Need::AnotherStep)
         }
-        // The client's first bytes may have come together with its last message.
+        // The client's first data may have arrived together with its last handshake message.
         ConnectionState::ReadTraffic(mut traffic) => {
             while let Some(record) = traffic.next_record() {
                 plaintext.extend_from_slice(record.map_err(io::Error::other)?.payload);

@@ -14,14 +14,14 @@ use crate::window::WINDOW_BYTES;
 
 /// How often a round that is stuck asks some other server whether the map has changed.
 pub const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
-/// The least and the most of the window that one call takes. A server's send buffer seldom lets more of
-/// one answer be on its way.
+/// The bounds on how much of the [window](crate::window) one call is counted as using. A server's send
+/// buffer seldom lets more of one answer be in flight.
 const CALL_BYTES: (usize, usize) = (32 << 10, 512 << 10);
-/// A round may be busy for this long, with its requests, before that suggests that it is short of CPU.
+/// A round is taken to be limited by CPU if it has been busy for this much longer than it has waited.
 const SENDING_TIME: Duration = Duration::from_millis(5);
 
 impl Round {
-    /// Plans calls for whatever nobody is bringing, and sends those that can go now.
+    /// Plans calls for the pieces that no call is fetching, and sends those that can go now.
     pub(super) fn dispatch(
         &mut self,
         cx: &mut Context,
@@ -36,7 +36,8 @@ impl Round {
             self.plan_pieces(cx);
             self.send_planned(cx, take_connection);
         }
-        // Every report speaks for all that its server holds, so most witnesses need no call of their own.
+        // Every reply says which epochs all of its server's replicas hold. So most confirmations of the
+        // epoch come for free, and are planned only after the pieces have been sent.
         if self.planned.is_empty() {
             match self.goal {
                 Goal::Answers => {}
@@ -53,8 +54,9 @@ impl Round {
         Ok(())
     }
 
-    /// Keeps younger reads out of the part of the window that this round wants. If its own thread is
-    /// what limits it, the link has room to spare, and other threads may as well use that.
+    /// Reserves the part of the [window](crate::window) that this round wants, so that younger reads
+    /// leave it free. A round that is limited by its own CPU reserves none, since the link then has
+    /// room for others.
     pub(super) fn claim_window(&self, cx: &mut Context) {
         if !self.is_large {
             return;
@@ -89,7 +91,8 @@ impl Round {
         self.planned = plan.into_calls().into();
     }
 
-    /// Asks for the witnesses that no call in flight will bring. Says whether there were enough to ask.
+    /// Plans calls to confirm the epoch, for the partitions that the calls in flight will not confirm.
+    /// Returns whether there were enough replicas to ask.
     fn plan_witnesses(&mut self, cx: &Context) -> bool {
         self.update_unconfirmed(cx.map);
         let (mut plan, mut enough) = (self.new_plan(), true);
@@ -213,7 +216,8 @@ impl Round {
 
     /// Says how much of the window the call takes.
     fn send(&mut self, planned: &Planned, cx: &Context) -> usize {
-        // A late call may have finished a piece meanwhile. The ask is then empty, and harmless.
+        // An earlier, slow call may have finished a piece meanwhile. The request for it is then empty,
+        // which is harmless.
         let pieces = planned.pieces.iter().map(|&at| Ask::new(at, self.left(at)));
         let confirmations = planned.confirmations.iter().map(|&at| Ask::new(at, 0..0));
         let asks: Vec<_> = pieces.chain(confirmations).collect();

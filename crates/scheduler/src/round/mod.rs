@@ -103,7 +103,7 @@ pub enum Goal {
     AnyReplica,
 }
 
-/// What the rounds of one read share.
+/// What the rounds of one read have in common.
 pub struct Terms {
     pub epoch: Epoch,
     /// The oldest epoch that the read may settle for.
@@ -112,7 +112,8 @@ pub struct Terms {
     pub rank: Rank,
     pub evidence: Evidence,
     pub random: fastrand::Rng,
-    /// The idle clock: how long the read has had nothing to do but wait.
+    /// The read's *idle clock*, which counts only the time that it has spent waiting. Servers are
+    /// judged by this, so that they are not blamed for the client's own slowness.
     pub waited: Duration,
 }
 
@@ -134,7 +135,8 @@ pub struct Round {
     pub(crate) terms: Terms,
     step: Step,
     goal: Goal,
-    /// Whether it is cheap enough to try servers that may turn out to be on this host.
+    /// Whether the round is small enough to try servers whose location is unknown, in order to find
+    /// those on this host.
     explores: bool,
     /// Whether it has so many bytes to fetch that it shares the window with other reads.
     is_large: bool,
@@ -154,7 +156,7 @@ pub struct Round {
     planned: VecDeque<Planned>,
     calls: Vec<Call>,
     calls_finished: usize,
-    /// Partitions that lacked witnesses when the round last looked.
+    /// The partitions for which too few replicas had confirmed the epoch, when the round last checked.
     unconfirmed: Vec<PartitionId>,
 
     setbacks: HashMap<(PartitionId, ServerId), Setback>,
@@ -311,7 +313,7 @@ impl Round {
         self.unconfirmed = unconfirmed;
     }
 
-    /// For a partition that the read has touched.
+    /// How many more replicas must confirm the epoch, for a partition that the read has touched.
     fn witnesses_missing(&self, partition: PartitionId, map: &ClusterMap) -> usize {
         match self.goal {
             // With an unknown node there will be no result to confirm.

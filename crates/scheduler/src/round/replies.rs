@@ -95,8 +95,8 @@ impl Round {
                     cx.health.strike(server, cx.now);
                 }
                 self.set_back(partition, server, Cause::Refused(why), cx.now);
-                // One such server may only have a reused address, but if a majority says so it is
-                // true.
+                // One server that says so may just be another cluster's, at a reused address. It is
+                // believed only if a majority of the replicas say so.
                 let replicas = cx.map.replicas(partition);
                 let foreign = replicas.iter().filter(|&&replica| {
                     let setback = self.setbacks.get(&(partition, replica));
@@ -169,8 +169,9 @@ impl Round {
         }
     }
 
-    /// Gives up on the epoch, if a replica has stayed behind it and the others make no majority. That
-    /// throws away all that the read has fetched, so one replica that is behind must never cause it.
+    /// Falls back to an older epoch, if a replica has stayed behind the chosen one and the others make
+    /// no majority without it. That throws away all that the read has fetched, so it is not done while
+    /// a majority could still confirm the epoch.
     fn settle_if_held_up(&mut self, partition: PartitionId, server: ServerId, cx: &Context) {
         let held = self.terms.evidence.held(partition, server);
         let held = held.filter(|held| (self.terms.min_epoch..self.terms.epoch).contains(held));

@@ -1,8 +1,9 @@
 //! Limits on the memory and the file descriptors that readers may use.
 //!
 //! A call reserves the bytes that it will need before its body is read. When none are left it waits in
-//! line, for as long as its client is willing to. Nobody can know how much a draw near a hub will give,
-//! so a chunk that turns out to be large reserves more, from a second budget, and is drawn again.
+//! line, for as long as its client is willing to. The size of a sample near a hub cannot be known in
+//! advance. So a chunk that turns out to be large reserves more, from a second budget, and is sampled
+//! again.
 //!
 //! A client that stops in the middle of a call keeps its reservation only while nobody else needs it.
 
@@ -22,17 +23,19 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 const REPLY_BYTES: usize = 192 << 10;
 /// A drawn neighbor as it is encoded, at worst.
 const ENCODED_EDGE_BYTES: usize = 12;
-/// The same, with its handle before it is encoded, in vectors that may be twice as long as they need be.
+/// The memory that a sampled neighbor takes in all: its handle and its encoded form, each in a vector
+/// that may be twice as long as it needs to be.
 const DRAWN_EDGE_BYTES: usize = 2 * (size_of::<Handle>() + ENCODED_EDGE_BYTES);
 /// A chunk with more neighbors than this needs a reservation of its own.
 const SMALL_DRAW_EDGES: usize = 1 << 17;
 
 /// The budgets are computed from at least this much memory, so that a tiny server can still answer.
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
-/// The share of the server's memory that calls may hold together, and the most that is of any use.
+/// All calls together may hold the server's memory divided by the first of these, but no more than the
+/// second.
 const CALLS_SHARE: u64 = 16;
 const MAX_CALLS_BYTES: u64 = 1 << 30;
-/// The share that one request may need, and that large draws may hold together.
+/// One request may need at most the server's memory divided by this. So may all large samples together.
 const LARGE_SHARE: u64 = 4;
 const MAX_LARGE_BYTES: u64 = 4 << 30;
 
@@ -166,8 +169,8 @@ pub fn chunk_edges(work: Work, nodes: usize, schema: Option<&Schema>) -> usize {
     (nodes.min(work.chunk_nodes(0)) * each as usize * weight).min(SMALL_DRAW_EDGES)
 }
 
-/// How many plain neighbors take as much memory as one entry that has `more_bytes` of edge data.
-/// Those bytes are held twice: once as read, and once as sent.
+/// The memory of one sampled edge that has `more_bytes` of time, attributes and id, as a multiple of
+/// that of a plain one. Those bytes are held twice: once as read, and once as sent.
 pub fn weight(more_bytes: usize) -> usize {
     1 + (2 * more_bytes).div_ceil(ENCODED_EDGE_BYTES)
 }

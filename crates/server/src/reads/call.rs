@@ -20,7 +20,8 @@ use super::shared::{Buffers, Shared};
 use super::stream::Stream;
 use crate::monitoring::METERS;
 
-/// A replica that is further behind than this says so, and the client tries another.
+/// A call waits this long for a replica to reach its epoch. After that it says that the replica is
+/// behind, and the client tries another.
 const EPOCH_WAIT: Duration = Duration::from_millis(250);
 /// Chunks are gathered until there is this much to write: any one chunk of rows, or many of their ids.
 const FLUSH_BYTES: usize = 28 << 10;
@@ -130,7 +131,8 @@ impl<'a> Call<'a> {
             }
         }
         let report = self.report(graph.as_ref().ok().map(|graph| &*graph.0), counted.others);
-        // A client must know the branch of every epoch that a report names.
+        // If the report names an epoch from a leader that the client's map does not know, a newer map
+        // is sent first.
         if let Some((newer, map)) = newest_map().zip(map)
             && newer.lineage.last() != map.lineage.last()
         {
@@ -140,7 +142,9 @@ impl<'a> Call<'a> {
         METERS.read(self.began.elapsed());
         self.flush(&mut buffers.out).await?;
         self.stream.watch.set_bulk(false);
-        // A Unix socket carries few bytes. And a connection that keeps its thread cannot be evicted.
+        // Decide whether this connection is worth a thread of its own. A Unix socket is not, since it
+        // carries few bytes. Nor is any while descriptors are short, since a connection that has a
+        // thread cannot be closed to make room.
         let is_regular = !self.stream.is_local() && !shared.admission.is_crowded();
         self.stream.watch.set_regular(is_regular);
         shared.keep_buffers(Buffers { body, ..buffers });
@@ -193,7 +197,8 @@ impl<'a> Call<'a> {
         if holdings.map().lineage.mark(epoch).branch != self.read.claim.branch {
             return Ok(Err(Refusal::Behind));
         }
-        // A client asks for the clock first, so only a broken one gets this far.
+        // A correct client checks its times against the window first, so only a faulty one is refused
+        // here.
         if work != Work::RowStarts && times.iter().any(|&time| time < view.horizon()) {
             return Ok(Err(Refusal::Expired));
         }
@@ -297,7 +302,7 @@ impl<'a> Call<'a> {
         Ok(())
     }
 
-    /// Says nothing of its replicas to a client that is reading another graph.
+    /// The report that ends a call. It lists no replicas if the client is reading another graph.
     fn report(&self, holdings: Option<&dyn Holdings>, busy: u32) -> Report {
         let held = holdings.map(Holdings::held).unwrap_or_default();
         let asked = |partition| self.read.pieces.iter().any(|piece| piece.0 == partition);

@@ -4,12 +4,14 @@
 //! on one `epoll`, so a request wakes exactly one, which answers it without handing it to another. A
 //! thread that is descheduled or waits for a page holds up only its own task.
 //!
-//! A long call gives up its thread after each short slice of time. Those that are marked as bulk then
-//! wait a little longer than others, so a hop is not stuck behind hundreds of megabytes of rows.
+//! A long call gives up its thread after each short slice of time. Calls for many rows are marked as
+//! *bulk*, and then wait a little longer than others, so a call for one hop is not stuck behind
+//! hundreds of megabytes of rows.
 //!
 //! Taking turns has a price: a connection's bytes move from core to core, and out of their caches. So
 //! while a server has few connections, the pool grows by a thread for each one that is in regular use.
-//! That thread waits for its own socket, as long as another is idle and can serve everybody else.
+//! Such a thread stays with its connection and waits on that socket alone, provided that another thread
+//! is idle and can serve everybody else.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -46,7 +48,8 @@ const EVENTS: usize = 64;
 const WAKE_UP: u64 = u64::MAX;
 
 thread_local! {
-    /// Whether this is a pool thread between two tasks, which will run what it wakes itself.
+    /// Whether this is a pool thread that is between two tasks. It will then run any task that it
+    /// wakes, so no other thread needs waking.
     static IS_BETWEEN_TASKS: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -179,7 +182,8 @@ impl Pool {
     /// Takes the calling thread out of the pool if that has too many, and says whether it did.
     fn retire(&self) -> bool {
         let mut queue = self.queue.lock();
-        // The other threads may all be staying with their connections, so one must be on the `epoll`.
+        // The other threads may all be waiting on their own connections, so this one leaves only if
+        // another is waiting on the `epoll`.
         let retires = queue.threads > self.max_threads(&queue) && queue.idle > 0;
         queue.threads -= usize::from(retires);
         // A task that has just yielded counts on this thread to run it again.
