@@ -2,7 +2,7 @@
 
 Each was made by someone who wrote none of Shoal, from the documents and the public interface alone: the `shoal` command,
 the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [tools/audit](../tools/audit).
-Each later one reviewed and extended them.
+Each later one reviewed and extended them. Since the fifth, the faults are caused by [the same injector](checker.md#one-injector) as those of `shoal check`.
 
 The fifth checked 280,799 answers through 328 faults at `96ad28d`. **No answer was wrong, and no acknowledged write was lost. It saw one server panic and
 three other limits missed, which are findings 12 to 15.** Findings 12 and 13 were then fixed. [A repeat](#the-repeat-after-the-fixes) at `7e5e3a8` checked 270,292 answers

@@ -49,6 +49,34 @@ Links are proxies, with the same library binding each server to a source address
 netem would drop real packets, but many containers forbid them, and were only reasoned about. Real cuts are for
 separate machines.
 
+## One injector
+
+The checker and [the audit](audit.md) each had their own code to kill, pause, wipe, roll back and limit a server, and the soak had a third way to kill one. Now every fault of a server is caused in
+`tools/injector`. The checker calls it as a library. The audit sends it lines of JSON through `shoal-tools inject`, and so still imports nothing of Shoal's but the Python package.
+
+Each tool keeps what makes it independent: its plans, its random choices, its clients, its model and its checker. The audit also still signals its own clients, and the servers that its probes start with `shoal up`.
+The price is that a fault which the injector fails to cause is now missed by both.
+
+Where the two did the same thing differently, one way was kept.
+
+| fault | the checker | the audit | now |
+| --- | --- | --- | --- |
+| putting an image back | Folders kept their inodes, and nothing newer than the image was left. | Files kept their inodes and times too, but newer folders stayed, empty. | Files and folders keep their inodes and times, and nothing newer is left. A file with two names is made anew, since overwriting it would change both. |
+| filling a real disk | | One fault filled it every half second. Another did so 64 KB at a time, with a process for each. | Both fill it at once, every half second. |
+| waiting until a paused server has stopped | for ten seconds at most | without a limit | for ten seconds at most |
+
+Four faults still have two forms. The imitated form must stay, because `make test` runs without root and in containers that forbid namespaces. The kernel's form must stay, because it is the real thing.
+Besides, each shows something that the other cannot.
+
+| fault | imitated, for the checker | by the kernel, for the audit |
+| --- | --- | --- |
+| a network partition | A proxy holds the bytes and delivers them late. It can also delay, stall and reset a connection. | A router drops packets, so TCP's own timers and backoff take part. |
+| a full disk | Every write fails, even one over old bytes, and the disk can be given any size. | A tmpfs is really full, which also hits calls that the library does not see. |
+| a failed fsync | The pages that it should have saved are forgotten, so a later power loss shows whether the server relied on them. | strace fails the system call, however it is made, and `syncfs` and `msync` too. |
+| no threads, or no descriptors | The C library's functions fail. | `clone` fails under strace, and the limit on descriptors is 3. |
+
+Only the preloaded library can lose power, because only it knows what was synced. The audit does not use that library, so that its servers run on real fsyncs.
+
 ## What it found
 
 No wrong answer and no lost write, in any run. It found two bugs, both of service:

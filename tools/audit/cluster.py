@@ -1,18 +1,21 @@
-"""Real servers, on loopback or in network namespaces behind a router, and ways to harm them."""
+"""Real servers, on loopback or in network namespaces behind a router, and their faults.
+
+The injector causes each fault. tools/injector/src/command.rs lists the orders that it takes.
+"""
 
 import json
 import os
-import shutil
-import signal
 import subprocess
 import sys
+import threading
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import timed_model
 
 SHOAL = str(Path(sys.executable).parent / "shoal")
-CLIENTS = 99  # the clients' place on the network, beside the servers' ids
+CLIENTS = "clients"  # the clients' place on the network, beside the servers' ids
 
 
 def run(*command, **options):
@@ -26,48 +29,22 @@ def use_keys(folder):
     os.environ.update(SHOAL_TOKEN=(folder / "admin.token").read_text().strip())
 
 
-class Network:
-    """Cuts drop packets silently at the router, as a broken switch would."""
+class Injector:
+    """Calling it sends one order, and returns the result once the order has taken effect."""
 
-    def __init__(self, servers):
-        self.holders = {name: self.hold() for name in ["router", *range(servers)]}
-        self.rules = []
-        run(*self.enter("router"), "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward", check=True)
-        for n in [*range(servers), CLIENTS]:
-            router = self.holders["router"].pid
-            self.ip(
-                n,
-                f"link add name eth type veth peer name to{n} netns {router}",
-                f"addr add 10.0.{n}.2/24 dev eth",
-                "link set lo up",
-                "link set eth up",
-                f"route add default via 10.0.{n}.1",
-            )
-            self.ip("router", f"addr add 10.0.{n}.1/24 dev to{n}", f"link set to{n} up")
+    def __init__(self):
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        self.process = subprocess.Popen([f"{SHOAL}-tools", "inject"], **pipes)
+        self.lock = threading.Lock()
 
-    @staticmethod
-    def hold():
-        command = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
-        holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        holder.stdout.readline()
-        return holder
-
-    def enter(self, name):
-        return [] if name == CLIENTS else ["nsenter", "-n", "-t", str(self.holders[name].pid)]
-
-    def ip(self, name, *lines):
-        run(*self.enter(name), "ip", "-batch", "-", input="\n".join(lines) + "\n", check=True)
-
-    def cut(self, senders, receivers, both=True):
-        pairs = {(a, b) for a in senders for b in receivers if a != b}
-        pairs |= {(b, a) for a, b in pairs if both}
-        rules = [f"from 10.0.{a}.2 to 10.0.{b}.2 blackhole" for a, b in pairs]
-        self.ip("router", *[f"rule add {rule}" for rule in rules])
-        self.rules += rules
-
-    def heal(self):
-        self.ip("router", *[f"rule del {rule}" for rule in self.rules])
-        self.rules = []
+    def __call__(self, order, **fields):
+        line = json.dumps({"order": order, **fields}, default=str)
+        with self.lock:
+            print(line, file=self.process.stdin, flush=True)
+            answer = json.loads(self.process.stdout.readline())
+        if "Err" in answer:
+            raise RuntimeError(f"{order}: {answer['Err']}")
+        return answer["Ok"]
 
 
 class Cluster:
@@ -76,23 +53,29 @@ class Cluster:
     ):
         self.zones = zones
         self.folder, self.ids = folder, list(range(size))
-        self.network = Network(size + 1) if routed else None
+        self.inject = Injector()
         # The audit has a network namespace of its own, so every port is free.
-        self.addresses = [
-            f"10.0.{n}.2:7600" if routed else f"127.0.0.1:{7600 + n}" for n in range(size + 1)
-        ]
+        self.addresses = [f"127.0.0.1:{7600 + n}" for n in range(size + 1)]
+        if routed:
+            self.addresses = [f"{host}:7600" for host in self.inject("route", servers=size + 1)]
         self.address = ",".join(self.addresses[:size])
         self.options = ["--retention", f"{retention}s", "--replace-after", f"{replace_after}s"]
         self.options += ["--insecure"] * routed
-        self.processes, self.exits = {}, []
+        self.running, self.exits = [], []
         for n in self.ids:
             self.data(n).parent.mkdir()
             if tmpfs:
-                run("mount", "-t", "tmpfs", "-o", "size=1g", "x", self.data(n).parent, check=True)
+                self.inject("mount_disk", disk=self.data(n).parent)
         self.start(*self.ids)
 
     def data(self, n):
         return self.folder / f"disk{n}" / "data"
+
+    def image(self, n):
+        return self.folder / f"image{n}"
+
+    def log(self, n):
+        return self.folder / f"server{n}.log"
 
     def start(self, *servers):
         for n in servers:
@@ -100,91 +83,108 @@ class Cluster:
             command += ["--cluster", self.address, *self.options]
             if self.zones:
                 command += ["--zone", f"zone{n % self.zones}"]
-            with (self.folder / f"server{n}.log").open("a") as log:
-                print(f"--- started at {time.monotonic():.2f}", file=log, flush=True)
-                enter = self.network.enter(n) if self.network else []
-                self.processes[n] = subprocess.Popen(enter + command, stdout=log, stderr=log)
+            with self.log(n).open("a") as log:
+                print(f"--- started at {time.monotonic():.2f}", file=log)
+            self.inject("start", server=n, command=command, log=self.log(n))
+            if n not in self.running:
+                self.running.append(n)
 
-    def kill(self, *servers, how=signal.SIGKILL):
-        self.reap()
-        processes = [self.processes.pop(n) for n in servers if n in self.processes]
-        for process in processes:
-            process.send_signal(how)
-        for process in processes:
-            process.wait()
+    def kill(self, *servers):
+        self.inject("kill", servers=self.retire(servers))
 
-    def reap(self):
-        """Notes servers that ended by themselves."""
-        for n, process in list(self.processes.items()):
-            if process.poll() is not None:
-                tail = (self.folder / f"server{n}.log").read_text()[-400:]
-                self.exits.append(f"server {n} exited with {process.returncode}: {tail}")
-                del self.processes[n]
+    def terminate(self, *servers):
+        for n in self.retire(servers):
+            self.inject("terminate", server=n)
+
+    def retire(self, servers):
+        """Notes any server that ended by itself, and returns those of these that are alive."""
+        for n, code in self.inject("exits"):
+            if n in self.running:
+                self.exits.append(
+                    f"server {n} exited with {code}: {self.log(n).read_text()[-400:]}"
+                )
+                self.running.remove(n)
+        alive = [n for n in servers if n in self.running]
+        for n in alive:
+            self.running.remove(n)
+        return alive
+
+    def exit_code(self, n):
+        return dict(self.inject("exits")).get(n)
 
     def pause(self, *servers):
-        for n in servers:
-            self.processes[n].send_signal(signal.SIGSTOP)
-        for n in servers:
-            tasks = Path(f"/proc/{self.processes[n].pid}/task")
-            while any(self.state(task) not in "TZ" for task in tasks.iterdir()):
-                time.sleep(0.01)
-
-    @staticmethod
-    def state(task):
-        try:
-            return (task / "stat").read_text().rsplit(")", 1)[1].split()[0]
-        except OSError:
-            return "Z"
+        self.inject("pause", servers=servers)
+        if ended := [n for n, _ in self.inject("exits") if n in servers]:
+            raise RuntimeError(f"servers {ended} had exited, and could not be paused")
 
     def resume(self, *servers):
-        for n in servers:
-            self.processes[n].send_signal(signal.SIGCONT)
+        self.inject("resume", servers=servers)
+
+    def cut(self, senders, receivers, both=True):
+        self.inject("cut", senders=senders, receivers=receivers, both=both)
 
     def isolate(self, *servers):
-        self.network.cut(servers, [*self.ids, CLIENTS])
+        self.cut(servers, [*self.ids, CLIENTS])
 
-    def files(self, n):
-        return sorted(path for path in self.data(n).rglob("*") if path.is_file())
+    def reconnect(self):
+        self.inject("heal")
 
     def wipe(self, n):
-        shutil.rmtree(self.data(n))
+        self.inject("wipe", folder=self.data(n))
+
+    def back_up(self, n):
+        self.inject("copy_image", source=self.data(n), target=self.image(n))
 
     def copy(self, n):
-        image = self.folder / f"image{n}"
-        shutil.rmtree(image, ignore_errors=True)
+        self.discard_image(n)
         self.pause(n)
-        run("cp", "-a", self.data(n), image)
+        self.back_up(n)
         self.resume(n)
+
+    def discard_image(self, n):
+        self.inject("wipe", folder=self.image(n))
 
     def roll_back(self, n, in_place):
         """In place, files keep their inodes, as they would in an image of the whole disk."""
-        image = self.folder / f"image{n}"
-        if in_place:
-            for path in self.files(n):
-                if not (image / path.relative_to(self.data(n))).exists():
-                    path.unlink()
-        else:
+        if not in_place:
             self.wipe(n)
-        run("cp", "-aT", image, self.data(n), check=True)
-        shutil.rmtree(image)
+        self.inject("copy_image", source=self.image(n), target=self.data(n))
+        self.discard_image(n)
 
     def damage(self, n, rng, share, truncate=False):
-        for path in self.files(n):
+        for path in sorted(path for path in self.data(n).rglob("*") if path.is_file()):
             try:
                 size = path.stat().st_size
-                if not size or rng.random() > share:
-                    continue
-                with path.open("r+b", buffering=0) as file:
-                    if truncate:
-                        file.truncate(rng.randrange(size))
-                        continue
-                    for _ in range(1 + size // 20000):
-                        at = file.seek(rng.randrange(size))
-                        if byte := file.read(1):
-                            file.seek(at)
-                            file.write(bytes([byte[0] ^ 1 << rng.randrange(8)]))
             except FileNotFoundError:
                 continue
+            if not size or rng.random() > share:
+                continue
+            if truncate:
+                self.inject("truncate", file=path, length=rng.randrange(size))
+            else:
+                flips = range(1 + size // 20000)
+                places = [(rng.randrange(size), 1 << rng.randrange(8)) for _ in flips]
+                self.inject("flip", file=path, places=places)
+
+    @contextmanager
+    def full_disk(self, n):
+        """Another program takes every free block, and any that the server gives back."""
+        self.inject("fill_disk", disk=self.data(n).parent)
+        yield
+        self.inject("free_disk", disk=self.data(n).parent)
+
+    @contextmanager
+    def limit(self, n, resource, value):
+        before = self.inject("limit", server=n, resource=resource, value=value)
+        yield
+        if self.exit_code(n) is None:
+            self.inject("limit", server=n, resource=resource, value=before)
+
+    @contextmanager
+    def failing(self, n, calls, error, log=os.devnull):
+        """Makes some system calls of a server fail. Yields whether strace could attach."""
+        yield self.inject("fail_calls", server=n, calls=calls, error=error, log=log)
+        self.inject("allow_calls", server=n)
 
     def command(self, *arguments, **options):
         return run(SHOAL, *arguments, "--cluster", self.address, **options)

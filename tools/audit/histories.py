@@ -6,7 +6,6 @@ every era, and goes on calling through all of its old ones.
 
 import pickle
 import re
-import shutil
 import subprocess
 import threading
 import time
@@ -19,7 +18,6 @@ from multiple_faults import Scenario
 from scenario import UnhealthyError
 
 import shoal
-from cluster import run
 
 WITNESSES = range(2**36, 2**40)
 
@@ -116,7 +114,7 @@ class Histories(Scenario):
         self.settled()
         self.cluster.kill(*self.cluster.ids)
         for n in self.cluster.ids:
-            run("cp", "-a", self.cluster.data(n), self.folder / f"image{n}", check=True)
+            self.cluster.back_up(n)
         taken = time.monotonic()
         self.cluster.start(*self.cluster.ids)
         self.heal()
@@ -183,40 +181,37 @@ class Histories(Scenario):
         self.cluster.start(*self.cluster.ids)
         self.begin(ended, taken, lost=taken, same_name=how == "image")
 
-    def straggler(self, how, elections=0):
-        """All but one go back to a backup. That one returns later, with the lost epochs."""
+    def put_back_all_but_one(self, how, elections):
+        """Returns the server that was spared, and the times of the backup and of the kill."""
         taken = self.backup(elections)
         self.began, cluster, late = time.monotonic(), self.cluster, self.target("leader")
         others = [n for n in cluster.ids if n != late]
         cluster.kill(*cluster.ids)
         ended = time.monotonic()
-        shutil.rmtree(self.folder / f"image{late}")
+        cluster.discard_image(late)
         for n in others:
             self.forget(n, how)
         cluster.start(*others)
+        return late, taken, ended
+
+    def straggler(self, how, elections=0):
+        """All but one go back to a backup. That one returns later, with the lost epochs."""
+        late, taken, ended = self.put_back_all_but_one(how, elections)
         time.sleep(3)
         facts = self.restore()
-        threading.Timer(self.rng.choice([0, 5]), cluster.start, [late]).start()
+        threading.Timer(self.rng.choice([0, 5]), self.cluster.start, [late]).start()
         self.begin(ended, taken, healthy=False, lost=taken, **facts)
 
     def undeclared(self, elections=0):
         """Images go back on all but one, which returns later. Nobody runs `shoal restore`."""
-        taken = self.backup(elections)
-        self.began, cluster, late = time.monotonic(), self.cluster, self.target("leader")
-        others = [n for n in cluster.ids if n != late]
-        cluster.kill(*cluster.ids)
-        ended = time.monotonic()
-        shutil.rmtree(self.folder / f"image{late}")
-        for n in others:
-            self.forget(n, "image")
-        cluster.start(*others)
+        late, taken, ended = self.put_back_all_but_one("image", elections)
         signs, delay = f"*-era{self.me.era + 1}.settled", self.rng.choice([0, 0, 5])
 
         def come_back():  # once the others have committed something, as docs/restoring.md asks
             while not any(self.folder.glob(signs)):
                 time.sleep(0.02)
             time.sleep(delay)
-            cluster.start(late)
+            self.cluster.start(late)
 
         threading.Thread(target=come_back, daemon=True).start()
         self.begin(ended, taken, healthy=False, lost=taken, same_name=True)

@@ -4,7 +4,7 @@ import os
 import subprocess
 import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 from exhaustion import Exhaustion
 
@@ -13,7 +13,7 @@ class Scenario(Exhaustion):
     """A scenario that can play every kind of fault."""
 
     def restart_all(self):
-        self.single, servers = False, list(self.cluster.processes)
+        self.single, servers = False, list(self.cluster.running)
         self.cluster.kill(*servers)
         for n in self.rng.sample(servers, len(servers)):
             time.sleep(self.rng.random())
@@ -24,7 +24,7 @@ class Scenario(Exhaustion):
         harm, undo = {
             "kill": (cluster.kill, cluster.start),
             "pause": (cluster.pause, cluster.resume),
-            "cut": (cluster.isolate, lambda _: cluster.network.heal()),
+            "cut": (cluster.isolate, lambda _: cluster.reconnect()),
         }[how]
         harm(a, b)
         with self.window("outage", lost := self.lost([a, b])):
@@ -43,7 +43,7 @@ class Scenario(Exhaustion):
         {"cut": cluster.isolate, "pause": cluster.pause}.get(how, cluster.kill)(*zone)
         time.sleep(8)
         if how == "cut":
-            cluster.network.heal()
+            cluster.reconnect()
         elif how == "pause":
             cluster.resume(*zone)
         else:
@@ -54,38 +54,31 @@ class Scenario(Exhaustion):
     def no_sync(self):
         """Every fsync fails at two replicas, so no write to their partition may be acknowledged."""
         servers, calls = self.trio()[1][:2], "fsync,fdatasync,syncfs,msync"
-        command = ["strace", "-f", "-o", os.devnull, f"-etrace={calls}"]
-        command += [f"-einject={calls}:error=EIO", "-p"]
-        tracers = [
-            subprocess.Popen([*command, str(self.cluster.processes[n].pid)], stderr=subprocess.PIPE)
-            for n in servers
-        ]
-        self.single = False
-        if all(b"attached" in tracer.stderr.readline() for tracer in tracers):
-            time.sleep(1)
-            with self.window("unwritable", self.lost(servers)):
-                time.sleep(7)
-        else:
-            self.problem("a fault was left out", "strace could not attach")
-        for tracer in tracers:
-            tracer.terminate()
-            tracer.communicate()
+        with ExitStack() as stack:
+            attached = [stack.enter_context(self.cluster.failing(n, calls, "EIO")) for n in servers]
+            self.single = False
+            if all(attached):
+                time.sleep(1)
+                with self.window("unwritable", self.lost(servers)):
+                    time.sleep(7)
+            else:
+                self.problem("a fault was left out", "strace could not attach")
 
     def no_catalog(self):
-        self.cluster.network.cut(self.cluster.ids, self.cluster.ids)
+        self.cluster.cut(self.cluster.ids, self.cluster.ids)
         with self.window("unwritable", list(self.replicas())):
             time.sleep(9)
             if "error" in (event := self.me.rows(self.me.ids)[1]):
                 self.problem("a read failed with no catalog", event["message"])
-        self.cluster.network.heal()
+        self.cluster.reconnect()
 
     def split(self):
         """The leader is left in a minority, and clients reach both sides."""
         self.single, leader = False, self.target("leader")
         others = self.rng.sample([n for n in self.cluster.ids if n != leader], 4)
-        self.cluster.network.cut([leader, others[0]], others[1:])
+        self.cluster.cut([leader, others[0]], others[1:])
         time.sleep(10)
-        self.cluster.network.heal()
+        self.cluster.reconnect()
 
     @contextmanager
     def crowd(self, write):
@@ -124,7 +117,7 @@ class Scenario(Exhaustion):
         cluster.start(b)
         with self.crowd(write):
             time.sleep(1)
-            cluster.network.heal()
+            cluster.reconnect()
             time.sleep(10)
             cluster.start(*dead)
 
@@ -135,7 +128,7 @@ class Scenario(Exhaustion):
         write = self.write_to([partition])
         cluster.kill(a, b)
         with self.crowd(write):
-            cluster.network.heal()
+            cluster.reconnect()
             time.sleep(4)
             for n in a, b:
                 with suppress(subprocess.TimeoutExpired):
@@ -157,11 +150,11 @@ class Scenario(Exhaustion):
             if blow < 0.4:
                 self.bounce(n, lambda: time.sleep(rng.random()))
             elif blow < 0.8:
-                cluster.network.heal()
-                cluster.network.cut([n], rng.sample(cluster.ids, 2), both=rng.random() < 0.5)
+                cluster.reconnect()
+                cluster.cut([n], rng.sample(cluster.ids, 2), both=rng.random() < 0.5)
             else:
                 cluster.pause(n)
                 time.sleep(1.5)
                 cluster.resume(n)
             time.sleep(rng.random())
-        cluster.network.heal()
+        cluster.reconnect()

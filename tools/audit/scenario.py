@@ -4,7 +4,6 @@ import itertools
 import json
 import os
 import random
-import signal
 import subprocess
 import sys
 import time
@@ -163,7 +162,7 @@ class BaseScenario:
         self.stop_servers()
 
     def stop_servers(self):
-        self.cluster.kill(*self.cluster.processes)
+        self.cluster.kill(*self.cluster.running)
         for detail in self.cluster.exits:
             self.problem("a server exited", detail, True)
         for log in self.folder.glob("server*.log"):
@@ -209,7 +208,7 @@ class BaseScenario:
         else:
             self.cluster.roll_back(n, in_place=how == "image")
 
-    def bounce(self, n, meanwhile, how=signal.SIGKILL):
-        self.cluster.kill(n, how=how)
+    def bounce(self, n, meanwhile, gently=False):
+        (self.cluster.terminate if gently else self.cluster.kill)(n)
         meanwhile()
         self.cluster.start(n)

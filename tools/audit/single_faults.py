@@ -1,18 +1,15 @@
 """Faults that strike one server, or the clients, while service is still owed."""
 
-import os
-import re
 import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from checker import MEMORY_FULL
 from clients import PIN
 from scenario import BaseScenario
 
-from cluster import CLIENTS, run
+from cluster import CLIENTS
 
 
 class SingleFaults(BaseScenario):
@@ -28,7 +25,7 @@ class SingleFaults(BaseScenario):
         time.sleep(15)
 
     def stop(self, who=None):
-        self.bounce(self.target(who), lambda: time.sleep(1), signal.SIGTERM)
+        self.bounce(self.target(who), lambda: time.sleep(1), gently=True)
 
     def pause(self, who=None):
         self.cluster.pause(n := self.target(who))
@@ -57,30 +54,24 @@ class SingleFaults(BaseScenario):
         self.flip(when, truncate=True)
 
     def full_disk(self):
-        disk = self.cluster.data(self.target("leader")).parent
-        used = os.statvfs(disk)
-        size = (used.f_blocks - used.f_bfree) * used.f_frsize + (4 << 20)
-        run("mount", "-o", f"remount,size={size}", disk, check=True)
-        for _ in range(16):
-            run("dd", "if=/dev/zero", f"of={disk}/fill", "bs=64k", "oflag=append", "conv=notrunc")
-            time.sleep(0.5)
-        run("mount", "-o", "remount,size=1g", disk, check=True)
+        with self.cluster.full_disk(self.target("leader")):
+            time.sleep(8)
 
     def cut(self, how):
-        network, n, servers = self.cluster.network, [self.target("leader")], self.cluster.ids
+        n, servers = [self.target("leader")], self.cluster.ids
         everyone = [*servers, CLIENTS]
         sides = {"inbound": (everyone, n, False), "outbound": (n, everyone, False)}
         sides.update(both=(n, everyone), servers=(n, servers), clients=(n, [CLIENTS]))
-        network.cut(*sides[how])
+        self.cluster.cut(*sides[how])
         time.sleep(7)
-        network.heal()
+        self.cluster.reconnect()
 
     def flap(self):
         n = self.target("leader")
         for _ in range(8):
             self.cluster.isolate(n)
             time.sleep(self.rng.random())
-            self.cluster.network.heal()
+            self.cluster.reconnect()
             time.sleep(self.rng.random() / 2)
 
     def replace(self, how):
@@ -214,16 +205,14 @@ class SingleFaults(BaseScenario):
 
     def squeeze(self):
         """Memory seems to run out and return, so settled rows are let go and copied again."""
-        real, fake = Path("/proc/meminfo"), self.folder / "meminfo"
-        fake.write_text(re.sub(r"(MemAvailable: +)\d+", r"\g<1>1000", real.read_text()))
         for _ in range(2):
             began = time.monotonic()
-            run("mount", "--bind", fake, real, check=True)  # in this scenario's namespace alone
+            self.cluster.inject("hide_memory", fake=self.folder / "meminfo")
             with ThreadPoolExecutor(1) as pool:  # so that a slow status does not prolong the fault
                 reported = pool.submit(self.status_says, MEMORY_FULL, began + 3)
                 time.sleep(3)
                 self.look_over()
-                run("umount", "--lazy", real, check=True)
+                self.cluster.inject("show_memory")
                 unmounted = time.monotonic()
                 time.sleep(3)
             window = {"t0": began, "unmounted": unmounted, "t1": unmounted + 1}
@@ -241,8 +230,8 @@ class SingleFaults(BaseScenario):
 
     def rolling(self):
         """Restarts each server in turn, and reads every row while it is gone and as it returns."""
-        for n in list(self.cluster.processes):
-            self.bounce(n, self.look_over, self.rng.choice([signal.SIGKILL, signal.SIGTERM]))
+        for n in list(self.cluster.running):
+            self.bounce(n, self.look_over, gently=self.rng.choice([False, True]))
             self.look_over()
             self.heal()
 

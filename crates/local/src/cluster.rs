@@ -4,11 +4,11 @@ use std::ffi::OsString;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::process::{Child, ExitStatus};
+use std::process::ExitStatus;
 
 use rustix::process::Signal;
 
-use crate::{Error, Layout, Port, Server, process, ready};
+use crate::{Error, Layout, Port, Process, Server, ready};
 
 /// What [`Cluster::start`] starts.
 #[derive(Clone, Debug)]
@@ -41,7 +41,7 @@ pub struct Cluster {
     plan: Plan,
     layout: Layout,
     /// Each server's process, by id. It is `None` for a server that this process stopped.
-    children: Vec<Option<Child>>,
+    children: Vec<Option<Process>>,
     /// Each server's extra environment variables, by id.
     environments: Vec<Vec<(OsString, OsString)>>,
     ports: Vec<Port>,
@@ -90,42 +90,40 @@ impl Cluster {
 
     /// A server's process, unless it was stopped from here.
     pub fn pid(&self, id: usize) -> Option<u32> {
-        self.children[id].as_ref().map(Child::id)
+        self.children[id].as_ref().map(Process::pid)
     }
 
     /// How a server ended, if it ended by itself.
     pub fn exit_status(&mut self, id: usize) -> Option<ExitStatus> {
-        self.children[id].as_mut()?.try_wait().ok().flatten()
+        self.children[id].as_mut()?.exit_status()
     }
 
     /// Kills a server without warning, and returns when it is gone.
     pub fn kill(&mut self, id: usize) {
-        self.end(id, Signal::KILL);
+        self.children[id].take().iter_mut().for_each(Process::kill);
     }
 
     /// Kills every server at the same moment.
     pub fn kill_all(&mut self) {
-        let ids = 0..self.children.len();
-        ids.clone().for_each(|id| self.signal(id, Signal::KILL));
-        ids.for_each(|id| self.kill(id));
+        self.children.iter_mut().flatten().for_each(|child| child.signal(Signal::KILL));
+        (0..self.children.len()).for_each(|id| self.kill(id));
     }
 
     /// Asks a server to stop, and returns how it ended.
     pub fn terminate(&mut self, id: usize) -> Option<ExitStatus> {
-        self.end(id, Signal::TERM)
+        let mut child = self.children[id].take()?;
+        child.signal(Signal::TERM);
+        child.wait()
     }
 
     /// Freezes a server, and returns when all its threads have stopped. Its sockets stay open.
     pub fn pause(&mut self, id: usize) {
-        self.signal(id, Signal::STOP);
-        if let Some(pid) = self.pid(id) {
-            process::wait_until_frozen(pid);
-        }
+        self.children[id].iter_mut().for_each(Process::pause);
     }
 
     /// Wakes a paused server.
     pub fn resume(&mut self, id: usize) {
-        self.signal(id, Signal::CONT);
+        self.children[id].iter_mut().for_each(Process::resume);
     }
 
     /// Kills a server and deletes its data.
@@ -143,10 +141,10 @@ impl Cluster {
     /// Starts a server on the data that it has, after killing it if it runs. It is not yet ready.
     pub fn restart(&mut self, id: usize) -> Result<(), Error> {
         self.kill(id);
-        let mut command = process::command(&self.layout.servers[id])?;
-        command.envs(self.environments.get(id).into_iter().flatten().cloned());
-        let child = process::spawn_owned(command)?;
-        self.layout.servers[id].pid = child.id();
+        let server = &mut self.layout.servers[id];
+        let environment = self.environments.get(id).map_or(&[][..], Vec::as_slice);
+        let child = Process::start(&server.command, &server.log, environment)?;
+        server.pid = child.pid();
         self.children[id] = Some(child);
         self.layout.write(&self.plan.dir)
     }
@@ -173,19 +171,6 @@ impl Cluster {
     pub fn wait_until_ready(&self) -> Result<(), Error> {
         let started = |server: &&Server| self.children[server.id].is_some();
         ready::wait(&self.layout.servers.iter().filter(started).collect::<Vec<_>>())
-    }
-
-    fn signal(&mut self, id: usize, signal: Signal) {
-        // Once a child has been waited for, its pid may be reused by another process.
-        if let (None, Some(pid)) = (self.exit_status(id), self.pid(id)) {
-            process::signal(pid, signal);
-        }
-    }
-
-    fn end(&mut self, id: usize, signal: Signal) -> Option<ExitStatus> {
-        self.signal(id, signal);
-        self.signal(id, Signal::CONT);
-        self.children[id].take()?.wait().ok()
     }
 }
 

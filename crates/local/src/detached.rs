@@ -59,7 +59,8 @@ pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
         // command is interrupted.
         layout.write(dir)?;
         for &id in &stopped {
-            let child = process::spawn_detached(process::command(&layout.servers[id])?)?;
+            let Server { command, log, .. } = &layout.servers[id];
+            let child = process::spawn_detached(process::command(command, log)?)?;
             layout.servers[id].pid = child.id();
             children.push(child);
         }

@@ -18,5 +18,5 @@ pub use detached::{Up, down, up};
 pub use error::Error;
 pub use layout::{Layout, Server};
 pub use ports::Port;
-pub use process::spawn_owned;
+pub use process::{Process, spawn_owned};
 pub use ready::http_get;

@@ -1,22 +1,81 @@
 //! Starting, finding and signalling servers' processes.
 
+use std::ffi::OsString;
 use std::fs;
 use std::io;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{LazyLock, mpsc};
 
 use rustix::process::{Pid, Signal};
 
 use crate::{Error, Server};
 
-/// The command of `server`, writing to its log, and out of the reach of the terminal's Ctrl-C.
-pub(crate) fn command(server: &Server) -> Result<Command, Error> {
-    let open = || fs::File::options().create(true).append(true).open(&server.log);
-    let log = || open().map_err(Error::io("open", &server.log));
-    let mut command = Command::new(&server.command[0]);
-    command.args(&server.command[1..]);
+/// A server's process, which can be paused and ended. The kernel kills it when this process ends.
+#[derive(Debug)]
+pub struct Process(Child);
+
+impl Process {
+    /// Runs the command `words` with more environment variables, and appends its output to `log`.
+    pub fn start(
+        words: &[String],
+        log: &Path,
+        environment: &[(OsString, OsString)],
+    ) -> Result<Self, Error> {
+        let mut command = command(words, log)?;
+        command.envs(environment.iter().cloned());
+        spawn_owned(command).map(Self)
+    }
+
+    /// Its process id.
+    pub fn pid(&self) -> u32 {
+        self.0.id()
+    }
+
+    /// How it ended, if it has.
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.0.try_wait().ok().flatten()
+    }
+
+    /// Sends it a signal, unless it has ended.
+    pub fn signal(&mut self, which: Signal) {
+        // Once a child has been waited for, its pid may be reused by another process.
+        if self.exit_status().is_none() {
+            signal(self.pid(), which);
+        }
+    }
+
+    /// Freezes it, and returns when all its threads have stopped. Its sockets stay open.
+    pub fn pause(&mut self) {
+        self.signal(Signal::STOP);
+        wait_until_frozen(self.pid());
+    }
+
+    /// Wakes it from a pause.
+    pub fn resume(&mut self) {
+        self.signal(Signal::CONT);
+    }
+
+    /// Waits until it has ended. It is woken first, so that it can act on a signal that it was sent.
+    pub fn wait(&mut self) -> Option<ExitStatus> {
+        self.resume();
+        self.0.wait().ok()
+    }
+
+    /// Kills it without warning, and returns when it is gone.
+    pub fn kill(&mut self) {
+        self.signal(Signal::KILL);
+        self.wait();
+    }
+}
+
+/// The command `words`, writing to `log`, and out of the reach of the terminal's Ctrl-C.
+pub(crate) fn command(words: &[String], log: &Path) -> Result<Command, Error> {
+    let open = || fs::File::options().create(true).append(true).open(log);
+    let log = || open().map_err(Error::io("open", log));
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]);
     command.stdin(Stdio::null()).stdout(log()?).stderr(log()?).process_group(0);
     Ok(command)
 }
@@ -80,7 +139,7 @@ pub(crate) fn has_ended(pid: u32) -> bool {
 }
 
 /// Returns when no thread of a process that was sent SIGSTOP runs any more, or after ten seconds.
-pub(crate) fn wait_until_frozen(pid: u32) {
+fn wait_until_frozen(pid: u32) {
     let runs = |thread: fs::DirEntry| {
         fs::read_to_string(thread.path().join("status"))
             .is_ok_and(|status| !status.contains("State:\tT") && !status.contains("State:\tZ"))

@@ -21,8 +21,9 @@ mod timed;
 mod trial;
 
 pub use campaign::Campaign;
-pub use faults::{Fault, Host, Link, Machine, MemoryLimit, Network, Switches};
+pub use faults::Fault;
 pub use judge::{Figures, Promise, Verdict, Violation, judge};
 pub use record::Record;
 pub use report::{Report, Run};
+pub use shoal_injector::{Host, Link, Machine, MemoryLimit, Network, Switches};
 pub use trial::observe;

@@ -22,6 +22,8 @@ struct Cli {
 enum Command {
     Bench(Box<shoal_bench::command::Args>),
     Check(Box<shoal_check::command::Args>),
+    /// Start servers and harm them, as the lines of standard input say. The audit uses this.
+    Inject,
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -29,6 +31,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Bench(args) => shoal_bench::command::run(*args, shoal),
         Command::Check(args) => shoal_check::command::run(*args, shoal),
+        Command::Inject => shoal_injector::command::run(),
     }
 }
 

@@ -66,7 +66,8 @@ struct Run {
     /// The trainers beside each server.
     #[arg(long, default_value_t = 2)]
     trainers: usize,
-    /// Ask for batches at this rate, and not as fast as they come. Such a run says nothing of speed.
+    /// Ask for batches at this rate, and not as fast as they come. Such a run says nothing of speed, so its
+    /// verdict calls it flawed.
     #[arg(long)]
     batches_per_second: Option<f64>,
     /// The eight servers' addresses, on separate machines.
@@ -123,7 +124,7 @@ impl Run {
         };
         let same_at_the_end = pinned_bytes(&address, &graph)? == before;
         step(1);
-        servers.iter_mut().try_for_each(Server::kill)?;
+        servers.iter_mut().for_each(Server::kill);
         sleep(LAST_STEPS / 4);
         servers.iter_mut().try_for_each(Server::restart)?;
         patiently(RESTART_PATIENCE, || self.servers.iter().try_for_each(|it| is_ready(it)))?;

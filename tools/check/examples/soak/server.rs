@@ -1,13 +1,11 @@
 //! One server on this machine: starting it, harming it, and measuring what it uses.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use procfs::process::Process;
-use shoal_local::spawn_owned;
+use shoal_local::Process;
 
 use crate::timetable::Fault;
 
@@ -15,7 +13,7 @@ pub struct Server {
     pub id: usize,
     command: Vec<String>,
     data: PathBuf,
-    process: Child,
+    process: Process,
     /// When its CPU time was last read, and how many ticks that was.
     sampled: (Instant, u64),
 }
@@ -59,10 +57,8 @@ impl Server {
         })
     }
 
-    pub fn kill(&mut self) -> Result<()> {
-        self.process.kill()?;
-        self.process.wait()?;
-        Ok(())
+    pub fn kill(&mut self) {
+        self.process.kill();
     }
 
     pub fn restart(&mut self) -> Result<()> {
@@ -73,7 +69,7 @@ impl Server {
 
     /// Kills the server, perhaps wipes its disk, and starts it again.
     pub fn harm(&mut self, fault: Fault) -> Result<()> {
-        self.kill()?;
+        self.kill();
         if fault == Fault::Wipe {
             fs::remove_dir_all(&self.data)?;
         }
@@ -82,20 +78,20 @@ impl Server {
 
     /// The values of [`USAGE_COLUMNS`]. Fails if the server has stopped by itself.
     pub fn usage(&mut self) -> Result<String> {
-        if let Some(status) = self.process.try_wait()? {
+        if let Some(status) = self.process.exit_status() {
             bail!(
                 "server {} stopped ({status}): see the log beside {}",
                 self.id,
                 self.data.display()
             );
         }
-        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.pid()))?;
         let kibibytes = |name| status.split_once(name)?.1.split_whitespace().next()?.parse().ok();
         let memory = |name| kibibytes(name).unwrap_or(0_u64) << 10;
         let (resident, private) = (memory("VmRSS:"), memory("RssAnon:"));
         let [parts, rows, lists, log] = DISK_KINDS.map(|names| disk_named(&self.data, names));
 
-        let stat = Process::new(self.process.id() as i32)?.stat()?;
+        let stat = procfs::process::Process::new(self.process.pid() as i32)?.stat()?;
         let ticks = stat.utime + stat.stime;
         let (since, before) = std::mem::replace(&mut self.sampled, (Instant::now(), ticks));
         let cpu_s = (ticks - before) as f64 / procfs::ticks_per_second() as f64;
@@ -106,16 +102,12 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        // This fails only if the process has already gone.
-        let _ = self.kill();
+        self.kill();
     }
 }
 
-fn spawn(words: &[String], data: &Path) -> Result<Child> {
-    let log = File::options().create(true).append(true).open(data.with_extension("log"))?;
-    let mut command = Command::new(&words[0]);
-    command.args(&words[1..]).stdout(log.try_clone()?).stderr(log);
-    Ok(spawn_owned(command)?)
+fn spawn(words: &[String], data: &Path) -> Result<Process> {
+    Ok(Process::start(words, &data.with_extension("log"), &[])?)
 }
 
 fn disk(path: &Path) -> u64 {

@@ -2,7 +2,7 @@
 //!
 //! From the third turnover on, each figure must stay within a tenth of its mean. Memory and disk are judged
 //! on every turnover. Speed is judged on those without a fault: a fault lasts from the kill until the
-//! cluster is healthy again. A run that is short, lacks a sample or a fault, or has a flaw in its report fails.
+//! cluster is healthy again. A run fails if it is short or paced, lacks a sample or a fault, or has a flaw in its report.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -97,11 +97,17 @@ pub fn summarize(out: &Path, timetable: &Timetable) -> Result<()> {
 }
 
 /// What `shoal bench report` found wrong, such as a wrong batch or a backlog of writes, and whether the
-/// load ended early.
+/// load was paced or ended early.
 fn flaws_of_report(out: &Path, timetable: &Timetable) -> Result<Vec<String>> {
     let report: serde_json::Value = serde_json::from_slice(&fs::read(out.join("bench.json"))?)?;
     let mut flaws: Vec<String> = serde_json::from_value(report["flaws"].clone())?;
-    let seconds = report["phases"][0]["seconds"].as_f64().unwrap_or_default();
+    let phase = &report["phases"][0];
+    if phase["phase"] != "throughput" {
+        flaws.push(
+            "the batches were paced, so their rate is level whatever the servers can do".into(),
+        );
+    }
+    let seconds = phase["seconds"].as_f64().unwrap_or_default();
     if seconds < timetable.duration.as_secs() as f64 {
         flaws.push(format!("the load lasted {seconds} s, and not {}", timetable.duration));
     }

@@ -10,10 +10,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use shoal_client::admin::ServerState;
+use shoal_injector::{Host, Link, Switches};
 
-use super::network::{Host, Link};
 use super::rig::IN_FLIGHT;
-use super::{Fault, Rig, Switches};
+use super::{Fault, Rig};
 use crate::load::WRITE_TIMEOUT;
 use crate::record::Service;
 

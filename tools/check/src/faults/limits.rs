@@ -5,11 +5,12 @@ use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::Duration;
 
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use shoal_injector::{Switches, set_limit};
 use shoal_protocol::frames;
 use shoal_protocol::reads::Request;
 
-use super::{Rig, Switches};
+use super::Rig;
 use crate::record::Service;
 
 /// Each server's limit on descriptors, and how many readers connect to it at once.
@@ -23,7 +24,7 @@ impl Rig<'_> {
         self.recorder.phase("a crowd on every server", Service::Full);
         let most = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most })?;
-        self.limit_descriptors(Rlimit { current: Some(DESCRIPTORS), maximum: most })?;
+        self.limit_descriptors(Some(DESCRIPTORS))?;
         for machine in &self.machines {
             machine.set(Switches { no_threads: true, ..Switches::default() })?;
         }
@@ -37,13 +38,12 @@ impl Rig<'_> {
             crowd.push(reader);
         }
         sleep(STAY);
-        self.limit_descriptors(Rlimit { current: most, maximum: most })
+        self.limit_descriptors(most)
     }
 
-    fn limit_descriptors(&self, limit: Rlimit) -> anyhow::Result<()> {
-        let running = self.servers().filter_map(|id| Pid::from_raw(self.cluster.pid(id)? as i32));
-        for server in running {
-            prlimit(Some(server), Resource::Nofile, limit)?;
+    fn limit_descriptors(&self, limit: Option<u64>) -> anyhow::Result<()> {
+        for pid in self.servers().filter_map(|id| self.cluster.pid(id)) {
+            set_limit(pid, Resource::Nofile, limit)?;
         }
         Ok(())
     }

@@ -1,29 +1,22 @@
 //! The faults that are injected into the servers.
 //!
 //! Each fault begins on a healthy cluster, lasts some seconds, and is undone. Then the cluster must
-//! become healthy again by itself. Nothing here needs root: signals kill and pause, proxies stand
-//! in for the network, and a preloaded library for the disk and the clock.
+//! become healthy again by itself. This module says what each fault consists of, and
+//! [`shoal_injector`] causes it. Only those of its means are used that need no root.
 
 mod compound;
 mod limits;
-mod machine;
 mod memory;
 mod moves;
-mod names;
-mod network;
 mod restores;
 mod rig;
 mod single;
 mod status;
-mod synced_copy;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
 use strum::VariantArray;
 
-pub use machine::{Machine, Switches};
-pub use memory::MemoryLimit;
-pub use network::{Host, Link, Network};
 pub use restores::PendingRestore;
 pub use rig::Rig;
 

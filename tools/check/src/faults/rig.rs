@@ -8,12 +8,11 @@ use anyhow::bail;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use shoal_client::admin::Admin;
+use shoal_injector::{Host, Link, Machine, Network, Switches};
 use shoal_local::{Cluster, Plan};
 use shoal_protocol::Dialer;
 
-use super::network::{Host, Link, Network};
 use super::status::Status;
-use super::{Machine, Switches};
 use crate::load::Recorder;
 use crate::record::Service;
 

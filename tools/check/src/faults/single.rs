@@ -6,9 +6,9 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rand::Rng;
+use shoal_injector::{Host, Link, Switches};
 
-use super::network::{Host, Link};
-use super::{Fault, Rig, Switches};
+use super::{Fault, Rig};
 use crate::record::Service;
 
 /// The length of most faults. It is longer than writes may stall, so the cluster must work around

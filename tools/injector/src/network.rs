@@ -17,7 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
-use super::names::Names;
+use crate::names::Names;
 
 const CHUNK_BYTES: usize = 64 << 10;
 const THREADS: usize = 2;
@@ -31,12 +31,14 @@ const RETRANSMIT: Duration = Duration::from_millis(200);
 const RESET: f64 = 0.01;
 
 /// One end of a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Host {
-    /// The server with this id.
-    Server(usize),
     /// Every client.
     Clients,
+    /// The server with this id.
+    #[serde(untagged)]
+    Server(usize),
 }
 
 /// The state of one direction of a link.
@@ -58,7 +60,8 @@ pub struct Network {
     resets: Arc<Notify>,
     runtime: Runtime,
     fronts: Vec<Port>,
-    pub(super) names: Names,
+    /// The names by which the servers are known.
+    pub names: Names,
 }
 
 /// The loopback address that a server calls from.

@@ -3,10 +3,12 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
+
+use crate::disk::wipe;
 
 const BLOCK_BYTES: usize = 64 << 10;
 
@@ -27,7 +29,7 @@ impl SyncedCopy {
 
     /// Makes the data folder durable as it stands.
     pub fn settle(&self) -> io::Result<()> {
-        remove(&self.dir)?;
+        wipe(&self.dir)?;
         fs::create_dir_all(&self.dir)?;
         if self.data.exists() { self.save(&self.data) } else { Ok(()) }
     }
@@ -84,14 +86,6 @@ pub fn entries(dir: &Path) -> io::Result<Vec<fs::DirEntry>> {
     Ok(entries)
 }
 
-/// Deletes a folder, if it is there.
-pub fn remove(dir: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(dir) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
-}
-
 /// Makes a folder that is empty except for the folders to `keep`. Those, like itself, keep their inodes,
 /// as they would on a real disk, so that a server cannot tell by them that anything has happened.
 fn clear(dir: &Path, keep: impl Fn(&OsStr) -> bool) -> io::Result<()> {
@@ -99,16 +93,7 @@ fn clear(dir: &Path, keep: impl Fn(&OsStr) -> bool) -> io::Result<()> {
     entries(dir)?.iter().try_for_each(|entry| match entry.path() {
         path if !path.is_dir() => fs::remove_file(path),
         _ if keep(&entry.file_name()) => Ok(()),
-        path => remove(&path),
-    })
-}
-
-/// Gives the folder `to` the contents of `from`, and no others.
-pub fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
-    clear(to, |folder| from.join(folder).is_dir())?;
-    entries(from)?.iter().try_for_each(|entry| {
-        let (from, to) = (entry.path(), to.join(entry.file_name()));
-        if from.is_dir() { copy_folder(&from, &to) } else { copy_file(&from, &to) }
+        path => wipe(&path),
     })
 }
 

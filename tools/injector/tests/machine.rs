@@ -1,12 +1,13 @@
-//! The checker's disk really loses what was not synced, tried with programs that know nothing of it.
+//! The imitated disk really loses what was not synced, tried with programs that know nothing of it.
 
 #![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use shoal_check::{Machine, Switches};
+use shoal_injector::{Machine, Switches};
 use tempfile::TempDir;
 
 struct Shell {
@@ -65,6 +66,25 @@ fn a_full_disk_refuses_writes_and_a_failed_fsync_saves_nothing() {
     assert_eq!(shell.run("sync a"), None);
     shell.machine.lose_power().unwrap();
     assert_eq!(shell.run("cat a").unwrap(), "old\n");
+}
+
+#[test]
+fn a_rollback_keeps_the_inodes_and_leaves_nothing_newer() {
+    let shell = Shell::new();
+    shell.run("mkdir d; echo old > d/a; echo one > b; echo two > c").unwrap();
+    let inodes = || {
+        ["", "d", "d/a"].map(|name| {
+            let inode = fs::metadata(shell.data.join(name)).unwrap();
+            (inode.ino(), inode.created().ok())
+        })
+    };
+    let before = inodes();
+    shell.machine.back_up().unwrap();
+    shell.run("echo newer > d/a; ln -f b c; mkdir e; echo new > e/f; echo new > d/g").unwrap();
+    shell.machine.roll_back().unwrap();
+    assert_eq!(shell.run("echo $(find . | LC_ALL=C sort)").unwrap(), ". ./b ./c ./d ./d/a\n");
+    assert_eq!(shell.run("cat b c d/a").unwrap(), "one\ntwo\nold\n");
+    assert_eq!(inodes(), before);
 }
 
 #[test]

@@ -1,8 +1,8 @@
-//! Compiles the library that is preloaded into servers under test, to be embedded in the checker.
+//! Compiles the library that is preloaded into servers under test, to be embedded in this crate.
 
 use std::path::PathBuf;
 
-const SOURCE: &str = "src/faults/shim.c";
+const SOURCE: &str = "src/shim.c";
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed={SOURCE}");

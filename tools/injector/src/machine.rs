@@ -10,8 +10,8 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use shoal_local::{Cluster, Server};
 
-use super::network;
-use super::synced_copy::{self, SyncedCopy};
+use crate::synced_copy::{self, SyncedCopy};
+use crate::{disk, network};
 
 const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 
@@ -116,31 +116,31 @@ impl Machine {
 
     /// Empties the stopped server's disk.
     pub fn wipe(&self) -> io::Result<()> {
-        synced_copy::remove(&self.synced_copy.data)?;
+        disk::wipe(&self.synced_copy.data)?;
         self.synced_copy.settle()
     }
 
     /// Deletes the stopped server's copy of the catalog, and leaves its replicas.
     pub fn lose_catalog(&self) -> io::Result<()> {
-        synced_copy::remove(&self.synced_copy.data.join("catalog"))?;
+        disk::wipe(&self.synced_copy.data.join("catalog"))?;
         self.synced_copy.settle()
     }
 
     /// Copies the paused server's disk, for [`Self::roll_back`].
     pub fn back_up(&self) -> io::Result<()> {
-        synced_copy::copy_folder(&self.synced_copy.data, &self.dir.join("backup"))
+        disk::copy_image(&self.synced_copy.data, &self.dir.join("backup"))
     }
 
     /// Puts the last copy in place of the stopped server's disk, as restoring an image would.
     pub fn roll_back(&self) -> io::Result<()> {
-        synced_copy::copy_folder(&self.dir.join("backup"), &self.synced_copy.data)?;
+        disk::copy_image(&self.dir.join("backup"), &self.synced_copy.data)?;
         self.synced_copy.settle()
     }
 
     /// Cuts some of the stopped server's files short.
     pub fn tear(&self, files: usize, random: &mut impl Rng) -> io::Result<()> {
         for (path, offset) in self.places(files, random) {
-            File::options().write(true).open(path)?.set_len(offset)?;
+            disk::truncate(&path, offset)?;
         }
         self.synced_copy.settle()
     }
@@ -153,7 +153,7 @@ impl Machine {
             let mut scar = read_scar(&path, offset).ok()?;
             *scar.first_mut()? ^= mask;
             // A running server may have deleted the file since it was listed.
-            write_byte(&path, offset, scar[0]).ok()?;
+            disk::flip(&path, &[(offset, mask)]).ok()?;
             Some(Flip { path, offset, mask, scar })
         };
         places.into_iter().filter_map(flip).collect()
@@ -164,7 +164,7 @@ impl Machine {
     pub fn mend(&self, flip: &Flip) {
         for path in [self.synced_copy.copy_of(&flip.path), Ok(flip.path.clone())].iter().flatten() {
             if read_scar(path, flip.offset).is_ok_and(|bytes| bytes.starts_with(&flip.scar)) {
-                let _ = write_byte(path, flip.offset, flip.scar[0] ^ flip.mask);
+                let _ = disk::flip(path, &[(flip.offset, flip.mask)]);
             }
         }
     }
@@ -193,8 +193,4 @@ fn read_scar(path: &Path, offset: u64) -> io::Result<Vec<u8>> {
     let count = File::open(path)?.read_at(&mut bytes, offset)?;
     bytes.truncate(count);
     Ok(bytes)
-}
-
-fn write_byte(path: &Path, offset: u64, byte: u8) -> io::Result<()> {
-    File::options().write(true).open(path)?.write_all_at(&[byte], offset)
 }

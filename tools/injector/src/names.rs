@@ -24,19 +24,19 @@ static CHANGED: Condvar = Condvar::new();
 pub struct Names(u16);
 
 impl Names {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         // The numbers below are left to 127.0.0.1 and to the addresses that servers call from.
         static NEXT: AtomicU16 = AtomicU16::new(2);
         Self(NEXT.fetch_add(1, Relaxed))
     }
 
     /// The last byte is the server's id, by which `shim.c` knows it.
-    pub fn address(&self, server: usize) -> Ipv4Addr {
+    pub(crate) fn address(&self, server: usize) -> Ipv4Addr {
         let [high, low] = self.0.to_be_bytes();
         Ipv4Addr::new(127, high, low, server as u8)
     }
 
-    pub fn name(&self, server: usize) -> String {
+    pub(crate) fn name(&self, server: usize) -> String {
         format!("{:#x}", self.address(server).to_bits())
     }
 

@@ -1,0 +1,62 @@
+//! Wiping, copying and damaging a server's data folder.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::process::Command;
+
+/// Deletes a folder, if it is there.
+pub fn wipe(dir: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(dir) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Gives the folder `to` the contents of `from`, and no others.
+///
+/// Files and folders that are in both keep their inodes, as they would if an image of the whole disk
+/// were restored, so a server cannot tell that anything has happened. To imitate a copied folder
+/// instead, [`wipe`] it first.
+pub fn copy_image(from: &Path, to: &Path) -> io::Result<()> {
+    if to.exists() {
+        remove_what_is_missing(from, to)?;
+    }
+    // Logs are often made large and filled later, so zeros are left as holes.
+    crate::run(Command::new("cp").args(["-aT", "--sparse=always"]).args([from, to]))
+}
+
+fn remove_what_is_missing(from: &Path, to: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(to)? {
+        let entry = entry?;
+        let (original, path, inode) =
+            (from.join(entry.file_name()), entry.path(), entry.metadata()?);
+        if inode.is_dir() && original.is_dir() {
+            remove_what_is_missing(&original, &path)?;
+        } else if inode.is_dir() {
+            wipe(&path)?;
+        } else if !original.is_file() || inode.nlink() > 1 {
+            // Overwriting a file that has a second name would change what that name holds too.
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Cuts a file short.
+pub fn truncate(path: &Path, length: u64) -> io::Result<()> {
+    File::options().write(true).open(path)?.set_len(length)
+}
+
+/// At each offset in a file, flips the bits of a mask. Offsets beyond the file's end are skipped.
+pub fn flip(path: &Path, places: &[(u64, u8)]) -> io::Result<()> {
+    let file = File::options().read(true).write(true).open(path)?;
+    for &(offset, mask) in places {
+        let mut byte = [0];
+        if file.read_at(&mut byte, offset)? == 1 {
+            file.write_all_at(&[byte[0] ^ mask], offset)?;
+        }
+    }
+    Ok(())
+}
