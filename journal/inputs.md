@@ -23,3 +23,7 @@ METIS to every trainer. A frame that fits in memory is small beside what the imp
 
 **`shoal.local()` leaves a shell behind that waits on a pipe.** `atexit` does not run when a notebook's kernel is killed, and a parent-death signal belongs to the
 thread that started the child. The pipe closes however Python ends, and the shell then runs `shoal down`.
+
+**A notebook's cell replaces its own cluster.** Each run of an import cell left three more servers. Stopping a cluster when nothing refers to it does not work, because the
+notebook keeps the old graph among its outputs. Reusing the cluster refuses a changed import under the same name. Stopping every earlier cluster breaks a script that wants two.
+So `shoal.local()` stops only what the same cell started in an earlier run. A client that sends no cell ids is recognized by the cell's text, so an edited cell still leaves its servers there.

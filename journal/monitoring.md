@@ -40,3 +40,6 @@ The samples are forgotten when a replica comes or goes, and at a restart. So a f
 The page is three static files, and draws the same JSON that `shoal status --json` prints. A browser cannot send a token when it first loads a page.
 So the files, which hold no data, are open, and the JSON needs the read token. We set aside a cookie, which the browser would also have sent to every other port of that host.
 At 256 servers a table cannot be read, so each server is one cell and one bar of each chart, in the order of their zones.
+
+**How many servers to bring back.** With three of five members down, the status asked for "3 of its members", which was the size of a majority. The obvious correction, one, is
+wrong for a server that was killed: a member that restarts must hear from three others, so two have to be started. The status cannot tell a pause from a crash, and gives both numbers.

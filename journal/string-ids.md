@@ -44,3 +44,8 @@ Brent's cycle search over 16-letter strings, with each next string spelled from 
 `min_epoch` and snapshots name epochs of the graph, and say nothing of the table. With one replica behind, a node that the epoch held was reported as unknown. We could
 have put the table's epoch in every reply of the graph, which would change the format for the sake of a rare case. A string that is found needs no such check, as
 it never changes. So only a miss asks the catalog, and only once for each epoch that the client has seen. Without a catalog, such a miss is `Unavailable`, and no longer `UnknownNode`.
+
+**Errors get their strings at the last moment.** A new user saw "the graph has no node 2389798715072064119" for an account that was merely newer than the requested time.
+Servers know only integers, and errors come from the client, the gateway and the catalog. Rather than give every error a list of ids, Python and `shoal ingest` look up the long
+numbers in a failed call's message, and replace those that are ids. An id is a 63-bit hash, so no other number matches, and a call that succeeds does no extra work. A caller
+who passed integers gets integers back, because `skip_unknown` and users' own retry loops compare `error.ids` with what they sent.

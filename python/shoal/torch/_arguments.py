@@ -51,7 +51,8 @@ def loader_options(given: dict[str, Any]) -> dict[str, Any]:
     # The times are the graph's own, so their name does not matter.
     if given.get("time_attr") is not None and options.get("input_time") is None:
         raise InvalidArgument(
-            "time_attr needs the seeds' times: pass input_time or edge_label_time"
+            "time_attr needs the seeds' times: pass input_time or edge_label_time. To sample each"
+            " seed as of its own time, as PyG does, pass input_time=data[time_attr][input_nodes]"
         )
     # PyTorch writes "no timeout" as 0, and "in order" as None.
     if options.get("timeout") == 0:
