@@ -1,34 +1,36 @@
 //! Estimates the size of one batch and the traffic that it causes.
 //!
-//! This part depends on the graph's shape. The curves are fitted to the generator's `payments`
-//! graph, as measured at 5 and at 50 million nodes. For any other graph, measure a batch and put
-//! the result in [`Load`](crate::Load).
+//! This part of the model depends on the graph's shape. The curves are fitted to the benchmark's
+//! generated `payments` graph, as measured at 5 and at 50 million nodes. For any other graph, measure a
+//! batch and put the result in [`Load`](crate::Load).
 
 use serde::Serialize;
 
 use crate::Scenario;
 
-/// The edges of a batch in which no node comes twice, and none has fewer neighbors than its fanout.
+/// The most edges that a batch can have. It has this many if no node is sampled twice, and every node
+/// has at least as many neighbors as the fanout.
 const MOST_EDGES: f64 = 1024.0 * (15.0 + 15.0 * 10.0 + 15.0 * 10.0 * 5.0);
-/// The sizes of graph at which each [`Curves`] was measured.
+/// The numbers of nodes in the two graphs on which [`Curves`] were measured.
 const MEASURED_AT: [f64; 2] = [5e6, 5e7];
 
-/// The bytes that the protocol adds to each row, and that it sends and receives for each edge.
+/// The bytes that the protocol adds to each row, and the bytes that it moves for each sampled edge, in
+/// both directions together.
 const ROW_OVERHEAD_BYTES: f64 = 8.0;
 const EDGE_BYTES: f64 = 5.5;
-/// The calls that one batch makes to each server, over all its rounds. Small rounds use few
-/// servers, and the last uses nearly all.
+/// The calls that one batch makes to each server, on average, over all its rounds. The small early
+/// rounds call few servers, and the last round calls nearly all.
 const CALLS_A_SERVER: f64 = 3.25;
 
-/// A trainer that takes its seeds from its own host's partition finds this much more of its uncached
-/// rows on that host than a trainer with random seeds does.
+/// How much it helps a trainer to take its seeds from a partition on its own host. Of the bytes that
+/// would cross the network with seeds from anywhere, this share is then found on the host.
 const HOME_SHARE: f64 = 0.15;
 
 /// The measurements for one way of choosing seeds, at each size in [`MEASURED_AT`].
 struct Curves {
     nodes: [f64; 2],
     edges: [f64; 2],
-    /// A cache that holds a share `c` of the rows has a hit rate of `c` to this power.
+    /// A cache that holds a fraction `c` of all rows has the hit rate `c.powf(hit_exponent)`.
     hit_exponent: [f64; 2],
 }
 
@@ -61,8 +63,8 @@ impl Batch {
         let nodes = load.batch_nodes.unwrap_or(saturating(curves.nodes, along).min(graph.nodes));
         let edges = saturating(curves.edges, along).max(nodes);
 
-        // The cache did better on the larger of the two measured graphs. That need not go on, so
-        // the curve is not extended past that size.
+        // The cache did better on the larger of the two measured graphs. The trend may not continue, so
+        // an even larger graph is given the same exponent as that one.
         let exponent = between(curves.hit_exponent, along.min(1.0));
         let cached = (load.cache_bytes / (graph.nodes * load.row_bytes)).min(1.0);
         let cache_hits = load.cache_hits.unwrap_or(cached.powf(exponent));
@@ -86,7 +88,9 @@ fn between([from, to]: [f64; 2], along: f64) -> f64 {
     from + (to - from) * along
 }
 
-/// A logistic curve through two counts, which nears [`MOST_EDGES`] as the graph grows.
+/// Interpolates or extrapolates between the counts measured on the two graphs. `along` is 0 at the
+/// smaller graph and 1 at the larger. The curve is logistic, so it nears [`MOST_EDGES`] as the graph
+/// grows.
 fn saturating(counts: [f64; 2], along: f64) -> f64 {
     let log_odds = counts.map(|count| (count / (MOST_EDGES - count)).ln());
     MOST_EDGES / (1.0 + (-between(log_odds, along)).exp())

@@ -19,7 +19,7 @@ pub use self::speed::{Ceiling, Resource, Speed};
 /// What the model expects of a scenario.
 #[derive(Clone, Debug, Serialize)]
 pub struct Estimate {
-    /// What one batch holds and moves.
+    /// The size of one batch, and the traffic that it causes.
     pub batch: Batch,
     /// The throughput, and the resource that limits it.
     pub speed: Speed,

@@ -1,4 +1,4 @@
-//! What a server holds, by the sizes in `docs/memory.md`.
+//! Estimates the memory that a server needs, from the sizes in `docs/memory.md`.
 
 use serde::Serialize;
 
@@ -11,7 +11,8 @@ const ENTRY_BYTES: f64 = 4.0;
 const UNMERGED: f64 = 0.12;
 /// The number of nodes that writes create for each edge that they add.
 const NODES_AN_EDGE: f64 = 1.0 / 200.0;
-/// A server needs room for a fourth replica, so that it can stand in for a dead one.
+/// The factor by which a server needs more memory than its three replicas take. It needs room for a
+/// fourth, so that it can take over a replica from a dead server.
 const SPARE: f64 = 4.0 / 3.0;
 /// A trainer holds the batch that it trains on, and two in flight.
 const BATCHES_HELD: f64 = 3.0;
@@ -28,11 +29,12 @@ pub struct Memory {
     pub trainers_bytes: f64,
     /// What the server keeps free, and so cannot use for its replicas.
     pub reserve_bytes: f64,
-    /// How fast new edges and nodes raise the memory needed, just after the import.
+    /// How fast new edges and nodes raise `needed_bytes`, just after the import.
     pub growth_bytes_per_day: f64,
     /// With a window, the memory needed once all the imported edges have expired.
     pub after_window_bytes: Option<f64>,
-    /// The longest window of these writes that fits beside the imported nodes.
+    /// The longest window for which the edges and nodes written during it fit in memory, together with
+    /// the imported nodes.
     pub longest_window_days: Option<f64>,
     /// The days until the graph no longer fits. It is zero if it never fitted, and `None` if it
     /// always will.
@@ -49,7 +51,9 @@ impl Memory {
         let machine = shoal_memory::Memory { total_bytes, available_bytes: None };
         let free_bytes = scenario.server_memory_bytes - trainers_bytes;
 
-        // A server is full when its rows no longer fit, or when its lists and nodes alone make it refuse writes.
+        // A server is full in either of two cases. Its replicas no longer fit with their rows (`all`).
+        // Or the lists and the tables of nodes, which cannot overflow to disk (`fixed`), leave so
+        // little memory free that it refuses writes.
         let row_reserve = machine.row_reserve_bytes() as f64;
         let all = Self::within(scenario, graph.row_bytes, free_bytes - row_reserve);
         let fixed = Self::within(scenario, 0.0, most_fixed_bytes(machine, free_bytes));
@@ -67,7 +71,8 @@ impl Memory {
         }
     }
 
-    /// How replicas with rows of `row_bytes` grow towards `limit_bytes`.
+    /// Estimates the size of a server's replicas if each row takes `row_bytes`, and when they will have
+    /// grown to `limit_bytes`.
     fn within(scenario: &Scenario, row_bytes: f64, limit_bytes: f64) -> Self {
         let Scenario { graph, load, .. } = *scenario;
         let held = |nodes: f64, edges: f64| {
@@ -109,9 +114,11 @@ impl Memory {
     }
 }
 
-/// The most lists and nodes that fit in `free_bytes` beside the reserve that they need.
+/// The most bytes of lists and tables of nodes that fit in `free_bytes`. A server accepts writes only
+/// while a reserve is free, and the size of that reserve depends on those bytes.
 fn most_fixed_bytes(machine: shoal_memory::Memory, free_bytes: f64) -> f64 {
-    // The reserve grows more slowly than the lists, so each round comes closer.
+    // This solves `fixed = free_bytes - reserve(fixed)` by iteration. It converges because the reserve
+    // grows more slowly than `fixed`.
     (0..32)
         .fold(free_bytes, |fixed, _| free_bytes - machine.write_reserve_bytes(fixed as u64) as f64)
 }

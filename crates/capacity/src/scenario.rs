@@ -3,13 +3,13 @@
 /// A graph, a load, and the machines for them.
 #[derive(Clone, Debug)]
 pub struct Scenario {
-    /// What is stored.
+    /// The graph that the cluster stores.
     pub graph: Graph,
-    /// What is asked of it.
+    /// The reads and writes that the cluster must serve.
     pub load: Load,
     /// The servers. The model assumes one partition for each.
     pub servers: Machines,
-    /// The trainers, each described by its share of a host.
+    /// The trainers. Each counts as one machine, with its share of its host's cores and link.
     pub trainers: Machines,
     /// Whether trainers run on the servers' machines, and share their cores, memory and links.
     pub beside_servers: bool,
@@ -34,18 +34,20 @@ pub struct Graph {
     pub timed: bool,
     /// How long an edge is kept, if not for ever. The imported edges are spread evenly over that time.
     pub window_days: Option<f64>,
-    /// Whether idle nodes expire with the window too. The model assumes that only written nodes do.
+    /// Whether idle nodes are dropped. The model assumes that only nodes created by writes become idle,
+    /// and that imported nodes stay.
     pub drop_idle: bool,
 }
 
-/// Batches of 1,024 seeds with fanouts 15, 10, 5, and writes in the reference workload's mix.
+/// Batches of 1,024 seeds with fanouts 15, 10 and 5, and writes that mix edges, new nodes and rows as
+/// the benchmark does.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     /// New edges a second.
     pub edges_per_s: f64,
     /// The width of a row in the type that trainers ask for.
     pub row_bytes: f64,
-    /// The cache that a trainer reads, its own or its host's.
+    /// The size of the cache that a trainer reads, which is its own or shared by its host.
     pub cache_bytes: f64,
     /// Whether each trainer's seeds come from one partition.
     pub home_seeds: bool,
@@ -69,9 +71,9 @@ pub struct Machines {
 /// The CPU time that the network takes, at each end.
 #[derive(Clone, Copy, Debug)]
 pub struct Network {
-    /// What one core can send or receive with bare TCP.
+    /// The bytes a second that one core can send or receive with plain TCP.
     pub core_bytes_per_s: f64,
-    /// For one small call.
+    /// The CPU seconds that one small call takes.
     pub call_s: f64,
 }
 

@@ -8,10 +8,12 @@ use crate::{Batch, Scenario};
 const DRAW_S: f64 = 70e-9;
 const FIND_ROW_S: f64 = 100e-9;
 const SERVER_BYTE_S: f64 = 0.35e-9;
-/// A trainer's time to number one node and look for it in the cache, and to place one byte of a row.
+/// A trainer's CPU time to label one node and look for it in the cache, and to copy one byte of a row
+/// into the batch.
 const NODE_S: f64 = 170e-9;
 const TRAINER_BYTE_S: f64 = 0.35e-9;
-/// A replica's time to store, apply and compact one written edge, with its share of rewritten rows.
+/// A replica's CPU time to store, apply and compact one written edge. It includes the row updates that
+/// come with an edge, on average, in the benchmark's writes.
 const WRITTEN_EDGE_S: f64 = 3e-6;
 /// The calls a second that each server handles for storing writes and following epochs. It does not
 /// depend on the number of writes.
@@ -19,7 +21,8 @@ const WRITE_CALLS_PER_S: f64 = 250.0;
 /// The share of the scarcest resource that can be used. It is below one because batches wait for
 /// their slowest server.
 const USABLE: f64 = 0.78;
-/// The same for a core that both serves and trains, which has other work to do while it waits.
+/// Replaces [`USABLE`] when trainers run on the servers' machines. It is higher because such a core has
+/// other work to do while a batch waits.
 const USABLE_BESIDE: f64 = 0.95;
 
 /// A resource that can limit the throughput.
@@ -41,14 +44,14 @@ pub enum Resource {
 pub struct Ceiling {
     /// The resource.
     pub resource: Resource,
-    /// To all trainers together.
+    /// The rate at which it is used up, summed over all trainers.
     pub batches_per_s: f64,
 }
 
 /// What a cluster delivers to trainers that never pause, with the graph in memory.
 #[derive(Clone, Debug, Serialize)]
 pub struct Speed {
-    /// To all trainers together.
+    /// The batches a second, summed over all trainers.
     pub batches_per_s: f64,
     /// The share of the lowest ceiling that is delivered.
     pub usable: f64,
@@ -58,7 +61,7 @@ pub struct Speed {
     pub server_bytes_per_s: f64,
     /// What each trainer then receives.
     pub trainer_bytes_per_s: f64,
-    /// The cores of each server that writes take, before any read.
+    /// How many of each server's cores the writes keep busy. Reads get the rest.
     pub write_cores: f64,
 }
 
@@ -89,7 +92,9 @@ impl Speed {
             ];
             (USABLE, limits)
         };
-        // With three servers or fewer beside the trainers, no byte crosses a link.
+        // With three servers or fewer, every server holds the whole graph. Trainers on the same
+        // machines then receive nothing over the network, so the links' limit is infinite and is left
+        // out.
         let limits = limits.into_iter().filter(|(_, batches_per_s)| batches_per_s.is_finite());
         let mut ceilings: Vec<_> =
             limits.map(|(resource, batches_per_s)| Ceiling { resource, batches_per_s }).collect();

@@ -19,7 +19,7 @@ use shoal_partition::source::{Source, Tables};
 use shoal_partition::{Balanced, Options, Plan, Progress, Step};
 use shoal_workload::{Graph, Node, Spec};
 
-/// Enough to give the planted cut to a hundredth of a percent.
+/// How many edges [`planted_cut`] samples, which is enough to be right to a hundredth of a percent.
 const SAMPLED_EDGES: u64 = 50_000_000;
 
 #[derive(Default)]
@@ -70,7 +70,9 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The cut if whole regions are dealt out, largest first, each to the partition with fewest nodes.
+/// A cut to compare the partitioner's with, which uses the communities (*regions*) that the generator
+/// built into the graph. Whole regions are assigned, largest first, each to the partition that has the
+/// fewest nodes so far. Returns `None` if the graph has no regions.
 fn planted_cut(graph: &Graph, partitions: u32) -> Option<f32> {
     let mut sizes = Vec::new();
     for node in 0..graph.spec().nodes {

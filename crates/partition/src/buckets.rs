@@ -1,4 +1,6 @@
-//! Sorting records by partition and row, on disk, when it is known how many bytes each row has.
+//! Sorts records on disk by the partition and row number of the node that they belong to. The size of
+//! each node's records is known in advance, so they can be spread over files (*buckets*) that each fit
+//! in memory.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -12,28 +14,31 @@ use crate::spill::{Spill, SpillWriter, stretches};
 /// The extra bytes for each record: its row number, and its slot in the table that sorts a bucket.
 const RECORD_EXTRA_BYTES: u64 = 12;
 
-/// What each node has, by its rank: some records of one size.
+/// How many records one node has, and the size of each.
 #[derive(Clone, Copy)]
 pub(crate) struct Records {
     pub count: usize,
     pub bytes_each: usize,
 }
 
-/// The records of the nodes of some partitions. A bucket holds a stretch of one partition's rows.
+/// The records of the nodes of some partitions. A bucket holds those of a range of row numbers in one
+/// partition.
 pub(crate) struct Buckets<'a> {
     spill: Spill,
     owners: Owners,
-    /// Each partition's ranks, by row.
+    /// For each partition, the ranks of its nodes in order of row number.
     members: &'a [Vec<u32>],
     records_of: Box<dyn Fn(u32) -> Records + Sync + 'a>,
-    /// The rows of each bucket.
+    /// The range of row numbers in each bucket.
     rows: Vec<Range<usize>>,
-    /// The buckets of each partition, if it is one of those wanted.
+    /// The range of buckets of each partition, or `None` if the partition is not among those being
+    /// built.
     of: Vec<Option<Range<usize>>>,
 }
 
 impl<'a> Buckets<'a> {
-    /// Buckets in `dir` that each fit in `buffer_bytes`, unless a single row does not.
+    /// Creates buckets in `dir` for the `wanted` partitions. Each fits in `buffer_bytes`, unless a
+    /// single node's records do not.
     pub fn new(
         dir: PathBuf,
         members: &'a [Vec<u32>],
@@ -62,7 +67,8 @@ impl<'a> Buckets<'a> {
         self.spill.writer(buffer_bytes)
     }
 
-    /// Where to append one of a node's records, unless its partition is not wanted.
+    /// Begins a record of `bytes` bytes for the node with this handle, and returns the buffer to which
+    /// the caller must append it. Returns `None` if the node's partition is not being built.
     #[inline]
     pub fn begin_record<'w>(
         &self,
@@ -78,9 +84,9 @@ impl<'a> Buckets<'a> {
         Ok(Some(record))
     }
 
-    /// Passes each node of a partition to the caller in row order, with all its records in no
-    /// particular order, and then deletes them. `buffer` holds words so that the lists in it are
-    /// aligned.
+    /// Calls `each` for every node of a partition in row order, with the node's rank and all its
+    /// records in no particular order. The buckets are deleted as they are read. `buffer` is a vector
+    /// of `u32` so that the neighbor lists in it are aligned.
     pub fn drain(
         &self,
         partition: PartitionId,
@@ -91,7 +97,8 @@ impl<'a> Buckets<'a> {
         for bucket in self.of[partition.index()].clone().unwrap_or_default() {
             let rows = self.rows[bucket].clone();
             let (mut total, mut ends) = (0, Vec::with_capacity(rows.len()));
-            // Each row's end begins at its start, and moves on with every record.
+            // For each node, `ends` says where in the buffer its next record goes. That is the start of
+            // the node's space at first, and the end of it once all records have been copied.
             for records in members[rows.clone()].iter().map(|&rank| (self.records_of)(rank)) {
                 ends.push((total, records.bytes_each));
                 total += records.count * records.bytes_each;

@@ -18,12 +18,12 @@ pub(crate) struct Budget {
 impl Budget {
     /// The most bytes for each node that the tables of any step take.
     const NODE_BYTES: u64 = 32;
-    /// The program, and what does not grow with the graph.
+    /// The memory for the program itself, and for whatever does not grow with the graph.
     const FIXED_BYTES: u64 = 96 << 20;
     /// The least memory that a thread needs: its buffer, and as much again for decoding and
     /// sending.
     const THREAD_BYTES: u64 = 32 << 20;
-    /// Larger buffers are no faster.
+    /// The usual limit on a thread's buffer. Larger buffers are no faster.
     const MAX_BUFFER_BYTES: u64 = 64 << 20;
     /// The bytes for each id while a directory is built: its id and handle, and its slot in the
     /// hash table.
@@ -45,7 +45,9 @@ impl Budget {
         }
         let spare = memory_bytes - tables;
         let threads = (spare / Self::THREAD_BYTES).min(rayon::current_num_threads() as u64);
-        // The edges are sorted in at most 256 buckets, so a huge graph needs buffers to match.
+        // The edges are sorted in at most 256 buckets, so a huge graph has large buckets. Its buffers
+        // may grow to a byte for each node, because a bucket that does not fit in one is read several
+        // times.
         let useful = Self::MAX_BUFFER_BYTES.max(nodes);
         Ok(Self {
             threads: threads as usize,

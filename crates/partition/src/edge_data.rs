@@ -1,4 +1,4 @@
-//! The times, attributes and ids of edges: checking them, and putting a list that has them in order.
+//! Checks the times, attributes and ids of edges, and sorts the neighbor lists that have them.
 
 use shoal_graph::EdgeData;
 use shoal_types::{Schema, Time, Timed, format_time, mix};
@@ -9,7 +9,8 @@ use crate::nodes::Nodes;
 use crate::source::{EdgeColumns, EdgeRun, Source};
 use crate::{Error, Result};
 
-/// What is remembered of the edge data between the two times that it is read.
+/// A summary of all edges' times, attributes and ids. An import reads the edges once to check them and
+/// again to build the partitions, and compares the two summaries to notice if the input has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Summary {
@@ -21,7 +22,8 @@ pub(crate) struct Summary {
 impl Summary {
     pub const EMPTY: Self = Self { digest: 0, latest_time: Time::MIN };
 
-    /// Checks the data of some edges, whose ends have these ranks, and adds it.
+    /// Checks the data of a run of edges, and adds it to the summary. `ends` holds the ranks of the
+    /// edges' two ends.
     pub fn add(
         &mut self,
         run: &EdgeRun<'_>,
@@ -65,7 +67,7 @@ impl Summary {
         Ok(())
     }
 
-    /// The summary of the edges of both.
+    /// Combines the summaries of two sets of edges.
     pub fn and(self, other: Self) -> Self {
         Self {
             digest: self.digest.wrapping_add(other.digest),
@@ -74,8 +76,8 @@ impl Summary {
     }
 }
 
-/// How an entry of a list is spilled: its time, its neighbor's rank, its id and its attributes, less
-/// whatever the graph does not have.
+/// The format of a neighbor list's entry in a temporary file: its time, its neighbor's rank, its id and
+/// its attributes. Fields that the graph does not have are left out.
 #[derive(Clone, Copy)]
 pub(crate) struct EntryFormat {
     time_bytes: usize,
@@ -108,7 +110,8 @@ impl EntryFormat {
         out.extend_from_slice(&data.attrs[edge * self.attr_bytes..][..self.attr_bytes]);
     }
 
-    /// Puts one list's entries in order, and replaces `neighbors` and `data` with them.
+    /// Sorts the encoded `entries` of one list, and decodes them into `neighbors` and `data`, which are
+    /// cleared first.
     pub fn sort(self, entries: &[u8], neighbors: &mut Vec<u32>, data: &mut EdgeData) {
         let mut sorted: Vec<Entry> =
             entries.chunks_exact(self.bytes()).map(|it| self.take(it)).collect();

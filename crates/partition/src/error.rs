@@ -60,7 +60,8 @@ impl Error {
         Self::Unreadable { place: place.to_string(), cause: cause.to_string() }
     }
 
-    /// For `map_err`.
+    /// Returns a function for `map_err`, which turns an I/O error into [`Error::Scratch`] for this
+    /// path.
     pub(crate) fn scratch(path: &Path) -> impl Fn(io::Error) -> Self {
         |cause| Self::Scratch { path: path.to_owned(), cause }
     }

@@ -1,12 +1,14 @@
-//! Each node's row number in its partition, and so its handle.
+//! Chooses each node's row number in its partition, and so its handle.
 //!
 //! A row number says two things about a node, at no cost in storage.
 //!
-//! - **Its community.** A partition's nodes are lined up so that neighbors are close, and the line
-//!   is cut into communities of equal size. The row number modulo their count is the community.
-//! - **How often it is read.** Within each community, rows are numbered by descending degree. So
-//!   the rows that batches read most come first in the partition, and a cache can tell from a
-//!   handle whether its row is worth keeping.
+//! **Its community,** which is a closely connected part of its partition. A partition's nodes are
+//! ordered so that neighbors are close, and that order is cut into communities of equal size. A node's
+//! community is its row number modulo the number of communities.
+//!
+//! **How often it is read.** Within each community, rows are numbered by descending degree. So the rows
+//! that batches read most come first in the partition, and a cache can tell from a handle whether its
+//! row is worth keeping.
 
 use std::cmp::Reverse;
 
@@ -17,12 +19,12 @@ use crate::adjacency::Adjacency;
 use crate::assign::Assignment;
 use crate::{Error, Result};
 
-/// A community has at least about this many nodes, which is the seeds of a few batches.
+/// A community has at least about this many nodes, which is enough for the seeds of a few batches.
 const MIN_COMMUNITY_NODES: usize = 4096;
 
 /// Where every node is.
 pub(crate) struct Layout {
-    /// Each partition's ranks, by row.
+    /// For each partition, the ranks of its nodes in order of row number.
     pub members: Vec<Vec<u32>>,
     /// Each rank's handle.
     pub handles: Vec<u32>,
@@ -65,7 +67,9 @@ impl Layout {
     }
 }
 
-/// Cuts `line` into communities, and takes one node from each in turn, the highest degrees first.
+/// Returns the ranks of a partition's nodes in order of row number. `line` has them in an order that
+/// keeps neighbors close. This cuts it into communities, and takes one node from each in turn, the
+/// highest degrees first.
 fn interleave(graph: &Adjacency, mut line: &mut [u32], communities: usize) -> Vec<u32> {
     let mut rows = vec![0; line.len()];
     for community in 0..communities.min(rows.len()) {

@@ -1,7 +1,8 @@
-//! Checking the nodes and numbering them.
+//! Checks the nodes and numbers them.
 //!
-//! A node's *rank* is the place of its id among all ids. Ranks fit in 32 bits and index every table
-//! of an import. Because they keep the ids' order, a list sorted by rank is in the promised order.
+//! A node's *rank* is the position of its id among all ids. Ranks fit in 32 bits and index every table
+//! of an import. They keep the ids' order, so a neighbor list that is sorted by rank is also sorted by
+//! id, as an imported list must be.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -105,8 +106,9 @@ impl Nodes {
     }
 }
 
-/// What tells one row from all others and puts it in order: its id, its time and its
-/// [tie-break](NodeRun::tie_break). They are packed because an import holds one for every row.
+/// The key that identifies a row of the input and sorts it: its node's id, its time and its
+/// [tie-break](NodeRun::tie_break). The three are packed into one number because an import holds a key
+/// for every row.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct RowKey(u128);
 
@@ -130,8 +132,8 @@ impl RowKey {
     }
 }
 
-/// A digest of a run of nodes. The sum over all runs does not depend on the nodes' order or on how
-/// they are split.
+/// A digest of some nodes' ids, times and rows. The sum of these digests over the input does not depend
+/// on the nodes' order or on how they are split into runs.
 pub(crate) fn digest(run: &NodeRun<'_>, row_bytes: usize) -> u64 {
     let row = |at: usize| &run.x[at * row_bytes..][..row_bytes];
     let name = |at: usize| run.ids[at] as u64 ^ mix(run.time_of(at) as u64);
@@ -163,7 +165,8 @@ fn listed_twice(source: &dyn Source, key: RowKey) -> Error {
     found.err().unwrap_or_else(Error::changed)
 }
 
-/// Finds ranks by id: an open-addressed table of ranks, whose keys are those of [`Nodes::ids`].
+/// A hash table from ids to ranks, with open addressing. Its slots hold only ranks, and a rank's id is
+/// looked up in [`Nodes::ids`].
 pub(crate) struct Ranks<'a> {
     ids: &'a [i64],
     slots: Vec<AtomicU32>,
@@ -188,9 +191,12 @@ impl<'a> Ranks<'a> {
         table
     }
 
-    /// Replaces `ranks` with those of `ids`, or gives the place of the first id that has none.
+    /// Replaces the contents of `ranks` with the ranks of `ids`. If an id is not a node's, the error is
+    /// the index in `ids` of the first such id.
     pub fn find(&self, ids: &[i64], ranks: &mut Vec<u32>) -> Result<(), usize> {
-        // Each loop's reads do not depend on one another, so the processor overlaps their misses.
+        // The look-up is split into three loops: read each id's first slot, find the ids that are not
+        // in it, and probe for those. Within a loop the reads are independent, so the processor
+        // overlaps their cache misses.
         const GROUP: usize = 256;
         ranks.clear();
         ranks.extend(ids.iter().map(|&id| self.at(self.home(id))));
@@ -208,7 +214,8 @@ impl<'a> Ranks<'a> {
         Ok(())
     }
 
-    /// Ends, because more than half of the slots are empty.
+    /// Searches for an id until it is found or an empty slot is reached. The loop always ends, because
+    /// more than half of the slots are empty.
     fn probe(&self, id: i64) -> Option<u32> {
         let mut slot = self.home(id);
         while *self.ids.get(self.at(slot) as usize)? != id {

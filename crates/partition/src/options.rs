@@ -14,7 +14,7 @@ pub enum Partitioner {
     Locality,
     /// By a hash of the id.
     Hash,
-    /// As this Parquet file or folder says, in the columns `id` and `partition`.
+    /// Takes each node's partition from the columns `id` and `partition` of this file or folder.
     Given(String),
 }
 
@@ -31,7 +31,7 @@ pub enum Balanced {
 /// The choices that shape a graph, and the limits within which it is built.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Whether an edge is listed at `dst` alone.
+    /// Whether an edge appears only in the neighbor list of `dst`, rather than in those of both ends.
     pub directed: bool,
     /// What becomes of repeated edges.
     pub repeats: Repeats,
@@ -47,8 +47,9 @@ pub struct Options {
     pub batch_edges: u64,
     /// The most memory to use.
     pub memory_bytes: u64,
-    /// The most disk that partitions may take while they wait to be built and sent. Less means more
-    /// passes over the input. By default, two thirds of what is free.
+    /// The most disk that partitions may take while they wait to be built and sent. With less, fewer
+    /// are built at a time, and the input is read more often. The default is two thirds of the free
+    /// space.
     pub disk_bytes: Option<u64>,
     /// Where the import makes a folder for its own files.
     pub scratch: PathBuf,

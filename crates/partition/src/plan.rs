@@ -81,7 +81,8 @@ impl<'a> Plan<'a> {
             fingerprint: 0,
         };
         let mut digest = Xxh3::with_seed(plan.nodes.digest);
-        // Another release may lay the same graph out in other bytes.
+        // The fingerprint includes the release, because another release may build different files from
+        // the same graph.
         digest.update(env!("CARGO_PKG_VERSION").as_bytes());
         digest.update(format!("{:?}", plan.schema(GraphId::default())).as_bytes());
         digest.update(plan.nodes.ids.as_bytes());
@@ -108,17 +109,18 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// A digest of every id, row, edge and owner. Plans that agree on it build the same files.
+    /// A digest of every id, row and edge, and of each node's partition. Two plans with the same
+    /// fingerprint build the same files.
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint
     }
 
-    /// The cut, the balance and the hubs.
+    /// The fraction of edges that are cut, each partition's load, and the nodes with the longest lists.
     pub fn report(&self) -> &Report {
         &self.report
     }
 
-    /// A partition's nodes, by row.
+    /// A partition's nodes, in order of row number.
     pub fn members(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
         let ranks = self.layout.members[partition.index()].iter();
         ranks.map(|&rank| NodeId(self.nodes.ids[rank as usize]))

@@ -4,21 +4,22 @@ use std::fmt;
 
 use serde::Serialize;
 
-/// The steps of an import, in order. The last two repeat if the disk is small.
+/// The steps of an import, in order. The last two repeat if the disk cannot hold all partitions at
+/// once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Step {
     /// Checking and numbering the nodes.
     ReadNodes,
-    /// Checking the edges and spilling them.
+    /// Checking the edges and writing them to temporary files.
     ReadEdges,
     /// Sorting the edges into lists.
     SortEdges,
     /// Giving each node a partition.
     Partition,
-    /// Spilling lists and rows by partition.
+    /// Distributing lists and rows into temporary files for each partition.
     Scatter,
-    /// Writing partitions and handing them over.
+    /// Writing each partition's files and sending them.
     Build,
 }
 

@@ -30,12 +30,13 @@ pub struct Report {
     /// Whether every list has each neighbor an even number of times, as it does when an undirected
     /// graph is given each edge in both directions.
     pub is_doubled: bool,
-    /// Set if the nodes' rows take the graph's clock far past its last edge.
+    /// Set if the latest row is much later than the latest edge, which the user should be warned of.
     pub rows_ahead: Option<RowsAhead>,
 }
 
-/// A last row that is so long after the last edge that the next edges are likely to be earlier. They
-/// would all get that row's time.
+/// A warning that the import's latest row is much later than its latest edge. The graph's clock starts
+/// at that row's time. The edges that are written next are likely to be earlier, and so would all be
+/// given the clock's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct RowsAhead {
     /// The time of the last edge.
@@ -47,7 +48,8 @@ pub struct RowsAhead {
 }
 
 impl RowsAhead {
-    /// Tables that were exported one after the other may be this far apart.
+    /// The largest gap that gets no warning. Tables of nodes and edges that were exported one after the
+    /// other may well be this far apart.
     const USUAL: Duration = Duration::from_secs(60 * 60);
 
     pub(crate) fn of(timed: &Timed, last_edge: Time) -> Option<Self> {
@@ -160,7 +162,9 @@ fn count_ends(graph: &Adjacency, labels: &[Label]) -> Result<[u64; 2]> {
     counts.try_reduce(|| [0, 0], |a, b| Ok([a[0] + b[0], a[1] + b[1]]))
 }
 
-/// Self-loops do not count. In most graphs this ends at the first list.
+/// Whether every list has each neighbor an even number of times, not counting self-loops. That suggests
+/// that the input gave each undirected edge in both directions. In most graphs, the first list already
+/// shows that it did not.
 fn is_doubled(graph: &Adjacency) -> Result<bool> {
     let (mut buffer, mut has_pairs) = (Vec::new(), false);
     for block in graph.blocks() {

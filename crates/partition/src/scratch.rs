@@ -1,7 +1,9 @@
-//! An import's own folder, and the checkpoints in it from which a killed import goes on.
+//! An import's temporary folder. It holds the results of finished steps (*checkpoints*), from which a
+//! killed import resumes.
 //!
-//! The folder is named after the input and the options, so the same command finds it again. Nothing
-//! is synced: a checkpoint carries a version and a checksum, and one that fails either is made again.
+//! The folder is named after the input and the options, so the same command finds it again. Nothing is
+//! synced. Instead, each checkpoint has a checksum that also covers its format's version, and a step
+//! whose checkpoint does not match is run again.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
@@ -17,7 +19,7 @@ use crate::{Error, Result};
 const VERSION: u64 = 2;
 /// How many imports of the same input may run at once on one machine.
 const MAX_TWINS: usize = 256;
-/// The folder for what no later run can use.
+/// The subfolder for files that are of no use to a later run.
 const PASSING: &str = "passing";
 
 /// A locked folder. It is deleted on drop, unless it is to be kept.
@@ -28,7 +30,8 @@ pub(crate) struct Scratch {
 }
 
 impl Scratch {
-    /// Opens the folder of the import that `key` names, or a new one if it cannot be named.
+    /// Opens the folder for `key`, a fingerprint of the input and the options. Without a key, this
+    /// makes a new folder that no later run will find.
     pub fn open(parent: &Path, key: Option<u64>) -> Result<Self> {
         Self::try_open(parent, key).map_err(Error::scratch(parent))
     }
@@ -57,7 +60,8 @@ impl Scratch {
         if lock.try_lock().is_err() {
             return Ok(None);
         }
-        // Looked at only under the lock: its last holder may have deleted it since it was opened.
+        // Check only now, under the lock, that the path still leads to the folder that was opened. The
+        // import that last held the lock may have deleted the folder in between.
         let Ok(named) = fs::symlink_metadata(&dir) else { return Ok(None) };
         if named.ino() != lock.metadata()?.ino()
             || named.uid() != rustix::process::geteuid().as_raw()
@@ -78,12 +82,12 @@ impl Scratch {
         self.dir.clone()
     }
 
-    /// The place of a file that a later run may use.
+    /// The path of a file that a later run may use.
     pub fn lasting(&self, name: &str) -> PathBuf {
         self.dir.join(name)
     }
 
-    /// The place of a file or folder that only this run uses.
+    /// The path of a file or folder that only this run uses.
     pub fn passing(&self, name: &str) -> PathBuf {
         self.dir.join(PASSING).join(name)
     }

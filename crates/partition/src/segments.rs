@@ -1,10 +1,10 @@
-//! Building partitions' files from a plan.
+//! Builds the partitions' files from a plan.
 //!
-//! Lists come in the order of ranks and rows in the order of the input, and a segment wants both in
-//! the order of its own rows. So they are spilled into buckets, each a stretch of one partition's
-//! rows that fits in a buffer, and each partition is then written from its buckets, handed over, and
-//! deleted. If the disk cannot hold all partitions at once, they are built in *waves*, each of which
-//! reads the lists and the nodes again.
+//! Neighbor lists are read in order of rank, and rows in the order of the input. A partition's files
+//! (its *segment*) need both in order of row number. So they are first distributed into temporary files
+//! called buckets, each for a range of one partition's rows that fits in a buffer. Each partition is
+//! then written from its buckets, passed to the caller, and deleted. If the disk cannot hold all
+//! partitions at once, they are built in *waves*, each of which reads the lists and the nodes again.
 
 use std::fs;
 use std::io;
@@ -24,12 +24,14 @@ use crate::nodes::{self, Ranks};
 use crate::spill::{Spill, stretches};
 use crate::{Error, Plan, Progress, Result, Step, workers};
 
-/// An id and a handle.
+/// The size of a directory entry in a temporary file: an id and a 32-bit handle.
 const DIRECTORY_RECORD_BYTES: usize = 12;
-/// What comes before a spilled row if rows have times: its time and its tie-break.
+/// If rows have times, each row in a temporary file is preceded by this many bytes: its time, and a
+/// byte that orders rows with equal times.
 const VERSION_BYTES: usize = size_of::<Time>() + 1;
 
-/// One partition's files. They are deleted when the call that is given them returns.
+/// One partition's finished files. They are deleted as soon as the `deliver` callback of
+/// [`Plan::build`] returns.
 #[derive(Clone, Copy, Debug)]
 pub struct Built<'a> {
     /// The folder that holds them.
@@ -39,7 +41,7 @@ pub struct Built<'a> {
 }
 
 impl Plan<'_> {
-    /// About how large a partition's files are, and so how much memory a replica wants.
+    /// About how large a partition's files are, and so how much memory a replica of it needs.
     pub fn bytes(&self, partition: PartitionId) -> u64 {
         let load = self.report().partitions[partition.index()];
         let (schema, members) =
@@ -84,13 +86,14 @@ impl Plan<'_> {
     }
 }
 
-/// Some partitions' lists, rows and directories, spilled.
+/// The lists, rows and directory entries of the partitions that are built together, sorted into
+/// temporary files.
 struct Wave<'a> {
     plan: &'a Plan<'a>,
     schema: Schema,
     lists: Buckets<'a>,
     rows: Buckets<'a>,
-    /// A bucket for each partition.
+    /// The directory's entries, with a bucket for each partition.
     directories: Spill,
     /// If idle nodes are to be dropped, the time of each node's latest row or edge, by handle.
     activity: Arc<Vec<Time>>,
@@ -173,7 +176,8 @@ impl<'a> Wave<'a> {
         states.into_iter().try_for_each(|(writer, ..)| writer.finish())
     }
 
-    /// Reads the edges again, since the sorted lists do not hold their data.
+    /// Writes every list entry with its edge data to the buckets. It reads the edges from the input
+    /// again, since the lists that were sorted earlier hold no times, attributes or ids.
     fn scatter_edges(
         &self,
         known: &Ranks<'_>,
@@ -309,7 +313,8 @@ impl<'a> Wave<'a> {
         })?;
         self.directories.remove(partition.index());
         directory.sort_unstable();
-        // A node is here twice if its first two rows have the same time.
+        // A node's entry was written for each row that has the node's earliest time. Two rows may have
+        // that time, so an entry may be repeated.
         directory.dedup();
         segment.write_directory(&directory).map_err(&failed)?;
         segment.finish().map_err(&failed)

@@ -90,7 +90,8 @@ impl Spill {
 
 impl Drop for Spill {
     fn drop(&mut self) {
-        // If this fails, the files go with the scratch folder or when the next import opens it.
+        // If this fails, the files are deleted with the whole scratch folder, or when the next import
+        // opens that folder.
         let _ = fs::remove_dir_all(&self.dir);
     }
 }
@@ -105,7 +106,7 @@ fn read_header(file: &mut impl BufRead) -> io::Result<(u64, u64)> {
     Ok((u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1])))
 }
 
-/// One thread's unwritten frames.
+/// One thread's buffers of records that have not been written to the buckets yet.
 pub(crate) struct SpillWriter<'a> {
     spill: &'a Spill,
     frame_bytes: usize,

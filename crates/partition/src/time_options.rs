@@ -8,8 +8,9 @@ use shoal_types::{Repeats, TimeUnit, Timed};
 use crate::source::EdgeColumns;
 use crate::{Error, Result};
 
-/// How late or how far ahead a write with timestamps may be, unless the user says otherwise. It is
-/// longer than an outage is likely to be, and far shorter than a mistake in the unit.
+/// How far before or after the graph's clock a write's timestamps may be, unless the user says
+/// otherwise. A week is longer than an outage is likely to delay a write, and far less than the error
+/// from using the wrong unit.
 const DEFAULT_LIMIT: Span = Span::Duration(Duration::from_secs(7 * 24 * 60 * 60));
 
 /// A length of time, as a user writes it: `500`, or `30d`.
@@ -52,25 +53,27 @@ impl Span {
     }
 }
 
-/// The choices that only a graph with times has. [`Timed`] says what each one means.
+/// The choices that only a graph with times has. They become the graph's [`Timed`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TimeOptions {
-    /// By default nothing expires.
+    /// How far back from the clock edges are kept. By default nothing expires.
     pub window: Option<Span>,
-    /// By default 1.
+    /// A read as of a time gets each row as it was at the last multiple of this. The default is 1.
     pub row_step: Option<Span>,
-    /// By default a week for timestamps, and no limit for plain integers.
+    /// How far before the clock a written time may be. The default is a week for timestamps, and no
+    /// limit for plain integers.
     pub max_late: Option<Span>,
-    /// By default as for `max_late`, but for timestamps at most half the window, so that one wrong time
-    /// cannot empty it.
+    /// How far after the clock a written time may be. The default is no limit for plain integers. For
+    /// timestamps it is a week or half the window, whichever is less, so that one wrong time cannot
+    /// make all edges expire.
     pub max_jump: Option<Span>,
     /// Whether idle nodes are dropped. This requires a window.
     pub drop_idle: bool,
 }
 
 impl TimeOptions {
-    /// Resolves these options for a graph with these columns, leaving the first clock to be set
-    /// later. Returns `None` if the graph has no times.
+    /// Checks these options against the edges' columns, and fills in the defaults. The caller sets
+    /// `first_clock` once it has read the input. Returns `None` if the graph has no times.
     pub(crate) fn rules(self, columns: EdgeColumns, repeats: Repeats) -> Result<Option<Timed>> {
         if repeats == Repeats::Merge && columns != EdgeColumns::default() {
             let problem = "edges with times, attributes or ids differ, and cannot be merged";

@@ -12,8 +12,8 @@
 //! 3. Send, propose or write the new variant only when the catalog's version is at least the new one,
 //!    and send it to a client only if its greeting has that version too.
 //!
-//! A [hint](crate::urgency) at the very end of a frame's head needs no version, since either side can do
-//! without it.
+//! A frame may end its head with an optional hint of how [urgent](crate::urgency) the call is. That needs
+//! no version, since either side works without it.
 //!
 //! A later release may raise `oldest`, and delete what only older versions need.
 
@@ -25,23 +25,30 @@ use serde::{Deserialize, Serialize};
 /// What this release supports. Builds from before versions were negotiated used the numbers below 8.
 const SUPPORTED: Versions = Versions { oldest: 8, newest: 9 };
 
-/// From this version on, a commit settles the races for a write's nodes, where it used to refuse the write.
+/// From this version on, a write commits even if another write has meanwhile created one of its new
+/// nodes, or one of its nodes has been dropped as idle. In earlier versions the catalog refuses such a
+/// write.
 pub const SETTLED_RACES: u8 = 9;
-/// From this version on, every server takes a write that is a sequence of records.
+/// From this version on, every server understands a write that is a *sequence*. Such a write says how
+/// its rows and edges are interleaved, and stores what they would if each were written alone.
 pub const SEQUENCES: u8 = 9;
-/// A server that supports this version can send 8-bit rows. Nothing of them is stored, so it need not
-/// wait for the cluster to use the version.
+/// A server that supports this version can send 8-bit rows. No file or catalog entry changes for them,
+/// so it need not wait until the cluster uses this version.
 pub const FLOAT8_ROWS: u8 = 9;
-/// From this version on, the catalog lists a graph's bookmarks.
+/// From this version on, the catalog can list a graph's bookmarks, which are the positions that writers
+/// have reached in their inputs.
 pub const LISTED_BOOKMARKS: u8 = 9;
-/// From this version on, a server's report has the memory of its whole process.
+/// From this version on, the status that a server reports includes the memory of its whole process.
 pub const WHOLE_MEMORY: u8 = 9;
-/// From this version on, the members of the catalog compare their states.
+/// From this version on, the members of the catalog compare their states, to notice if one has
+/// diverged.
 pub const COMPARED_STATES: u8 = 9;
-/// From this version on, the catalog itself keeps a graph from losing the table of its string ids.
+/// From this version on, the catalog itself refuses a change that would leave a graph without the table
+/// of its string ids.
 pub const GUARDED_NAMES: u8 = 9;
 
-/// With this variable, as in `8-9`, a debug build poses as another release, for tests of upgrades.
+/// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
+/// claims to support those versions instead of its own.
 const POSE_AS: &str = "SHOAL_POSE_AS_VERSIONS";
 
 /// A range of versions, with both ends included.

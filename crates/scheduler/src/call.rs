@@ -1,8 +1,9 @@
-//! One call in flight, and when to stop counting on it.
+//! Tracks one call in flight, so that its round can decide when to ask another replica as well (to
+//! *hedge*).
 //!
 //! A call's silence is measured on its round's *idle clock*, which runs only while the client has
-//! nothing to do but wait. So a client that is itself the bottleneck never blames a server, and hedges
-//! only with time that it would otherwise waste.
+//! nothing to do but wait. So a client that is too busy to read its replies does not take a server for
+//! slow, and it hedges only in time that it would otherwise waste.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -15,10 +16,10 @@ use shoal_types::PartitionId;
 pub struct Ask {
     /// The partition.
     pub partition: PartitionId,
-    /// Positions in the partition's piece. If there are none, the call asks only whether the server
-    /// holds the epoch.
+    /// The nodes that are asked for, as positions in the partition's piece. If there are none, the call
+    /// asks only whether the server holds the epoch.
     pub nodes: Range<usize>,
-    /// Where the next chunk will start.
+    /// A reply arrives in chunks. This is the position in the piece at which the next chunk will start.
     pub(crate) next: usize,
     pub(crate) refused: bool,
 }
@@ -37,12 +38,14 @@ pub struct Call {
     pub server: ServerId,
     pub asks: Vec<Ask>,
     pub sent: Instant,
-    /// How much of the round's window it takes.
+    /// The bytes that this call counts against the limit on replies in flight.
     pub window_bytes: usize,
-    /// Its pieces have been handed to other replicas, though it may still finish first.
+    /// Whether the call has been hedged: other replicas have been asked for its pieces, though it may
+    /// still finish first.
     pub late: bool,
     pub received_bytes: usize,
-    /// These three are on the idle clock.
+    /// When the call was sent, when it last received anything, and its longest wait so far. All three
+    /// are measured on the idle clock.
     began: Duration,
     last_heard: Duration,
     longest_silence: Duration,
@@ -82,13 +85,15 @@ impl Call {
         idle - self.began
     }
 
-    /// Whether it has sent all its chunks, so that only its report is still to come.
+    /// Whether the call has not been hedged and has received all its chunks. Only the report that ends
+    /// every reply is then still to come.
     pub fn is_ending(&self) -> bool {
         !self.late && self.received_bytes > 0 && !self.asks.iter().any(Ask::expects_chunks)
     }
 
-    /// Whether other calls have brought all that it has yet to send or, if it is late, are ahead of
-    /// it. `done` says for how many nodes of each partition's piece the answer has come.
+    /// Whether the call is no longer needed. That is so if other calls have delivered every node that
+    /// it still awaits or, once it has been hedged, if they have merely got further than it. `done`
+    /// says for how many nodes of each partition's piece the answer has come.
     pub fn is_overtaken(&self, done: &[usize]) -> bool {
         let overtaken = |ask: &Ask| {
             let done = done[ask.partition.index()];
@@ -98,12 +103,12 @@ impl Call {
         expected.peek().is_some() && expected.all(overtaken)
     }
 
-    /// How many of its nodes it has yet to answer for.
+    /// How many of the call's nodes still await an answer, not counting pieces that the server refused.
     pub fn nodes_left(&self) -> usize {
         self.asks.iter().filter(|ask| !ask.refused).map(|ask| ask.nodes.end - ask.next).sum()
     }
 
-    /// The share of its nodes that it has answered for.
+    /// The share of the call's nodes that no longer await an answer.
     pub fn progress(&self) -> f32 {
         let all: usize = self.asks.iter().map(|ask| ask.nodes.len()).sum();
         if all == 0 { 1.0 } else { 1.0 - self.nodes_left() as f32 / all as f32 }

@@ -1,13 +1,14 @@
 //! What the servers have told one read: which epoch to read, who holds it, and how fresh it is.
 //!
-//! A *witness* of a partition is a replica that has said that it holds the epoch. A read is handed over
+//! A *witness* of a partition is a replica that has said that it holds the epoch. A read is returned
 //! only when a majority of the replicas of every partition that it touched are witnesses. Only answers
 //! to this read's own calls count, so the majority was reachable while the read ran.
 //!
-//! A server that has restarted reports a *start epoch*: the newest epoch when it came back. It may have
-//! brought back writes that the other replicas still lack, so it is a *steady* witness only for epochs
-//! from its start epoch on. What it told the read before it restarted still counts, just as it would have
-//! if the read had not called it again.
+//! Every server also reports its *start epoch*: the newest epoch when it started or last opened a
+//! replica. A server that comes back may bring committed writes that the other replicas still lack, and
+//! counting it towards a majority for an older epoch would hide them. So it is a *steady* witness only
+//! for epochs from its start epoch on. If a server restarts during a read, what it said before still
+//! counts, just as it would if the read had not called it again.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
@@ -27,9 +28,11 @@ pub struct Evidence {
     touched: Vec<bool>,
     /// The newest epoch that each replica has said that it holds.
     held: HashMap<(PartitionId, ServerId), Epoch>,
-    /// The epochs for which replicas were steady witnesses before their server's start epoch rose.
+    /// For each replica whose server has restarted during this read, the epochs for which it was a
+    /// steady witness before the restart.
     earlier: HashMap<(PartitionId, ServerId), RangeInclusive<Epoch>>,
-    /// The newest epoch that each report offered.
+    /// From each server's report, the newest epoch that it can serve and how stale that epoch may be.
+    /// The read chooses its epoch from these.
     offers: Vec<Offer>,
     /// The greatest start epoch that each server has reported.
     start_epochs: HashMap<ServerId, Epoch>,
@@ -75,7 +78,7 @@ impl Evidence {
         self.touched.len()
     }
 
-    /// Takes the report that ended a call which was sent at `asked`.
+    /// Records the report with which a server ended its reply. `asked` is when the call was sent.
     pub fn note(&mut self, asked: Instant, report: &Report, now: Instant) {
         let start_epoch = self.start_epochs.entry(report.server).or_insert(report.start_epoch);
         if report.start_epoch > *start_epoch {
@@ -130,8 +133,9 @@ impl Evidence {
             || self.earlier.get(&(partition, server)).is_some_and(|it| it.contains(&epoch))
     }
 
-    /// The epoch that must be read in place of `epoch`, if a majority for that one needs a server that
-    /// has restarted since.
+    /// Returns a later epoch that must be read instead of `epoch`, if there is one. That happens when a
+    /// server has restarted since `epoch`, and some partition that the read touched lacks a majority of
+    /// steady witnesses. The later epoch is the greatest start epoch that was reported.
     pub fn start_epoch_above(&self, map: &ClusterMap, epoch: Epoch) -> Option<Epoch> {
         let start_epoch =
             self.start_epochs.values().copied().max().filter(|&start_epoch| start_epoch > epoch)?;
@@ -139,13 +143,14 @@ impl Evidence {
         self.touched().any(is_short).then_some(start_epoch)
     }
 
-    /// Whether every server that has answered might be far behind the others.
+    /// Whether every server that has answered reports a large lag, so that servers that were not asked
+    /// may be far ahead of them.
     pub fn all_stale(&self, now: Instant) -> bool {
         self.least_lag(now) > 2 * FAR_BEHIND
     }
 
-    /// The newest epoch that all who answered hold, so that nobody is waited for. Servers that are far
-    /// behind the rest are left out, and passed to `behind`.
+    /// The newest epoch that every server that answered holds, so that the read need not wait for any
+    /// to catch up. Servers that are far behind the rest are left out, and passed to `behind`.
     pub fn widely_held(&self, now: Instant, mut behind: impl FnMut(ServerId)) -> Option<Epoch> {
         let limit = self.least_lag(now).saturating_add(FAR_BEHIND);
         let newest = self.offers.iter().map(|offer| offer.epoch).max();
@@ -159,7 +164,8 @@ impl Evidence {
         keeping_up.map(|offer| offer.epoch).min()
     }
 
-    /// Starts on another epoch. What is known of an earlier epoch's lag holds for a later one too.
+    /// Resets the read's lag when it switches to `epoch`. A later epoch is at least as fresh as an
+    /// earlier one, so this takes the least lag reported for any epoch up to `epoch`.
     pub fn choose(&mut self, epoch: Epoch, now: Instant) {
         let earlier = self.offers.iter().filter(|offer| offer.epoch <= epoch);
         self.lag = earlier.map(|offer| offer.lag).min_by_key(|lag| lag.at(now)).unwrap_or_default();
@@ -193,7 +199,8 @@ mod tests {
         assert_eq!(evidence.start_epoch_above(&map, Epoch(5)), Some(Epoch(9)));
         evidence.note(now, &report(2, 5, 1), now);
         assert_eq!(evidence.start_epoch_above(&map, Epoch(5)), None);
-        // It vouched for epoch 5 before it restarted, but not for epoch 6.
+        // Server 2 said that it held epoch 5 before it restarted, and that still counts. It had not
+        // said so of epoch 6.
         evidence.note(now, &report(0, 6, 1), now);
         evidence.note(now, &report(2, 9, 9), now);
         assert_eq!(evidence.start_epoch_above(&map, Epoch(5)), None);

@@ -1,6 +1,8 @@
-//! What a client has learnt about the servers: whom to ask, and how long to wait before asking another.
+//! What a client has learnt about the servers: whom to ask, and how long to wait before asking another
+//! replica as well (a *hedge*).
 //!
-//! All of it is hints. Every replica gives the same bytes, so a wrong hint costs only time.
+//! None of it affects a batch's contents. Every replica gives the same bytes, so a wrong estimate costs
+//! only time.
 
 use std::time::{Duration, Instant};
 
@@ -15,33 +17,39 @@ use crate::window::Window;
 /// row, up to a limit.
 const FIRST_AVOIDANCE: Duration = Duration::from_millis(20);
 const MAX_STRIKES: u32 = 8;
-/// A server that was silent is avoided for a multiple of the time that was lost on it, up to this.
+/// A server that was silent is avoided for a multiple of the time that the client waited for it, but
+/// for no longer than this.
 const LONGEST_AVOIDANCE: Duration = Duration::from_secs(20);
 /// A server that is silent for this many calls in a row is taken to be down, and not merely slow.
 const DOWN_AFTER: u32 = 2;
-/// After this many failures in a row, a server on the client's own host is no longer counted on.
+/// After this many failures in a row, the client stops expecting a server on its own host to supply
+/// rows.
 const LOST_AFTER: u32 = 3;
 
 /// A call is hedged when it has been silent this many times longer than is usual.
 const SILENCE_FACTOR: f32 = 2.0;
-/// The usual silence is the one that only this share of calls exceed.
+/// The *usual silence* is a quantile of the calls' longest silences: only this share of calls exceed
+/// it.
 const UNUSUAL_SHARE: f32 = 0.05;
-/// One unusual silence raises that estimate by about this fraction.
+/// Each silence that is longer than the usual silence raises the estimate of it by about this fraction.
 const SILENCE_STEP: f32 = 0.1;
 /// The shortest and the longest wait before a hedge, in seconds.
 const HEDGE_DELAYS: (f32, f32) = (0.003, 1.0);
 
-/// What is known of a server's pace fades by half in this long, so that it is tried again.
+/// A server's recorded slowness halves in this time, so that a server that was once slow is tried
+/// again.
 const PACE_HALF_LIFE: Duration = Duration::from_secs(10);
 /// The weight of one large answer in the average speed of all servers.
 const SPEED_GAIN: f32 = 1.0 / 16.0;
 /// One call can show its server to be at most this many times slower than usual.
 const MAX_SLOWNESS: f32 = 16.0;
 
-/// Each call already under way on a server raises its estimated cost by this fraction. The count is old
-/// by the time that it is used, so a greater fraction makes clients move in a herd.
+/// Each call that a server reports to be under way raises its estimated cost by this fraction. The
+/// count is old by the time that it is used. With a greater fraction, all clients would switch at once
+/// to the server that last seemed idle, and overload it.
 const CROWDING: f32 = 0.05;
-/// Batches of fewer nodes say nothing about a client's pace.
+/// Batches of fewer nodes are too small to measure how fast a client is being served, and are ignored
+/// for that.
 const LARGE_BATCH_NODES: usize = 20_000;
 
 /// Where a server is, as seen from the client.
@@ -59,9 +67,11 @@ pub enum Location {
 /// What the choice of a replica needs to know about a server.
 #[derive(Clone, Copy, Debug)]
 pub struct Opinion {
-    /// How many times longer than an idle, ordinary server it is expected to take, times `host_price`.
+    /// How many times longer than an idle, ordinary server this one is expected to take, multiplied by
+    /// `host_price`.
     pub slowness: f32,
-    /// How dear its work is for the trainers on its host. See [`Hosts::price`].
+    /// A factor that steers calls away from a server if the trainers on its host are behind, since
+    /// serving would slow them further. It comes from [`Hosts::price`].
     pub host_price: f32,
     pub avoided: bool,
     /// Its last few calls were all silent.
@@ -86,9 +96,9 @@ struct Record {
     /// Its failures since it last answered in good time.
     strikes: u32,
     avoided_until: Option<Instant>,
-    /// How many of its calls have been hedged since it last ended one.
+    /// How many calls to the server have been hedged since it last finished a reply.
     silences: u32,
-    /// A moving average of the calls that it said were under way.
+    /// A moving average of the number of calls under way at the server, as its replies report.
     busy: f32,
     /// How much longer than usual its large answers took (1 means twice as long), and when the last came.
     slowness: Option<(f32, Instant)>,
@@ -139,7 +149,7 @@ impl Health {
         }
     }
 
-    /// The pace of this client's recent large batches.
+    /// How fast this client's recent large batches were delivered.
     pub fn pace(&self) -> Option<Pace> {
         self.hosts.own_pace()
     }
@@ -154,7 +164,8 @@ impl Health {
         let host_price =
             if record.location == Location::Local { 1.0 } else { self.hosts.price(server) };
         Opinion {
-            // Times vary so much by chance that a server counts as slow only beyond twice the usual.
+            // The recorded slowness is 1 for a server that takes twice the usual time. Times vary so
+            // much by chance that anything below that is ignored.
             slowness: record.slowness(now).max(1.0) * (1.0 + CROWDING * record.busy) * host_price,
             host_price,
             avoided: record.avoided_until.is_some_and(|until| now < until),
@@ -163,7 +174,8 @@ impl Health {
         }
     }
 
-    /// The shortest queue at any of these servers, over the mean of all.
+    /// How busy the least busy of these servers is, relative to the mean of all servers. It is 1 if the
+    /// two are equal.
     pub fn crowding(&self, servers: &[ServerId]) -> f32 {
         let all: f32 = self.servers.values().map(|record| record.busy).sum();
         let busy = |server| self.servers.get(server).map_or(0.0, |record| record.busy);
@@ -179,7 +191,8 @@ impl Health {
         self.observe_pace(server, pace, now);
     }
 
-    /// Records how many times longer than usual a large answer took, or was going to take.
+    /// Records how many times longer than usual a large answer took, or would have taken had it been
+    /// allowed to finish.
     pub(crate) fn observe_pace(&mut self, server: ServerId, pace: f32, now: Instant) {
         let record = self.servers.entry(server).or_default();
         let slowness = (pace - 1.0).clamp(0.0, MAX_SLOWNESS);
@@ -189,19 +202,21 @@ impl Health {
     /// Records that a call was hedged after this much silence.
     pub(crate) fn hedged(&mut self, server: ServerId, silence: Duration, now: Instant) {
         self.strike(server, now);
-        // Asking a silent server costs a whole wait, where one that refuses costs next to nothing.
+        // Trying a silent server again costs the whole wait for a hedge, whereas a server that refuses
+        // does so at once. So a silent one is avoided for longer.
         let record = self.servers.entry(server).or_default();
         let avoidance = (silence * (1 << record.strikes)).min(LONGEST_AVOIDANCE);
         record.avoided_until = record.avoided_until.max(Some(now + avoidance));
         record.silences = record.silences.saturating_add(1);
     }
 
-    /// A server ended a call, however late and with whatever answer.
+    /// Records that a server has finished a reply, however late and even with an error, and so is not
+    /// down.
     pub(crate) fn heard_from(&mut self, server: ServerId) {
         self.servers.entry(server).or_default().silences = 0;
     }
 
-    /// A server answered in good time.
+    /// Records that a server answered in good time, and said that it had `busy` calls under way.
     pub(crate) fn answered(&mut self, server: ServerId, busy: u32) {
         let record = self.servers.entry(server).or_default();
         record.strikes = 0;
@@ -210,7 +225,8 @@ impl Health {
 
     /// Records that a server was unreachable, slow or behind.
     pub fn strike(&mut self, server: ServerId, now: Instant) {
-        // Calls that were already under way when it failed tell nothing new.
+        // A failure while the server is already avoided is not counted. It is most likely of a call
+        // that was sent before the first failure, and so has the same cause.
         if !self.avoids(server, now) {
             let record = self.servers.entry(server).or_default();
             record.avoided_until = Some(now + FIRST_AVOIDANCE * (1 << record.strikes));

@@ -1,10 +1,9 @@
 //! String ids, which are called names here.
 //!
-//! Each name has a sequence of [candidate] ids, and takes the first that no other name has. The
-//! graph's *table of names* records who took which. It is a hidden companion graph without edges, in
-//! which the row of a node is its name. A row is written once and never changes, and every look-up
-//! compares the whole name. So two names never get one id,
-//! however their hashes collide.
+//! Each name hashes to a sequence of [candidate] integer ids, and gets the first that no other name
+//! has. The graph's *table of names* records which name has which id. It is a hidden companion graph
+//! without edges, in which the row of a node is its name. A row is written once and never changes, and
+//! every look-up compares the whole name. So two names never get one id, however their hashes collide.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -36,8 +35,9 @@ impl NameTable {
     }
 }
 
-/// The id that a name asks for at this attempt, counted from zero. It is never 0, so that callers
-/// can use 0 for a name that has no id. This function may never change.
+/// The integer id that is tried for a name at this attempt, counted from zero. It is never 0, so that
+/// callers can use 0 for a name that has no id. This function must never change, since stored graphs
+/// depend on it.
 pub fn candidate(name: &str, attempt: u64) -> i64 {
     (xxh3_64_with_seed(name.as_bytes(), attempt) >> 1).max(1) as i64
 }

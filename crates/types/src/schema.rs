@@ -11,7 +11,7 @@ use crate::{Dtype, GraphId, Handle, NodeId, PartitionId, Time, Timed, mix};
 pub enum Repeats {
     /// The neighbor appears once more in the neighbor list.
     Keep,
-    /// It changes nothing.
+    /// The second edge is ignored, so a list has each neighbor once.
     Merge,
 }
 
@@ -20,11 +20,11 @@ pub enum Repeats {
 pub struct Schema {
     /// Which graph this is.
     pub graph: GraphId,
-    /// From one to [`Schema::MAX_PARTITIONS`].
+    /// The number of partitions, from one to [`Schema::MAX_PARTITIONS`].
     pub partitions: u32,
-    /// How many communities each partition is divided into: a power of two, up to
-    /// [`Schema::MAX_COMMUNITIES`]. A node's community is its row number modulo this, and
-    /// communities with close numbers are close in the graph.
+    /// How many *communities*, or groups of closely connected nodes, each partition is divided into. It
+    /// is a power of two, up to [`Schema::MAX_COMMUNITIES`]. A node's community is its row number
+    /// modulo this, and communities with close numbers are close in the graph.
     pub communities: u32,
     /// How many nodes the import had.
     pub imported_nodes: u64,
@@ -32,7 +32,7 @@ pub struct Schema {
     pub dim: u32,
     /// The type of each feature.
     pub dtype: Dtype,
-    /// Whether an edge is listed at `dst` alone, rather than at both ends.
+    /// Whether an edge appears only in the neighbor list of `dst`, rather than in those of both ends.
     pub directed: bool,
     /// What becomes of repeated edges.
     pub repeats: Repeats,
@@ -52,7 +52,8 @@ impl Schema {
     /// The most communities that a partition may have.
     pub const MAX_COMMUNITIES: u32 = 256;
 
-    /// The most nodes that a partition may hold at once. It leaves room to count past them in 32 bits.
+    /// The most nodes that a partition may hold at once. It is a little below `u32::MAX`, so that a
+    /// count that goes slightly past it does not overflow.
     pub const MAX_PARTITION_NODES: u32 = u32::MAX - (1 << 16);
 
     /// An undirected graph that keeps repeated edges, and has no times or edge data.
@@ -99,17 +100,18 @@ impl Schema {
         self.dim as usize * self.dtype.bytes()
     }
 
-    /// The arithmetic of handles in this graph.
+    /// The converter between this graph's handles and their partitions and row numbers.
     pub fn owners(&self) -> Owners {
         Owners::new(self.partitions)
     }
 
-    /// The community of its partition that a node is in. It means nothing for a written node.
+    /// Which of its partition's communities a node is in. The result is meaningless for a node that a
+    /// write created, since only the import numbers rows by community.
     pub fn community_of(&self, node: Handle) -> u32 {
         (node.0 / u64::from(self.partitions) % u64::from(self.communities.max(1))) as u32
     }
 
-    /// See [`Owners::shard_of`].
+    /// The partition that holds the directory's entry for `id`.
     pub fn shard_of(&self, id: NodeId) -> PartitionId {
         self.owners().shard_of(id)
     }
@@ -119,7 +121,8 @@ impl Schema {
 #[derive(Clone, Copy, Debug)]
 pub struct Owners {
     partitions: u32,
-    /// `u64::MAX / partitions`: multiplying `index + 1` by it divides any handle exactly.
+    /// `u64::MAX / partitions`. For any handle `h`, the upper 64 bits of `(h + 1) * reciprocal` are
+    /// exactly `h / partitions`.
     reciprocal: u64,
 }
 
@@ -129,13 +132,15 @@ impl Owners {
         Self { partitions, reciprocal: u64::MAX / u64::from(partitions) }
     }
 
-    /// The partition that is asked where `id` lives.
+    /// The partition that holds the directory's entry for `id`, which is chosen by a hash. The node
+    /// itself may be in another partition.
     #[inline]
     pub fn shard_of(self, id: NodeId) -> PartitionId {
         PartitionId((((mix(id.0 as u64) >> 32) * u64::from(self.partitions)) >> 32) as u32)
     }
 
-    /// The index of an imported node, unless the graph is too large for one.
+    /// The handle of a partition's row as a 32-bit *index*, or `None` if it is too large. Every
+    /// imported node's handle must fit.
     #[inline]
     pub fn index_of(self, partition: PartitionId, row: u32) -> Option<u32> {
         Handle(u64::from(row) * u64::from(self.partitions) + u64::from(partition.0)).index()
@@ -163,7 +168,8 @@ impl Owners {
         (PartitionId((number - row * u64::from(self.partitions)) as u32), row)
     }
 
-    /// The partition that owns a node, or that is to be asked where it lives if it has not been located.
+    /// The partition that owns a node. For a placeholder that holds only an id ([`Handle::unlocated`]),
+    /// it is the partition that has the id's directory entry.
     #[inline]
     pub fn of(self, node: Handle) -> PartitionId {
         if node <= Handle::MAX {

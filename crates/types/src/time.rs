@@ -13,7 +13,8 @@ use crate::Time;
 pub struct Timed {
     /// If set, an epoch holds only the entries that are at most this much older than its clock.
     pub window: Option<i64>,
-    /// A read about the past gets each row as it was at the last multiple of this.
+    /// A read as of a time gets each row as it was when that time is rounded down to a multiple of
+    /// this.
     pub row_step: i64,
     /// Whether a node is dropped once its row and all its edges have left the window.
     pub drop_idle: bool,
@@ -54,8 +55,8 @@ impl Timed {
 
     /// Whether more than `duration` lies between two times. It is for warnings only.
     ///
-    /// Plain integers have no unit, so they are taken to count from 1970 in some unit. For small numbers,
-    /// such as days or steps, any gap of more than one is then too long.
+    /// Plain integers have no unit, so it is guessed: `to` is assumed to be about the present, counted
+    /// from 1970. For small numbers, such as days or steps, any gap of more than one is then too long.
     pub fn is_gap_over(&self, duration: Duration, from: Time, to: Time) -> bool {
         /// Roughly the seconds since 1970.
         const UNIX_AGE_S: f64 = 1.8e9;
@@ -96,7 +97,8 @@ impl TimeUnit {
         (duration.as_nanos() / self.nanos() as u128).try_into().ok()
     }
 
-    /// The timestamp of a moment, if it fits. It is rounded up, so that nothing is known too early.
+    /// The timestamp of a moment in this unit, if it fits. It is rounded up, so that a read as of a
+    /// time never sees an edge or row from after that time.
     pub fn at(self, nanos_since_1970: i128) -> Option<Time> {
         let unit = i128::from(self.nanos());
         (nanos_since_1970 + unit - 1).div_euclid(unit).try_into().ok()

@@ -1,11 +1,14 @@
-//! Every node's neighbors, on disk, by rank.
+//! Stores every node's neighbors on disk, in order of *rank*, which is the position of the node's id
+//! among all ids.
 //!
 //! The neighbors of consecutive nodes make a *block*, which is read whole and checked against its
-//! checksum. Only the degrees and a short table of blocks are in memory. Where blocks are cut
-//! depends on the graph alone, and so does whatever is computed block by block.
+//! checksum. Only the degrees and a short table of blocks are in memory. The blocks' boundaries depend
+//! on the graph alone, so a result that is computed block by block does not depend on the threads or
+//! the memory limit.
 //!
-//! A node's neighbors are its list, ascending, and then, in a directed graph, the nodes in whose
-//! lists it is. Those are never served, but the partitioner must see an edge from both ends.
+//! A node's neighbors begin with its neighbor list, in ascending order. In a directed graph, they go on
+//! with the nodes whose lists contain this node. Servers never sample that second group, but the
+//! partitioner must see an edge from both ends.
 
 mod sort;
 
@@ -41,7 +44,8 @@ impl Block {
         self.first..self.end
     }
 
-    /// An estimate of the time that one pass spends on this block.
+    /// An estimate of the time that one pass over the graph spends on this block: its neighbors plus
+    /// its nodes.
     pub fn work(&self) -> u64 {
         self.neighbors + u64::from(self.end - self.first)
     }
@@ -79,7 +83,7 @@ impl Adjacency {
         &self.blocks
     }
 
-    /// The [`Block::work`] of one pass.
+    /// The sum of [`Block::work`] over all blocks.
     pub fn work(&self) -> u64 {
         self.blocks.iter().map(Block::work).sum()
     }
@@ -101,7 +105,7 @@ impl Adjacency {
         self.degree(rank) - self.lengths.get(rank as usize).unwrap_or(&0)
     }
 
-    /// Reads a block through `buffer`.
+    /// Reads a block into `buffer`, verifies its checksum, and returns its nodes.
     pub fn read<'a>(
         &'a self,
         block: &Block,

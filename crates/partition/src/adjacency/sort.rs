@@ -1,7 +1,9 @@
-//! Sorting edges into lists, on disk.
+//! Sorts edges into neighbor lists, on disk.
 //!
-//! Each edge is spilled once for each end, into the bucket of that end's range of ranks. Each bucket
-//! is then counted and laid out in memory: in one go, or in several if it is larger than a buffer.
+//! Nodes are numbered by *rank*, the position of their id among all ids, and each range of ranks has a
+//! file called a *bucket*. Each edge is written to the bucket of each of its two ends. Each bucket is
+//! then read once to count every node's neighbors, and again to put them in place in memory. The second
+//! step is repeated for one part at a time if the bucket is larger than a buffer.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -98,17 +100,18 @@ pub(crate) fn find_ends(
     })
 }
 
-/// How ranks are cut into buckets and blocks, and how a spilled record is packed.
+/// How ranks are divided into buckets and blocks, and how a record in a bucket is packed.
 ///
-/// A record is a *slot* and a neighbor, in as few bytes as the graph's size allows: six for 50
-/// million nodes. A node has two slots in its bucket, one for its list and one for its other neighbors.
+/// A record is a *slot* and a neighbor, in as few bytes as the graph's size allows: six for 50 million
+/// nodes. The slot says whose neighbor it is. A node has two slots in its bucket: one for its neighbor
+/// list, and one for the nodes of a directed graph whose lists contain it.
 #[derive(Clone, Copy)]
 struct Format {
     nodes: usize,
     rank_bits: u32,
     bucket_bits: u32,
     record_bytes: usize,
-    /// No block crosses a multiple of this.
+    /// A block also ends at every rank that is a multiple of this.
     block_nodes: usize,
 }
 
@@ -249,7 +252,8 @@ impl Bucket<'_> {
         })
     }
 
-    /// Adds one slot's neighbors to a block, in order, and says how many that was.
+    /// Sorts one slot's neighbors and appends them to a block, without repeats if those are to be
+    /// merged. Returns how many it appended.
     fn append(&self, neighbors: &mut [u32], block: &mut Vec<u32>) -> u64 {
         let before = block.len();
         neighbors.sort_unstable();

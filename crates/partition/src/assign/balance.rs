@@ -9,11 +9,12 @@
 use crate::adjacency::Adjacency;
 use crate::{Balanced, Options};
 
-/// Nodes, entries and expected reads, in units of one partition's fair share.
+/// Three loads: nodes, list entries and expected reads. Each is scaled so that the mean over the
+/// partitions is 1.
 pub(super) type Load = [f64; 3];
 
-/// For each load, the distance from the mean at which moving an average node is worth cutting all
-/// of its edges.
+/// For each load, how far above the mean a partition must be before moving an average node out of it is
+/// worth cutting all of that node's edges.
 const TOLERANCES: Load = [0.035, 0.07, 0.05];
 /// List entries and reads cannot always be balanced (think of a star graph), so their prices are
 /// capped. They then never outweigh the number of nodes, which can always be balanced.
@@ -22,9 +23,10 @@ const MAX_PRICES: Load = [f64::INFINITY, 1.5, 1.5];
 /// What each node adds to its partition's loads.
 pub(crate) struct Weights<'a> {
     graph: &'a Adjacency,
-    /// The chance that a batch draws any one entry.
+    /// The chance that one batch samples a given entry of a neighbor list.
     draw_chance: f64,
-    /// One over a partition's share of each load.
+    /// For each load, the reciprocal of its mean over the partitions. Multiplying by it gives a
+    /// [`Load`].
     scale: Load,
     balanced: Balanced,
 }
@@ -33,7 +35,8 @@ impl<'a> Weights<'a> {
     pub fn new(graph: &'a Adjacency, options: &Options, partitions: u32) -> Self {
         let ranks = || 0..graph.nodes() as u32;
         let entries: u64 = ranks().map(|rank| u64::from(graph.entries(rank))).sum();
-        // On a small graph a real batch is smaller too, or it would hold every node.
+        // `batch_edges` describes a batch of a large graph. On a small graph, that many draws would
+        // reach every node and make all seem equally popular, so assume at most one draw for each node.
         let draws = options.batch_edges.min(graph.nodes() as u64) as f64;
         let mut weights = Self {
             graph,
@@ -47,8 +50,8 @@ impl<'a> Weights<'a> {
         weights
     }
 
-    /// Roughly the chance that a batch holds this node. It grows with the entries that name the
-    /// node, and levels off, because a batch reads a node once however often it was drawn.
+    /// Roughly the chance that a batch holds this node. It grows with the number of list entries that
+    /// point to the node, and levels off, because a batch reads a node once however often it was drawn.
     #[inline]
     pub fn reads(&self, rank: u32) -> f64 {
         let draws = f64::from(self.graph.mentions(rank)) * self.draw_chance;
@@ -72,9 +75,10 @@ pub(super) fn add(load: &mut Load, weight: &Load, times: f64) {
 /// The partitions' loads.
 pub(super) struct Balance {
     loads: Vec<Load>,
-    /// One partition's share of the edge endpoints, or of the nodes if that is larger.
+    /// The edge endpoints plus the nodes of an average partition. It converts a price into a number of
+    /// cut edges.
     edges: f64,
-    /// For each load, the partition that had the least of it at the last check.
+    /// For each load, the partition that had the least of it when `find_lightest` last ran.
     lightest: [usize; 3],
 }
 

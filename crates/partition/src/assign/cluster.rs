@@ -1,9 +1,9 @@
-//! Gathering nodes into clusters by label propagation.
+//! Gathers nodes into clusters by label propagation.
 //!
-//! Every node starts alone and, pass after pass, joins the cluster to which it has most edges
-//! *beyond those that chance would give* (the gain in modularity). Counting edges alone would let
-//! the most popular nodes swallow the graph. No cluster may outgrow a fraction of a partition, so
-//! that whole clusters can be dealt out evenly.
+//! Every node starts alone. In each pass, it joins the cluster to which it has the most edges *beyond
+//! those that chance would give* (the gain in modularity). If edges alone were counted, the clusters of
+//! the most popular nodes would attract all other nodes. No cluster may outgrow a fraction of a
+//! partition, so that whole clusters can be spread evenly over the partitions.
 
 use shoal_types::mix;
 
@@ -16,7 +16,8 @@ const MAX_PASSES: usize = 6;
 const SETTLED: f64 = 0.01;
 /// A cluster may grow to the size of a partition divided by this.
 const CLUSTERS_PER_PARTITION: u64 = 3;
-/// Modularity's resolution. Above one it keeps clusters smaller and purer, and METIS joins them.
+/// The resolution parameter of modularity. A value above one gives smaller clusters, which mix fewer
+/// communities. Small clusters do no harm, because METIS puts related ones together afterwards.
 const RESOLUTION: f64 = 4.0;
 /// For a node with more neighbors than this, only an evenly spaced sample of them is counted.
 const MAX_NEIGHBORS: usize = 1024;
@@ -76,7 +77,8 @@ impl Gatherer<'_> {
 
 impl Mover for Gatherer<'_> {
     type Label = u32;
-    /// The neighbors' clusters, and the sizes of those.
+    /// Scratch space for one node: the cluster of each of its neighbors, and the size of each such
+    /// cluster.
     type Tally = (Vec<u32>, Vec<u32>);
     /// A node, and the cluster that it would join.
     type Proposal = (u32, u32);
@@ -124,7 +126,8 @@ impl Mover for Gatherer<'_> {
 
     fn decide(&mut self, (rank, cluster): (u32, u32)) -> Option<f64> {
         let (size, cluster_size) = (self.size(rank), self.clusters.sizes[cluster as usize]);
-        // An empty cluster's last node has just left it, perhaps to join this one.
+        // The cluster may have changed since the move was proposed. If it is empty, its last node has
+        // just left, perhaps to join this node's cluster, and moving would only swap the two.
         if cluster_size == 0 || !self.has_room(cluster_size, size) {
             return None;
         }

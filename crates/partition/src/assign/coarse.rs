@@ -1,8 +1,9 @@
 //! Builds a graph whose vertices are the clusters, and partitions it with METIS.
 //!
-//! This graph has a bounded size whatever the input. The largest clusters each become a vertex, and
-//! the rest are grouped by hash into a few more. The edges are a uniform sample of the input's. A
-//! graph without community structure reaches both bounds, but it has no good partitioning to lose.
+//! This graph has a bounded size whatever the input. The largest clusters each become a vertex, and the
+//! rest are grouped by hash into a few more vertices, called *heaps*. The edges are a uniform sample of
+//! the input's. A graph without community structure loses the most detail to these two limits, but it
+//! has no good partitioning anyway.
 
 use metis::Idx;
 use parking_lot::Mutex;
@@ -18,21 +19,24 @@ use crate::{Progress, Result};
 const MAX_CLUSTERS: usize = 1 << 17;
 const HEAPS_PER_PARTITION: u32 = 16;
 const MAX_SAMPLED_EDGES: u64 = 1 << 22;
-/// METIS takes whole numbers, and each load must add up to less than 2^31.
+/// What each load adds up to over all vertices, once it is scaled for METIS. METIS takes whole numbers,
+/// and needs their sum to be less than 2^31.
 const TOTAL_WEIGHT: f64 = (1 << 28) as f64;
-/// How far over the mean METIS may put each load.
+/// The most that METIS may give a partition of nodes, list entries and expected reads, as multiples of
+/// the mean.
 const SLACK: [f32; 3] = [1.02, 1.04, 1.04];
 
-/// With three loads to balance, some of METIS's results are far worse than others, so it runs
-/// several times. The runs together may process this many edge endpoints.
+/// With three loads to balance, some of METIS's results are far worse than others, so it runs several
+/// times and keeps the best. The number of runs is this limit divided by the coarse graph's edge
+/// endpoints, from one to [`MAX_TRIES`].
 const TRIED_ENDS: usize = 1 << 21;
 const MAX_TRIES: usize = 4;
 
 /// METIS uses the C library's global random generator, so only one call may run at a time.
 static METIS: Mutex<()> = Mutex::new(());
 
-/// The most memory that this step takes for this many edges, METIS's included, as measured on
-/// graphs without structure.
+/// The most memory that this step takes for a graph of this many edges, including what METIS allocates.
+/// It was measured on graphs without communities, which need the most.
 pub(crate) fn bytes(edges: u64) -> u64 {
     edges.saturating_mul(2).min(MAX_SAMPLED_EDGES) * 96
 }
@@ -57,10 +61,10 @@ pub(super) fn cut(
     Ok(Assignment { labels, closeness: vertex_of })
 }
 
-/// Each node's vertex, and how many there are.
+/// Numbers the vertices of the coarse graph. Returns each node's vertex, and the number of vertices.
 fn number(Clusters { mut of, mut sizes }: Clusters, partitions: u32) -> (Vec<u32>, usize) {
     let mut found: Vec<u32> = sizes.iter().copied().filter(|&size| size > 0).collect();
-    // Clusters of this size or less are grouped by hash.
+    // Clusters of size `small` or less are grouped by hash into `heaps` vertices.
     let (small, heaps) = match found.len().checked_sub(MAX_CLUSTERS + 1) {
         Some(place) => (*found.select_nth_unstable(place).1, HEAPS_PER_PARTITION * partitions),
         None => (0, 0),
@@ -78,7 +82,8 @@ fn number(Clusters { mut of, mut sizes }: Clusters, partitions: u32) -> (Vec<u32
     (of, vertices as usize)
 }
 
-/// The vertices at the ends of a sample of edges, each edge in both directions.
+/// Samples edges, and returns the vertices at the two ends of each. Every sampled edge is returned in
+/// both directions.
 fn sample_edges(
     graph: &Adjacency,
     vertex_of: &[u32],
@@ -108,7 +113,7 @@ struct Coarse {
     starts: Vec<Idx>,
     neighbors: Vec<Idx>,
     edges: Vec<Idx>,
-    /// The ends of edges at each vertex, including the edges that stay inside it.
+    /// The number of edge endpoints at each vertex, including those of edges that stay inside it.
     volumes: Vec<u64>,
 }
 

@@ -1,4 +1,5 @@
-//! An assignment that the user made elsewhere.
+//! Reads each node's partition from a table that the user supplies, such as another partitioner's
+//! output.
 
 use std::sync::atomic::{AtomicU16, Ordering};
 

@@ -37,7 +37,8 @@ pub(crate) type Label = u16;
 /// What a partitioner says about each node, by rank.
 pub(crate) struct Assignment {
     pub labels: Vec<Label>,
-    /// Nodes with close numbers are close in the graph. It is empty if the partitioner cannot tell.
+    /// For each node, a number such that nodes with close numbers are close in the graph. `layout` uses
+    /// it to divide a partition into communities. It is empty if the partitioner cannot tell.
     pub closeness: Vec<u32>,
 }
 
@@ -47,7 +48,8 @@ impl From<Vec<Label>> for Assignment {
     }
 }
 
-/// The memory that a partitioner needs for a graph of this many edges, besides its tables of nodes.
+/// The memory that a partitioner needs for a graph of this many edges, besides its tables with an entry
+/// for each node.
 pub(crate) fn memory_bytes(partitioner: &Partitioner, edges: u64) -> u64 {
     match partitioner {
         Partitioner::Locality => coarse::bytes(edges),

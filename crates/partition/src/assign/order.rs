@@ -1,8 +1,9 @@
-//! An order of the clusters in which those that belong to one community are next to each other.
+//! Orders the clusters so that those that belong to one community are next to each other.
 //!
-//! This is agglomerative clustering, as in Rabbit Order (Arai and others, 2016). The smallest group
-//! of clusters repeatedly joins the neighboring group that gains the most modularity, and its
-//! members are placed after that group's. Any stretch of the final order is then closely knit.
+//! This is agglomerative clustering, as in Rabbit Order (Arai and others, 2016). Each cluster starts as
+//! a group of its own. Repeatedly, the smallest group joins the neighboring group with which it gains
+//! the most modularity, and its clusters are placed after that group's. Clusters that are close in the
+//! final order therefore tend to share many edges.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -11,13 +12,15 @@ use std::collections::BinaryHeap;
 #[derive(Default)]
 struct Group {
     members: Vec<u32>,
-    /// Other clusters, and the edges to each. A cluster may be listed more than once.
+    /// Other clusters, each with the number of edges that lead to it. A cluster may be listed more than
+    /// once.
     neighbors: Vec<(u32, u32)>,
-    /// The ends of edges in this group, including the edges that stay inside it.
+    /// The number of edge endpoints in this group, including those of edges that stay inside it.
     volume: u64,
 }
 
-/// Each cluster's position in the order. Every cluster comes with its volume and its neighbors.
+/// Returns each cluster's position in the order. Each item of `clusters` gives the `volume` and
+/// `neighbors` of one cluster, as a [`Group`] holds them.
 pub(super) fn positions(clusters: impl Iterator<Item = (u64, Vec<(u32, u32)>)>) -> Vec<u32> {
     let mut groups: Vec<Group> = (0..)
         .zip(clusters)
@@ -31,7 +34,8 @@ pub(super) fn positions(clusters: impl Iterator<Item = (u64, Vec<(u32, u32)>)>) 
     while let Some(Reverse((volume, number))) = smallest.pop() {
         let group = &mut groups[number as usize];
         if group.volume != volume {
-            // The group has grown since it was queued, and has a later place in the queue too.
+            // This queue entry is out of date. The group has grown since, and was queued again with its
+            // new volume.
             continue;
         }
         let neighbors = by_group(std::mem::take(&mut group.neighbors), &group_of, number);

@@ -10,7 +10,8 @@ const MAX_PASSES: usize = 24;
 /// Refinement stops after a pass whose gain, in cut and balance, is less than this fraction of the
 /// edge endpoints.
 const SETTLED: f64 = 1e-4;
-/// A move must gain this many edges: the tiny prices near the mean are not worth a move.
+/// The least gain, in cut edges, for which a node is moved. It keeps nodes from moving only to correct
+/// a tiny imbalance.
 const MIN_GAIN: f64 = 1e-3;
 
 pub(super) fn improve(
@@ -44,10 +45,11 @@ struct Refiner<'a> {
     moves: usize,
 }
 
-/// A node's edges to each partition. All zero between nodes.
+/// Counts one node's edges to each partition. The counts are reset to zero before the next node.
 struct Tally {
     edges: Vec<u32>,
-    /// The partitions to which the node has any edges, at the front of the vector.
+    /// The partitions that the node might move to: those to which it has edges, and the least loaded
+    /// ones.
     touched: Vec<Label>,
 }
 
@@ -60,7 +62,8 @@ struct Choice {
 struct Proposal {
     rank: u32,
     edges_at_home: u32,
-    /// The best two, since the first may have filled up by the time of the decision.
+    /// The two best partitions for the node. There are two because the first may have filled up by the
+    /// time that the move is decided.
     choices: [Choice; 2],
 }
 
@@ -90,7 +93,8 @@ impl Mover for Refiner<'_> {
         labels: &Labels<'_, Label>,
         Tally { edges, touched }: &mut Tally,
     ) -> Option<(Label, Proposal)> {
-        // Fetched first and counted afterwards, so that the cache misses overlap.
+        // All the neighbors' partitions are loaded in one loop and counted in another, so that the
+        // processor can overlap the cache misses.
         touched.clear();
         let others = node.neighbors.iter().filter(|&&other| other != node.rank);
         touched.extend(others.map(|&other| labels.of(other)));
@@ -126,8 +130,9 @@ impl Mover for Refiner<'_> {
     fn decide(&mut self, Proposal { rank, edges_at_home, choices }: Proposal) -> Option<f64> {
         let (home, weight) = (self.labels[rank as usize], self.weights.of(rank));
         let staying = self.worth(Choice { partition: home, edges: edges_at_home }, &weight, true);
-        // A node that is only leaving an overloaded partition goes to whichever has the most room
-        // now.
+        // Both choices may have filled up meanwhile. If the node's own partition is overloaded, it may
+        // still be worth moving to the partition that now has the fewest nodes, so that one is tried
+        // last.
         let roomiest = Choice { partition: self.balance.lightest()[0] as Label, edges: 0 };
         let elsewhere = choices.into_iter().chain([roomiest]).filter(|to| to.partition != home);
         let mut gains = elsewhere.map(|to| (to, self.worth(to, &weight, false) - staying));

@@ -1,10 +1,11 @@
-//! One pass of moves over all nodes, which runs in parallel and gives the same result on any number
-//! of threads.
+//! Makes one pass over all nodes, in which each may move to another cluster or partition (its *label*).
+//! The pass runs in parallel, and gives the same result on any number of threads.
 //!
-//! A pass is many *rounds*, each of a few dozen blocks from all over the graph. Within a round
-//! every block proposes moves from the state at the round's start. Then one thread accepts or
-//! rejects them in order, knowing the true loads. A round holds at most a 64th of the blocks, so
-//! few neighbors move at once. Nodes of the same block see each other's proposals in [`Labels`].
+//! Nodes are stored in *blocks* of consecutive ranks. A pass is many *rounds*, each of a few dozen
+//! blocks from all over the graph. Within a round, every block proposes moves from the state at the
+//! round's start. Then one thread accepts or rejects them in order, knowing the true loads. A round
+//! holds at most a 64th of the blocks, so two neighbors seldom move at once. Nodes of the same block
+//! see each other's proposals in [`Labels`].
 
 use std::ops::Range;
 
@@ -19,14 +20,15 @@ const MIN_ROUNDS: usize = 64;
 /// A rule for moving nodes between labels.
 pub(super) trait Mover: Sync {
     type Label: Copy + Send + Sync;
-    /// What a thread needs to count one node's neighbors.
+    /// The scratch space in which a thread counts one node's neighbors.
     type Tally;
     type Proposal: Send;
 
     /// Each node's label, by rank.
     fn labels(&self) -> &[Self::Label];
     fn tally(&self) -> Self::Tally;
-    /// The label that a node would rather have, if any, and what `decide` needs to know.
+    /// Proposes a better label for a node, if there is one. Returns that label, and what `decide` needs
+    /// to judge the move.
     fn propose(
         &self,
         node: &Node<'_>,
@@ -37,7 +39,8 @@ pub(super) trait Mover: Sync {
     fn decide(&mut self, proposal: Self::Proposal) -> Option<f64>;
 }
 
-/// The labels as one block sees them: its own nodes' as if every proposal had been taken.
+/// Every node's label, as seen while one block's moves are proposed. The block's own nodes have the
+/// labels proposed for them so far, and all other nodes have those from the start of the round.
 pub(super) struct Labels<'a, L> {
     all: &'a [L],
     first: u32,

@@ -1,8 +1,9 @@
 //! Where a graph comes from.
 //!
-//! A source is cut into chunks that can be read in any order, by many threads, and more than once.
-//! It checks the form of its data (columns, types, nulls, the width of rows); what the data says
-//! (a repeated id, an edge to nowhere) is checked by the import, the same for every source.
+//! A source is cut into chunks that can be read in any order, by many threads, and more than once. A
+//! chunk is delivered in *runs*, each small enough to hold in memory. A source checks only the form of
+//! its data: columns, types, nulls and the width of rows. The import checks the meaning, such as a
+//! repeated id or an edge to a missing node, in the same way for every source.
 
 mod memory;
 mod names;
@@ -22,7 +23,7 @@ pub use tables::{Casts, Columns, FIRST_ROW, Tables, parse_timestamp, push_rounde
 
 /// Nodes and edges to import.
 pub trait Source: Sync {
-    /// How much there is.
+    /// The numbers of nodes, edges and chunks, and what data they have.
     fn shape(&self) -> Shape;
     /// A fingerprint that changes whenever the data does, if one is cheap to compute. Without it, a
     /// killed import reads everything again.
@@ -31,7 +32,8 @@ pub trait Source: Sync {
     fn names(&self) -> Option<&Names> {
         None
     }
-    /// A node as a message names it: by its string in quotes if it has one, and otherwise by its integer.
+    /// Formats a node's id for an error message: its string id in quotes if it has one, and otherwise
+    /// the integer.
     fn format_id(&self, id: i64) -> String {
         let name = self.names().and_then(|names| names.name_of(id));
         name.map_or_else(|| id.to_string(), |name| format!("{name:?}"))
@@ -97,9 +99,11 @@ pub struct NodeRun<'a> {
     pub x: &'a [u8],
     /// The time from which each row is valid. Empty if rows have no times.
     pub time: &'a [Time],
-    /// Whether each row is marked as its node's first. It may be empty.
+    /// Whether each row is marked as its node's first, which orders two rows with the same time. Empty
+    /// if the input has no such marks.
     pub is_first: &'a [bool],
-    /// For each, the node that it should be stored beside, or -1. It may be empty.
+    /// Placement hints: for each node, the id of a node in whose partition it should be created, or -1
+    /// for none. Empty if the input has no hints.
     pub near: &'a [i64],
 }
 
@@ -126,7 +130,8 @@ pub struct EdgeRun<'a> {
     pub dst: &'a [i64],
     /// Their times, attributes and ids.
     pub data: &'a EdgeData,
-    /// As [`NodeRun::near`], for `src` and for `dst`.
+    /// Placement hints for `src` and for `dst`: the id of a node in whose partition that end should be
+    /// created if it is new, or -1 for none. Empty if the input has no hints.
     pub near: [&'a [i64]; 2],
 }
 

@@ -9,12 +9,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{EdgeColumns, EdgeSink, NodeRun, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
-/// The smallest and the largest width of a row in the table of names.
+/// The smallest default and the largest allowed width, in bytes, of a row in the table of names. A row
+/// holds one name.
 const MIN_WIDTH: u32 = 64;
 const MAX_WIDTH: u32 = 4096;
 const CHUNK_NAMES: usize = 1 << 14;
 
-/// Every name of an import, in memory. As a [`Source`], it is the graph's table of names.
+/// Every string id (*name*) of an import, in memory. As a [`Source`], it yields the graph's *table of
+/// names*: a companion graph without edges, in which each node's row is its name.
 pub struct Names {
     table: NameTable,
     /// Ascending by id.

@@ -75,7 +75,7 @@ fn by_blocks<const IN: usize, const OUT: usize>(
     }
 }
 
-/// As `array::map`, which the compiler does not always inline.
+/// Does what `array::map` does. The compiler does not always inline that function.
 #[inline(always)]
 fn each<T, U>([a, b, c, d]: [T; 4], convert: impl Fn(T) -> U) -> [U; 4] {
     [convert(a), convert(b), convert(c), convert(d)]
@@ -104,7 +104,8 @@ fn bfloat16(values: Wide) -> [u8; 2 * BLOCK] {
     transmute!([pack(a, b), pack(c, d)])
 }
 
-/// Rounds by adding a power of two, as `portable::float8_bits` explains.
+/// Converts to 8-bit floats. It rounds each value by adding a power of two so large that the addition
+/// drops the unwanted bits. `portable::float8_bits` explains this in full.
 #[inline]
 #[target_feature(enable = "avx2")]
 fn float8(values: Wide) -> [u8; BLOCK] {

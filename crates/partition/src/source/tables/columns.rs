@@ -4,8 +4,9 @@ use shoal_types::{Dtype, TimeUnit};
 
 use super::numbers::Casts;
 
-/// A column of booleans that marks each node's first row. An export has it, because a node's second row
-/// may have the same time as its first, and the order of the input means nothing to an import.
+/// The name of a column of booleans that marks each node's first row. An export writes it because a
+/// node's second row may have the same time as its first. An import ignores the order of its input, so
+/// it could not otherwise tell which came first.
 pub const FIRST_ROW: &str = "shoal_first_row";
 
 /// The columns to read, and how.
@@ -15,7 +16,8 @@ pub struct Columns {
     pub id: String,
     /// Whether ids are strings even if all of them look like integers.
     pub string_ids: bool,
-    /// The most bytes that a string id may have. By default it follows from the longest.
+    /// The most bytes that a string id may have. By default it is the length of the longest, rounded up
+    /// to a power of two of at least 64.
     pub name_bytes: Option<u32>,
     /// The nodes' features: columns of numbers or of lists of numbers, which are put side by side.
     /// A name that ends in `*` stands for every column that begins so. By default, the column `x`
@@ -27,19 +29,21 @@ pub struct Columns {
     pub src: String,
     /// Where each edge ends.
     pub dst: String,
-    /// The edges' times. If the nodes have this column too, it says from when each row holds.
+    /// The edges' times. If the nodes have this column too, it gives the time from which each row is
+    /// valid.
     pub time: Option<String>,
-    /// The unit to give timestamps in. By default, that of the first file of edges.
+    /// The unit in which the graph stores timestamps. By default, that of the first file of edges.
     pub time_unit: Option<TimeUnit>,
-    /// The edges' attributes, named as the features are.
+    /// The columns of the edges' attributes. A name may end in `*`, as in `features`.
     pub edge_attr: Vec<String>,
     /// The edges' ids.
     pub edge_id: Option<String>,
-    /// The nodes' placement hints, which only an ingest reads.
+    /// The nodes' placement hints. A hint is the id of a node in whose partition a new node should be
+    /// created. Only `shoal ingest` reads them.
     pub near: Option<String>,
-    /// The same for the start and the end of each edge.
+    /// The placement hints for the start and for the end of each edge.
     pub ends_near: [Option<String>; 2],
-    /// How features and attributes may be changed.
+    /// Whether features and attributes may be rounded, and what replaces a null.
     pub casts: Casts,
 }
 

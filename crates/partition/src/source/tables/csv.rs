@@ -90,7 +90,8 @@ impl Format for Csv {
         let Range { start, end } = self.chunks[chunk].0;
         let bytes =
             reader.get_bytes(start, (end - start) as usize).map_err(|cause| cause.to_string())?;
-        // The decoder keeps room for every field of a batch, read or not.
+        // The decoder allocates space for every field of a batch, even in columns that are not read. So
+        // a file with many columns is read in smaller batches.
         let rows = rows.min(CHUNK_BYTES as usize / 16 / self.schema.fields().len().max(1)).max(1);
         let batches = arrow_csv::ReaderBuilder::new(Arc::clone(&self.schema))
             .with_delimiter(self.delimiter)
@@ -105,7 +106,7 @@ impl Format for Csv {
     }
 }
 
-/// Whether this is the one way to write some int64: no plus sign, spaces or leading zeros.
+/// Whether the field is an int64 in its canonical form, with no plus sign, spaces or leading zeros.
 fn is_plain_integer(field: &[u8]) -> bool {
     let digits = field.strip_prefix(b"-").unwrap_or(field);
     let is_plain = field == b"0" || matches!(digits.first(), Some(b'1'..=b'9'));

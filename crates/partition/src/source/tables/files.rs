@@ -27,7 +27,7 @@ use crate::{Error, Result};
 const WINDOWS: usize = 8;
 const LOCAL_WINDOW_BYTES: u64 = 16 << 10;
 const REMOTE_WINDOW_BYTES: u64 = 4 << 20;
-/// Bounds a walk through folders that link to themselves.
+/// The deepest nesting of folders that is searched. It ends the search if symbolic links form a loop.
 const MAX_DEPTH: usize = 16;
 
 /// One file of the input.
@@ -159,7 +159,8 @@ impl InputFile {
     }
 }
 
-/// A position in a file. Its clones share their windows.
+/// Reads a file from some position on. Clones of a reader share the byte ranges that any of them has
+/// fetched.
 #[derive(Clone)]
 pub(super) struct Reader {
     file: Arc<InputFile>,
@@ -195,7 +196,7 @@ impl Reader {
         })
     }
 
-    /// The bytes from `start` on: at least `length`, and more if they are at hand.
+    /// Returns at least `length` bytes from `start` on, and more if they have been fetched already.
     fn bytes_from(&self, start: u64, length: u64) -> io::Result<Bytes> {
         let end = start.checked_add(length).filter(|&end| end <= self.file.bytes);
         let end = end.ok_or(io::ErrorKind::UnexpectedEof)?;

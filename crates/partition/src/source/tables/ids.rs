@@ -57,13 +57,14 @@ fn widen(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<ArrayRef> {
     })
 }
 
-/// A column of strings. Integers count as their digits, since a CSV file does not tell them apart.
+/// Reads a column as strings, and refuses nulls. Integers become their decimal digits, since a CSV
+/// column of string ids that are all digits is decoded as integers.
 pub(super) fn strings(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<StringArray> {
     refuse_nulls(column, name, place)?;
     strings_or_nulls(column, name, place)
 }
 
-/// As [`strings`], where a value may be missing.
+/// Reads a column as strings, which may be null. Integers become their decimal digits.
 pub(super) fn strings_or_nulls(
     column: &ArrayRef,
     name: &str,

@@ -37,7 +37,8 @@ pub use times::parse_timestamp;
 
 /// About how much is decoded at a time.
 const RUN_BYTES: usize = 1 << 20;
-/// How many nodes make a chunk, where the nodes were found among the edges.
+/// How many nodes make a chunk when there is no table of nodes, and the nodes are the ends of the
+/// edges.
 const IMPLIED_CHUNK_NODES: usize = 1 << 16;
 
 /// A table of nodes and a table of edges.
@@ -57,7 +58,8 @@ pub struct Tables {
     naming: Naming,
 }
 
-/// Gives the id of each name in a graph that exists, or says what went wrong.
+/// Looks up string ids in a graph that a cluster already holds. It returns the integer id of each, or
+/// an error message.
 type LookUp = dyn Fn(&[&str]) -> Result<Vec<i64>, String> + Send + Sync;
 
 /// How the input's ids become the graph's.
@@ -144,8 +146,9 @@ impl Tables {
         })
     }
 
-    /// A whole graph. Without a table of nodes, its nodes are the ends of its edges, and have no
-    /// features. Finding those, or string ids, takes one more reading of a table.
+    /// Opens the tables of a whole graph. Without a table of nodes, its nodes are the ends of its
+    /// edges, and have no features. Collecting those ends, or collecting string ids, reads a table one
+    /// extra time.
     pub fn open_graph(nodes: Option<&str>, edges: &str, columns: Columns) -> Result<Self> {
         Self::open_whole(nodes, edges, columns, false)
     }
@@ -205,12 +208,12 @@ impl Tables {
         Ok(tables)
     }
 
-    /// Reads ids as the strings of a graph that exists already.
+    /// Treats the input's ids as string ids of an existing graph, which `look_up` turns into integers.
     pub fn look_up_with(&mut self, look_up: Box<LookUp>) {
         self.naming = Naming::LookedUp(look_up);
     }
 
-    /// The graph's ids for a column of the input's.
+    /// Converts a column of the input's ids, which may be strings, to the graph's integer ids.
     fn ids<'a>(
         &self,
         column: &'a ArrayRef,
@@ -247,7 +250,8 @@ impl Tables {
         }
     }
 
-    /// The placement hints in the next of `columns`, if the input has a column `title` of them.
+    /// Reads placement hints from the next of `columns`, with -1 where a row has none. `title` is the
+    /// column's name. If it is `None`, the input has no hints and no column is consumed.
     fn hints(
         &self,
         title: Option<&String>,
@@ -292,7 +296,8 @@ impl Tables {
     }
 }
 
-/// The unit of a column of timestamps, which both tables must have if either does.
+/// The unit of the time column `name`, or `None` if it holds plain integers. It is an error if one
+/// table has timestamps and the other integers.
 fn time_unit(name: &str, tables: [&Table; 2]) -> Result<Option<TimeUnit>> {
     let types = tables.into_iter().filter_map(|table| table.types_of(name).next());
     let units: Vec<_> = types.map(times::unit_for).collect();

@@ -15,7 +15,8 @@ use super::ids::first_null;
 use crate::source::Place;
 use crate::{Error, Result};
 
-/// An integer of this size or more may be changed by the cast to float64 already.
+/// Values are cast to float64 on their way to the graph's type. That cast may already round an integer
+/// of this magnitude or more.
 const INEXACT_INTEGERS: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// The changes to values that the user has asked for.
@@ -37,8 +38,9 @@ pub(super) struct Numbers {
 }
 
 impl Numbers {
-    /// A plain list's type does not give its length, so the `first` row sets it for all. Without
-    /// a `dtype`, rows are float32 unless every column already has one of the narrow types.
+    /// Describes the columns `names`. The type of a variable-length list does not give its length, so
+    /// the `first` row sets the length for all rows. Without a `dtype`, the result is float32 unless
+    /// all columns have the same 16-bit type.
     pub fn new(names: &[String], first: &[ArrayRef], dtype: Option<Dtype>, casts: Casts) -> Self {
         let width = |at: usize| {
             let lists = first.get(at).and_then(|column| column.as_list_opt::<i32>());
@@ -171,8 +173,8 @@ pub fn push_rounded(value: f64, dtype: Dtype, bytes: &mut Vec<u8>) -> f64 {
     }
 }
 
-/// The type of a column's values, if a graph can have it. Parquet has no bfloat16, so a list of
-/// uint16 holds its bits.
+/// The type of a column's values, if a graph can store that type. Parquet has no bfloat16, so a list of
+/// uint16 is taken to hold the bits of bfloat16 values.
 fn own_dtype(column: &ArrayRef) -> Option<Dtype> {
     let lists = column.as_list_opt::<i32>();
     match lists.map_or(column, |lists| lists.values()).data_type() {
@@ -185,7 +187,8 @@ fn own_dtype(column: &ArrayRef) -> Option<Dtype> {
 
 /// The values of a column, which must have `width` of them in every row.
 fn flatten(column: &ArrayRef, name: &str, width: usize, place: Place<'_>) -> Result<ArrayRef> {
-    // A file's Arrow schema is ignored, so every kind of list arrives as this one.
+    // A file's Arrow schema is ignored, so large and fixed-size lists are also decoded as lists with
+    // 32-bit offsets.
     let lists = column.as_list_opt::<i32>();
     if let Some(at) = lists.and_then(|lists| first_null(lists)) {
         return Err(Error::input(

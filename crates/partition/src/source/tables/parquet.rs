@@ -23,7 +23,8 @@ pub(super) struct Parquet {
 
 impl Parquet {
     pub fn open(name: &str, reader: &Reader) -> Result<Self> {
-        // Parquet's own types are few; the Arrow schema that a writer may add makes many of each.
+        // Ignore the Arrow schema that a writer may have embedded. It could turn one Parquet type into
+        // any of several Arrow types, which would all need handling.
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
         let unreadable = |cause: &str| {
             let problem = format!("the file is cut off, damaged or not Parquet ({cause})");
@@ -38,8 +39,9 @@ impl Parquet {
         })
     }
 
-    /// A footer that reads some of `columns` in milliseconds, and which they are: those of the type
-    /// INT96, in which Spark writes timestamps.
+    /// Finds those of `columns` that have the type INT96, in which Spark writes timestamps. Returns
+    /// metadata with which they decode as milliseconds, for [`mark_overflows`], and their indices.
+    /// Returns `None` if there are none.
     fn for_int96(&self, columns: &[usize]) -> Option<(ArrowReaderMetadata, Vec<usize>)> {
         let stored = self.footer.parquet_schema().root_schema().get_fields();
         let is_int96 = |&at: &usize| {
@@ -59,8 +61,9 @@ impl Parquet {
     }
 }
 
-/// INT96 is decoded as nanoseconds, which wrap around silently before 1677 and after 2262. This finds
-/// such values from the same columns in `millis`, and replaces them by one that is not a valid time.
+/// INT96 is decoded as nanoseconds, which wrap around silently before 1677 and after 2262. `millis`
+/// holds the same columns decoded as milliseconds. Where the two disagree, this replaces the value by
+/// `i64::MAX`, which is later refused as an invalid time.
 fn mark_overflows(batch: RecordBatch, millis: &RecordBatch) -> Result<RecordBatch, ArrowError> {
     let (schema, mut columns, _) = batch.into_parts();
     for (field, millis) in millis.schema_ref().fields().iter().zip(millis.columns()) {

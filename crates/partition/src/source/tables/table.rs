@@ -109,7 +109,7 @@ impl Table {
         self.chunks.iter().fold(0, |sum, chunk| sum.saturating_add(chunk.rows))
     }
 
-    /// Changes whenever a file does.
+    /// A fingerprint that changes whenever a file or the choice of columns does.
     pub fn identity(&self) -> u64 {
         let mut digest = Xxh3::new();
         self.files.iter().for_each(|file| digest.update(file.file.version.as_bytes()));
@@ -118,8 +118,8 @@ impl Table {
         digest.digest()
     }
 
-    /// The columns of the first row. A table without rows gives one of nulls, with lists as long as its
-    /// first file declares.
+    /// The columns of the first row. If the table has no rows, this makes up a row of nulls, whose
+    /// lists have the lengths that the first file's schema declares.
     pub fn first_row(&self) -> Result<Vec<ArrayRef>> {
         let Some(chunk) = self.chunks.first() else {
             let declared = |name: &String| self.files.first()?.format.declared_type(name);
@@ -152,7 +152,8 @@ impl Table {
         Ok(())
     }
 
-    /// As [`Table::read`], for a table of two columns of integers.
+    /// Reads a chunk of a table that has two columns of integers, and passes them to `each` some rows
+    /// at a time.
     pub fn read_integers(
         &self,
         chunk: usize,
@@ -190,7 +191,8 @@ impl Table {
     }
 }
 
-/// One row of a column, in the form in which it would be decoded.
+/// Makes a column with one row of nulls, of the type that a column declared as `kind` would be decoded
+/// as.
 fn nulls(kind: DataType) -> Option<ArrayRef> {
     let DataType::FixedSizeList(item, length) = kind else {
         return Some(new_null_array(if kind.is_nested() { &DataType::Null } else { &kind }, 1));
