@@ -1,10 +1,11 @@
-//! How well nodes are placed at birth: the share of edges that cross partitions once writes have doubled
-//! the nodes, beside that of a fresh import of the same graph.
+//! Measures how well the nodes that writes create are placed. It prints the share of edges that cross
+//! partitions once writes have doubled the nodes, and the same for a fresh import of the whole graph.
 //!
 //! `births SHOAL DATA [NODES EDGES SEED]`
 //!
-//! Half of a payments graph's nodes, chosen at random, are imported with the edges among them. The other
-//! edges are then written in order, and each newcomer is created by the write that has its first edge.
+//! Half of the nodes of the benchmark's graph, chosen at random, are imported with the edges among
+//! them. The other edges are then written in order, and each new node is created by the write that has
+//! its first edge.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -23,7 +24,8 @@ const WRITE_EDGES: usize = 2000;
 type Edge = (i64, i64);
 type Homes = HashMap<i64, PartitionId>;
 
-/// Imports some nodes and edges, calls `write`, and says where each of `all` then lives.
+/// Starts a cluster, imports some nodes and edges, calls `write`, and returns the partition of each
+/// node in `all`.
 fn homes(
     plan: Plan,
     (ids, edges): (&[i64], &[Edge]),
@@ -64,7 +66,9 @@ fn main() -> Result<()> {
     let (imported, written): (Vec<Edge>, Vec<Edge>) =
         edges.iter().partition(|&&(a, b)| is_old(a) && is_old(b));
 
-    // A writer that knows each newcomer's region names an old node of that region, such as its branch.
+    // The generator puts each node in a *region*, within which most of its edges stay. This imitates a
+    // writer that knows the regions, as a bank knows an account's branch. Its placement hint for a new
+    // node is an imported node of the same region.
     let region = |id| graph.node(id).and_then(|node: Node| graph.region(node));
     let mut branches = HashMap::new();
     for &(_, payee) in imported.iter().filter(|&&(payer, payee)| region(payer) == region(payee)) {

@@ -1,11 +1,16 @@
-//! The bytes that a batch with home seeds moves once writes have doubled the nodes, beside those after a
-//! fresh import of the same graph.
+//! Measures the bytes that a batch with home seeds moves once writes have doubled the nodes, and the
+//! same after a fresh import of the whole graph.
 //!
 //! `doubling SHOAL DATA fresh|hints|renewal [NODES SEED]`
 //!
-//! Half of a payments graph's nodes, chosen at random, are imported with the edges among them. Each of the
-//! others is born at a random moment, and each other edge is written at a random moment after both of its
-//! ends were born. So newcomers are as active as the rest, and their order says little of how active.
+//! `fresh` imports the whole graph. `hints` writes half of it, and tells the cluster where to place
+//! each new node. `renewal` writes without hints, and then exports and imports the graph again while
+//! writes go on.
+//!
+//! Half of the nodes of the benchmark's graph, chosen at random, are imported with the edges among
+//! them. Each of the others is created at a random moment, and each other edge is written at a random
+//! moment after both of its ends exist. So new nodes have as many edges as the rest, and the order in
+//! which they are created says little about their degrees.
 //!
 //! Every batch is checked against the oracle, and so is every neighbor list of every graph.
 
@@ -33,8 +38,9 @@ const WRITE_EDGES: usize = 2000;
 /// The pause between writes during a renewal.
 const PAUSE: Duration = Duration::from_millis(40);
 const BOOKMARK: &str = "payments";
-/// For two reference workloads, their nodes and how many batches to read. A batch here has as many seeds
-/// for each node as there. The first half of the batches warm the cache.
+/// The benchmark's two sizes that are imitated: for each, its name, its number of nodes and how many
+/// batches to read. The graph here is smaller, so the 1,024 seeds of a batch are scaled down in
+/// proportion. The first half of the batches only warm the cache.
 const WORKLOADS: [(&str, u64, u64); 2] = [("L", 50_000_000, 400), ("M", 5_000_000, 100)];
 const CALL: Call = Call { timeout: Some(Duration::from_secs(60)), interrupted: None };
 
@@ -45,15 +51,16 @@ struct Records {
     ids: Vec<i64>,
 }
 
-/// The import and then each write.
+/// The whole graph, divided into *steps*. The first step is the import, and each later one is a write.
 struct Story {
     graph: Graph,
     steps: Vec<Records>,
-    /// For each region, an imported node of it.
+    /// For each of the generator's regions (its communities), an imported node that serves as the
+    /// placement hint for new nodes of that region.
     branches: HashMap<Option<usize>, i64>,
 }
 
-/// The epoch in which each of some consecutive steps was acknowledged.
+/// Consecutive steps that were written, each with the epoch in which it was acknowledged.
 type Acks = Vec<(usize, Epoch)>;
 
 impl Story {
@@ -85,7 +92,7 @@ impl Story {
         self.graph.node(id).and_then(|node| self.graph.region(node))
     }
 
-    /// All that some steps hold.
+    /// The nodes, rows and edges of these steps, as a source that can be imported.
     fn gather(&self, steps: Range<usize>) -> Memory {
         let column = |of: fn(&Records) -> &[i64]| {
             Vec::from_iter(self.steps[steps.clone()].iter().flat_map(of).copied())
@@ -94,7 +101,8 @@ impl Story {
         Memory { x: self.graph.rows(&ids), ids, dim: DIM, dtype: Dtype::Float32, src, dst }
     }
 
-    /// Writes from where the graph's bookmark is up to the step `end`, with a pause after each write.
+    /// Writes each step before `end` that the graph has not had yet, with a pause after each. The
+    /// number of the next step is kept in the cluster, as a bookmark.
     fn write(&self, client: &Client, end: usize, hints: bool, pause: Duration) -> Result<Acks> {
         let mut from = client.bookmark(BOOKMARK, &CALL)?;
         let first = from.as_slice().try_into().map_or(1, usize::from_le_bytes);
@@ -112,7 +120,8 @@ impl Story {
         (first..end).map(write).collect()
     }
 
-    /// The oracle of a graph that got the last steps as these writes, and the others by import.
+    /// The oracle for a graph that got the steps in `acks` as writes, and all earlier steps in its
+    /// import.
     fn oracle(&self, acks: &Acks) -> Result<Oracle> {
         fn plain(Memory { src, dst, ids, x, .. }: &Memory) -> shoal_oracle::Write<'_> {
             shoal_oracle::Write { src, dst, ids, x }
@@ -168,7 +177,8 @@ impl Service<'_> {
         Ok(())
     }
 
-    /// Makes the graph `next` from `old`, as docs/renewal.md says, and gives the writes that it took.
+    /// Exports the graph `old` and imports it as `next`, as docs/renewal.md describes. Then writes the
+    /// steps that the export lacked to `next`, and returns them.
     fn renew(&self, old: &str) -> Result<Acks> {
         self.run(&format!("export --graph {old} --out out"))?;
         self.run(&format!(
@@ -206,7 +216,9 @@ impl Service<'_> {
                     let seeds = picks.filter(|&at| seen.insert(at)).map(|at| pool[at as usize]);
                     let seeds = Vec::from_iter(seeds.take(count));
                     let batch = checked(&alone, &oracle, &seeds, &[15, 10, 5], number)?;
-                    // Trainers beside a server fetch only the other partitions' rows, through one cache.
+                    // Imitate a trainer on the same machine as the server of `home`. It needs only the
+                    // other partitions' rows from the network, and its host's trainers share a larger
+                    // cache.
                     let away = batch.n_id.iter().copied().filter(|id| owners[id] != home);
                     let away = Vec::from_iter(away);
                     let rows = beside.features(&away, &CALL)?;
@@ -237,7 +249,7 @@ impl Service<'_> {
     }
 }
 
-/// A batch that agrees with the oracle.
+/// Samples a batch, and fails unless it agrees with the oracle.
 fn checked(
     client: &Client,
     oracle: &Oracle,

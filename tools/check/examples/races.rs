@@ -1,11 +1,13 @@
-//! What writers lose by creating the same nodes at the same time.
+//! Measures how much writers slow down when they create the same nodes at the same time.
 //!
 //! `races SHOAL DATA [SECONDS ROUNDS]`
 //!
-//! Each of 64 writers sends one write after another, with `create_missing`. A write has 200 edges, each from a
-//! new node to an imported one. Either all its new nodes are its own, or two of the 200 are shared: one with the write
-//! before it and one with the write after it, or each with 63 other writes. The three loads take turns, on a fresh cluster each time.
-//! The last line has the share of the median rate that the writers keep under the worse of the two shared loads.
+//! Each of 64 writers sends one write after another, with `create_missing`. A write has 200 edges, each
+//! from a new node to an imported one. There are three loads. In the first, no other write names those
+//! new nodes. In the second, one of them is shared with the write before and one with the write after.
+//! In the third, two are each shared with 63 other writes. The loads take turns, on a fresh cluster
+//! each time. The last line printed is the median rate under the slower of the two shared loads, as a
+//! share of the median rate under the first.
 
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant};

@@ -1,4 +1,5 @@
-//! Many trials, several at once.
+//! Runs many *trials*, several at once. A trial starts a local cluster, puts it under load, and injects
+//! the faults that its random seed chooses.
 
 use std::fs;
 use std::ops::Range;
@@ -19,11 +20,11 @@ pub struct Campaign {
     pub program: PathBuf,
     /// Each trial has a folder here, which is deleted unless it broke a promise.
     pub dir: PathBuf,
-    /// One for each trial.
+    /// The random seeds, one for each trial.
     pub seeds: Range<u64>,
     /// How many trials run at once.
     pub jobs: usize,
-    /// Sizes of cluster, at least three each, which the seeds take in turn.
+    /// The numbers of servers to try, each at least three. Successive seeds take them in turn.
     pub servers: Vec<usize>,
     /// The kinds of fault to choose from.
     pub kinds: Vec<Fault>,
@@ -31,7 +32,7 @@ pub struct Campaign {
     pub faults: usize,
     /// Whether the graphs have times.
     pub timed: bool,
-    /// See [`judge`](crate::judge()).
+    /// Extra time that is added to every time limit, for a machine too busy to meet them.
     pub slack: Duration,
 }
 
@@ -50,7 +51,7 @@ impl Campaign {
                 });
             }
         });
-        // This fails if a trial's folder was kept, which is intended.
+        // Remove the folder if it is empty. If a failed trial's data is still in it, the folder stays.
         let _ = fs::remove_dir(&self.dir);
         let mut runs = runs.into_inner();
         runs.sort_by_key(|(seed, _)| *seed);

@@ -15,7 +15,8 @@ pub struct Args {
     /// Chooses the graph, the load and the faults.
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Give the graph times and edge data, and read about the past. Odd seeds have a window.
+    /// Give the graph times and edge data, and read as of past times. With an odd seed, the graph also
+    /// has a window.
     #[arg(long)]
     time: bool,
     /// Extra time added to every time limit, for a machine too small or too busy to meet them.
@@ -65,7 +66,8 @@ struct Running {
     /// How long the load runs. The faults must be over by then.
     #[arg(long, default_value = "1m", requires = "cluster")]
     duration: humantime::Duration,
-    /// Only one server is faulty at a time, so no read may fail and no write may stall.
+    /// Declare that only one server is faulty at a time. No read may then fail, and writes may stall
+    /// only briefly.
     #[arg(long, requires = "cluster")]
     single_faults: bool,
     /// With --cluster, where to save the record. Without it, a saved record to check.

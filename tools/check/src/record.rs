@@ -1,8 +1,8 @@
 //! What every client sent and got, and what was being done to the servers meanwhile.
 //!
 //! All clients run in one process, so every moment here is a reading of one monotonic clock: the time
-//! since the recording began. Nothing in a record comes from a server but through the client's
-//! public interface.
+//! since the recording began. Whatever a record says about the servers' answers came through the
+//! client's public interface.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -24,15 +24,15 @@ pub const VERSION: u32 = 2;
 /// One run, or the part of one that lies between two restores.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
-    /// [`VERSION`], as it was when this was written.
+    /// The [`VERSION`] of the program that wrote this record.
     pub version: u32,
-    /// What was imported, and where it went.
+    /// The graph that was imported, and each node's partition.
     pub import: Import,
-    /// The servers' retention time, or less.
+    /// The servers' retention time, or a lower bound if it is not known.
     pub retention: Duration,
     /// The kind of each fault that was inflicted, in order.
     pub faults: Vec<String>,
-    /// In order. Each lasts until the next.
+    /// What service was owed when, in order of time. Each phase lasts until the next begins.
     pub phases: Vec<Phase>,
     /// What went wrong with the servers, as seen from outside them.
     pub incidents: Vec<Incident>,
@@ -44,17 +44,19 @@ pub struct Record {
     pub overwritten: Vec<Call>,
     /// Every write.
     pub writes: Vec<Write>,
-    /// Each history that a new client was told.
+    /// The names of the histories that clients were given when they connected. There should be only
+    /// one.
     pub histories: BTreeSet<String>,
     /// Set if the cluster was restored just before this record began. `writes` then begins with the
     /// earlier ones that the restore kept.
     pub restore: Option<Restore>,
 }
 
-/// What a restore left behind.
+/// What is needed to check the restore with which a record begins.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Restore {
-    /// The history before it, if the cluster knew of the restore and so had to give up that name.
+    /// The name of the history before the restore. It is set only if the cluster could tell that it was
+    /// restored, and so must no longer use that name.
     pub old_history: Option<String>,
     /// The calls of clients that had seen lost epochs, and whether each was answered.
     pub old_calls: Vec<(Call, bool)>,
@@ -86,7 +88,7 @@ pub struct Contents {
     pub dst: Vec<i64>,
     /// The nodes that get a row.
     pub ids: Vec<i64>,
-    /// Decides those rows' bytes. No two writes share one.
+    /// The seed from which those rows' bytes are generated. No two writes have the same one.
     pub version: u64,
 }
 
@@ -106,13 +108,15 @@ pub struct Phase {
 pub enum Service {
     /// At most one server is faulty: no read fails, and writes stall only briefly.
     Full,
-    /// These partitions have no majority. What touches them fails and names them; the rest goes on.
+    /// Some partitions have no majority of replicas. A call that needs one of them must fail and name
+    /// it, and other calls must succeed.
     Without {
         /// The partitions.
         lost: Vec<PartitionId>,
         /// Whether the catalog still has its majority.
         catalog: bool,
-        /// Whether the replicas are only cut off, which a client on their own host does not notice.
+        /// Whether the missing replicas are running but cut off from the network. A client on their own
+        /// host can then still read them.
         cut: bool,
     },
     /// These partitions have no majority of working disks, so no write to them is acknowledged.
@@ -121,7 +125,9 @@ pub enum Service {
     Readable,
     /// The catalog has no majority: reads go on, and no new write is acknowledged.
     ReadOnly,
-    /// A majority of each of these partitions needs a replica that has forgotten writes.
+    /// In each of these partitions, the live replicas are a majority only if one that has lost
+    /// acknowledged writes is counted. A read may fail, but must not return an epoch from before those
+    /// writes.
     Forgetful(Vec<PartitionId>),
     /// Any call may fail.
     Unknown,
@@ -154,7 +160,8 @@ pub struct Call {
 pub struct Read {
     /// Who and when.
     pub call: Call,
-    /// Whether the client reads servers on its own host without the network.
+    /// Whether the client reads from servers on its own host through shared memory, bypassing the
+    /// network.
     pub same_host: bool,
     /// At which epoch.
     pub at: At,
@@ -173,18 +180,20 @@ pub enum At {
     Epoch(Epoch),
     /// The one that was pinned at the start.
     Pin(Epoch),
-    /// The newest, when all faults and writes are over, to find what was lost.
+    /// The newest, after all faults and writes are over. These reads cover the whole graph, to find any
+    /// write that was lost.
     End,
 }
 
 /// What a read asked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Question {
-    /// Distinct ids, unless they have times.
+    /// The seed nodes. They are distinct, unless the read is as of a time.
     pub seeds: Vec<i64>,
-    /// With none, only the seeds' rows are asked for, through `features`.
+    /// The fanout of each hop. If there are none, the read asks only for the seeds' rows, with
+    /// `Client::features`.
     pub fanouts: Vec<i32>,
-    /// The draw's seed.
+    /// The random seed for sampling.
     pub seed: u64,
     /// Whether rows were asked for.
     pub features: bool,
@@ -192,12 +201,13 @@ pub struct Question {
     pub past: Option<Past>,
 }
 
-/// A batch, in short.
+/// A summary of the batch that a read returned.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Answer {
     /// The epoch that it was tagged with.
     pub epoch: Epoch,
-    /// Its lag, asked for after the call's `ended`.
+    /// The lag that the batch reported. A batch's lag grows with time, and this was read after the call
+    /// had ended.
     pub lag: Duration,
     /// The digest of all but its rows.
     pub structure: u64,
@@ -218,11 +228,12 @@ pub struct Write {
     pub key: String,
     /// What it holds.
     pub contents: Contents,
-    /// In a graph with times, about when its edges and rows happened.
+    /// In a graph with times, the time around which its edges' and rows' times are scattered.
     pub time: Option<i64>,
-    /// Whether one of its edges leads to no node, so that all of it must be refused.
+    /// Whether one of its edges names a node that does not exist, so that the whole write must be
+    /// refused.
     pub dangling: bool,
-    /// In order, and at least one.
+    /// Each time that it was sent, in order. There is at least one.
     pub attempts: Vec<Attempt>,
 }
 
@@ -231,20 +242,21 @@ pub struct Write {
 pub struct Attempt {
     /// Who and when.
     pub call: Call,
-    /// Whether the key was sent with other contents, after it had been acknowledged.
+    /// Whether this attempt reused the key of an acknowledged write with different contents, which must
+    /// be refused.
     pub altered: bool,
     /// What came back.
     pub outcome: Result<Ack, Failure>,
 }
 
-/// Where a write was said to appear.
+/// A write's acknowledgement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     /// Its epoch.
     pub epoch: Epoch,
     /// Its place in the order of all writes.
     pub position: Position,
-    /// The graph's clock just before that.
+    /// In a graph with times, the graph's clock just before the write.
     pub clock: Option<i64>,
 }
 
@@ -305,18 +317,20 @@ impl Import {
         Ok(Contents { src, dst, ids, version: Version::IMPORTED.0 })
     }
 
-    /// The partition that is asked where a node lives.
+    /// The partition that holds the directory's entry for a node.
     pub fn shard_of(&self, id: i64) -> PartitionId {
         Owners::new(self.partitions.max(1)).shard_of(NodeId(id))
     }
 
-    /// The partition that owns a node. One that was never created would have gone to its shard, or to
-    /// the owner of another node of its write.
+    /// The partition that owns a node. For a node that was never created, this returns the partition of
+    /// its directory entry. That is a guess, since the node might also have been placed with another
+    /// node of its write.
     pub fn owner_of(&self, id: i64) -> PartitionId {
         self.owners.get(&id).copied().unwrap_or_else(|| self.shard_of(id))
     }
 
-    /// Whether a request can name this node and touch none of `lost`.
+    /// Whether a node and its directory entry are both outside the `lost` partitions, so that a request
+    /// for it needs none of them.
     pub fn spares(&self, id: i64, lost: &[PartitionId]) -> bool {
         !lost.contains(&self.owner_of(id)) && !lost.contains(&self.shard_of(id))
     }
@@ -334,7 +348,8 @@ impl Contents {
 }
 
 impl Write {
-    /// The times and edge data that go with these contents, which are its own or nearly so.
+    /// Generates the times and edge data for a write's contents. Those are `self.contents`, or a copy
+    /// with one more edge for an altered attempt.
     pub(crate) fn columns(&self, Contents { src, ids, version, .. }: &Contents) -> Columns {
         let columns = self.time.map(|time| Columns::new(time, *version, src.len(), ids.len()));
         columns.unwrap_or_default()
@@ -347,7 +362,9 @@ impl Write {
             .find_map(|attempt| Some((attempt.call, *attempt.outcome.as_ref().ok()?)))
     }
 
-    /// Whether it is not known if it was committed. An `Unavailable` after a doubt settles nothing.
+    /// Whether it is unknown if the write was committed. After an attempt has ended in `WriteInDoubt`,
+    /// only an acknowledgement or `UnknownNode` settles that. A later `Unavailable` says nothing about
+    /// the earlier attempt.
     pub fn in_doubt(&self) -> bool {
         let failed = |wanted: fn(&Kind) -> bool| {
             self.attempts

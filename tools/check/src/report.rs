@@ -13,7 +13,7 @@ use crate::{Figures, Promise, Record, Verdict, Violation, judge};
 /// One broken promise usually shows in many calls. This many are kept, for each promise in each run.
 const EXAMPLES: usize = 3;
 
-/// What came of one record.
+/// The verdict on one run: its figures, and the promises that it broke.
 #[derive(Clone, Debug, Serialize)]
 pub struct Run {
     seed: u64,
@@ -28,7 +28,7 @@ pub struct Run {
     pub(crate) kept: Option<PathBuf>,
 }
 
-/// What came of them all.
+/// The verdicts on all runs, with their totals.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     slack_s: f64,
@@ -54,7 +54,7 @@ impl Run {
         Ok(Self { seed, servers: None, timed, faults, figures, broken, violations, kept: None })
     }
 
-    /// Takes in the part of the same run that followed a restore.
+    /// Adds the verdict on a later record of the same run. A run has a new record after each restore.
     pub(crate) fn add(&mut self, later: Self) {
         self.faults.extend(later.faults);
         self.figures.add(&later.figures);
@@ -64,7 +64,7 @@ impl Run {
         }
     }
 
-    /// It all in one line.
+    /// A summary of the run in one line.
     pub fn headline(&self) -> String {
         format!(
             "seed {}: {} faults, {} reads, {} writes, {} violations",

@@ -4,9 +4,11 @@ use serde::{Deserialize, Serialize};
 use shoal_workload::random::derive;
 use shoal_workload::{Timeline, Version, fill_row};
 
-/// A day is short, so that many edges have the same time and a run covers many steps.
+/// How the imported graph's times are generated. A day is only 100 ticks, so that many edges have the
+/// same time, and a run covers many multiples of `row_step`.
 pub const TIMELINE: Timeline = Timeline { day: 100, attr_dim: 2, edge_ids: true, rewrites: true };
-/// The window of the graphs that have one. The load writes as much in about twenty seconds.
+/// The window of the graphs that have one. Each write advances the time by one, so the load covers this
+/// much in about twenty seconds.
 const WINDOW: i64 = 2000;
 /// How much earlier and later than its write's own time an edge or a row may be.
 const SPREAD: i64 = 4;
@@ -16,7 +18,7 @@ const SPREAD: i64 = 4;
 pub struct TimeRules {
     /// Its window, if it has one.
     pub window: Option<i64>,
-    /// Its row step.
+    /// A read as of a time gets each row as it was at the last multiple of this.
     pub row_step: i64,
 }
 
@@ -28,16 +30,17 @@ impl TimeRules {
     }
 }
 
-/// What a read about the past asked besides its seeds.
+/// The options of a read as of a time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Past {
     /// Each seed's time.
     pub input_time: Vec<i64>,
-    /// How far back from that edges may be.
+    /// How long before its seed's time a sampled edge may be.
     pub time_window: Option<i64>,
-    /// Whether it takes the latest edges.
+    /// Whether it takes each node's latest edges instead of a random sample.
     pub last: bool,
-    /// Whether it is as of just before the times, as for a labelled edge.
+    /// Whether edges at exactly a seed's time are left out, as they are when the edge to predict has
+    /// that time.
     pub just_before: bool,
 }
 
@@ -51,8 +54,9 @@ pub struct Columns {
 }
 
 impl Columns {
-    /// For a write of this many edges and rows at about `time`. They are out of order, and often late.
-    /// The last row is the earliest of all, since it may create a node.
+    /// Generates the columns for a write of this many edges and rows. Their times are scattered around
+    /// `time`, so they are out of order and often before the graph's clock. The last row gets the
+    /// earliest possible time, since it may create a node, which must exist before its edges.
     pub fn new(time: i64, version: u64, edges: usize, rows: usize) -> Self {
         let near = |number: u64| time - SPREAD + (number % (2 * SPREAD as u64)) as i64;
         let number = |at: usize| derive(version, at as u64);

@@ -23,10 +23,11 @@ use crate::record::{Contents, Import, Service};
 use crate::timed::{TIMELINE, TimeRules};
 use crate::{Fault, Record};
 
-/// Short, so that epochs expire and logs are cut many times in a run.
+/// The servers' retention time. It is short, so that epochs expire and logs are truncated many times in
+/// a run.
 const RETENTION: Duration = Duration::from_secs(5);
-/// One seed in ten has rows this wide. Its answers come in many chunks, and its writes are enough
-/// to trigger compaction, at the price of some gigabytes of disk.
+/// If the random seed is a multiple of ten, rows have this many features. Answers then come in many
+/// chunks, and the writes are enough to trigger compaction, at the price of some gigabytes of disk.
 const WIDE_DIM: u32 = 256;
 /// The load runs undisturbed for this long before the first fault, and after each.
 const CALM: Duration = Duration::from_millis(500);
@@ -103,7 +104,8 @@ fn inflict_until_restore(
             return Ok(Some(restore));
         }
     }
-    // After a restore that was the last fault, this is all the load that the new history gets.
+    // If the last fault was a restore, the loop above is empty. Let the load run for a while anyway, so
+    // that the new history is tested.
     std::thread::sleep(4 * CALM);
     Ok(None)
 }
@@ -113,11 +115,11 @@ fn give_up(recorder: &Recorder, error: &anyhow::Error) {
     recorder.phase("given up", Service::Unknown);
 }
 
-/// Imports a small graph into the empty cluster at `address`, and records the load for `duration`,
-/// by the end of which any faults must be over.
+/// Imports a small graph into the empty cluster at `address`, and records the load for `duration`, by
+/// the end of which any faults must be over.
 ///
-/// Wrong answers and late errors always count. Calls that fail on time count only if
-/// `single_faults` says that no more than one server is ever faulty.
+/// Wrong answers, and errors that come after their deadline, are always violations. A call that fails
+/// within its deadline is one only if `single_faults` says that no more than one server is ever faulty.
 pub fn observe(
     address: &str,
     seed: u64,
@@ -162,7 +164,8 @@ fn written_owners(
     owners
 }
 
-/// The seed also chooses the rules, and how evenly partitions fall on servers.
+/// Generates and imports a small graph. The seed also chooses whether it is directed, whether repeated
+/// edges are merged, and the number of partitions, which need not divide evenly among the servers.
 fn import(address: &str, seed: u64, servers: usize, timed: bool) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let mut import = Import {

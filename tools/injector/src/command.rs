@@ -39,33 +39,39 @@ pub enum Order {
 
     /// Deletes a folder.
     Wipe { folder: PathBuf },
-    /// Gives one folder the contents of another, and keeps its inodes.
+    /// Gives `target` the contents of `source`. Files that are in both keep their inodes, as if a disk
+    /// image had been restored.
     CopyImage { source: PathBuf, target: PathBuf },
     /// Cuts a file short, unless a running server has just deleted it.
     Truncate { file: PathBuf, length: u64 },
-    /// Flips the bits of a mask at each of some offsets in a file, with the same exception.
+    /// Flips the bits of a mask at each of some offsets in a file, unless a running server has just
+    /// deleted the file.
     Flip { file: PathBuf, places: Vec<(u64, u8)> },
     /// Mounts a small disk, which can be filled.
     MountDisk { disk: PathBuf },
-    /// Keeps such a disk full.
+    /// Fills a disk that `MountDisk` made, and keeps it full.
     FillDisk { disk: PathBuf },
     /// Gives a full disk its room back.
     FreeDisk { disk: PathBuf },
 
     /// Sets one of a server's resource limits, where `null` is no limit. Returns the earlier limit.
     Limit { server: usize, resource: Limited, value: Option<u64> },
-    /// Makes some of a server's system calls fail. Returns whether that was allowed.
+    /// Makes some of a server's system calls fail, by attaching strace. Returns whether strace was
+    /// allowed to attach.
     FailCalls { server: usize, calls: String, error: String, log: PathBuf },
     /// Lets a server's system calls succeed again.
     AllowCalls { server: usize },
-    /// Makes the machine's memory seem to be used up. `fake` is a file to use for that.
+    /// Makes the machine's memory seem to be used up, by writing the file `fake` and mounting it over
+    /// `/proc/meminfo`.
     HideMemory { fake: PathBuf },
     /// Shows the machine's memory as it is again.
     ShowMemory,
 
-    /// Puts so many servers behind a router, from their next start. Returns their IP addresses.
+    /// Gives this many servers a network namespace each, behind a router, from their next start on.
+    /// Returns their IP addresses.
     Route { servers: usize },
-    /// Drops packets at that router. A host is a server's id, or `"clients"`.
+    /// Makes the router drop packets from `senders` to `receivers`, and with `both` also those that go
+    /// back. A host is a server's id, or `"clients"`.
     Cut { senders: Vec<Host>, receivers: Vec<Host>, both: bool },
     /// Ends every cut.
     Heal,
@@ -79,7 +85,7 @@ pub enum Limited {
     Descriptors,
     /// Memory that the kernel hands out: `ulimit -d`.
     Data,
-    /// Memory that a server allows itself: `ulimit -m`.
+    /// Resident memory: `ulimit -m`. Linux does not enforce it, but a server keeps to it.
     Resident,
 }
 

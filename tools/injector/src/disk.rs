@@ -18,12 +18,13 @@ pub fn wipe(dir: &Path) -> io::Result<()> {
 ///
 /// Files and folders that are in both keep their inodes, as they would if an image of the whole disk
 /// were restored, so a server cannot tell that anything has happened. To imitate a copied folder
-/// instead, [`wipe`] it first.
+/// instead, [`wipe`] `to` first.
 pub fn copy_image(from: &Path, to: &Path) -> io::Result<()> {
     if to.exists() {
         remove_what_is_missing(from, to)?;
     }
-    // Logs are often made large and filled later, so zeros are left as holes.
+    // A server allocates its log files at full size and fills them later. A sparse copy does not write
+    // out all those zeros.
     crate::run(Command::new("cp").args(["-aT", "--sparse=always"]).args([from, to]))
 }
 

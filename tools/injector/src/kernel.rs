@@ -17,7 +17,7 @@ use crate::run;
 const DISK_SIZE: &str = "size=1g";
 /// What is free on a disk just after it has been shrunk.
 const LAST_BYTES: u64 = 4 << 20;
-/// How often the blocks that a server has freed are taken away from it.
+/// How often a full disk is filled again, since the server may have freed some blocks.
 const REFILL: Duration = Duration::from_millis(500);
 const MEMINFO: &str = "/proc/meminfo";
 

@@ -17,8 +17,9 @@ pub fn set_limit(pid: u32, resource: Resource, current: Option<u64>) -> io::Resu
 
 /// A limit on a server's memory that needs no control group. It holds until it is lifted.
 ///
-/// Linux does not enforce `ulimit -m`, but a server reads it as its limit. So a thread here does what
-/// the kernel does in a container: it kills the server once memory that cannot be paged out is over it.
+/// Linux does not enforce `ulimit -m`, but a server reads it and tries to keep to it. A thread here
+/// enforces it as the kernel would in a container: it kills the server once the server's anonymous
+/// memory exceeds the limit.
 pub struct MemoryLimit {
     pid: u32,
     stop: Sender<()>,
@@ -47,7 +48,7 @@ impl MemoryLimit {
         Ok(Self { pid, stop, watcher: std::thread::spawn(watch) })
     }
 
-    /// Whether the process has ended, for this limit or for another reason.
+    /// Whether the process has ended, because it exceeded this limit or for another reason.
     pub fn has_ended(&self) -> bool {
         self.watcher.is_finished()
     }

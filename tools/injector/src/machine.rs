@@ -1,4 +1,5 @@
-//! The disk and the clock of the machine that one server seems to run on.
+//! Simulates a machine for one server, with a disk and a clock that can be made to fail. The server is
+//! started with the library `shim.c` preloaded, which intercepts its calls to the C library.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -15,15 +16,17 @@ use crate::{disk, network};
 
 const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 
-/// The number of bytes, starting at a flipped bit, by which that place is recognized later.
+/// How many bytes are remembered from a flipped bit on (its *scar*). They show later whether the damage
+/// is still there.
 const SCAR_BYTES: usize = 32;
 
-/// How a running server's machine misbehaves. Mirrors `switches` in `shim.c`.
+/// How a running server's machine misbehaves. It must match `switches` in `shim.c`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Switches {
     /// Every write fails with ENOSPC.
     pub disk_full: bool,
-    /// Every fsync fails with EIO, and forgets what it should have saved.
+    /// Every fsync fails with EIO, and the data that it should have saved would be lost in a power
+    /// failure.
     pub fsync_fails: bool,
     /// Added to the time of day.
     pub clock_offset_s: i64,
@@ -33,7 +36,7 @@ pub struct Switches {
     pub no_threads: bool,
     /// Opening a file or a socket fails with EMFILE.
     pub no_descriptors: bool,
-    /// The server whose name gets no reply when it is looked up.
+    /// The server whose host name gets no reply when it is looked up.
     pub silent_name: Option<usize>,
 }
 
@@ -64,7 +67,8 @@ impl Machine {
         Ok(machines)
     }
 
-    /// A machine whose disk is the folder `data`, an absolute path. Its own files go beside that.
+    /// A machine whose disk is the folder `data`, an absolute path. The machine's own files go in a
+    /// folder beside it.
     pub fn new(id: usize, data: PathBuf) -> io::Result<Self> {
         let dir = data.with_extension("machine");
         fs::create_dir_all(&dir)?;
@@ -87,7 +91,7 @@ impl Machine {
         ]
     }
 
-    /// Takes effect at once.
+    /// Changes how the machine misbehaves. A running server is affected at once.
     pub fn set(&self, switches: Switches) -> io::Result<()> {
         let words = [
             switches.disk_full.into(),
@@ -137,7 +141,7 @@ impl Machine {
         self.synced_copy.settle()
     }
 
-    /// Cuts some of the stopped server's files short.
+    /// Truncates up to `files` of the stopped server's files, each at a random place.
     pub fn tear(&self, files: usize, random: &mut impl Rng) -> io::Result<()> {
         for (path, offset) in self.places(files, random) {
             disk::truncate(&path, offset)?;
@@ -159,8 +163,9 @@ impl Machine {
         places.into_iter().filter_map(flip).collect()
     }
 
-    /// Undoes a flip that the paused server has not noticed. Otherwise it would turn the next
-    /// single fault into a double one.
+    /// Undoes a flip if the damage is still on the paused server's disk, as it is if the server has not
+    /// read and repaired it. Otherwise the next fault on another server would find two replicas faulty
+    /// at once.
     pub fn mend(&self, flip: &Flip) {
         for path in [self.synced_copy.copy_of(&flip.path), Ok(flip.path.clone())].iter().flatten() {
             if read_scar(path, flip.offset).is_ok_and(|bytes| bytes.starts_with(&flip.scar)) {
@@ -169,7 +174,8 @@ impl Machine {
         }
     }
 
-    /// A place in each of up to `count` files, short of the zeros that pad their ends.
+    /// Picks up to `count` files at random, and a random offset in each that is before the zeros that
+    /// pad its end.
     fn places(&self, count: usize, random: &mut impl Rng) -> Vec<(PathBuf, u64)> {
         let mut files = Vec::new();
         list_files(&self.synced_copy.data, &mut files);

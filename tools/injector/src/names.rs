@@ -1,9 +1,10 @@
-//! Host names for the servers, and look-ups of them that get no reply.
+//! Gives the servers host names, so that look-ups of those names can be made to hang.
 //!
-//! Each server's proxy has a loopback address of its own, and its name is that address in hexadecimal. Rust
-//! takes that for a name and asks the C library, which resolves it on any machine without a name server.
-//! The servers' look-ups pass through `shim.c`. The clients run in this process, so theirs pass through
-//! the function here, which the linker puts in place of the C library's.
+//! Each server's proxy has a loopback address of its own, and its name is that address in hexadecimal,
+//! such as `0x7f000201`. Rust does not parse that as an address, so it calls `getaddrinfo`, which
+//! resolves it on any machine without a name server. The servers' look-ups are intercepted by the
+//! preloaded `shim.c`. The clients run in this process, so theirs are intercepted by the `getaddrinfo`
+//! here, which the linker puts in place of the C library's.
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, c_char, c_int};
@@ -20,17 +21,20 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 static SILENT: Mutex<Vec<String>> = Mutex::new(Vec::new());
 static CHANGED: Condvar = Condvar::new();
 
-/// The names of one cluster, of which a process may run several.
+/// The host names of one cluster's servers. A process may run several clusters, so each has a number,
+/// which forms the two middle bytes of its addresses.
 pub struct Names(u16);
 
 impl Names {
     pub(crate) fn new() -> Self {
-        // The numbers below are left to 127.0.0.1 and to the addresses that servers call from.
+        // Number 0 would give 127.0.0.x, and number 1 would give 127.0.1.x, which servers use as source
+        // addresses.
         static NEXT: AtomicU16 = AtomicU16::new(2);
         Self(NEXT.fetch_add(1, Relaxed))
     }
 
-    /// The last byte is the server's id, by which `shim.c` knows it.
+    /// The address of a server's proxy. Its last byte is the server's id, from which `shim.c` tells
+    /// which server is being looked up.
     pub(crate) fn address(&self, server: usize) -> Ipv4Addr {
         let [high, low] = self.0.to_be_bytes();
         Ipv4Addr::new(127, high, low, server as u8)
@@ -56,8 +60,12 @@ type LookUp = unsafe extern "C" fn(
     *mut *mut libc::addrinfo,
 ) -> c_int;
 
+/// Replaces the C library's `getaddrinfo`. It hangs while the name is silenced, and otherwise calls the
+/// real one.
+///
 /// # Safety
-/// As for the C library's function.
+///
+/// The arguments must be valid for the C library's function.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn getaddrinfo(
     host: *const c_char,

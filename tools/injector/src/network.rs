@@ -1,8 +1,10 @@
-//! The links between servers and clients, each direction of which can be cut or made poor.
+//! Simulates the links between servers and clients. Each direction of a link can be cut, or made slow
+//! and lossy.
 //!
-//! Every server advertises the address of a proxy here, which knows the caller by its source address.
-//! Faults are shown as TCP shows them to a program. A cut is silence, after which the bytes that were
-//! held arrive late. A lost packet is a stall until it is sent again, and now and then a reset.
+//! Every server advertises the address of a proxy here, which identifies the caller by its source
+//! address. The proxy imitates what a program sees of each fault through TCP. A cut is silence, after
+//! which the bytes that were held arrive late. A lost packet is a stall until it would be sent again,
+//! and now and then a connection is reset.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr};
@@ -24,10 +26,11 @@ const THREADS: usize = 2;
 
 /// A poor link delays each chunk by up to this much.
 const MAX_DELAY: Duration = Duration::from_millis(40);
-/// It loses this share of chunks, each of which is sent again after Linux's shortest timeout.
+/// A poor link loses this share of chunks, each of which is delayed by Linux's shortest retransmission
+/// timeout.
 const LOSS: f64 = 0.05;
 const RETRANSMIT: Duration = Duration::from_millis(200);
-/// And it resets the connection at this share of them.
+/// A poor link resets the connection at this share of chunks.
 const RESET: f64 = 0.01;
 
 /// One end of a link.
@@ -77,7 +80,8 @@ fn host_at(source: IpAddr) -> Host {
 }
 
 impl Network {
-    /// A sound network, and the stopped cluster of `plan` on it.
+    /// Makes a network without faults, and the cluster of `plan` behind its proxies. The servers are
+    /// not started.
     pub fn around(mut plan: Plan) -> anyhow::Result<(Self, Cluster)> {
         let fronts = Port::reserve(plan.servers)?;
         let names = Names::new();
@@ -116,7 +120,8 @@ impl Network {
         Ok(())
     }
 
-    /// Gives each direction, from one host to another, its state. A host always reaches itself.
+    /// Sets the state of every link. `rule(from, to)` gives it for each direction. A host always
+    /// reaches itself.
     pub fn set(&self, rule: impl Fn(Host, Host) -> Link + Send + Sync + 'static) {
         self.rule.send_replace(Arc::new(
             move |from, to| {
@@ -154,7 +159,8 @@ async fn connect(
     cross(&mut rule, from, to).await?;
     let mut server = match TcpStream::connect(back).await {
         Ok(server) => server,
-        // The refusal has to travel too.
+        // The caller learns that the connection was refused only once the link back to it lets that
+        // through.
         Err(_) => return cross(&mut rule, to, from).await,
     };
     caller.set_nodelay(true)?;
@@ -186,7 +192,8 @@ async fn pass(
     }
 }
 
-/// Takes as long as one chunk does to get from one host to another.
+/// Waits for as long as one chunk takes from one host to another: while the link is cut, and then for
+/// any delay. Fails if the link resets the connection.
 async fn cross(rule: &mut watch::Receiver<Rule>, from: Host, to: Host) -> io::Result<()> {
     let open = rule.wait_for(|rule| rule(from, to) != Link::Cut);
     let link = open.await.map(|rule| rule(from, to)).map_err(io::Error::other)?;

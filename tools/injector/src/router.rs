@@ -42,7 +42,7 @@ pub struct Router {
 }
 
 impl Router {
-    /// Makes a namespace for each of so many servers, and links them and the clients to the router.
+    /// Makes a namespace for each of this many servers, and links them and the clients to the router.
     pub fn new(servers: usize) -> Result<Self> {
         let router = Namespace::new()?;
         let servers: Vec<_> = (0..servers).map(|_| Namespace::new()).collect::<Result<_>>()?;
@@ -103,7 +103,8 @@ fn ip(enter: Vec<String>, lines: &str) -> Result<()> {
     feed(enter, &["ip", "-batch", "-"], lines)
 }
 
-/// Runs a program in the namespace that `enter` leads to, and gives it `input`.
+/// Runs a program in a namespace, and gives it `input`. `enter` is the command prefix that enters the
+/// namespace.
 fn feed(enter: Vec<String>, program: &[&str], input: &str) -> Result<()> {
     let words = Vec::from_iter(enter.iter().map(String::as_str).chain(program.iter().copied()));
     let mut command = Command::new(words[0]);

@@ -1,6 +1,6 @@
 // Preloaded into a server under test, so that its disk, clock and links can fail without root.
 //
-// The data folder plays the page cache. What would survive a power loss is kept apart, in the
+// The data folder acts as the page cache. What would survive a power loss is kept apart, in the
 // "synced copy": for each file, its contents as of its last fsync, and for each folder, its names as of
 // its last fsync. Both are filed under the inode's number and birth time, so renames and hard links
 // need no attention. machine.rs rebuilds the data folder from the synced copy.
@@ -112,7 +112,7 @@ static int count_file(const char *path, const struct stat *stat, int kind) {
     return 0;
 }
 
-// Mirrors `used_bytes` in machine.rs.
+// The simulated disk's size, less the sizes of its files. `used_bytes` in machine.rs counts them alike.
 static int64_t free_bytes(void) {
     counted_bytes = 0;
     ftw(data, count_file, 8);
@@ -206,7 +206,8 @@ static void list_names(int folder, int to) {
     closedir(names);
 }
 
-// A kill halfway leaves the old copy, or part of the new bytes in it, as a power loss might.
+// Brings a file's or folder's synced copy up to date. If the server is killed halfway through, the copy
+// is the old one, or has only part of the new bytes, as after a real power loss.
 static void save(struct file *file) {
     struct slot *slot = file->slot;
     bool folder = S_ISDIR(file->stat.stx_mode), whole = folder || strcmp(slot->key, file->key) != 0;
@@ -279,7 +280,8 @@ int accept4(int fd, __SOCKADDR_ARG from, socklen_t *length, int flags) {
 
 // ---- The clock and the network ----
 
-// Mirrors names.rs: a server's name is a hexadecimal number, whose last byte is its id.
+// Makes look-ups of the silenced server's name hang. names.rs gives each server a name that is a
+// hexadecimal number, whose last byte is the server's id.
 int getaddrinfo(const char *host, const char *port, const struct addrinfo *hints,
                 struct addrinfo **found) {
     bool is_server = switches && host && strncmp(host, "0x", 2) == 0;

@@ -1,5 +1,7 @@
-//! What a server's disk would hold if the power failed now. `shim.c` maintains this copy, and
-//! explains how.
+//! Simulates a power failure, with a copy of what a server's disk would then hold.
+//!
+//! The preloaded `shim.c` updates this copy whenever the server syncs. Each inode has a file in the
+//! copy. For a file that is its synced contents, and for a folder a list of its synced names.
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -27,7 +29,7 @@ impl SyncedCopy {
         Ok(self.dir.join(key(path)?))
     }
 
-    /// Makes the data folder durable as it stands.
+    /// Resets the copy to the data folder's present contents, as if all of it had been synced.
     pub fn settle(&self) -> io::Result<()> {
         wipe(&self.dir)?;
         fs::create_dir_all(&self.dir)?;
@@ -55,7 +57,8 @@ impl SyncedCopy {
         fs::write(self.copy_of(path)?, names)
     }
 
-    /// What has a name but was never synced itself comes back empty.
+    /// Recreates the file or folder with this key at `path`, from the copy. If its name was synced but
+    /// its contents never were, it comes back empty.
     fn restore(&self, key: &str, path: &Path) -> io::Result<()> {
         let copy = self.dir.join(key);
         if key.starts_with('f') {
@@ -70,7 +73,8 @@ impl SyncedCopy {
     }
 }
 
-/// Names an inode. Its number alone would not do, since numbers are used again.
+/// The name of an inode's copy. It includes the inode's time of creation, because a file system reuses
+/// inode numbers.
 fn key(path: &Path) -> io::Result<String> {
     let inode = fs::metadata(path)?;
     let born = inode.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
@@ -78,7 +82,7 @@ fn key(path: &Path) -> io::Result<String> {
     Ok(format!("{kind}{}-{}", inode.ino(), born.unwrap_or_default().as_nanos()))
 }
 
-/// A folder's files and folders, by name, so that a seed picks the same ones again.
+/// A folder's files and folders, sorted by name so that the same random seed picks the same ones.
 pub fn entries(dir: &Path) -> io::Result<Vec<fs::DirEntry>> {
     let mut entries = fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()?;
     entries.retain(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir() || kind.is_file()));
@@ -86,8 +90,9 @@ pub fn entries(dir: &Path) -> io::Result<Vec<fs::DirEntry>> {
     Ok(entries)
 }
 
-/// Makes a folder that is empty except for the folders to `keep`. Those, like itself, keep their inodes,
-/// as they would on a real disk, so that a server cannot tell by them that anything has happened.
+/// Creates or empties `dir`, except for the subfolders that `keep` accepts. Those and `dir` keep their
+/// inodes, as they would on a real disk. New inodes would tell the server that its folder had been
+/// replaced.
 fn clear(dir: &Path, keep: impl Fn(&OsStr) -> bool) -> io::Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
     entries(dir)?.iter().try_for_each(|entry| match entry.path() {
@@ -97,7 +102,8 @@ fn clear(dir: &Path, keep: impl Fn(&OsStr) -> bool) -> io::Result<()> {
     })
 }
 
-/// Leaves holes for zeros, since logs are often made large and filled later.
+/// Copies a file, leaving holes where it has zeros. A server allocates its log files at full size and
+/// fills them later.
 fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
     static ZEROS: [u8; BLOCK_BYTES] = [0; BLOCK_BYTES];
     let (mut from, mut to) = (File::open(from)?, File::create(to)?);

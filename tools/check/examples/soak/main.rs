@@ -1,12 +1,15 @@
-//! A graph with a window that turns over again and again, while servers are killed and wiped: do memory,
-//! disk and the wait for a batch stay level, and does an epoch that was pinned at the start replay at the end?
+//! A long run on a graph with a window, during which servers are killed and their disks wiped. It
+//! checks that memory, disk and the wait for a batch stay level, and that an epoch that was pinned at
+//! the start gives the same batches at the end.
 //!
-//! The graph is M. Its window holds as many edges as the import has, and that many are written in each
-//! turnover. The load, and the checking of every batch, are `shoal bench`'s.
+//! The graph is the benchmark's size M, of 100 million edges, and its window holds that many. A
+//! *turnover* is the time in which that many edges are written, so that all earlier ones expire. `shoal
+//! bench` makes the load and checks every batch.
 //!
-//! `soak run` starts all eight servers here. With `--servers` and `--here` it starts one, with an eighth of
-//! the trainers and writers, and the same command must be run on the other seven machines. The machines
-//! exchange no messages of their own: they count time from the first write, which each can see.
+//! `soak run` starts all eight servers on this machine. With `--servers` and `--here` it starts one,
+//! with an eighth of the trainers and writers, and the same command must be run on the other seven
+//! machines. Those eight commands exchange no messages. They keep in step by counting time from the
+//! first write, which each can see.
 
 mod server;
 mod summary;
@@ -35,14 +38,16 @@ const REPLAYED_BATCHES: u64 = 3;
 const PATIENCE: Duration = Duration::from_secs(900);
 /// How long the servers have to be ready again, after all have been killed.
 const RESTART_PATIENCE: Duration = Duration::from_secs(120);
-/// After the load, the machines take their last steps this far apart, so that they take them together.
+/// The time between the final steps, such as killing every server, that follow the load. It is long
+/// enough for all machines to finish one step before any begins the next.
 const LAST_STEPS: Duration = Duration::from_secs(20);
 
 #[derive(Parser)]
 enum Soak {
     /// Make the run, or one machine's part of it.
     Run(Run),
-    /// Write turnovers.csv and judge it. OUT must have every machine's usage, and `shoal bench report`'s files.
+    /// Write turnovers.csv and judge it. OUT must have every machine's usage file, and the files from
+    /// `shoal bench report`.
     Summarize {
         out: PathBuf,
         #[command(flatten)]
@@ -60,7 +65,7 @@ struct Run {
     out: PathBuf,
     #[command(flatten)]
     timetable: Timetable,
-    /// Divide M by this.
+    /// Divide the graph's 5 million nodes and 100 million edges by this.
     #[arg(long, default_value_t = 1)]
     divisor: u64,
     /// The trainers beside each server.
@@ -73,10 +78,10 @@ struct Run {
     /// The eight servers' addresses, on separate machines.
     #[arg(long, value_delimiter = ',', requires_all = ["here", "conductor"])]
     servers: Vec<String>,
-    /// Which of them is on this machine, from 0.
+    /// Which of those servers is on this machine, counted from 0.
     #[arg(long, requires = "servers")]
     here: Option<usize>,
-    /// A further address on the first server's machine.
+    /// Where `shoal bench conductor` listens: a further address on the first server's machine.
     #[arg(long)]
     conductor: Option<String>,
     /// More arguments for `shoal bench conductor`.
@@ -182,7 +187,8 @@ impl Run {
         let (Spec { nodes, edges, .. }, mut roles) = (self.spec(), Vec::new());
         let conductor = self.conductor.as_deref().unwrap_or_default();
         if self.leads() {
-            // The phase of waits has half of the throughput that it is given.
+            // The benchmark's `waits` phase asks for batches at half of `--throughput`, so the rate is
+            // doubled here.
             let paced = |rate: f64| format!("--phases waits --throughput {}", 2.0 * rate);
             let phases = self.batches_per_second.map_or("--phases throughput".to_owned(), paced);
             let mut command = self.bench(&format!(
@@ -209,7 +215,8 @@ impl Run {
         command
     }
 
-    /// Records what this machine's servers use, and harms each when its turn comes.
+    /// Records the memory, disk and CPU that this machine's servers use, and kills or wipes each when
+    /// the timetable says so.
     fn watch(&self, address: &str, servers: &mut [Server], began: Instant) -> Result<()> {
         let name = self.here.map_or("usage.csv".to_owned(), |here| format!("usage-{here}.csv"));
         let mut csv = File::create(self.out.join(name))?;

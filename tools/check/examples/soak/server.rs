@@ -18,12 +18,14 @@ pub struct Server {
     sampled: (Instant, u64),
 }
 
-/// `private_bytes` is the part of the resident memory that is neither a file nor shared with a trainer. The
-/// four columns after `disk_bytes` are parts of it. `busy_cores` is the mean since the last sample.
+/// The columns that each sample of a server has. `private_bytes` is the part of the resident memory
+/// that is neither a file nor shared with a trainer. The four columns after `disk_bytes` break it down
+/// by kind of file. `busy_cores` is the mean since the last sample.
 pub const USAGE_COLUMNS: &str =
     "memory_bytes,private_bytes,disk_bytes,parts_bytes,rows_bytes,lists_bytes,log_bytes,busy_cores";
 
-/// The beginnings of the names of the files and folders that each of those four columns counts.
+/// For `parts_bytes`, `rows_bytes`, `lists_bytes` and `log_bytes`, the prefixes of the names of the
+/// files and folders that each counts.
 const DISK_KINDS: [&[&str]; 4] = [
     &["parts"],
     &["rows.", "versions."],

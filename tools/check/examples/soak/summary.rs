@@ -1,8 +1,10 @@
-//! Turning a run's samples and batches into one line for each turnover, and judging those lines.
+//! Summarizes a run in one line for each *turnover*, the time in which all of the window's edges are
+//! replaced, and judges those lines.
 //!
-//! From the third turnover on, each figure must stay within a tenth of its mean. Memory and disk are judged
-//! on every turnover. Speed is judged on those without a fault: a fault lasts from the kill until the
-//! cluster is healthy again. A run fails if it is short or paced, lacks a sample or a fault, or has a flaw in its report.
+//! From the third turnover on, each figure must stay within a tenth of its mean. Memory and disk are
+//! judged on every turnover. Speed is judged on those without a fault, where a fault lasts from the
+//! kill until the cluster is healthy again. A run also fails if it ended early, asked for batches at a
+//! fixed rate, or lacks a planned sample or fault, or if `shoal bench report` found a flaw.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -13,7 +15,8 @@ use anyhow::{Context, Result, ensure};
 
 use crate::timetable::{SAMPLES_A_TURNOVER, SERVERS, Timetable};
 
-/// The turnovers in which the imported graph gives way to the written one.
+/// How many turnovers at the start are not judged, because written edges are still replacing the
+/// imported ones.
 const SETTLING: usize = 2;
 const LIMIT: f64 = 0.1;
 
@@ -25,7 +28,7 @@ struct Line<'a>(BTreeMap<&'a str, &'a str>);
 
 #[derive(Clone, Default)]
 struct Turnover<'a> {
-    /// For each figure of usage.csv, the mean over the turnover of its sum over the servers.
+    /// For each column of usage.csv, the sum over the servers, averaged over the turnover.
     usage: BTreeMap<&'a str, f64>,
     /// The seconds that each batch took.
     waits: Vec<f64>,
@@ -35,7 +38,8 @@ struct Turnover<'a> {
     fault: &'a str,
 }
 
-/// Writes turnovers.csv and verdict.txt. Fails if the run is not whole and right, or is not within its limits.
+/// Writes turnovers.csv and verdict.txt. Fails if the run is incomplete, had a wrong or failed batch,
+/// or was not within its limits.
 pub fn summarize(out: &Path, timetable: &Timetable) -> Result<()> {
     let (count, seconds) = (timetable.turnovers(), timetable.turnover.as_secs_f64());
     ensure!(count > SETTLING, "a run needs more than {SETTLING} turnovers");
@@ -114,7 +118,7 @@ fn flaws_of_report(out: &Path, timetable: &Timetable) -> Result<Vec<String>> {
     Ok(flaws)
 }
 
-/// The first moment at which a server's sample or its fault is missing.
+/// Describes the first moment at which a server was not measured, or not harmed, as the timetable says.
 fn first_gap(samples: &BTreeMap<u32, Vec<Line>>, timetable: &Timetable) -> Option<String> {
     timetable.samples().find_map(|(sample, due)| {
         let found = samples.get(&sample).map_or(&[][..], Vec::as_slice);
@@ -160,7 +164,8 @@ fn add_usage<'a>(
 ) -> Result<()> {
     let mut fault = "";
     for (sample, together) in samples {
-        // A sample ends its interval, and is taken just before that moment's fault.
+        // A sample belongs to the interval that ends with it. It is taken just before any fault that is
+        // due at the same moment, so that fault counts only from the next sample on.
         let index = (sample.saturating_sub(1) / SAMPLES_A_TURNOVER) as usize;
         let Some(turnover) = turnovers.get_mut(index) else { break };
         for line in together {

@@ -1,4 +1,6 @@
-//! When the servers are measured and harmed. The run follows this, and the summary checks that it did.
+//! When the servers are measured (a *sample*) and when they are harmed. Times are counted in
+//! *turnovers*, each as long as it takes to replace all of the window's edges. The run follows this
+//! timetable, and the summary checks that it did.
 
 use std::time::Duration;
 

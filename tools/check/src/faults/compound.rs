@@ -1,8 +1,9 @@
 //! Faults of several servers, in which some service may stop but no answer may be wrong.
 //!
-//! A phase that expects less service than the one before is recorded before its fault begins. A
-//! phase that requires calls to fail is recorded only after its fault has begun. So no call is
-//! judged by a condition that did not hold while it ran.
+//! Each fault records *phases*, which tell the judge what [`Service`] clients are owed from then on. A
+//! phase that expects less service than the one before is recorded before its fault begins. A phase
+//! that requires calls to fail is recorded only after its fault has begun. So no call is judged by a
+//! condition that did not hold while it ran.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -23,7 +24,8 @@ const OUTAGE: Duration = WRITE_TIMEOUT.saturating_add(Duration::from_secs(3));
 const SPELL: Duration = Duration::from_secs(4);
 /// With at least this many servers, the catalog survives losing two and can let one of them rejoin.
 const SERVERS_TO_SPARE_TWO: usize = 5;
-/// At least this many writes are acknowledged while some servers are cut off and cannot learn of them.
+/// How many more acknowledged writes [`Rig::wait_for_writes`] waits for. They are the writes that a
+/// fault then tries to make the cluster lose.
 const BAIT: usize = 40;
 const STORM_BLOWS: usize = 12;
 
@@ -81,12 +83,13 @@ impl Rig<'_> {
         Ok(())
     }
 
-    /// Writes may be refused. Reads go on, and the catalog stays well enough to let a server start.
+    /// Shrinks every disk until it is nearly full, and restarts one server. Writes may be refused. But
+    /// reads must go on, and the catalog must still be able to record that the server is up.
     pub(super) fn disk_limit(&mut self, restarted: usize) -> anyhow::Result<()> {
         self.recorder.phase("the disks are nearly full", Service::Readable);
         for machine in &self.machines {
-            // A server keeps a quarter of such a small disk free, so these sizes fall on both sides
-            // of that limit.
+            // A server refuses writes unless a quarter of such a small disk is free. The largest of
+            // these sizes leaves more than that, and the others less.
             let percent = *[100, 110, 125, 140].choose(&mut self.random).unwrap_or(&100);
             let disk_bytes = (machine.used_bytes() * percent / 100) as i64;
             machine.set(Switches { disk_bytes, ..Switches::default() })?;
@@ -102,7 +105,9 @@ impl Rig<'_> {
         Ok(())
     }
 
-    /// The minority's replicas still answer clients, from an epoch that grows old.
+    /// Cuts the catalog's leader, and in a large cluster one more server, off from the other servers.
+    /// Clients still reach both sides, so the minority's replicas go on answering from an epoch that
+    /// gets ever staler.
     pub(super) fn split(&mut self) {
         let leader = self.victim(true);
         let mut minority = vec![leader];
@@ -121,8 +126,10 @@ impl Rig<'_> {
     }
 
     pub(super) fn no_catalog(&mut self) {
-        // A client that was told of an epoch which never reached the replicas rightly fails to read.
-        // So this cut falls between writes; in a split, or a storm, it falls among them.
+        // Reads must succeed in this phase. But if a write were committed just before the cut, its
+        // client could know of an epoch that never reaches the replicas, and its reads would rightly
+        // fail. So writes are paused while the links are cut. `split` and `storm` cover cuts in the
+        // middle of writes.
         let pause = self.recorder.hold_writes();
         sleep(SPELL / 2);
         self.recorder.phase("cutting", Service::Unknown);
@@ -163,8 +170,8 @@ impl Rig<'_> {
         } else {
             machine.roll_back()?
         };
-        // Drop what the dead servers had sent during the cut, or it would arrive late and reveal
-        // the writes.
+        // Drop what the dead servers had sent during the cut. Otherwise it would arrive late, and tell
+        // the `ignorant` servers of the writes.
         self.network.reset_connections();
         sleep(IN_FLIGHT);
         let disk = if wiped { "an empty" } else { "an old" };
@@ -174,15 +181,16 @@ impl Rig<'_> {
         self.cluster.restart(forgetful)?;
         self.network.heal();
         sleep(OUTAGE);
-        // The phase continues while the dead servers return, so calls that waited must still not
-        // get old data.
+        // No new phase is recorded before the caller restarts the dead servers. So a call that is still
+        // waiting then is judged by this phase too, and must not get an epoch from before the writes.
         Ok(())
     }
 
     pub(super) fn storm(&mut self) -> anyhow::Result<()> {
         self.recorder.phase("any server", Service::Unknown);
         let count = self.servers().len();
-        // One disk at most may forget, since two could take a write's only copies with them.
+        // At most one step of the storm wipes or rolls back a disk. An acknowledged write may be on
+        // only two disks, so it could be lost for good if two were harmed.
         let amnesia = self.random.random_range(0..2 * STORM_BLOWS);
         for planned in 0..STORM_BLOWS {
             let id = self.random.random_range(0..count);
@@ -230,7 +238,8 @@ impl Rig<'_> {
         self.network.set(move |from, to| links[index(from) * hosts + index(to)]);
     }
 
-    /// The two servers with which this one shares one of its partitions, in either order.
+    /// Picks one of this server's partitions at random, and returns the servers of its other two
+    /// replicas in random order.
     fn peers_of(&mut self, id: usize) -> [usize; 2] {
         let held = self.status.placement.iter().filter(|held| held.contains(&id));
         let held = held.choose(&mut self.random).into_iter().flatten().copied();

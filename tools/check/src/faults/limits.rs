@@ -19,7 +19,8 @@ const READERS: usize = 600;
 const STAY: Duration = Duration::from_secs(4);
 
 impl Rig<'_> {
-    /// Full service is owed throughout.
+    /// Opens more connections to every server than it may have descriptors, and holds them for a while.
+    /// The load's own reads and writes must go on as usual throughout.
     pub(super) fn crowd(&mut self) -> anyhow::Result<()> {
         self.recorder.phase("a crowd on every server", Service::Full);
         let most = getrlimit(Resource::Nofile).maximum;

@@ -11,7 +11,8 @@ use shoal_injector::{MemoryLimit, private_bytes};
 use super::Rig;
 use crate::record::Service;
 
-/// How far the limit lies above what the server was using. At the low end, no row stays in memory.
+/// How far the limit lies above what the server was using. At the low end of this range, the server has
+/// to read all rows from disk.
 const ROOM_BYTES: Range<u64> = 32 << 20..128 << 20;
 /// How long the server misses writes, and how long it then serves under the limit.
 const STAY: Duration = Duration::from_secs(3);

@@ -1,8 +1,8 @@
 //! The faults that are injected into the servers.
 //!
 //! Each fault begins on a healthy cluster, lasts some seconds, and is undone. Then the cluster must
-//! become healthy again by itself. This module says what each fault consists of, and
-//! [`shoal_injector`] causes it. Only those of its means are used that need no root.
+//! become healthy again by itself. This module says what each fault consists of, and [`shoal_injector`]
+//! causes it. Only the parts of the injector that need no root are used.
 
 mod compound;
 mod limits;
@@ -47,9 +47,9 @@ pub enum Fault {
     CutFromServers,
     /// Nothing reaches one server, but what it sends still arrives.
     CutInbound,
-    /// One server hears all, and is not heard.
+    /// Everything reaches one server, but nothing that it sends arrives.
     CutOutbound,
-    /// One server's links delay, lose and reset.
+    /// One server's links delay and lose packets, and reset connections.
     LossAndDelay,
     /// One server falls silent, and returns without what it had not synced.
     PowerLoss,
@@ -73,13 +73,13 @@ pub enum Fault {
     NoThreads,
     /// One server can open no file or socket.
     NoDescriptors,
-    /// Look-ups of one server's name get no reply, and every connection has to be made again.
+    /// Look-ups of one server's host name get no reply, and every connection has to be made again.
     SilentName,
     /// One server misses writes, and catches up under a tight limit on its memory.
     MemoryLimit,
-    /// One server is drained, and added again.
+    /// One server's replicas are moved to others by an operator, and it is then added again.
     Drain,
-    /// One server dies, is rebuilt elsewhere, and returns.
+    /// One server dies, its replicas are rebuilt on others, and it returns.
     Replace,
     /// Every server loses power at once.
     PowerLossAll,
@@ -95,19 +95,22 @@ pub enum Fault {
     Split,
     /// No server reaches any other, while clients reach all.
     NoCatalog,
-    /// Of the two replicas that saved some writes, one dies and the other forgets them.
+    /// Of the two replicas that saved some writes, one dies and the other returns with an old or empty
+    /// disk.
     Trap,
-    /// Of the members that saved some catalog entries, one forgets them and the others die.
+    /// Of the catalog's members that saved some entries, one returns with an old or empty disk and the
+    /// others die.
     CatalogTrap,
     /// Kills, pauses, power losses, cuts, failed fsyncs and one lost disk, one on top of another.
     Storm,
-    /// A storm, while a server is being drained.
+    /// The faults of `Storm`, while one server's replicas are being moved to others.
     DrainInStorm,
     /// Every data folder is replaced with an earlier copy.
     FoldersPutBack,
     /// Every disk is replaced with an earlier image, which the servers cannot tell from a restart.
     ImagesPutBack,
-    /// The same, but a majority of the catalog's members have lost its files, and `shoal restore` is run.
+    /// Every disk is replaced with an earlier image, a majority of the catalog's members lose their
+    /// catalog files, and `shoal restore` is run.
     Restore,
 }
 
@@ -122,7 +125,8 @@ impl Fault {
     /// Every kind.
     pub const ALL: &[Self] = Self::VARIANTS;
 
-    /// Faults of one server come first in the list.
+    /// Whether the fault hits a single server. Those are the variants that are declared before
+    /// `PowerLossAll`.
     fn hits_one(self) -> bool {
         self < Self::PowerLossAll
     }
@@ -138,8 +142,9 @@ pub fn deal(kinds: &[Fault], count: usize, random: &mut impl Rng) -> Vec<Planned
 }
 
 impl Rig<'_> {
-    /// Inflicts one fault, undoes it, and waits for the cluster to heal. A restore is only prepared: the
-    /// caller stops the load, and then passes it to [`Rig::restore`].
+    /// Inflicts one fault, undoes it, and waits for the cluster to heal. For a fault that puts old
+    /// disks back, this only takes the copies and returns a [`PendingRestore`]. The caller stops the
+    /// load, and then passes that to [`Rig::restore`].
     pub fn inflict(
         &mut self,
         PlannedFault { fault, on_leader }: PlannedFault,

@@ -10,7 +10,8 @@ use crate::record::Service;
 const REPLICAS: usize = 3;
 
 impl Rig<'_> {
-    /// Empties a running server and lets it fill again, in calm or in a storm.
+    /// Moves every replica off a running server, and then adds the server again. If `stormy`, random
+    /// faults hit all servers while the replicas move.
     pub(super) fn drain(&mut self, id: usize, stormy: bool) -> anyhow::Result<()> {
         self.recorder.phase(&format!("server {id} is drained"), Service::Full);
         let server = ServerId(id as u32);
@@ -32,7 +33,8 @@ impl Rig<'_> {
         self.wait_until("a server to be added", |rig| rig.admin.add(&address).is_ok())
     }
 
-    /// Kills a server and has it rebuilt elsewhere. It returns later, with replicas no longer its own.
+    /// Kills a server and has its replicas rebuilt on others. It is restarted afterwards, with files of
+    /// replicas that it no longer holds.
     pub(super) fn replace(&mut self, id: usize) -> anyhow::Result<()> {
         self.recorder.phase(&format!("server {id} is dead, and replaced"), Service::Full);
         let server = ServerId(id as u32);

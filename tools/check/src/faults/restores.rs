@@ -1,8 +1,8 @@
 //! Faults that take the whole cluster back in time, and so end one history and begin another.
 //!
-//! The disks are copied while the load runs, and the load then writes what will be lost. Once it has
-//! stopped, the copies are put back. One server that is not a catalog member keeps its disk and its
-//! process, and has to find out for itself that its epochs are gone.
+//! The disks are copied while the load runs. The load then goes on writing, and those writes will be
+//! lost. Once it has stopped, the copies are put back. If some server is not a catalog member, one such
+//! server keeps its disk and its process, and has to find out for itself that its epochs are gone.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -16,7 +16,8 @@ use shoal_types::Epoch;
 use super::{Fault, Rig};
 use crate::record::Service;
 
-/// The longest that the load goes on after the copy. Checkpoints then hold some of the lost epochs.
+/// The longest that the load goes on after the disks are copied. It is long enough for some of the
+/// epochs that will be lost to reach a checkpoint.
 const LOST_SPELL: Duration = Duration::from_secs(8);
 
 /// A restore whose copies have been taken.
@@ -28,7 +29,8 @@ pub struct PendingRestore {
 }
 
 impl PendingRestore {
-    /// Whether the cluster knows of the restore, so that the history's name must change.
+    /// Whether the cluster can tell that it was restored, and so must give its history a new name. It
+    /// cannot if whole disk images were put back, which looks like a restart.
     pub fn is_known(self) -> bool {
         self.fault != Fault::ImagesPutBack
     }

@@ -30,7 +30,8 @@ pub struct Rig<'a> {
     pub(super) network: Network,
     pub(super) recorder: &'a Recorder,
     pub(super) random: StdRng,
-    /// As of when the cluster was last healthy.
+    /// The catalog's leader and members and the placement of replicas, as they were when the cluster
+    /// was last healthy.
     pub(super) status: Status,
     pub(super) admin: Admin,
 }
@@ -46,12 +47,13 @@ impl<'a> Rig<'a> {
         Ok(Self { cluster, machines, network, recorder, random, status, admin })
     }
 
-    /// What clients connect to.
+    /// The servers' addresses, as a client takes them.
     pub fn address(&self) -> &str {
         self.cluster.address()
     }
 
-    /// Waits for health, and keeps a copy of each disk, so that a rollback can go a long way back.
+    /// Waits until the cluster is healthy, and copies each disk, so that a later rollback can go a long
+    /// way back.
     pub fn prepare(&mut self) -> anyhow::Result<()> {
         self.wait_until_healthy()?;
         self.servers().try_for_each(|id| self.back_up(id))?;
@@ -97,13 +99,13 @@ impl<'a> Rig<'a> {
         0..self.machines.len()
     }
 
-    /// The catalog's leader, or any other server.
+    /// Picks a server to harm: the catalog's leader if `leader` is set, and otherwise any other.
     pub(super) fn victim(&mut self, leader: bool) -> usize {
         let fits = |id: &usize| leader == (Some(*id) == self.status.leader);
         self.servers().filter(fits).choose(&mut self.random).unwrap_or_default()
     }
 
-    /// Cuts these servers from everyone, and makes all other links sound.
+    /// Cuts these servers off from all other servers and from the clients, and repairs all other links.
     pub(super) fn cut_off(&self, servers: &[usize]) {
         let hosts: Vec<_> = servers.iter().copied().map(Host::Server).collect();
         self.network.spoil(Link::Cut, move |from, to| hosts.contains(&from) || hosts.contains(&to));
@@ -122,7 +124,8 @@ impl<'a> Rig<'a> {
         result
     }
 
-    /// Waits until `done`, starting again any server that stops by itself, which is an incident.
+    /// Waits until `done` returns true. A server that exits by itself meanwhile is recorded as an
+    /// incident, and restarted.
     pub(super) fn wait_until(
         &mut self,
         what: &str,

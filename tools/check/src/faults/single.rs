@@ -11,10 +11,11 @@ use shoal_injector::{Host, Link, Switches};
 use super::{Fault, Rig};
 use crate::record::Service;
 
-/// The length of most faults. It is longer than writes may stall, so the cluster must work around
-/// the fault.
+/// The length of most faults. It is longer than writes are allowed to stall, so the cluster cannot just
+/// wait for the server to come back.
 const LONG_MS: Range<u64> = 3500..5000;
-/// The length of the other faults, which end before anyone has given up on the server.
+/// The length of the other faults, which end before the cluster or its clients treat the server as
+/// down.
 const BRIEF_MS: Range<u64> = 0..1200;
 const BRIEF_SHARE: f64 = 0.25;
 

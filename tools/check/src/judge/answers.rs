@@ -10,13 +10,15 @@ use super::model::Model;
 use super::{Case, Promise};
 use crate::record::{Answer, At, Failure, Kind, Question, Read};
 
-/// A wrong batch is compared with this many epochs on either side, to say where it came from.
+/// A wrong batch is compared with the oracle's batches for this many epochs on either side, so that the
+/// report can say if it belongs to another epoch.
 const NEARBY_EPOCHS: u64 = 100;
-/// Only this many wrong batches are explained, since that is slow.
+/// That comparison is slow, so it stops once this many violations have been found.
 const EXPLAINED: usize = 20;
 
 pub fn check(case: &mut Case, model: &Model) {
-    // Once a write that was never settled has begun, nobody can say what an epoch should hold.
+    // If a write's outcome is still unknown at the end, the oracle cannot know which epochs hold it. So
+    // only reads that ended before the first such write began are compared with the oracle.
     let unsettled = case.record.writes.iter().filter(|write| write.in_doubt());
     let known_until = unsettled.map(|write| write.attempts[0].call.began).min();
     for call in &case.record.overwritten {
@@ -86,8 +88,8 @@ fn compare(case: &mut Case, model: &Model, read: &Read, answer: &Answer) {
     case.report(promise, read.call.ended, format!("{} at epoch {epoch} {what}", name(read)));
 }
 
-/// The promise that an error breaks, if the error is untrue. `Unavailable` says nothing about the
-/// graph, so `service` judges whether it was allowed.
+/// The promise that a read's error breaks, if the error was not justified. `Unavailable` says nothing
+/// about the graph's contents, so the `service` module judges whether it was allowed.
 fn unjustified(case: &Case, model: &Model, read: &Read, failure: &Failure) -> Option<Promise> {
     match (&failure.kind, read.at) {
         (_, At::End) => Some(Promise::Durable),
@@ -117,13 +119,15 @@ fn unjustified(case: &Case, model: &Model, read: &Read, failure: &Failure) -> Op
     }
 }
 
-/// The newest epoch that holds any write which had been sent by then.
+/// The newest epoch that can have existed at the time `by`: the newest with a write that had been sent
+/// by then.
 fn newest_possible(case: &Case, by: Duration) -> Epoch {
     let sent = case.record.writes.iter().filter(|write| write.attempts[0].call.began < by);
     sent.filter_map(|write| Some(write.ack()?.1.epoch)).fold(Epoch::IMPORT, Epoch::max)
 }
 
-/// When the first write of any later epoch was first sent.
+/// The earliest moment at which `epoch` can have been replaced, and its retention time begun: when the
+/// first write that may be in a later epoch was first sent.
 fn replaced_no_sooner(case: &Case, epoch: Epoch) -> Duration {
     let writes = case.record.writes.iter();
     let later =

@@ -1,7 +1,8 @@
-//! Promise 9, as far as it is about clients and the names of histories.
+//! Checks two parts of promise 9 (one history): a history's name changes with a restore and only then,
+//! and a client that saw epochs which the restore lost gets no more answers.
 //!
-//! Lost data that reaches a new client is found by `answers`, since the oracle of a record that
-//! follows a restore knows only the writes that the restore kept.
+//! The `answers` module catches lost data that reaches a new client, since after a restore the oracle
+//! knows only the writes that the restore kept.
 
 use super::{Case, Promise};
 

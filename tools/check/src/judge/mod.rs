@@ -1,9 +1,10 @@
-//! Checks a record against each promise.
+//! Checks a [`Record`] of every call and fault against each promise.
 //!
-//! The acknowledged writes, in the order of their positions, determine what every epoch must hold.
-//! From that the oracle, which shares no code with the service, computes what every batch must be.
-//! A write that was refused is left out, so it is caught if it ever appears. The other checks are
-//! about time: which call had ended before which began, and which faults were active meanwhile.
+//! Each acknowledgement gives the write's *position* in the order of all writes. The acknowledged
+//! writes, in that order, determine what every epoch must hold. From that the oracle, which shares no
+//! code with the service, computes what every batch must be. A write that was refused is left out, so
+//! it is caught if it ever appears. The other checks are about time: which call had ended before which
+//! began, and which faults were active meanwhile.
 
 mod answers;
 mod history;
@@ -64,7 +65,7 @@ pub enum Promise {
 /// One broken promise.
 #[derive(Clone, Debug, Serialize)]
 pub struct Violation {
-    /// Which.
+    /// The promise that was broken.
     pub promise: Promise,
     /// When, in seconds since the recording began.
     pub at_s: f64,
@@ -74,7 +75,7 @@ pub struct Violation {
     pub what: String,
 }
 
-/// How much was checked, and how near the limits it came.
+/// How much was checked, and how near the cluster came to its time limits.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Figures {
     /// Reads that were answered, and compared with the oracle.
@@ -97,14 +98,15 @@ pub struct Figures {
     pub longest_write_stall_s: f64,
     /// With at most one server faulty, the greatest lag.
     pub greatest_lag_s: f64,
-    /// The longest that the checker itself was kept waiting for a core. It excuses nothing.
+    /// The longest that the checker itself had to wait for a core. It shows whether the machine was
+    /// overloaded, but no time limit is extended by it.
     pub own_delay_s: f64,
 }
 
 /// What [`judge`] found.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Verdict {
-    /// In the order of time. None, if every promise was kept.
+    /// The violations in order of time. Empty if every promise was kept.
     pub violations: Vec<Violation>,
     /// What was checked.
     pub figures: Figures,
@@ -143,7 +145,7 @@ pub fn judge(record: &Record, slack: Duration) -> anyhow::Result<Verdict> {
 }
 
 impl Figures {
-    /// Takes in another run's.
+    /// Adds another run's counts to these, and keeps the greater of each maximum.
     pub fn add(&mut self, other: &Self) {
         self.reads_checked += other.reads_checked;
         self.rows_from_cache += other.rows_from_cache;

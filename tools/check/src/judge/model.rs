@@ -1,4 +1,4 @@
-//! The graph that the import and the acknowledged writes make, with times or without.
+//! Builds the oracle's model of the graph from the import and the acknowledged writes.
 
 use shoal_oracle::timed::{self, Refused};
 use shoal_oracle::{History, Oracle, Rules};
@@ -9,7 +9,7 @@ use super::{Case, Promise};
 use crate::record::{Ack, Call, Contents, Question, Record, TimeRules, Write};
 use crate::timed::{Columns, TIMELINE};
 
-/// One of the two oracles.
+/// The oracle for a graph without times, or the one for a graph with them.
 pub enum Model {
     Plain(Box<Oracle>),
     Timed(Box<timed::Oracle>),
@@ -22,7 +22,8 @@ pub fn build(case: &mut Case) -> anyhow::Result<Model> {
     })
 }
 
-/// In the order of their positions.
+/// The acknowledged writes, in the order in which they were committed, each with its first
+/// acknowledgement.
 fn acknowledged(record: &Record) -> Vec<((Call, Ack), &Write)> {
     let mut acks: Vec<_> =
         record.writes.iter().filter_map(|write| Some((write.ack()?, write))).collect();
@@ -77,7 +78,7 @@ fn with_times(
 }
 
 impl Model {
-    /// What a question should get at an epoch.
+    /// The batch that a read should get at an epoch.
     pub fn sample(&self, question: &Question, epoch: u64) -> Result<timed::Batch, Refused> {
         let Question { seeds, fanouts, seed, past, .. } = question;
         match self {
@@ -95,7 +96,8 @@ impl Model {
                     seed: *seed,
                     input_time: &past.input_time,
                     just_before: past.just_before,
-                    // Rows alone reach no further back than their own times.
+                    // A read of rows alone needs no edges from before its time. A window of zero says
+                    // so, and the oracle then refuses the read only if that time itself has expired.
                     time_window: if fanouts.is_empty() { Some(0) } else { past.time_window },
                     last: past.last,
                     disjoint: false,
@@ -105,7 +107,8 @@ impl Model {
         }
     }
 
-    /// The digests, of the structure and of the whole, that a question has at an epoch.
+    /// Two digests of the batch that a read should get at an epoch: one without its rows, and one of
+    /// all that was asked for.
     pub fn digests(&self, question: &Question, epoch: u64) -> Result<(u64, u64), Refused> {
         let digest = |batch: &timed::Batch| match self {
             Self::Timed(_) if !question.fanouts.is_empty() => batch.digest().0,
@@ -118,7 +121,8 @@ impl Model {
         Ok((structure, if question.features { whole } else { structure }))
     }
 
-    /// Whether a question names this node, and an epoch lacks it or lacked it at the time in question.
+    /// Whether `id` is one of a read's seeds, and does not exist at `epoch`. For a read as of a time,
+    /// it is enough that the node did not exist at its seed's time.
     pub fn lacks(&self, question: &Question, id: i64, epoch: u64) -> bool {
         let mut places = (0..question.seeds.len()).filter(|&at| question.seeds[at] == id);
         places.any(|at| match self {

@@ -1,4 +1,5 @@
-//! What can be checked from epochs and positions alone: promise 3, and the order in promise 6.
+//! The checks that need no oracle, only each call's times and the epoch and position that it returned:
+//! that reads go forward and are fresh (promise 3), and that writes have one order (promise 6).
 
 use super::timeline::{HighWater, acknowledged};
 use super::{Case, Promise};
@@ -15,7 +16,8 @@ pub fn check(case: &mut Case) {
 /// Checks that every attempt of a write got the same outcome.
 fn one_outcome(case: &mut Case, write: &Write) {
     let (key, first) = (&write.key, write.ack().map(|(_, ack)| ack));
-    // A write that a restore kept was counted in the record before.
+    // After a restore, a record begins with the earlier writes that survived. The previous record has
+    // counted those already.
     let began = case.record.phases.first().map(|phase| phase.began).unwrap_or_default();
     let is_new = write.ack().is_some_and(|(call, _)| call.ended >= began);
     case.verdict.figures.writes_acknowledged += u64::from(is_new);
@@ -41,7 +43,8 @@ fn one_outcome(case: &mut Case, write: &Write) {
     }
 }
 
-/// Positions are distinct, agree with epochs, and agree with real time.
+/// Checks that no two writes have the same position, that a later position never has an earlier epoch,
+/// and that a write comes after every write that was acknowledged before it began.
 fn one_order(case: &mut Case) {
     let writes = case.record.writes.iter();
     let mut acks: Vec<_> = writes.filter_map(|write| Some((write.ack()?, write))).collect();

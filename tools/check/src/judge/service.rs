@@ -13,9 +13,9 @@ use crate::record::{
     Answer, At, Attempt, Call, Failure, Import, Kind, Phase, Read, Service, Write,
 };
 
-/// With one server faulty, a writer is answered again within this time.
+/// With at most one server faulty, a writer may go this long without an answer.
 const WRITE_STALL: Duration = Duration::from_secs(3);
-/// How late after its deadline a call may return, for the waking of its thread.
+/// How long after its deadline a call may return, since its thread needs time to wake.
 const OVERRUN: Duration = Duration::from_millis(500);
 
 pub fn check(case: &mut Case, oracle: &Model) {
@@ -95,14 +95,16 @@ fn failed(case: &mut Case, phase: &Phase, read: &Read, failure: &Failure) {
     let owed = match &phase.service {
         Service::Full => true,
         Service::ReadOnly | Service::Readable => newest,
-        // A pin's name is looked up in the catalog, before any partition is touched.
+        // A read at a pinned epoch first asks the catalog for that epoch. Without a catalog it may
+        // therefore fail before it touches any partition, and its error names none.
         Service::Without { catalog: false, .. }
             if named.is_empty() && matches!(read.at, At::Pin(_)) =>
         {
             false
         }
         Service::Without { lost, .. } => {
-            // Where a draw leads is not known without its epoch, so only a read of rows is surely spared.
+            // A failed read has no epoch, so the oracle cannot say which partitions its sampling would
+            // have reached. Only a read of rows alone can be known to avoid the lost partitions.
             let spared = read.question.fanouts.is_empty()
                 && seeds.iter().all(|&id| case.record.import.spares(id, lost));
             if !spared {
@@ -118,7 +120,8 @@ fn failed(case: &mut Case, phase: &Phase, read: &Read, failure: &Failure) {
     }
 }
 
-/// A call that touched one of `lost` has failed, and must say which.
+/// Checks the error of a call that may have needed one of the `lost` partitions. It must name at least
+/// one of them.
 fn refused(
     case: &mut Case,
     call: Call,
@@ -170,7 +173,9 @@ fn written(case: &mut Case, write: &Write, attempt: &Attempt) {
     }
 }
 
-/// A stall lasts from a writer's call until it, or a later one of that writer's, is settled.
+/// Checks that no writer stalled for too long while full service was owed. A stall begins with a
+/// writer's call, and ends when that call or a later one by the same writer gets an acknowledgement or
+/// a definite refusal.
 fn stalls(case: &mut Case) {
     let mut by_writer: BTreeMap<usize, Vec<&Attempt>> = BTreeMap::new();
     for write in &case.record.writes {

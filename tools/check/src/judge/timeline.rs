@@ -8,7 +8,7 @@ use shoal_types::Epoch;
 use crate::Record;
 use crate::record::{At, Call, Phase, Service, Write};
 
-/// The greatest of the values noted before a moment.
+/// A running maximum of timed values, which gives the greatest value before any moment.
 pub struct HighWater<T>(Vec<(Duration, T)>);
 
 impl<T: Copy + Ord> HighWater<T> {
@@ -28,7 +28,8 @@ impl<T: Copy + Ord> HighWater<T> {
 
 pub struct Timeline<'a> {
     phases: &'a [Phase],
-    /// By client: the epochs that it read, or had a write acknowledged in.
+    /// For each client, the newest epoch that it had read or had a write acknowledged in, at any
+    /// moment.
     seen: HashMap<usize, HighWater<Epoch>>,
 }
 

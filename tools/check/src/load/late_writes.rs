@@ -1,9 +1,9 @@
-//! The thread that checks for late writes into a batch's array by servers on the same host.
+//! Checks that a server on the client's host never writes into an array after the user has got it.
 //!
-//! Only large answers are written in place, so it asks for a few rows many times over. A server
-//! that was frozen halfway could wake and go on writing into an array that now belongs to the user.
-//! So this thread overwrites what it gets, keeps it for a while, and checks that it has not
-//! changed.
+//! Such a server copies rows straight into the array. If it were frozen halfway, it could wake and go
+//! on copying after the client had got the rows elsewhere and returned. So this thread overwrites each
+//! array that it gets, keeps it for a while, and checks that it has not changed. Only large answers are
+//! copied in that way, so it asks for a few rows many times over.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,7 +20,8 @@ const PAUSE: Duration = Duration::from_millis(20);
 const SCRIBBLE: u8 = 0xa5;
 /// The number of answers that are kept, which covers more time than any server is frozen for.
 const KEPT: usize = 64;
-/// One answer in this many is kept, besides every answer for which a call was abandoned.
+/// Every answer for which the client asked a second replica is kept. Any other is kept with a
+/// probability of one over this.
 const KEEP_ONE_IN: u32 = 10;
 
 pub fn run(load: &Load, thread: usize, Numbered { number, client }: &Numbered) {
@@ -39,7 +40,9 @@ pub fn run(load: &Load, thread: usize, Numbered { number, client }: &Numbered) {
             load.recorder.time(*number, READ_TIMEOUT, || client.features(&ids, &Call::default()));
         let question = Question { seeds, fanouts: Vec::new(), seed: 0, features: true, past: None };
         let outcome = rows.map_err(Into::into).map(|mut rows| {
-            // If the copies differ, all are digested, which no oracle will agree with.
+            // The answer should be many copies of the same rows, and only the first copy is digested.
+            // If the copies differ, the whole answer is digested, so that the oracle reports it as
+            // wrong.
             let first = rows
                 .x
                 .get(..copy_bytes)

@@ -1,9 +1,10 @@
 //! Readers and writers on real clients, each call of which is recorded.
 //!
-//! The load is designed to find bugs rather than to be heavy. Clients differ in their caches. Most
-//! are shared by readers and a writer, as promise 3 allows. Some are replaced every few calls, and
-//! so have seen no epoch that would protect them from a replica that has lost writes. A few hot
-//! rows are read and rewritten all the time.
+//! The load is designed to find bugs rather than to be heavy. Clients differ in their caches. Most are
+//! shared by readers and a writer, which tests that a client never goes back to an older epoch,
+//! whichever thread saw the newer one. Some are replaced every few calls. A new client has seen no
+//! epoch yet, so it would accept an old one from a replica that has lost writes. A few hot rows are
+//! read and rewritten all the time.
 
 mod late_writes;
 mod nodes;
@@ -53,11 +54,12 @@ struct Numbered {
 /// What one run of the load leaves for the next, which follows a restore.
 #[derive(Default)]
 pub struct Earlier {
-    /// How many runs there have been. It keeps their keys, rows and new nodes apart.
+    /// How many runs there have been. It goes into each write's key, rows and new ids, so that no two
+    /// runs make the same write.
     runs: u64,
-    /// The time that their writes reached.
+    /// In a graph with times, the time that the earlier runs' writes reached.
     now: Option<i64>,
-    /// The last one's clients.
+    /// The clients of the previous run, which have seen epochs that the restore has lost.
     clients: Vec<Numbered>,
 }
 
@@ -92,8 +94,8 @@ impl Load<'_> {
     }
 }
 
-/// Runs the load for as long as `meanwhile` does. Then settles every write that is in doubt, and reads
-/// the whole graph.
+/// Runs the load until `meanwhile` returns. Then sends each write whose outcome is unknown again until
+/// it is known, and reads the whole graph.
 pub fn run(
     address: &str,
     import: &Import,
@@ -140,7 +142,8 @@ pub fn run(
         meanwhile();
         load.stopping.store(true, Ordering::Relaxed);
     });
-    // Between them, these clients have been told of every write.
+    // Every write was acknowledged to one of these clients, and a client never reads an older epoch
+    // than it has seen. So one of these reads sees the final epoch, with every write.
     shared.iter().for_each(|client| Reader::new(load, 0, Some(client.clone()), pinned).sweep());
     let now = Some(load.now.load(Ordering::Relaxed));
     Ok(Earlier { runs: earlier.runs + 1, now, clients: shared.to_vec() })
@@ -153,8 +156,9 @@ fn pin(client: &Client) -> Result<Epoch, Error> {
     Ok(snapshot.epoch())
 }
 
-/// Whether a thread keeps to the partitions that have a majority, while some have none. Otherwise all
-/// would soon be waiting out their deadlines, and nothing would show that the rest goes on.
+/// Whether a thread is *careful*, which means that it uses only the partitions that have a majority
+/// while others have none. Without such threads, all would soon be waiting for their deadlines, and
+/// nothing would show that the other partitions still work.
 fn is_careful(thread: usize) -> bool {
     thread.is_multiple_of(4)
 }

@@ -7,16 +7,17 @@ use shoal_types::PartitionId;
 
 use crate::record::Import;
 
-/// This many nodes get half of all reads and writes, so that caches hold them while they are
-/// rewritten.
+/// The first this many imported nodes are *hot*. They get half of all reads and writes, so that caches
+/// hold their rows while they are rewritten.
 const HOT: usize = 64;
-/// This many of the nodes that writes made are new enough for some replica not to know them yet.
+/// Some calls pick among this many of the most recently created nodes, which a replica may not know of
+/// yet.
 const RECENT: usize = 16;
 
 pub struct Nodes<'a> {
     pub import: &'a Import,
     imported: Vec<i64>,
-    /// Made by acknowledged writes, oldest first.
+    /// The nodes that acknowledged writes have created, oldest first.
     written: RwLock<Vec<i64>>,
 }
 
@@ -25,7 +26,8 @@ impl<'a> Nodes<'a> {
         Ok(Self { import, imported: import.contents()?.ids, written: RwLock::default() })
     }
 
-    /// Learns of the node, if any, that an acknowledged write of these rows made. It comes last.
+    /// Records the node that an acknowledged write created, if it created one. `ids` are the nodes that
+    /// the write gave rows, and a new node is always the last of them.
     pub fn add(&self, ids: &[i64]) {
         let mut written = self.written.write();
         let is_new = |id: &&i64| !self.import.owners.contains_key(id) && !written.contains(id);
@@ -66,7 +68,8 @@ impl<'a> Nodes<'a> {
         ids
     }
 
-    /// A hot node that touches none of `lost`, if there are any to avoid and there is such a node.
+    /// A hot node that can be read or written without any of the `lost` partitions. Returns `None` if
+    /// there is no such node, or if `lost` is empty.
     pub fn spared(&self, lost: &[PartitionId], random: &mut impl Rng) -> Option<i64> {
         let spared = |id: &i64| !lost.is_empty() && self.import.spares(*id, lost);
         self.imported[..HOT].iter().copied().filter(spared).choose(random)

@@ -1,6 +1,8 @@
-//! Clients that saw epochs which a restore has since lost. No call of theirs may be answered.
+//! Keeps calling through the clients that saw epochs which a restore has since lost. No call of theirs
+//! may be answered.
 //!
-//! They also keep the host's shared caches alive, full of lost rows, for the new clients to find.
+//! These clients also keep the host's shared caches alive, with rows from the lost epochs in them. That
+//! tests that the new clients do not use such rows.
 
 use std::time::Duration;
 

@@ -1,8 +1,9 @@
 //! The thread that looks for answers from replicas that have lost writes.
 //!
-//! Such a replica can mislead only a client that has seen nothing newer, and only until its own
-//! epoch has expired. Ordinary readers spend that time waiting for their deadlines. This thread
-//! uses a new client for each call, asks only the partitions at risk, and gives up at once.
+//! A client refuses an epoch older than one it has seen, so only a new client can be misled by such a
+//! replica, and only until the replica's old epoch has expired. Ordinary readers spend that time
+//! waiting for their deadlines. This thread uses a new client for each call, asks only the partitions
+//! at risk, and has a short timeout.
 
 use std::time::Duration;
 

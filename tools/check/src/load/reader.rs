@@ -18,7 +18,8 @@ use super::{Load, Numbered, PIN, READ_TIMEOUT, SMALL_CACHE, is_careful};
 use crate::record::{Answer, At, Past, Question, Read};
 
 const MAX_PAUSE: Duration = Duration::from_millis(30);
-/// This many answers are remembered, to be asked for again. The oldest have expired by then.
+/// This many reads are remembered, to be repeated at the epoch that they got. The number is large
+/// enough that the oldest of those epochs have expired, which tests that error too.
 const REMEMBERED: usize = 400;
 /// A reader with no client of its own makes a new one after about this many reads.
 const NEWCOMER_READS: u32 = 20;
@@ -63,7 +64,7 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Reads every list and every row, or up to the first failure.
+    /// Reads every neighbor list and every row of the graph. It stops at the first failure.
     pub fn sweep(mut self) {
         for seeds in self.load.nodes.all().chunks(SWEEP_NODES) {
             let question = Question {
@@ -105,13 +106,14 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// In a graph with times, turns half of the new questions into ones about the past.
+    /// In a graph with times, turns half of the new reads into reads as of a past time.
     fn about_the_past(&mut self, at: At, mut question: Question) -> (At, Question) {
         let (Some(rules), random) = (self.load.nodes.import.time, &mut self.random) else {
             return (at, question);
         };
         if matches!(at, At::Epoch(_)) {
-            // A batch about the past replays without a pin.
+            // This repeats an earlier read. One as of a past time can be replayed without naming its
+            // epoch, so half of those are repeated at the newest epoch.
             return (
                 if question.past.is_some() && random.random() { At::Newest } else { at },
                 question,
@@ -120,7 +122,8 @@ impl<'a> Reader<'a> {
         if random.random() {
             return (at, question);
         }
-        // Times are near the clock, where writes are landing, or anywhere back to beyond the horizon.
+        // How far back the times reach varies widely. Some are near the graph's clock, where writes are
+        // arriving, and some are so old that they have expired.
         let (now, reach) = (self.load.now.load(Ordering::Relaxed), 1 << random.random_range(3..12));
         question.seeds.extend_from_within(..question.seeds.len() / 2);
         let time = |_| now + 2 - random.random_range(0..reach);
@@ -134,7 +137,8 @@ impl<'a> Reader<'a> {
         (at, Question { past: Some(past), ..question })
     }
 
-    /// Makes one read and records it. Connecting, and taking a snapshot, have a timeout each.
+    /// Makes one read and records it. The time allowed is one timeout for the read, plus one each for
+    /// connecting and for taking a snapshot if it has to do those.
     fn read(&mut self, at: At, question: &Question) -> Option<Epoch> {
         let (load, looks_back) = (self.load, matches!(at, At::Epoch(_) | At::Pin(_)));
         let timeout = READ_TIMEOUT * (1 + u32::from(looks_back) + u32::from(self.client.is_none()));
@@ -210,7 +214,8 @@ fn with_edge_data(answer: Answer, batch: &Batch, past: Option<&Past>) -> Answer 
     Answer { structure: add(answer.structure), whole: add(answer.whole), too_late_by, ..answer }
 }
 
-/// Rows are digested as a batch of no hops. `x` is theirs, or the part of it that answers `question`.
+/// Summarizes a read of rows alone, which is digested as a batch without hops. `x` is `rows.x`, or the
+/// part of it that answers `question`.
 pub fn summary_of_rows(question: &Question, rows: &Rows, x: &[u8]) -> Answer {
     let (n_id, num_sampled_nodes) = (&question.seeds, &[question.seeds.len()]);
     let parts = Parts { n_id, edge_index: &[], x, num_sampled_nodes, num_sampled_edges: &[] };

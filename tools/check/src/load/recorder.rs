@@ -1,4 +1,5 @@
-//! Where the load and the faults note what happens, and what little they tell each other.
+//! Collects the record, to which both the load and the faults add. It also carries the few signals
+//! between the two, such as which partitions to avoid and when to pause writes.
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -26,7 +27,8 @@ pub struct Recorder {
     clients: AtomicUsize,
     acknowledged: AtomicUsize,
     avoided: Mutex<Vec<PartitionId>>,
-    /// Shared by writers while they write.
+    /// Each writer holds this for reading during a write, so a fault can pause all writes by locking
+    /// it.
     writing: RwLock<()>,
 }
 
@@ -50,7 +52,7 @@ impl Recorder {
         }
     }
 
-    /// Every id that a write has tried to give a row, once.
+    /// The distinct ids to which any write has tried to give a row.
     pub fn written_ids(&self) -> Vec<i64> {
         let writes = self.writes.lock();
         let ids = writes.iter().flat_map(|write| write.contents.ids.iter().copied());
@@ -75,14 +77,16 @@ impl Recorder {
         }
     }
 
-    /// Begins the record that follows `before`, in a cluster that goes back to `epoch`. If the restore
-    /// `is_known` to the cluster, the history must get another name.
+    /// Begins the record that follows `before`, in a cluster that is restored to `epoch`. It starts
+    /// with the writes that the restore keeps. `is_known` says whether the cluster can tell that it was
+    /// restored, in which case its history must get another name.
     pub fn go_back(&self, before: &Record, epoch: Epoch, is_known: bool) {
         let kept =
             before.writes.iter().filter(|it| it.ack().is_some_and(|(_, ack)| ack.epoch <= epoch));
         let acknowledged_only = |write: &Write| {
             let first = write.attempts.iter().find(|attempt| attempt.outcome.is_ok());
-            // It may have been committed by any earlier attempt, so it counts from the first of them.
+            // Only the acknowledged attempt is kept. An earlier attempt may have been the one that
+            // committed the write, so the kept one is recorded as having begun when the first did.
             let stretch = |it: &Attempt| {
                 let began = write.attempts[0].call.began;
                 Attempt {
@@ -109,7 +113,7 @@ impl Recorder {
         self.faults.lock().push(kind);
     }
 
-    /// From now on, `service` is owed.
+    /// Begins a new phase: from now on, clients are owed `service`.
     pub fn phase(&self, detail: &str, service: Service) {
         let faults = self.faults.lock();
         let name = match faults.last() {
@@ -123,7 +127,8 @@ impl Recorder {
         self.incidents.lock().push(Incident { at: self.began.elapsed(), what });
     }
 
-    /// Asks careful threads to keep off these partitions.
+    /// Asks some of the load's threads to keep off these partitions, so that they go on testing the
+    /// others.
     pub fn avoid(&self, partitions: Vec<PartitionId>) {
         *self.avoided.lock() = partitions;
     }

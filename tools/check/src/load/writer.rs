@@ -1,7 +1,8 @@
 //! One thread's writes: of every size, some sent twice, some that must be refused.
 //!
-//! It does as `docs/writing.md` says. A write in doubt is sent again until it is settled, often through
-//! another client. One that was `Unavailable` from the start is given up, and must never show.
+//! It follows `docs/writing.md`. A write is *in doubt* if its error leaves open whether it was
+//! committed. Such a write is sent again until its outcome is known, often through another client. A
+//! write whose first attempt failed with `Unavailable` is given up, and must never appear in the graph.
 
 use std::sync::atomic::Ordering;
 use std::thread::sleep;
@@ -28,7 +29,7 @@ pub struct Writer<'a> {
     random: StdRng,
     clients: &'a [Numbered],
     writes: Vec<Write>,
-    /// Places in `writes`.
+    /// The indices in `writes` of those that are in doubt.
     in_doubt: Vec<usize>,
 }
 
@@ -63,7 +64,8 @@ impl<'a> Writer<'a> {
                 false,
             );
         }
-        // Recent writes more often than old ones, since a fault is likelier to have lost them.
+        // Pick an earlier write to send again. Recent ones are picked more often, since a fault is
+        // likelier to have lost them.
         let back = 1 << self.random.random_range(0..12);
         let earlier =
             self.writes.len().checked_sub(back).filter(|&at| self.writes[at].ack().is_some());
@@ -123,7 +125,9 @@ impl<'a> Writer<'a> {
             &self.clients[(self.number + write.attempts.len()) % self.clients.len()];
         let mut contents = write.contents.clone();
         if altered {
-            // An edge between nodes that it names already, so that nothing else is wrong with it.
+            // Change the write's contents but not its key, which must be refused. The added edge is a
+            // self-loop on a node that the write names already, so that there is no other reason to
+            // refuse it.
             let id = *contents.dst.iter().chain(&contents.ids).next().unwrap_or(&0);
             contents.src.push(id);
             contents.dst.push(id);
