@@ -1,7 +1,7 @@
 //! Measures writers that each send small writes in order, the next as soon as the last is acknowledged.
 //!
-//! `small_writes ADDRS WRITERS SECONDS` needs a cluster that holds the benchmark's graph S of seed 0,
-//! and prints one line of JSON.
+//! `small_writes ADDRS WRITERS SECONDS` needs a cluster that holds the benchmark's smallest graph (size
+//! S, generated with seed 0), and prints one line of JSON.
 
 use std::time::{Duration, Instant};
 

@@ -1,12 +1,12 @@
 //! Counts the feature bytes that a trainer's host must fetch for each batch, without a cluster.
 //!
-//! ```text
-//! cargo run --release -p shoal-bench --example traffic -- SEED
-//! ```
+//! Run it with `cargo run --release -p shoal-bench --example traffic -- SEED`.
 //!
-//! It partitions M into 64 with the real partitioner, samples batches in memory, and replays them
-//! through the real cache. M with a tenth of the seeds has the shape of L, so the bytes are printed
-//! ten times as large. There are no writes, and ids and neighbor lists are not counted.
+//! It divides the benchmark's graph of 5 million nodes (size M) into 64 partitions with the real
+//! partitioner, samples batches in memory, and replays them through the real cache. The aim is to
+//! predict the graph of 50 million nodes (size L). So a batch has a tenth of the usual seeds, and the
+//! bytes are printed ten times as large. There are no writes, and ids and neighbor lists are not
+//! counted.
 
 use anyhow::{Context, Result};
 use foldhash::{HashSet, HashSetExt};
@@ -28,7 +28,7 @@ const FANOUTS: [usize; 3] = [15, 10, 5];
 const WARM_UP: usize = 100;
 const MEASURED: usize = 100;
 
-/// The graph in memory. A node is named by its handle's index.
+/// The graph in memory. A node is identified by its handle, as a `u32`.
 struct Lists {
     schema: Schema,
     neighbors: Vec<Vec<u32>>,
@@ -40,9 +40,10 @@ struct Lists {
 enum Seeds {
     Shuffled,
     Home,
-    /// Each batch from another community of the home partition.
+    /// Each batch's seeds come from one community of the trainer's partition, chosen anew each time.
     Community,
-    /// Every batch from the same few communities, which make an eighth of the home partition.
+    /// Every batch's seeds come from the same few communities, which make an eighth of the trainer's
+    /// partition.
     Eighth(u32),
 }
 
@@ -123,7 +124,8 @@ struct Host<'a> {
 }
 
 impl<'a> Host<'a> {
-    /// A lone trainer, or three that pool their caches beside a server.
+    /// A host with one trainer or, if `beside` is set, with a server and three trainers that share a
+    /// cache.
     fn new(lists: &'a Lists, home: u32, beside: bool) -> Self {
         let trainers = if beside { 3 } else { 1 };
         let bytes = trainers * NODES as usize * lists.schema.row_bytes() / 50;
@@ -163,7 +165,7 @@ impl<'a> Host<'a> {
     }
 }
 
-/// The mean of one column of the counts, in MB of L.
+/// The mean of one column of the row counts, in megabytes, scaled up to the graph of 50 million nodes.
 fn mb<'a>(counts: impl Iterator<Item = &'a [usize; 3]>, column: usize) -> f64 {
     let rows: Vec<usize> = counts.map(|counts| counts[column]).collect();
     let bytes = rows.iter().sum::<usize>() * SCALE * 256 / rows.len();

@@ -1,8 +1,9 @@
-//! Recomputing every logged batch.
+//! Recomputes every logged batch with the oracle.
 //!
-//! Runs against the same import share one oracle, made from the generator and from the acknowledged
-//! writes of all of them, so a run can be checked only with the logs of those before it. Each machine
-//! of several can take a [`Share`] of the batches, and leave its verdicts among the logs.
+//! The oracle is built from the graph's generator and from every write that was acknowledged since the
+//! import, including those of earlier runs. So a run can be checked only together with the logs of
+//! those before it. The work can be split over several machines, each of which checks a [`Share`] of
+//! the batches and saves its verdict among the logs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -19,14 +20,14 @@ use crate::recompute::{Case, Written, recompute};
 use crate::share::Share;
 
 impl Run {
-    /// Verdicts that together cover every batch, if there are such.
+    /// A set of verdicts that together cover every batch, or `None` if some share has not been checked.
     pub(crate) fn full_verdict(&self) -> Option<Vec<&Verdict>> {
         let all_of =
             |count| (0..count).map(|index| self.verdicts.get(&Share { count, index })).collect();
         self.verdicts.keys().find_map(|share| all_of(share.count))
     }
 
-    /// Why the logs of this run cannot be all that it left, if they cannot.
+    /// Says how many trainers' and writers' logs there are, if some are missing.
     pub(crate) fn missing_logs(&self) -> Option<String> {
         let (trainers, writers) = (self.plan().trainers, self.plan().writers());
         let found = (self.trainers.len() as u32, self.writers.len() as u32);
@@ -78,7 +79,7 @@ pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
     Ok(())
 }
 
-/// The acknowledged writes of all the runs, in the order of their positions.
+/// The acknowledged writes of all the runs, in the order in which they were committed.
 fn acknowledged(runs: &[&mut Run]) -> Result<Vec<Written>> {
     let mut writes = Vec::new();
     for run in runs {
@@ -110,8 +111,8 @@ fn acknowledged(runs: &[&mut Run]) -> Result<Vec<Written>> {
     Ok(writes)
 }
 
-/// A share of the batches of the run with this `index`. They are of consecutive epochs, so that with a
-/// window the oracle is built only for those.
+/// The batches that `share` must check, of the run with this `index`. A share takes batches of
+/// consecutive epochs, so that for a graph with a window, the oracle is needed only at those epochs.
 fn cases_of(run: &Run, index: usize, share: Share, graph: &Graph) -> Result<Vec<Case>> {
     let mut seeds = BTreeMap::new();
     for (&rank, trainer) in &run.trainers {
@@ -121,7 +122,8 @@ fn cases_of(run: &Run, index: usize, share: Share, graph: &Graph) -> Result<Vec<
     let cases = run.attempts().filter_map(|(rank, phase, attempt)| {
         let (held, number) = (attempt.held()?.clone(), attempt.number);
         let whole = [Piece { of: rank, seeds: 0..phase.seeds() }];
-        // A batch with seeds from a trainer that left no log cannot be checked.
+        // In a balanced phase, a batch may have seeds of other trainers. If one of those left no log,
+        // its seeds cannot be generated again, and the batch is skipped.
         let pieces = run.pieces(rank, attempt).unwrap_or(&whole).iter();
         let pieces = pieces.map(|piece| Some((seeds.get(&piece.of)?.clone(), piece.seeds.clone())));
         Some(Case { run: index, rank, number, pieces: pieces.collect::<Option<_>>()?, held })

@@ -1,9 +1,10 @@
-//! The one process of a run that knows all the others.
+//! The conductor, which coordinates a run's other processes (its *roles*): trainers, writers, and
+//! watchers that measure the servers.
 //!
 //! It waits for the roles to join, numbers them, and starts each phase when all have finished the one
-//! before. It is also the barrier, and deals the seeds of a balanced phase. No batch or write passes
-//! through it, and it starts no process.
-//! Among hundreds of machines one may be lost, so a run goes on without a trainer or a watcher.
+//! before. In a phase where trainers wait for each other, it is the barrier, and it may also divide
+//! each step's seeds among them. No batch or write passes through it, and it starts no process. Among
+//! hundreds of machines one may fail, so a run goes on if a trainer or a watcher is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufReader, ErrorKind};
@@ -27,7 +28,7 @@ use crate::{Moment, PhaseKind, Plan, SeedKind};
 
 /// How long roles have to join, or to get ready.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(300);
-/// How long after its last call's deadline a trainer or a watcher is taken for lost.
+/// A role that has not finished a phase this long after its last call's deadline is treated as lost.
 const GRACE: Duration = Duration::from_secs(5);
 /// How long a new connection has to say who it is.
 const GREETING: Duration = Duration::from_secs(10);
@@ -49,7 +50,8 @@ pub fn conduct(plan: &Plan, listener: &TcpListener, logs: &Path) -> Result<()> {
         ensure!(count >= plan.cache_pool, "{name} has only {count} trainers: lower --cache-pool");
     }
     log.began_unix = SystemTime::UNIX_EPOCH.elapsed()?;
-    // Saved before any write is made, since later runs cannot be checked without this one's writes.
+    // The log is saved before any write is made, so that this run is on record even if it crashes.
+    // Later runs cannot be checked without knowing of its writes.
     Log::Conductor(Box::new(log.clone())).save(plan.run, logs)?;
 
     let mut roles = Roles::assign(plan, log.partitions, members)?;
@@ -98,7 +100,8 @@ struct Member {
     reader: BufReader<TcpStream>,
 }
 
-/// Everyone that the plan needs, in the order of their hosts' names.
+/// Waits until every role that the plan needs has joined, and returns them in the order of their hosts'
+/// names.
 fn gather(plan: &Plan, listener: &TcpListener) -> Result<Vec<Member>> {
     let mut missing = BTreeMap::from([
         (Role::Trainer, plan.trainers),
@@ -165,8 +168,8 @@ impl<'a> Roles<'a> {
     fn assign(plan: &'a Plan, partitions: u32, members: Vec<Member>) -> Result<Self> {
         let trainers = members.iter().filter(|member| member.join.role == Role::Trainer);
         let home = |(rank, member): (u32, &Member)| match plan.seeds {
-            // Trainers with adjacent ranks are on the same host, and do best with the same home
-            // partition.
+            // Trainers with adjacent ranks are on the same host. They get the same home partition where
+            // possible, so that they read the same rows.
             SeedKind::Home | SeedKind::Community => {
                 Some(member.join.home.unwrap_or(rank * partitions / plan.trainers))
             }
@@ -207,8 +210,8 @@ impl<'a> Roles<'a> {
         self.participants.values().filter(|participant| participant.role == role).count() as u32
     }
 
-    /// Sends each role its message, if it has one. A failure is ignored, since that role will be
-    /// noticed as silent.
+    /// Sends each role its message, if there is one for it. A failure to send is ignored, since that
+    /// role will be found to be lost when it does not answer.
     fn tell(&self, message: impl Fn(&Participant) -> Option<Instruction>) {
         for participant in self.participants.values() {
             if let Some(instruction) = message(participant) {
@@ -276,7 +279,8 @@ impl<'a> Roles<'a> {
         Ok(())
     }
 
-    /// Sees one phase through, and gives the batches and the steps done while it was measured.
+    /// Runs one phase to its end. Returns the numbers of batches and of barrier steps that were
+    /// completed while it was measured.
     fn follow(&mut self, phase: &Phase, began_unix: Duration) -> Result<(u64, u64)> {
         self.tell(|_| Some(Instruction::Begin(*phase)));
         let unix = began_unix.as_secs_f64() + phase.measured_from.seconds();

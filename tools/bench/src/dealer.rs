@@ -1,9 +1,11 @@
-//! The conductor's part in a balanced phase.
+//! Divides each step's seeds among the trainers in a balanced phase, in which slow trainers get fewer.
+//! It runs in the conductor.
 //!
-//! The sizes and the pieces come from `shoal_balance`, with the same lead as in the PyTorch loaders.
-//! But a trainer here knows only its own pool of seeds. So the conductor first tells a slow trainer
-//! how many seeds it keeps, gets the spare ones with the trainer's next arrival at the barrier, and
-//! passes them on when their step may begin.
+//! `shoal_balance` decides how many seeds each trainer gets and from whom, as many steps ahead as it
+//! does for the PyTorch loaders. But a trainer here knows only its own seeds, so they are exchanged
+//! through the conductor. It first tells a slow trainer how many seeds to keep in a later step. The
+//! trainer sends the rest (its *spare* seeds) with a later arrival at the barrier. The conductor passes
+//! them to faster trainers when that step may begin.
 
 use std::collections::BTreeMap;
 
@@ -16,9 +18,9 @@ use crate::plan::{BATCH_SIZE, IN_FLIGHT};
 pub(crate) struct Dealer {
     balancer: Balancer,
     places: Vec<Place>,
-    /// The sizes of the steps that have been decided and have not begun.
+    /// Each trainer's number of seeds, for the steps that have been decided and have not begun.
     sizes: BTreeMap<u64, Vec<u32>>,
-    /// What each trainer has said of the steps that not all have completed.
+    /// What each trainer has reported about the steps that not all have completed.
     fetched: BTreeMap<u64, Vec<Option<Fetched>>>,
 }
 
@@ -40,8 +42,8 @@ impl Dealer {
             Some(fetched);
     }
 
-    /// All trainers have completed `step`, so step `step + IN_FLIGHT` may begin. Returns the deal of
-    /// that step, and what to tell each trainer.
+    /// Call this when all trainers have completed `step`, so that step `step + IN_FLIGHT` may begin.
+    /// Returns how that later step's seeds are divided, for the log, and what to tell each trainer.
     pub(crate) fn meet(&mut self, step: u64) -> (Deal, Vec<Hand>) {
         let ranks = self.places.len();
         let fetched = self.fetched.remove(&step).unwrap_or_else(|| vec![None; ranks]);

@@ -1,11 +1,12 @@
-//! The reference workload, measured and checked.
+//! The benchmark: it runs the reference workload, measures it and checks every batch.
 //!
 //! A run has one [conductor](conduct) and any number of [`roles`], each a process of its own on any
-//! machine: trainers ask for batches, writers stream writes, watchers note what servers use. The
-//! conductor gives them the [`Plan`], a common clock and the start of each phase. Each leaves a small
-//! [log](logs), since seeds and writes can be made again from their numbers. Afterwards the oracle
-//! recomputes every batch ([`check`]) and the logs become a [`Report`]. A run with a wrong batch, or
-//! with writes that fell behind, has no number.
+//! machine: trainers ask for batches, writers stream writes, and watchers record the servers' CPU time
+//! and memory. The conductor gives them the [`Plan`], a common clock and the start of each phase. Each
+//! leaves a [log](logs), which is small because seeds and writes can be generated again from their
+//! numbers. Afterwards the oracle recomputes every batch ([`check`]) and the logs become a [`Report`].
+//! A run with a wrong batch, or with writes that fell behind, is invalid and reports no headline
+//! throughput.
 //!
 //! [`LocalRun`] does all that on one machine. `docs/bench.md` defines the workload and every figure.
 

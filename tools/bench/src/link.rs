@@ -1,7 +1,9 @@
-//! What the conductor and the roles say to each other: a line of JSON each time.
+//! The messages between the conductor and the processes that it coordinates (the *roles*). Each is a
+//! line of JSON.
 //!
-//! A role joins, is given its part, gets ready, and then follows phases until the conductor hangs up.
-//! So a run that ends and a conductor that dies are the same to it, and it leaves its log either way.
+//! A role joins, is given the plan and its rank, gets ready, and then runs each phase that is announced
+//! until the conductor closes the connection. A role therefore cannot tell the end of a run from a
+//! conductor that died, and saves its log either way.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -32,7 +34,7 @@ pub(crate) struct Join {
     pub(crate) version: u32,
     pub(crate) role: Role,
     pub(crate) machine: Machine,
-    /// The home partition that a trainer asks for.
+    /// The partition from which a trainer would like to take its seeds.
     pub(crate) home: Option<u32>,
 }
 
@@ -41,7 +43,7 @@ pub(crate) struct Join {
 pub(crate) struct Part {
     pub(crate) plan: Plan,
     pub(crate) now: Moment,
-    /// Among those of the same role.
+    /// The role's number among those of the same kind.
     pub(crate) rank: u32,
     /// For each trainer, the partition that its seeds come from, if they come from one.
     pub(crate) homes: Vec<Option<u32>>,
@@ -50,11 +52,13 @@ pub(crate) struct Part {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Instruction {
     Begin(Phase),
-    /// Every trainer has had this many batches in the current phase.
+    /// Every trainer has had this many batches in the current phase, so the barrier opens. In a
+    /// balanced phase, it comes with this trainer's seeds for the next step to begin.
     Met(u64, Option<Hand>),
 }
 
-/// In a balanced phase, a trainer's seeds for the step that may now begin.
+/// A trainer's share of the seeds for the step that may now begin, in a phase where slow trainers get
+/// fewer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hand {
     /// How many seeds of its own batch it fetches.
@@ -70,7 +74,7 @@ pub(crate) struct Hand {
 pub(crate) struct Fetched {
     pub(crate) report: Report,
     pub(crate) local_partitions: Vec<u32>,
-    /// The seeds that it does not keep `IN_FLIGHT` steps later.
+    /// The seeds of its batch `IN_FLIGHT` steps later that it leaves to other trainers.
     pub(crate) spare: Vec<i64>,
 }
 
@@ -79,7 +83,7 @@ pub(crate) enum Progress {
     Ready,
     /// A trainer has its batch for this step, and waits at the barrier.
     Arrived(u64, Option<Fetched>),
-    /// The phase is over here, and this many batches were done while it was measured.
+    /// This role has finished the phase, and completed this many batches while the phase was measured.
     Finished(u64),
 }
 

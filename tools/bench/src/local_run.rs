@@ -23,7 +23,8 @@ const POLL: Duration = Duration::from_millis(20);
 pub struct LocalRun {
     program: PathBuf,
     dir: PathBuf,
-    /// Behind a lock, so that a handler of Ctrl-C can clear it. In the order in which it is dropped.
+    /// The roles, the servers and the folder, in the order in which they must be dropped. They are
+    /// behind a lock so that the handler of Ctrl-C can drop them.
     owned: Mutex<(Children, Option<Cluster>, Option<TempDir>)>,
 }
 
@@ -106,7 +107,7 @@ impl LocalRun {
 
         let conducted = conduct(&plan, &listener, logs);
         drop(listener);
-        // Even after a failure, writers must have the time to leave their logs.
+        // Wait for the roles even after a failure, so that the writers can save their logs.
         let ended = self.wait();
         conducted.and(ended)
     }
@@ -123,9 +124,10 @@ impl LocalRun {
 
     fn spawn(&self, arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Result<()> {
         let mut command = Command::new(&self.program);
-        // Standard output is kept for the report.
+        // A child's standard output goes to standard error, so that ours has only the report.
         command.args(arguments).env("TMPDIR", &self.dir).stdout(std::io::stderr());
-        // Ctrl-C is for this process alone, which would otherwise report each child as lost.
+        // A child gets its own process group, so that Ctrl-C reaches only this process. Otherwise the
+        // children would die first, and each would be reported as lost.
         command.stdin(Stdio::null()).process_group(0);
         self.owned.lock().0.0.push(shoal_local::spawn_owned(command)?);
         Ok(())

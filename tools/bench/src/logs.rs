@@ -26,7 +26,7 @@ const MAX_DEPTH: u32 = 8;
 /// One file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Log {
-    /// The plan, and how it unfolded.
+    /// The plan, and when each phase ran.
     Conductor(Box<ConductorLog>),
     /// One trainer's batches.
     Trainer(TrainerLog),
@@ -34,13 +34,15 @@ pub enum Log {
     Writer(WriterLog),
     /// What some servers used in each phase.
     Watcher(u32, Vec<Usage>),
-    /// What the oracle made of a share of the batches.
+    /// The oracle's result for a share of the batches.
     Verdict(Verdict),
-    /// How the steps of the balanced phases were dealt, by the number of their batches.
+    /// How the seeds of each step of the balanced phases were divided among the trainers. The key is
+    /// the batch number that all trainers have in that step.
     Deals(BTreeMap<u64, Deal>),
 }
 
-/// For each trainer, the pieces that its batch was made of in one step.
+/// For each trainer, where its seeds came from in one step. Each piece is a range of the seeds of one
+/// trainer's own batch.
 pub type Deal = Vec<Vec<Piece>>;
 
 /// A machine that took part.
@@ -80,9 +82,10 @@ pub struct ConductorLog {
 /// What some processes used while one phase was measured.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
-    /// In the kernel and out of it.
+    /// User and system time together.
     pub cpu: Duration,
-    /// At the end, with shared pages split among those who share them.
+    /// The memory in use at the phase's end, with shared pages split among the processes that share
+    /// them.
     pub memory_bytes: u64,
 }
 
@@ -93,7 +96,7 @@ pub struct TrainerLog {
     pub rank: u32,
     /// Where its seeds came from.
     pub pool: Pool,
-    /// By phase.
+    /// One entry for each phase.
     pub phases: Vec<TrainerPhase>,
 }
 
@@ -110,7 +113,7 @@ pub struct TrainerPhase {
     pub usage: Usage,
 }
 
-/// The first message of each kind. Those that differ only in their numbers are of one kind.
+/// The first error message of each kind. Messages that differ only in their numbers are of one kind.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Messages(pub Vec<String>);
 
@@ -158,7 +161,8 @@ pub enum Outcome {
 pub struct Held {
     pub epoch: u64,
     pub seed: u64,
-    /// The time up to which its seeds' times were drawn, in the timed variant.
+    /// If seeds are sampled as of a time, the graph's expected clock, before which their times were
+    /// drawn.
     pub clock: i64,
     pub digest: u64,
     pub lag: Duration,
@@ -184,16 +188,16 @@ pub struct WriterLog {
     pub rank: u32,
     /// Its streams.
     pub streams: Vec<StreamLog>,
-    /// By phase.
+    /// What the writer used in each phase.
     pub usage: Vec<Usage>,
 }
 
-/// One stream of writes.
+/// One *stream* of writes: a thread that sends them one after another, on a fixed schedule.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StreamLog {
     /// Its place among the plan's streams.
     pub stream: usize,
-    /// By the write's number.
+    /// The acknowledgements, in the order of the stream's writes.
     pub acks: Vec<Ack>,
     /// Calls that failed, and were made again.
     pub errors: u64,
@@ -208,7 +212,7 @@ pub struct Ack {
     pub due: Moment,
     /// When it was acknowledged.
     pub done: Moment,
-    /// Where it appears.
+    /// The epoch in which it first appears.
     pub epoch: u64,
     /// Its place in the order of all writes.
     pub position: u64,
@@ -311,18 +315,19 @@ impl Run {
         &self.conductor.plan
     }
 
-    /// The pieces that a trainer's batch was made of, if its step was dealt.
+    /// Where the seeds of a trainer's batch came from, or `None` if they were simply its own.
     pub(crate) fn pieces(&self, rank: u32, attempt: &Attempt) -> Option<&[Piece]> {
         Some(self.deals.get(&attempt.number)?.get(rank as usize)?)
     }
 
-    /// How many seeds a full batch of a trainer's had.
+    /// How many seeds a trainer's batch had: [`BATCH_SIZE`], unless a balanced phase gave it more or
+    /// fewer.
     pub(crate) fn seeds_in(&self, rank: u32, attempt: &Attempt) -> u32 {
         let count = |pieces: &[Piece]| pieces.iter().map(|piece| piece.seeds.len() as u32).sum();
         self.pieces(rank, attempt).map_or(BATCH_SIZE, count)
     }
 
-    /// What a trainer's batch counts for: one batch for every 1,024 seeds.
+    /// How much a trainer's batch adds to the throughput, where 1,024 seeds count as one batch.
     pub(crate) fn batches_in(&self, rank: u32, attempt: &Attempt) -> f64 {
         f64::from(self.seeds_in(rank, attempt)) / f64::from(BATCH_SIZE)
     }

@@ -14,7 +14,7 @@ use crate::timed::Timed;
 
 /// Seeds in a batch.
 pub(crate) const BATCH_SIZE: u32 = 1024;
-/// The first hop first.
+/// The fanout of each hop, starting at the seeds.
 pub(crate) const FANOUTS: [i32; 3] = [15, 10, 5];
 /// Batches that a trainer has in flight.
 pub(crate) const IN_FLIGHT: u64 = 2;
@@ -50,7 +50,7 @@ impl Size {
         }
     }
 
-    /// New edges a second, and the writes that carry them.
+    /// The new edges a second, and the writes a second that carry them.
     pub fn write_rates(self) -> (u32, u32) {
         if self == Self::S { (8_000, 20) } else { (200_000, 100) }
     }
@@ -92,9 +92,10 @@ pub enum PhaseKind {
     Throughput,
     /// The same, but trainers wait for each other after each batch.
     Barrier,
-    /// Batches are due at half the throughput, and are timed from when they were due.
+    /// Batches are due at a fixed rate of half the measured throughput, and are timed from when they
+    /// were due.
     Waits,
-    /// Batches are due at twice the throughput, with many in flight.
+    /// Batches are due at a fixed rate of twice the measured throughput, with many in flight.
     Overload,
     /// One trainer asks for one batch at a time.
     OneBatch,
@@ -153,13 +154,13 @@ pub struct Plan {
     pub cluster: String,
     /// The graph that they hold.
     pub spec: Spec,
-    /// How it uses time, if it has any.
+    /// How the run uses the graph's times, if the graph has any.
     pub timed: Option<Timed>,
     /// Trainer processes.
     pub trainers: u32,
-    /// The Python in which trainers take their batches from a loader, if they do.
+    /// If set, trainers take their batches from a `shoal.Loader` that runs in this Python interpreter.
     pub python: Option<PathBuf>,
-    /// Watcher processes.
+    /// The number of processes that record the servers' CPU time and memory.
     pub watchers: u32,
     /// `None` for a run without writes.
     pub writes: Option<Writes>,
@@ -181,15 +182,16 @@ pub struct Plan {
     pub timeout: Duration,
     /// How long the first phase runs before it is measured.
     pub warm_up: Duration,
-    /// In order, each with how long it is measured.
+    /// The phases in order, each with how long it is measured.
     pub phases: Vec<(PhaseKind, Duration)>,
-    /// The throughput from which due times are set, until one has been measured.
+    /// The batches a second from which a fixed-rate phase computes its rate, until a throughput phase
+    /// has measured them.
     pub throughput: Option<f64>,
 }
 
 impl Plan {
-    /// The interval between a stream's writes. A stream has one write in flight, so it falls behind
-    /// if a write takes longer.
+    /// Writes are sent by many *streams*, each a thread with one write in flight. This is the interval
+    /// between one stream's writes, so a stream falls behind if a write takes longer.
     const STREAM_PERIOD: Duration = Duration::from_secs(2);
 
     /// Whether the throughput is known by the time that a phase needs it.
@@ -212,7 +214,8 @@ impl Plan {
         derive(self.run, rank.into())
     }
 
-    /// All streams of writes. They take turns, and are dealt out to the writers in turn.
+    /// All streams of writes. Successive writes belong to successive streams, and successive streams to
+    /// successive writer processes.
     pub(crate) fn streams(&self) -> Vec<Stream> {
         let Some(writes) = self.writes else { return Vec::new() };
         let count =
@@ -247,13 +250,14 @@ impl Phase {
         (self.ends - self.measured_from).as_secs_f64()
     }
 
-    /// Seeds in each batch, at most, unless they are dealt unevenly.
+    /// The most seeds in each batch, unless a balanced phase divides them unevenly.
     pub(crate) fn seeds(&self) -> u32 {
         if self.kind == PhaseKind::OneSeed { 1 } else { BATCH_SIZE }
     }
 
-    /// The number of every trainer's batch in one step of a balanced phase. No other batch of the run
-    /// has it, since a trainer takes more than a microsecond for a batch.
+    /// The batch number that every trainer uses in one step of a balanced phase. It is unique in the
+    /// run. Other kinds of phase count from zero and stay below 2^48. A later balanced phase begins
+    /// more microseconds after this one than this one has steps.
     pub(crate) fn number_of_step(&self, step: u64) -> u64 {
         (1 << 48) + self.begins.0 + step
     }

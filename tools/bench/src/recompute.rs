@@ -17,7 +17,8 @@ use crate::timed::{Columns, Timed};
 /// How many writes are regenerated in parallel before they are applied in order.
 const WRITES_AT_ONCE: usize = 256;
 
-/// An acknowledged write: its number within its stream, and its position among all writes.
+/// An acknowledged write. `number` counts it within its stream, and `place` within the schedule of all
+/// the run's streams.
 pub(crate) struct Written {
     pub ack: Ack,
     pub stream: Stream,
@@ -30,7 +31,8 @@ pub(crate) struct Case {
     pub run: usize,
     pub rank: u32,
     pub number: u64,
-    /// Its seeds: these positions in the batches with that number, of one trainer or several.
+    /// Where its seeds come from. Each piece is one trainer's generator of seeds, and a range of the
+    /// seeds that it gives for `number`. There are several pieces only in a balanced phase.
     pub pieces: Vec<(Arc<Seeds>, Range<u32>)>,
     pub held: Held,
 }
@@ -76,8 +78,9 @@ fn recompute_plain(
     }))
 }
 
-/// With a window, the run is taken in stretches of epochs, so that the oracle holds only a few
-/// windows' worth of edges however long the run was.
+/// Recomputes the batches of a graph with times. With a window, it works through the epochs a range at
+/// a time, and forgets expired edges after each. The oracle then holds only a few windows' worth of
+/// edges, however long the run was.
 fn recompute_timed(
     graph: &Graph,
     timed: Timed,
@@ -137,7 +140,7 @@ fn recompute_timed(
     Ok(wrong)
 }
 
-/// Makes each write and its rows again, and hands them over in order.
+/// Generates each write and its rows again, and passes them to `apply` in order.
 fn replay(
     graph: &Graph,
     writes: &[Written],

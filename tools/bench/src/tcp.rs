@@ -1,9 +1,10 @@
-//! Measures the throughput of plain TCP between the same machines, which is the upper bound for
-//! batches that cross a network.
+//! Measures the throughput of plain TCP between the benchmark's machines, which is an upper bound for
+//! batches that cross the network.
 //!
-//! The traffic has the shape of a batch but does none of its work. A puller keeps two "batches" in
-//! flight, each a request to every source at once for an equal share of the bytes. Sources send
-//! from one small buffer, and pullers read into another.
+//! The traffic has the shape of a batch but does none of its work. A *source* stands in for a server,
+//! and a *puller* for a trainer. A puller keeps two "batches" in flight, each a request to every source
+//! at once for an equal share of the bytes. Sources send from one small buffer, and pullers read into
+//! another.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -16,7 +17,8 @@ use crate::plan::IN_FLIGHT;
 
 const BUFFER_BYTES: usize = 256 << 10;
 const MAX_CONNECTIONS: usize = 4096;
-/// Pullers run this long before and after they measure, so that those started together overlap.
+/// A puller runs this long before and after it measures. Pullers that were started at about the same
+/// time are then all running while any of them measures.
 const MARGIN: Duration = Duration::from_secs(3);
 const SILENCE: Duration = Duration::from_secs(60);
 

@@ -32,7 +32,8 @@ impl Sub for Moment {
     }
 }
 
-/// The conductor's clock, as one process knows it: behind by the time that one message took.
+/// One process's copy of the conductor's clock. It was set by a message, and is behind by the time that
+/// the message took.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
     set_at: Instant,

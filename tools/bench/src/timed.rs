@@ -1,4 +1,5 @@
-//! Runs on a graph with times: the timed variant of the workload, and the main job with a window.
+//! What a run on a graph with times adds. It either samples each seed as of a time, or reads ordinary
+//! batches from a graph with a window.
 
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ pub enum Timed {
     AsOf,
     /// The graph keeps about this many of its latest edges, and batches are the usual ones.
     WindowEdges(u64),
-    /// The same, and idle nodes are dropped. Writes create again any that they name.
+    /// The graph keeps about this many of its latest edges, and drops idle nodes. A write that names a
+    /// dropped node creates it again.
     WindowDroppingIdle(u64),
 }
 
@@ -25,7 +27,8 @@ pub(crate) struct Columns {
 }
 
 impl Timed {
-    /// Seeds' times are spread over this many days before the clock, and each looks back as far again.
+    /// Seeds' times are spread over this many days before the graph's clock. Each seed samples the
+    /// edges of as many days before its own time.
     const DAYS: i64 = 15;
 
     pub(crate) fn timeline(self) -> Timeline {
@@ -58,7 +61,8 @@ impl Timed {
         flags.chain(self.drops_idle().then(|| "--drop-idle".to_owned())).collect()
     }
 
-    /// The columns of a stream's write that has this place among the writes of all streams.
+    /// The times and attributes of one of a stream's writes. `place` counts the writes of all streams
+    /// that are scheduled before it.
     pub(crate) fn columns(
         self,
         graph: &Graph,
@@ -70,7 +74,8 @@ impl Timed {
         let edges = self.timeline().written_edge_data(graph, write, earlier_edges);
         let mut row_time =
             Timeline::written_row_times(write, &edges, stream.mix.new_nodes as usize);
-        // Any of these rows may recreate a dropped node, so the service must choose their times.
+        // If idle nodes are dropped, any of these rows may create its node again, and must then be no
+        // later than the node's edges. Leaving out the rows' times lets the service choose them.
         row_time.retain(|_| !self.drops_idle());
         Columns { edges, row_time }
     }

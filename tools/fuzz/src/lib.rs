@@ -1,7 +1,7 @@
-//! What the targets share: a small real replica, and a way past checksums.
+//! What the fuzz targets share: a small real replica, and a way past checksums.
 //!
-//! A fuzzer never guesses a checksum, so a target puts the right one on its input. That is also the
-//! case that matters: a sender who means harm can compute one.
+//! A fuzzer would never guess a checksum, and so would never reach the code behind it. A target
+//! therefore appends the right checksum to its input, as a malicious sender could.
 
 use std::path::Path;
 
@@ -11,7 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const PARTITION: PartitionId = PartitionId(0);
 const NODES: u32 = 40;
 
-/// Two partitions, so that some handles are of the other.
+/// The graph's schema. It has two partitions, so that some handles belong to one that the replica does
+/// not hold.
 pub fn schema(repeats: Repeats) -> Schema {
     Schema { repeats, ..Schema::plain(GraphId(0), 2, 1, Dtype::Float32) }
 }
@@ -21,7 +22,8 @@ pub fn sealed(bytes: &[u8]) -> Vec<u8> {
     [bytes, &xxh3_64(bytes).to_le_bytes()].concat()
 }
 
-/// Cuts the bytes off, adds one or changes one.
+/// Makes one edit to `bytes`, which four bytes of the fuzzer's input choose: it truncates them, inserts
+/// a byte or changes one.
 pub fn damage(bytes: &mut Vec<u8>, [low, high, how, byte]: [u8; 4]) {
     let at = usize::from(u16::from_le_bytes([low, high])) % (bytes.len() + 1);
     match how % 8 {

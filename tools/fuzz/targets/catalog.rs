@@ -1,4 +1,5 @@
-//! The catalog's entries, applied to a catalog that holds a graph; its snapshots; a mirror's updates.
+//! Fuzzes the catalog: its snapshots, the updates that mirrors ask for and receive, and its Raft
+//! entries, which are applied to an empty catalog or to one that holds a graph.
 #![no_main]
 
 use std::sync::LazyLock;

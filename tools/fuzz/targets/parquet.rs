@@ -11,7 +11,8 @@ use tempfile::NamedTempFile;
 
 /// One table that serves for the nodes and for the edges.
 static FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    // The importer catches the library's panics. One that escapes it still ends the run.
+    // The importer catches the Parquet library's panics, so libFuzzer's hook must not abort on them. A
+    // panic that the importer does not catch still ends the run.
     std::panic::set_hook(Box::new(|_| ()));
     let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..5));
     let rows = (0..5).map(|_| Some([Some(1.0), Some(2.0)]));

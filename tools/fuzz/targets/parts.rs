@@ -1,4 +1,5 @@
-//! Parts: decoded, applied to a replica and read back; and a file of them, as a restart finds it.
+//! Fuzzes the parts of writes. An input is either decoded as a part, applied to a replica and read
+//! back, or opened as a file of parts, as it would be after a restart.
 #![no_main]
 
 use std::sync::LazyLock;

@@ -1,4 +1,5 @@
-//! A reader's frames, sent to the real server code over a real replica.
+//! Fuzzes the requests that a client sends to read a batch. They go to the real server code, over a
+//! real replica.
 #![no_main]
 
 use std::io::{self, Write};
@@ -62,7 +63,8 @@ impl Holdings for OneReplica {
     }
 }
 
-/// Millions of TCP connections would use up the machine's ports, so one asks for the local socket.
+/// The server's Unix socket, to which each input is sent. Millions of TCP connections would use up the
+/// machine's ports, so only one is made, to learn this socket's name.
 static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
     let dir = tempfile::TempDir::new().unwrap().keep();
     let holdings = Arc::new(OneReplica(replica(&dir, &schema(Repeats::Keep))));

@@ -1,4 +1,4 @@
-//! A server's frames, as a client takes them apart.
+//! Fuzzes the client's decoding of a server's replies to reads.
 #![no_main]
 
 use shoal_protocol::frames::Inbox;

@@ -1,4 +1,5 @@
-//! A replica's files with bytes changed or cut off. The manifest keeps a right checksum.
+//! Opens and reads a replica whose files have bytes changed or cut off. The manifest's checksum is
+//! corrected afterwards, so that a damaged manifest is still decoded.
 #![no_main]
 
 use std::ffi::OsString;

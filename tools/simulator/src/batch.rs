@@ -1,4 +1,5 @@
-//! One modelled read: its steps, with pieces that have only sizes, and its calls in flight.
+//! One simulated read of a batch: its rounds and its calls in flight. A round's pieces have sizes, but
+//! no actual nodes.
 
 use std::time::Duration;
 
@@ -19,7 +20,8 @@ pub struct Batch {
     pub is_empty: bool,
     pub is_snapshot: bool,
     pub has_unknown_node: bool,
-    /// The step of the fetch that is under way, if one is.
+    /// Which step of fetching is under way: the number of a hop, or the number of hops while rows are
+    /// fetched. `None` while the read is doing anything else, such as locating its seeds.
     pub step: Option<usize>,
     pub work: Work,
     pub calls: Vec<Open>,
@@ -30,13 +32,15 @@ pub struct Open {
     id: u32,
     server: ServerId,
     life: u8,
-    /// Its connection had been idle, and nothing has come on it since.
+    /// Whether the call reuses an idle connection, on which nothing has arrived since. If such a
+    /// connection breaks, it may have been dead already, which says nothing about the server now.
     may_be_stale: bool,
 }
 
 impl Batch {
-    /// Begins the round that follows one which has ended, and says how much work lies between them. The
-    /// error is the read's result, if it is over.
+    /// Begins the next round after one has ended with `outcome`. Returns the nanoseconds of CPU time
+    /// that the trainer spends between the two. If the read is over, its result is returned as the
+    /// `Err`.
     pub fn go_on(
         &mut self,
         mut outcome: Result<(), Stop>,
@@ -66,7 +70,8 @@ impl Batch {
                     return Ok(0.0);
                 }
                 Next::Fetch => {
-                    // A loader moves a batch's epoch to keep its batches in order.
+                    // Imitate a loader, which sometimes asks for a slightly older epoch so that its
+                    // batches' epochs stay in order.
                     if shape.mixed && !self.is_snapshot && world.random.u8(..8) == 0 {
                         self.read.prefer(Epoch(self.read.epoch().0 - world.random.u64(..3)), now);
                     }
@@ -103,7 +108,8 @@ impl Batch {
                 let share =
                     shares[at] * (1.0 - home_share) + home_share * f64::from(at == trainer.home);
                 let mean = share * nodes as f64;
-                // This varies about as much as a count of independent choices does.
+                // The random term gives the size about the variance that it would have if each node
+                // chose its partition independently.
                 (mean + mean.sqrt() * 3.5 * (random.f64() - 0.5) + random.f64()) as usize
             })
             .collect();
@@ -179,7 +185,8 @@ impl Batch {
         }
     }
 
-    /// Passes a slice to the scheduler, and says how much work reading it was.
+    /// Passes a slice of a call's answer to the scheduler, and returns the nanoseconds of CPU time that
+    /// reading it takes.
     pub fn read_slice(
         &mut self,
         id: u32,

@@ -23,7 +23,7 @@ const SLICE_BYTES: usize = 220 << 10;
 const UNREAD_SLICES: u8 = 2;
 /// A server that is behind waits this long for the epoch before it refuses.
 const EPOCH_WAIT: Time = 250 * MILLISECOND;
-/// The size of a report, with the packets' headers.
+/// The size of the report that ends every answer, with the packets' headers.
 const REPORT_BYTES: usize = 128;
 
 /// What a call asks for each node.
@@ -35,7 +35,7 @@ pub struct Work {
     pub node_edges: usize,
     /// Servers answer other calls before calls for rows.
     pub is_rows: bool,
-    /// Any later epoch will do too.
+    /// Whether the server may answer at a later epoch than the one asked for.
     pub or_newer: bool,
     /// This partition's piece has a node that does not exist.
     pub unknown_in: Option<PartitionId>,
@@ -62,7 +62,8 @@ pub struct Request {
     /// The server on the trainer's host, if there is one.
     pub host: Option<ServerId>,
     pub urgency: Urgency,
-    /// The life of the server that the connection was made to.
+    /// How often the server had been killed when the connection was made. If it has been killed since,
+    /// the connection is dead.
     pub life: u8,
     pub is_new_connection: bool,
     pub epoch: Epoch,
@@ -83,7 +84,7 @@ pub struct Call {
     on_the_way: VecDeque<Slice>,
 }
 
-/// Every call that its trainer has not yet seen the end of.
+/// Every call that its trainer has not yet closed.
 pub struct Calls {
     machines: Machines,
     layout: Layout,
@@ -117,7 +118,7 @@ impl Calls {
         id
     }
 
-    /// The trainer has done with a call, whether or not the server has.
+    /// Closes a call that the trainer has finished with, even if the server is still answering it.
     pub fn close(&mut self, id: u32, servers: &mut Servers) {
         let call = self.open.remove(&id).expect("a call is closed once");
         servers.get(call.request.server).weights.remove(&id);
@@ -126,7 +127,7 @@ impl Calls {
         }
     }
 
-    /// Makes the calls on a server that was killed find that out.
+    /// Wakes the calls on a server that was just killed, so that their connections break.
     pub fn reset(&self, server: ServerId, clock: &mut Clock) {
         let on_it = self.open.iter().filter(|(_, call)| call.request.server == server);
         on_it.for_each(|(&id, _)| clock.schedule(clock.now, Event::Serve(id)));
@@ -150,7 +151,8 @@ impl Calls {
         clock.schedule(received, Event::Deliver(id));
     }
 
-    /// The slice that reaches a reader now, unless its server has fallen silent.
+    /// Takes the call's next slice as it arrives, and returns it with the id of its reader. If the
+    /// server has fallen silent, the slice is delayed until the silence ends.
     pub fn deliver(
         &mut self,
         id: u32,
@@ -174,7 +176,7 @@ impl Calls {
         }
     }
 
-    /// Has the server send as much of a call's answer as it can now.
+    /// Makes the server send as much of a call's answer as it can now.
     pub fn serve(&mut self, id: u32, servers: &mut Servers, clock: &mut Clock) {
         let Some(call) = self.open.get_mut(&id).filter(|call| !call.ended) else { return };
         let (now, machines) = (clock.now, &self.machines);
@@ -207,7 +209,8 @@ impl Calls {
             };
             let (mut slice, nodes) = call.next_slice(slice_bytes, server, &servers.map, clock);
             if is_local && call.request.work.is_rows {
-                // The rows are written in place, and only their ids are sent.
+                // A server on the trainer's host writes rows straight into the batch's matrix, and
+                // sends only their ids.
                 slice.bytes = nodes * size_of::<NodeId>();
             }
             let Request { work, is_new_connection, host, .. } = &mut call.request;
@@ -219,7 +222,9 @@ impl Calls {
             let one_core = core_ns / speed;
             let all_cores = (one_core / machines.server_cores) as Time;
             let link_ns = slice.bytes as f64 * 1e9 / machines.link_bytes_per_s / speed;
-            // The two queues are served side by side, and one slice can use only one core.
+            // A slice waits for the cores and for the link at the same time, and leaves when both are
+            // done. The cores are one queue with their combined speed, but a slice can use only one
+            // core, so its own time is counted at that speed.
             let computed = server.cores.reserve(now, all_cores, !work.is_rows) - all_cores;
             let (sent, event) = match (self.layout, *host) {
                 _ if is_local => (now, Event::Deliver(id)),
@@ -252,7 +257,8 @@ impl Call {
         send_buffer_bytes(weight / all, server.weights.len(), self.answer_bytes)
     }
 
-    /// Also says how many nodes the slice answers for.
+    /// Builds the next slice of the call's answer, and returns it with the number of nodes that it
+    /// answers for.
     fn next_slice(
         &mut self,
         slice_bytes: usize,

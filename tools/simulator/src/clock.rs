@@ -16,9 +16,9 @@ pub fn from_seconds(seconds: f64) -> Time {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Event {
-    /// A server goes on with a call.
+    /// A server continues to answer the call with this id.
     Serve(u32),
-    /// A slice of this many bytes reaches the link of its trainer's host.
+    /// A slice of a call's answer, of this many bytes, reaches the link of its trainer's host.
     Reach {
         call: u32,
         host: u32,
@@ -38,7 +38,8 @@ pub enum Event {
 
 pub struct Clock {
     pub now: Time,
-    /// The scheduler counts in `Instant`s. Only differences between them matter.
+    /// The real `Instant` that stands for time zero. The scheduler takes `Instant`s, but uses only
+    /// their differences.
     origin: Instant,
     events: BinaryHeap<Reverse<(Time, Event)>>,
 }
@@ -72,7 +73,7 @@ pub struct Resource {
 }
 
 impl Resource {
-    /// Queues a job that is ready `at` a time and takes this long, and says when it ends.
+    /// Queues a job that is ready at time `at` and lasts `takes`, and returns when it ends.
     pub fn reserve(&mut self, at: Time, takes: Time, urgent: bool) -> Time {
         self.bulk_until = self.bulk_until.max(at) + takes;
         if !urgent {

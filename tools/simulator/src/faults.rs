@@ -9,7 +9,8 @@ use crate::servers::{Servers, ZONES, epoch_at};
 
 /// A restarted server's replicas serve again after this long.
 const RECOVERY: Time = 300 * MILLISECOND;
-/// A survivable fault begins only this long after the last one on the same partitions has ended.
+/// A server counts as faulty for this long after it has recovered. In a run that keeps every majority,
+/// no server that shares a partition with it may fail before then.
 const REST: Time = 500 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +39,7 @@ pub struct Fault {
 pub struct Schedule {
     pub faults: Vec<Fault>,
     keeps_majorities: bool,
-    /// For each server, when its last fault ends.
+    /// For each server, when it stops counting as faulty after its last fault.
     well_from: Vec<Time>,
     /// The stretches of time in which some partition may have had no majority.
     outages: Vec<(Time, Time)>,
@@ -82,8 +83,9 @@ impl Schedule {
         self.outages.iter().any(|outage| outage.0 <= until && from <= outage.1)
     }
 
-    /// Begins a fault, unless its server is still in another, or it would cost a majority that the run
-    /// is to keep. Returns the server if it was killed.
+    /// Begins a fault. It is skipped if its server is still in another fault, or if the run must keep
+    /// every majority and a server that shares a partition is faulty. Returns the server if it was
+    /// killed.
     pub fn inflict(
         &mut self,
         number: usize,
@@ -149,7 +151,7 @@ impl Schedule {
 fn any_fault(scenario: &Scenario, random: &mut fastrand::Rng) -> Fault {
     let kinds = [Kind::Pause, Kind::Cut, Kind::Isolate, Kind::Kill, Kind::Slow, Kind::Move];
     let kind = kinds[random.usize(..kinds.len())];
-    // From 20 ms to 10 s, with as many short ones as long ones.
+    // From 20 ms to 10 s, uniform on a logarithmic scale.
     let lasts = from_seconds(0.02 * 500f64.powf(random.f64()));
     Fault {
         at: random.u64(..scenario.duration),

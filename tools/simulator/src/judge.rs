@@ -1,4 +1,5 @@
-//! What one read was told, and whether its result was right. This shares no code with the scheduler.
+//! Records what the servers told one read, and judges whether its result was right. This shares no code
+//! with the scheduler.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,11 +16,13 @@ use crate::servers::replaced_at;
 pub struct Record {
     wanted: Wanted,
     touched: Vec<bool>,
-    /// Every claim to hold a partition that reached the read.
+    /// Every statement that the read received in which a server said that it holds a partition at some
+    /// epoch.
     claims: Vec<Claim>,
     /// For each piece of the current round, the nodes whose answer has been taken, and all its nodes.
     pieces: Vec<(usize, usize)>,
-    /// The least and the greatest epoch that the current fetch has asked for.
+    /// The least and the greatest epoch that the current fetch has asked for. A *fetch* is one attempt
+    /// at all the hops and rows, and must use one epoch throughout.
     fetched_at: Option<(Epoch, Epoch)>,
     /// How often the read has begun to fetch.
     pub fetches: u32,
@@ -49,7 +52,7 @@ impl Record {
         self.touched.iter_mut().zip(sizes).for_each(|(touched, &size)| *touched |= size > 0);
     }
 
-    /// A call of the fetch asks for this epoch.
+    /// Records that a call of the current fetch asks for this epoch.
     pub fn fetching_at(&mut self, epoch: Epoch) {
         let (least, greatest) = self.fetched_at.unwrap_or((epoch, epoch));
         self.fetched_at = Some((least.min(epoch), greatest.max(epoch)));
@@ -62,7 +65,7 @@ impl Record {
         }
     }
 
-    /// The scheduler says that a round went well.
+    /// Checks that a round which the scheduler calls successful has an answer for every node.
     pub fn end_round(&mut self) {
         if let Some(partition) = self.pieces.iter().position(|piece| piece.0 != piece.1) {
             self.flaw = Some(format!("a round ended with part of partition {partition} missing"));
@@ -101,7 +104,8 @@ impl Record {
             Wanted::Exactly(asked) if epoch != asked => {
                 return Some(format!("a snapshot of epoch {asked} answered at {epoch}"));
             }
-            // Every replica of a snapshot knows the same nodes, so the word of one is enough.
+            // At a fixed epoch, every replica knows the same nodes. So one replica's answer that a node
+            // is unknown needs no majority.
             Wanted::Exactly(_) if lag.is_none() => return None,
             wanted => matches!(wanted, Wanted::Newest(_)),
         };
@@ -112,7 +116,8 @@ impl Record {
         if let Some(lag) = lag.filter(|&lag| newest && lag < true_lag) {
             return Some(format!("epoch {epoch} lags by {true_lag:?}, and the read said {lag:?}"));
         }
-        // A server that restarted after the epoch cannot say that it is the newest.
+        // Count the replicas that confirmed the epoch. For a read of the newest epoch, a server that
+        // restarted after that epoch does not count, since it knows of a newer one.
         self.claims.retain(|claim| {
             claim.held >= epoch
                 && (!newest || claim.start_epoch <= epoch)

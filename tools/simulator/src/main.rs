@@ -9,13 +9,13 @@ use shoal_simulator::{Outcome, presets, run};
 /// Runs the client's scheduler against modelled servers. Fails if any read is wrong or late.
 #[derive(Parser)]
 struct Arguments {
-    /// `storm`, `SERVERSxTRAINERS` on small machines, or one of those that policies are
-    /// compared on, which are all run if none is named.
+    /// The scenarios to run: `storm` for many random faults, `SERVERSxTRAINERS` such as `16x48`, or a
+    /// name from the standard set. By default, the whole standard set.
     scenarios: Vec<String>,
     /// How many seeds to run. Counts are summed over them, and other figures are means.
     #[arg(long, default_value_t = 3)]
     seeds: u64,
-    /// The first of them.
+    /// The first seed.
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
 }

@@ -1,6 +1,6 @@
 //! The figures of a run.
 
-/// What a run came to. Rates and waits leave out the warm-up; counts of reads do not.
+/// The results of a run. Rates and waits leave out the warm-up; counts of reads do not.
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
     /// Reads that ended, in any way.
@@ -9,7 +9,8 @@ pub struct Outcome {
     pub failed: u64,
     /// Faults that were inflicted.
     pub faults: u64,
-    /// Each read that was wrong, ended after its deadline, or failed with every majority in place.
+    /// A description of each read that was wrong, ended after its deadline, or failed although every
+    /// partition had a majority.
     pub violations: Vec<String>,
     /// Batches delivered to all trainers.
     pub batches_per_s: f64,
@@ -37,7 +38,7 @@ pub struct Outcome {
 #[derive(Default)]
 pub struct Tally {
     pub outcome: Outcome,
-    /// The rest is counted only after the warm-up.
+    /// How long each batch took. This and the following fields are reset when the warm-up ends.
     pub waits: Vec<u64>,
     /// The batches that each trainer got.
     pub batches: foldhash::HashMap<usize, u64>,

@@ -3,7 +3,7 @@
 use crate::clock::{MILLISECOND, SECOND};
 use crate::scenario::{Batch, Faults, Layout, Machines, Scenario};
 
-/// The scenarios on which policies are compared.
+/// The standard set of scenarios, on which changes to the scheduler's policies are compared.
 pub const COMPARED: [&str; 22] = [
     "equal",
     "unequal",
@@ -29,8 +29,9 @@ pub const COMPARED: [&str; 22] = [
     "zone-paused",
 ];
 
-/// Virtual machines whose network runs on their own cores. A probe without Shoal moved 220 MB or 5,000
-/// small calls a second on each core, and at most 475 MB/s on a machine, with a round trip of 1 ms.
+/// Small virtual machines, whose cores also move their packets. Measured without Shoal, such a machine
+/// moved 220 MB or 5,000 small calls a second for each core, and at most 475 MB/s in all, with a round
+/// trip of 1 ms.
 const SMALL: Machines = Machines {
     server_cores: 2.0,
     trainer_cores: 1,
@@ -43,8 +44,8 @@ const SMALL: Machines = Machines {
     handshake_ns: 1e6,
 };
 
-/// Such machines with five cores, for a server and three trainers. The link's figure is for both directions
-/// together, and includes what the network costs the cores.
+/// Virtual machines with five cores, each for a server and three trainers. The link's speed is for both
+/// directions together, and already allows for the CPU time that the network takes.
 const HOSTS: Machines =
     Machines { link_bytes_per_s: 950e6, byte_ns: 0.8, edge_ns: 25.0, call_ns: 50e3, ..SMALL };
 
@@ -61,18 +62,19 @@ const LARGE: Machines = Machines {
     handshake_ns: 0.3e6,
 };
 
-/// 1,024 seeds with fanouts 15, 10 and 5 on graph M, after a cache of 2%.
+/// A batch of 1,024 seeds with fanouts 15, 10 and 5 on the benchmark's graph of 100 million edges (size
+/// M). Its rows are those that miss a cache of 2% of all rows.
 fn batch_of_m() -> Batch {
     let hops = vec![(1024, 12), (11_000, 9), (90_000, 5)];
     Batch { seeds: 1024, hops, rows: 290_000, row_bytes: 264, home_share: 0.0, mixed: false }
 }
 
-/// The same on graph L.
+/// Such a batch on the benchmark's graph of a billion edges (size L).
 fn batch_of_l() -> Batch {
     Batch { hops: vec![(1024, 12), (12_000, 10), (110_000, 5)], rows: 360_000, ..batch_of_m() }
 }
 
-/// The same on a quarter of L, with seeds from the trainer's home partition.
+/// Such a batch on a graph a quarter the size of L, with seeds from the trainer's home partition.
 fn batch_of_home() -> Batch {
     Batch { rows: 200_000, home_share: 0.3, ..batch_of_m() }
 }
@@ -94,8 +96,8 @@ fn cluster(servers: usize, trainers: usize, machines: Machines, batch: Batch) ->
     }
 }
 
-/// A scenario by its name. `16x48` is graph M on 16 small servers and 48 trainers.
-/// Only `storm` depends on the seed.
+/// A scenario by its name. A name such as `16x48` means 16 small servers and 48 trainers, with the
+/// batches of [`batch_of_m`]. Only `storm` depends on the seed.
 pub fn named(name: &str, seed: u64) -> Option<Scenario> {
     let equal = Machines { speed_spread: 1.0, ..SMALL };
     let full_size = |machines| cluster(64, 200, machines, batch_of_l());

@@ -1,4 +1,5 @@
-//! The thread of one batch in flight. It drives the scheduler just as the real client's session does.
+//! A simulated thread of a trainer, which reads one batch at a time. It drives the scheduler just as
+//! the real client does.
 
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ use crate::trainer::{CONNECTIONS_PER_SERVER, Surroundings, Trainer};
 const TIMEOUT: Time = 5 * SECOND;
 /// The client aims to end a read this long before its timeout.
 const MARGIN: Time = 100 * MILLISECOND;
-/// A read that lacks a connection looks again this often, and opens one more after the second.
+/// A read that finds all connections to a server in use tries again at intervals of the first duration.
+/// Once it has waited for the second, it opens an extra connection.
 const LEASE_WAITS: (Time, Time) = (MILLISECOND, 250 * MILLISECOND);
 
 #[derive(Default)]
@@ -26,9 +28,10 @@ pub struct Reader {
     batch: Option<Batch>,
     /// Slices that have come and have not been read.
     inbox: Vec<(u32, Slice)>,
-    /// Other wake-ups that are scheduled for it are out of date.
+    /// When the thread is next to run. Wake-ups that were scheduled for any other time are out of date,
+    /// and are ignored.
     wakes_at: Time,
-    /// Since when it has been waiting, and until when it meant to.
+    /// If the thread is waiting for servers: when it began to, and when its wait times out.
     waiting: Option<(Time, Time)>,
     due: Time,
     /// The number of its batch among the trainer's.
@@ -87,7 +90,8 @@ impl Reader {
                         timeout = timeout.min(LEASE_WAITS.0);
                         batch.starved += timeout;
                     }
-                    // A real thread takes time to come round, which also keeps this loop finite.
+                    // Wait for at least a microsecond, as a real thread would. Otherwise simulated time
+                    // might never advance.
                     let until = now + timeout.max(1000);
                     self.waiting = Some((now, until));
                     return self.sleep_until(
@@ -119,7 +123,7 @@ impl Reader {
         self.pass_barrier(trainer, world);
     }
 
-    /// Goes on with its turn, if that was waiting for a step that all trainers have now finished.
+    /// Lets this thread's next batch begin when it is due, unless the barrier still holds it back.
     pub fn pass_barrier(&mut self, trainer: &mut Trainer, world: &mut Surroundings) {
         let (scenario, now) = (world.scenario, world.clock.now);
         let is_ahead = scenario.barrier && self.turn >= world.barrier.met + scenario.in_flight;
@@ -145,7 +149,7 @@ impl Reader {
         let (now, partitions) = (world.clock.now, world.scenario.partitions);
         let mut sometimes = || world.scenario.batch.mixed && world.random.u8(..8) == 0;
         let (is_empty, has_unknown_node) = (sometimes(), sometimes());
-        // The trainer has just had a write acknowledged.
+        // Imitate a trainer that has just had a write acknowledged, and so must read the newest epoch.
         if sometimes() {
             trainer.seen = epoch_at(now);
         }

@@ -10,7 +10,8 @@ pub struct Scenario {
     pub(crate) trainers: usize,
     /// Batches that each trainer may have in flight.
     pub(crate) in_flight: usize,
-    /// Batches are due at this rate, for all trainers together. Without one, each follows the last.
+    /// Batches are due at this rate, for all trainers together. Without a rate, a thread begins a batch
+    /// as soon as its last one ends.
     pub(crate) batches_per_s: Option<f64>,
     /// Whether a batch may begin only once all trainers have the one that came `in_flight` before it.
     pub(crate) barrier: bool,
@@ -18,7 +19,7 @@ pub struct Scenario {
     pub(crate) machines: Machines,
     pub(crate) batch: Batch,
     pub(crate) faults: Faults,
-    /// Batches that begin before this are judged, but are not in the figures.
+    /// Batches that end before this time are judged, but are not in the figures.
     pub(crate) warm_up: Time,
     pub(crate) duration: Time,
 }
@@ -31,8 +32,8 @@ pub enum Layout {
     /// On the servers' hosts. A host's trainers have its speed, read its replicas without the network,
     /// and share its link.
     Beside {
-        /// The share of a byte's time on the link that it also takes from the other direction. That is 0
-        /// for a network card, and more where the host's cores move the packets.
+        /// How much a byte in one direction also occupies the link's other direction, from 0 to 1. That
+        /// is 0 for a full-duplex network card, and more where the host's cores move the packets.
         coupling: f64,
     },
 }
@@ -42,7 +43,8 @@ pub enum Layout {
 pub struct Machines {
     pub server_cores: f64,
     pub trainer_cores: usize,
-    /// Each machine's speed is drawn between the mean divided and multiplied by the root of this.
+    /// The ratio of the fastest possible machine's speed to the slowest's. Each machine's speed is
+    /// drawn at random between the two.
     pub speed_spread: f64,
     pub link_bytes_per_s: f64,
     pub round_trip: Time,
@@ -64,7 +66,8 @@ pub struct Batch {
     /// The rows that the cache does not have.
     pub rows: usize,
     pub row_bytes: usize,
-    /// The share of a batch's nodes that lie in the trainer's home partition, above the even share.
+    /// The share of a batch's nodes that are put in the trainer's home partition. The rest are spread
+    /// over all partitions, that one included.
     pub home_share: f64,
     /// Whether some reads follow a write, or are of a snapshot, of no nodes, or of an unknown node.
     pub mixed: bool,
@@ -80,14 +83,15 @@ pub enum Faults {
     Slow,
     /// One server is cut off from the end of the warm-up on.
     Cut,
-    /// The same, but only from the catalog, so that it falls behind.
+    /// One server is cut off from the catalog from the end of the warm-up on. It still answers
+    /// trainers, but falls behind.
     Isolated,
     /// A quarter of the servers, no two of which share a partition, are killed during the warm-up.
     ZoneKilled,
-    /// The same servers are paused, as the warm-up ends.
+    /// A quarter of the servers, no two of which share a partition, are paused as the warm-up ends.
     ZonePaused,
     /// About this many faults of every kind begin each second, but every partition keeps a majority.
     Survivable(f64),
-    /// The same, with no regard for majorities.
+    /// About this many faults of every kind begin each second, and a partition may lose its majority.
     Harsh(f64),
 }

@@ -16,10 +16,12 @@ use crate::scenario::{Layout, Scenario};
 const EPOCH_EVERY: Time = 25 * MILLISECOND;
 /// The epoch when a run begins.
 const FIRST_EPOCH: u64 = 1000;
-/// Far shorter than a real cluster's, so that short faults can make an epoch expire.
+/// The retention time. It is far shorter than a real cluster's, so that short faults can make an epoch
+/// expire.
 const RETENTION: Time = 6 * SECOND;
 
-/// Hosts that run trainers too are in this many zones, by the remainder of their number.
+/// When trainers run on the servers' hosts, the hosts are divided into this many zones, and no two
+/// replicas of a partition are in one zone. A host's zone is its number modulo this.
 pub const ZONES: usize = 4;
 
 /// The newest epoch at a time.
@@ -38,9 +40,9 @@ pub struct Server {
     pub speed: f64,
     pub cores: Resource,
     pub link: Resource,
-    /// The other direction, which matters only if the host has trainers.
+    /// The link's incoming direction, which matters only if the host has trainers.
     pub inbound: Resource,
-    /// The weight on the link of each call for rows.
+    /// For each call for rows, the weight that decides its share of the link.
     pub weights: BTreeMap<u32, f64>,
     pub host_pace: HostPace,
     pub calls: u32,
@@ -56,14 +58,15 @@ pub struct Server {
     pub slow_until: Time,
     /// It hears nothing from the catalog between these two times.
     pub isolated: (Time, Time),
-    /// How often it has been killed. A connection to an earlier life is dead.
+    /// How often it has been killed. A connection that was made when this count was lower is dead.
     pub life: u8,
     /// The newest epoch when it last started, or took on a replica.
     pub start_epoch: Epoch,
 }
 
 impl Server {
-    /// The server knows of every write that was acknowledged before this time.
+    /// The time up to which the server is informed at `now`: it knows of every write that was
+    /// acknowledged before then.
     fn informed_at(&self, now: Time) -> Time {
         let (from, until) = self.isolated;
         let heard = if (from..until).contains(&now) { from } else { now };
@@ -133,7 +136,8 @@ impl Servers {
             for (partition, replicas) in (0..).map(PartitionId).zip(&mut placement) {
                 let fits = |server: &ServerId| replicas.iter().all(|it| zone(it) != zone(server));
                 if has_zones && replica == 0 {
-                    // As after an import, partition p is on server p, whose trainers' home it is.
+                    // As after an import, partition p has a replica on server p, and that host's
+                    // trainers take their seeds from it.
                     free.push(ServerId(partition.0 % each.len() as u32));
                 } else if !free.iter().any(fits) {
                     let mut all: Vec<_> = (0..each.len() as u32).map(ServerId).collect();

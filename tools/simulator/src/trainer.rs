@@ -1,4 +1,5 @@
-//! A modelled trainer: the cores, hints and connections that its batches in flight share.
+//! A simulated trainer. Its batches in flight share its cores, its connections and what it has learnt
+//! about the servers.
 
 use std::rc::Rc;
 
@@ -14,7 +15,7 @@ use crate::outcome::Tally;
 use crate::scenario::{Layout, Scenario};
 use crate::servers::{Servers, speed};
 
-/// As in the real client.
+/// The connections that a trainer keeps to each server, which is the same number as in the real client.
 pub const CONNECTIONS_PER_SERVER: u8 = 3;
 
 /// Everything outside a trainer that it can touch.
@@ -54,7 +55,7 @@ pub struct Trainer {
 pub struct Connections {
     pub idle: u8,
     pub leased: u8,
-    /// The life of the server that the idle ones were made to.
+    /// How often the server had been killed when the idle connections were made.
     pub life: u8,
 }
 

@@ -12,7 +12,7 @@ use crate::scenario::Scenario;
 use crate::servers::Servers;
 use crate::trainer::{Surroundings, Trainer};
 
-/// Partitions are asked for this much more or less than the mean.
+/// Each partition's share of a batch's nodes differs from the mean by up to this fraction.
 const PARTITION_SKEW: f64 = 0.1;
 
 /// Runs a scenario. The same seed gives the same outcome.

@@ -1,4 +1,5 @@
-//! `shoal bench`: the reference workload, on this machine or in roles on many.
+//! The command line of `shoal bench`. Without a subcommand it runs the whole benchmark on this machine.
+//! The subcommands are the separate processes (*roles*) of a run on many machines.
 
 mod workload;
 
@@ -98,7 +99,7 @@ enum Role {
     Trainer {
         #[command(flatten)]
         joining: Joining,
-        /// The partition to take home seeds from, such as one that this machine serves.
+        /// The partition to take seeds from with `--seeds home`, such as one that this machine serves.
         #[arg(long, value_name = "PARTITION")]
         home: Option<u32>,
     },
@@ -112,7 +113,7 @@ enum Role {
         #[arg(required = true)]
         pids: Vec<u32>,
     },
-    /// Recompute a share of the logged batches, and leave the verdict among the logs.
+    /// Recompute a share of the logged batches, and save the verdict among the logs.
     Check {
         /// A folder with the logs of every run so far.
         #[arg(long, value_name = "DIR")]
@@ -188,8 +189,8 @@ fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
     let local_run = Arc::new(LocalRun::new(shoal, &args.dir)?);
     let doomed = Arc::downgrade(&local_run);
     ctrlc::set_handler(move || {
-        // Hold the lock until exit, so that no thread reports the processes being stopped as a
-        // fault.
+        // Hold the lock on standard error until exit. Otherwise other threads would report the child
+        // processes that are stopped here as failures.
         let _silence = std::io::stderr().lock();
         doomed.upgrade().inspect(|local_run| local_run.clear());
         std::process::exit(INTERRUPTED);

@@ -12,7 +12,7 @@ use shoal_workload::{Graph, Shape, Spec, WriteMix};
 use crate::plan::{PhaseKind, Plan, SeedKind, Size, Writes};
 use crate::timed::Timed;
 
-/// One trainer alone gives its figures soon.
+/// The longest that a phase with only one active trainer is measured. Its figures settle quickly.
 const LONE_PHASE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -21,7 +21,7 @@ pub struct Workload {
     /// The size of the graph, which also sets the defaults of many other options.
     #[arg(long, default_value = "S", ignore_case = true)]
     pub size: Size,
-    /// payments, flat, rmat, or hub (payments with a merchant ten times as busy).
+    /// The graph's shape: payments, flat, rmat, or hub (payments with one merchant ten times as busy).
     #[arg(long, default_value = "payments")]
     graph: Shape,
     /// Nodes [default: by --size].
@@ -33,7 +33,7 @@ pub struct Workload {
     /// Floats in a row.
     #[arg(long, default_value_t = 64)]
     dim: u32,
-    /// The graph's seed. Use a new one for each comparison.
+    /// The random seed from which the graph is generated. Use a new one for each comparison.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// The timed variant: edges have times and attributes, and seeds are sampled as of a time.
@@ -55,7 +55,7 @@ pub struct Workload {
     /// Where trainers take their seeds from.
     #[arg(long, default_value = "shuffled")]
     seeds: SeedKind,
-    /// For `--seeds hub`: about how many edges the merchant has [default: the most].
+    /// For `--seeds hub`: use the merchant with about this many edges [default: the busiest].
     #[arg(long)]
     hub_edges: Option<u64>,
     /// Each trainer's cache, in percent of all feature bytes.
@@ -99,7 +99,8 @@ pub struct Workload {
     /// How long each phase is measured, or at most 5s for one trainer alone [default: 60s; 5s on S].
     #[arg(long)]
     duration: Option<humantime::Duration>,
-    /// The batches/s that `waits` halves and `overload` doubles, where no `throughput` phase comes first.
+    /// The batches/s that `waits` asks for half of and `overload` twice, if no `throughput` phase
+    /// measures it first.
     #[arg(long)]
     throughput: Option<f64>,
 
@@ -112,7 +113,8 @@ pub struct Workload {
 }
 
 impl Workload {
-    /// The plan, but for its cluster and its watchers.
+    /// The plan for a run of this workload. The caller fills in the cluster's address and the number of
+    /// watchers.
     pub fn plan(&self) -> Result<Plan> {
         let (nodes, edges) = self.size.graph();
         let (nodes, edges) = (self.nodes.unwrap_or(nodes), self.edges.unwrap_or(edges));

@@ -10,9 +10,11 @@ use super::phase::PhaseReport;
 use crate::Moment;
 use crate::logs::{Attempt, Run};
 
-/// Writes have fallen behind if, at the end of a phase, more than this many seconds of them wait.
+/// Writes have fallen behind if, at the end of a phase, more than this many seconds' worth are due and
+/// not acknowledged.
 const MAX_BACKLOG_S: f64 = 1.0;
-/// How far the clocks of a trainer and a writer may differ: a message's delay, and drift since.
+/// How far a trainer's and a writer's copies of the conductor's clock may differ. Each was set by a
+/// message that took some time, and has drifted since.
 const CLOCK_SLACK: Duration = Duration::from_millis(500);
 
 pub(super) fn of(run: &Run, phases: &[PhaseReport]) -> Vec<String> {
@@ -45,7 +47,7 @@ fn wrong(run: &Run) -> Option<String> {
     ))
 }
 
-/// Tells, for any moment, the newest epoch among events before it.
+/// Epochs that were seen at various moments. It gives the newest one that was seen before any moment.
 struct Newest(Vec<(Moment, u64)>);
 
 impl Newest {

@@ -23,7 +23,7 @@ pub struct Report {
     commit: String,
     began_unix_s: f64,
     graph: Shape,
-    /// `None` for a graph of another size.
+    /// Which of the benchmark's standard sizes the graph has, if any.
     size: Option<Size>,
     nodes: u64,
     edges: u64,
@@ -50,7 +50,7 @@ pub struct Report {
     /// The reasons for which the run is invalid.
     pub flaws: Vec<String>,
 
-    /// In all phases, warm-up included.
+    /// This and the following counts cover all phases, warm-up included.
     batches: u64,
     batches_checked: u64,
     batches_wrong: u64,

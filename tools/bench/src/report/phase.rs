@@ -36,7 +36,8 @@ pub(super) struct PhaseReport {
     pub(super) writes: Option<WriteReport>,
 }
 
-/// Means over the batches, or over each 1,024 seeds if they were dealt unevenly.
+/// Means for one batch. In a balanced phase, where batches differ in size, they are for each 1,024
+/// seeds.
 #[derive(Clone, Debug, Serialize)]
 pub(super) struct PerBatch {
     pub(super) nodes: f64,
@@ -54,7 +55,7 @@ pub(super) struct PerBatch {
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct ByRole {
-    /// `None` if no one watched them.
+    /// `None` if no watcher process measured the servers.
     pub(super) servers: Option<f64>,
     pub(super) trainers: f64,
     pub(super) writers: f64,
@@ -171,7 +172,8 @@ impl WriteReport {
     }
 }
 
-/// For each epoch that a batch had, when a trainer first held one at least as new.
+/// For each epoch that some batch was read at, the first moment at which any trainer had a batch of
+/// that epoch or a later one.
 fn first_held(run: &Run) -> BTreeMap<u64, Moment> {
     let mut batches: Vec<_> =
         run.attempts().filter_map(|(.., one)| Some((one.done, one.held()?.epoch))).collect();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-/// In milliseconds.
+/// The median, the 99th percentile and the maximum of some durations, in milliseconds.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Spread {
     p50: f64,

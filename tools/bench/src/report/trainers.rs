@@ -14,7 +14,7 @@ pub(super) struct Trainers {
     pub(super) slowest_rank: u32,
     pub(super) slowest: Pace,
     pub(super) mean: Pace,
-    /// By rank.
+    /// Each trainer's figures, in order of rank.
     each: Vec<Pace>,
 }
 
@@ -32,7 +32,8 @@ pub(super) struct Pace {
 }
 
 impl Trainers {
-    /// `None` if the phase is not one in which all trainers fetch.
+    /// The figures for the run's phase with this index. Returns `None` if some trainer asked for no
+    /// batch in it.
     pub(super) fn new(run: &Run, index: usize) -> Option<Self> {
         let phase = &run.conductor.phases[index];
         let in_order = run.trainers.values().map(|trainer| {

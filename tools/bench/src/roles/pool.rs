@@ -1,4 +1,5 @@
-//! Finding a trainer's pool of seeds, which for most kinds means asking the cluster.
+//! Finds a trainer's *pool*, the accounts from which it takes its seeds. For most kinds of seeds, that
+//! means asking the cluster.
 
 use std::collections::BTreeSet;
 
@@ -10,13 +11,16 @@ use crate::SeedKind;
 use crate::conductor::PATIENCE;
 use crate::link::Part;
 
-/// The most accounts in all trainers' pools together, which keeps a run's logs under 64 MB.
+/// The most accounts that all trainers' pools together may list one by one. The lists are logged, and
+/// this keeps them under 64 MB.
 const MAX_LISTED: usize = 40_000_000;
 const IDS_A_CALL: usize = 1 << 18;
-/// The most of a hub's entries that each trainer draws its pool from.
+/// With `--seeds hub`, each trainer's pool comes from a sample of at most this many of the merchant's
+/// neighbors.
 const HUB_ENTRIES: i32 = 200_000;
 
-/// An account with this many edges in one window is as good as sure to have one in every later window.
+/// An account with this many edges in one window is almost sure to have an edge in every later window,
+/// and so is never dropped as idle.
 const BUSY_DEGREE: u64 = 30;
 
 pub(super) fn find(part: &Part, graph: &Graph, client: &Client) -> Result<Pool> {
@@ -38,7 +42,8 @@ pub(super) fn find(part: &Part, graph: &Graph, client: &Client) -> Result<Pool> 
         return Ok(Pool::of(places.into_iter().collect()));
     }
 
-    // Trainers with the same home, or with none, split the accounts, so that a pass has no repeats.
+    // Trainers with the same home partition, or with none, each take a different share of the accounts,
+    // so that no account is a seed twice in one pass.
     let home = part.homes[part.rank as usize];
     let alike = |homes: &[Option<u32>]| homes.iter().filter(|&&other| other == home).count() as u32;
     let share = Pool::share(graph, alike(&part.homes[..part.rank as usize]), alike(&part.homes));
@@ -67,7 +72,7 @@ pub(super) fn find(part: &Part, graph: &Graph, client: &Client) -> Result<Pool> 
     Ok(Pool::of_groups(communities.map(|same| same.iter().map(|&(_, place)| place).collect())))
 }
 
-/// The accounts at these places that will not be dropped as idle.
+/// Those accounts of a trainer's `share` that have enough edges not to be dropped as idle.
 fn busy_accounts(
     share: std::ops::Range<u64>,
     graph: &Graph,

@@ -2,8 +2,8 @@
 //!
 //! Python (`shoal/_bench.py`) connects, fetches ahead, holds the arrays and takes their digest, as a
 //! training script would. This side only gives it each pass's seeds and says when the next batch is
-//! due, in a line of JSON each way. So a wait here is the trainer's: it is nothing if the loader
-//! already had the batch.
+//! due, in a line of JSON each way. So the wait that is recorded is the one that a training loop would
+//! see. It is almost zero if the loader already had the batch.
 
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
@@ -41,7 +41,7 @@ impl Python {
     pub(super) fn start(python: &Path, plan: &Plan) -> Result<Self> {
         let mut command = Command::new(python);
         command.args(["-m", "shoal._bench"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-        // NumPy would start a thread a core, for arithmetic that is never done.
+        // Otherwise NumPy would start a thread for each core, which nothing here uses.
         command.env("OPENBLAS_NUM_THREADS", "1");
         let mut process =
             shoal_local::spawn_owned(command).context("give --python one that can import shoal")?;
@@ -66,7 +66,8 @@ impl Python {
         self.process.id()
     }
 
-    /// The next batch's number, and how long Python waited for it.
+    /// Takes the next batch from the loader. Returns its number and, unless it failed, how long Python
+    /// waited for it and its summary.
     pub(super) fn take(&mut self, graph: &Graph, seeds: &Seeds) -> (u64, Result<(Duration, Held)>) {
         let number = self.next;
         let mut request = Value::Null;

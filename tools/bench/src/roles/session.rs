@@ -1,4 +1,5 @@
-//! A role's side of its link to the conductor.
+//! The connection of a trainer, writer or watcher to the conductor, which tells it when each phase
+//! begins.
 
 use std::collections::BTreeMap;
 use std::io::BufReader;
@@ -26,7 +27,8 @@ struct Heard {
     phases: Vec<Phase>,
     /// The steps that all trainers have completed in the latest phase.
     met: u64,
-    /// The seeds dealt for the steps of a balanced phase that this trainer has not begun.
+    /// In a balanced phase, the seeds that the conductor has assigned to this trainer for steps that it
+    /// has not begun.
     hands: BTreeMap<u64, Hand>,
     over: bool,
 }
@@ -39,7 +41,8 @@ pub(super) struct Session {
 }
 
 impl Session {
-    /// Joins the conductor, which need not be listening yet, and waits for everyone else to.
+    /// Joins the conductor, which need not be listening yet, and waits until all other processes have
+    /// joined too.
     pub(super) fn join(conductor: &str, role: Role, home: Option<u32>) -> Result<Self> {
         let began = Instant::now();
         let stream = loop {
@@ -100,7 +103,8 @@ impl Session {
         Ok(Client::connect(&plan.cluster, options)?)
     }
 
-    /// Says that this role is ready, and gives it each phase. `play` returns the batches measured.
+    /// Tells the conductor that this process is ready, and calls `play` for each phase that is
+    /// announced. `play` returns the number of batches that it completed while the phase was measured.
     pub(super) fn follow(&self, mut play: impl FnMut(&Phase) -> u64) {
         self.tell(&Progress::Ready);
         for phase in (0..).map_while(|index| self.phase(index)) {
@@ -115,7 +119,7 @@ impl Session {
         heard.phases.get(index).copied()
     }
 
-    /// This trainer's seeds for a step of a balanced phase, if they have been dealt.
+    /// This trainer's seeds for a step of a balanced phase, if the conductor has sent them.
     pub(super) fn take_hand(&self, step: u64) -> Option<Hand> {
         self.heard.0.lock().hands.remove(&step)
     }
@@ -130,7 +134,8 @@ impl Session {
         self.wait_for_steps(u64::MAX, moment)
     }
 
-    /// As [`Session::wait_until`], but wakes as soon as all trainers have completed this many steps.
+    /// Sleeps until all trainers have completed this many steps, or at most until the moment `until`.
+    /// Returns whether the run is still on.
     pub(super) fn wait_for_steps(&self, steps: u64, until: Moment) -> bool {
         let mut heard = self.heard.0.lock();
         let waiting = |heard: &mut Heard| !heard.over && heard.met < steps;

@@ -24,9 +24,11 @@ use crate::logs::{Attempt, Held, Log, Outcome, TrainerLog, TrainerPhase};
 use crate::plan::{BATCH_SIZE, FANOUTS, IN_FLIGHT, Phase};
 use crate::{Moment, PhaseKind};
 
-/// Batches in flight under overload: enough that the queue is the cluster's and not the trainer's.
+/// The batches that a trainer has in flight under overload. There are enough that requests queue in the
+/// cluster, and not in the trainer.
 const OVERLOAD_IN_FLIGHT: u64 = 12;
-/// Keeps a trainer whose calls fail at once from filling its log.
+/// The least time between attempts after an error. Without it, a trainer whose calls fail at once would
+/// fill its log.
 const REST_AFTER_ERROR: Duration = Duration::from_millis(20);
 
 /// Joins a run as a trainer. If each trainer takes its seeds from one partition, this one asks for `home`.
@@ -106,11 +108,13 @@ impl Trainer<'_> {
         if matches!(self.source, Source::Python(_)) { 1 } else { IN_FLIGHT }
     }
 
-    /// Waits until the phase's batch `turn` is due, and says when that was. `None` if it never is.
+    /// Waits until this trainer's batch number `turn` of the phase is due, and returns when it was due.
+    /// Returns `None` if the phase or the run ends first.
     fn wait_for(&self, phase: &Phase, turn: u64) -> Option<Moment> {
         let Session { part, clock, .. } = self.session;
         if phase.kind.has_barrier() {
-            // As with a loader that fetches ahead, a batch may begin once there is room for it.
+            // This imitates a loader that fetches ahead. With `n` batches in flight, a batch may begin
+            // once all trainers have completed the step that is `n` before it.
             self.session.wait_for_steps((turn + 1).saturating_sub(self.threads()), phase.ends);
         }
         let place = turn * u64::from(part.plan.trainers) + u64::from(part.rank);

@@ -8,7 +8,8 @@ use super::session::Session;
 use crate::logs::Usage;
 use crate::plan::Phase;
 
-/// Waits out a phase, and gives what these processes used. One that has died counts for nothing.
+/// Waits until a phase ends, and returns what these processes used while it was measured. A process
+/// that has died counts as zero.
 pub(super) fn during(phase: &Phase, session: &Session, pids: &[u32]) -> Usage {
     let processes: Vec<_> = pids.iter().filter_map(|&pid| Process::new(pid as i32).ok()).collect();
     let ticks = || -> Vec<u64> {

@@ -1,7 +1,9 @@
-//! A writer: its streams send writes as they fall due, from the first phase until the run is over.
+//! A writer process. It has many *streams*, each a thread that sends writes on a fixed schedule, from
+//! the first phase until the run is over.
 //!
-//! A write is sent again, under its key, until it is acknowledged, even if the run has ended meanwhile.
-//! The oracle must know of every write that was applied, in this run and for all later ones.
+//! A write is sent again, with the same key, until it is acknowledged, and for a while even after the
+//! run has ended. That is because the oracle must know of every write that was applied, to check this
+//! run and all later ones.
 
 use std::path::Path;
 use std::thread;
