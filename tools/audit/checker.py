@@ -1,4 +1,10 @@
-"""Holds a record against each promise. Wrong answers and missed time limits are kept apart."""
+"""Checks a record of calls and faults against each promise.
+
+A record is a list of events. Each has an `op`, and most have the times `t0` and `t1` at which they
+began and ended. An "intent" event holds the contents of a write, and each "write" event is one
+attempt to send it. Findings go in `wrong` if an answer was wrong, and in `late` if a limit on time
+or service was missed. A finding's name begins with the number of its promise, if it has one.
+"""
 
 import json
 from bisect import bisect_left, bisect_right
@@ -8,8 +14,11 @@ from itertools import accumulate, chain, pairwise
 from clients import YOUNG
 from model import Model, Spec, shard
 
-GRACE = 0.5  # past a deadline, as docs/checking.md allows
-AWAKE = 1.0  # of a lag or a failed call that is put down to a freeze, at most this may be left over
+# The seconds by which a call may overrun its deadline, as docs/checking.md allows.
+GRACE = 0.5
+# The audit sometimes freezes a client. A large lag or a failed call is excused by that only if at
+# most this many seconds of it are left once the frozen time is subtracted.
+AWAKE = 1.0
 READS = ("rows", "sample")
 MEMORY_FULL = "the memory is nearly full"
 
@@ -32,7 +41,7 @@ def overlap(a, b):
 
 
 class Highest:
-    """The highest value among those that happened before a time."""
+    """A running maximum of (time, value) pairs, which gives the highest value before any time."""
 
     def __init__(self, pairs):
         pairs = sorted(pairs)
@@ -76,11 +85,15 @@ class Checker:
         book[what].append(f"{detail} {event['op']} {brief}")
 
     def frozen(self, call):
-        """For how much of a call the audit itself had stopped its client."""
+        """The seconds of a call during which the audit had frozen the calling client."""
         return sum(overlap(call, e) for e in self.of["freeze"] if e["who"] == call["client"])
 
     def writes(self):
-        """Promise 6. Leaves `self.order`, the acknowledged writes by position."""
+        """Checks promise 6: each write is applied once, and all writes have one order.
+
+        It also sets `self.order`, the acknowledged writes in the order in which they were
+        committed.
+        """
         attempts, self.order = defaultdict(list), []
         for event in self.of["write"]:
             if not event["altered"]:
@@ -153,8 +166,9 @@ class Checker:
                 self.note(self.wrong, "1 the final graph lacks acknowledged writes", read)
 
     def ends(self):
-        """An edge's ends exist at its place in the order, and a refused write leaves nothing."""
-        self.known = dict.fromkeys(self.spec.ids().tolist(), 0)  # when each was acknowledged
+        """Checks that a committed edge's ends existed, and that no refused write appears."""
+        # For each node, when a write that created it was first acknowledged (0 if imported).
+        self.known = dict.fromkeys(self.spec.ids().tolist(), 0)
         for write in self.order:
             intent = self.intents[write["key"]]
             ends = {*intent["src"], *intent["dst"]} - set(intent["ids"])
@@ -179,7 +193,7 @@ class Checker:
         self.floors = {client: Highest(pairs) for client, pairs in histories.items()}
 
     def forward(self):
-        """Promise 3."""
+        """Checks promise 3: a client never goes back to an older epoch, and `lag` is truthful."""
         self.forward_floors()
         acked = Highest((e["t1"], e["epoch"]) for e in self.order)
         for read in self.answers + [e for e in self.of["snapshot"] if "error" not in e]:
@@ -190,14 +204,17 @@ class Checker:
                 self.note(self.wrong, "3 a client went back", read)
             if "at" in read or "lag" not in read:
                 continue
-            # Hand-over lies between t0 and t1, and the process may have waited for a core after it.
+            # The lag counts back from the moment when the client returned the answer, which lies
+            # between t0 and t1. Counting from t0 proves a lag false. Counting from t1 does not,
+            # since the process may have waited for a core before it noted t1, so that finding is
+            # only a missed limit.
             if acked.before(read["t0"] - read["lag"]) > read["epoch"]:
                 self.note(self.wrong, "3 lag is false", read)
             elif acked.before(read["t1"] - self.frozen(read) - read["lag"] - GRACE) > read["epoch"]:
                 self.note(self.late, "lag was out of date on return", read)
 
     def errors(self):
-        """Only the documented errors, only when they are true, and within the deadline."""
+        """Checks that every call met its deadline, and that every error is documented and true."""
         self.begun = Highest((e["epoch"], e["t0"]) for e in self.order)
         for call in self.calls:
             took, error = call["t1"] - call["t0"], call.get("error")
@@ -212,10 +229,12 @@ class Checker:
     def explained(self, call):
         error = call["error"]
         if error == "EpochExpired" and "at" in call and not call.get("pinned"):
-            # The next epoch came after every write in it, or before it, had self.begun.
+            # An epoch may expire only a retention time after the next one replaced it. That cannot
+            # have happened before every write in the next epoch or an earlier one had been sent.
             fine = call["t1"] - self.begun.before(call["at"] + 2) >= self.config["retention"]
         elif error == "UnknownNode" and call["op"] == "write":
-            # Whoever created the node, a write begun after that was acknowledged must find it.
+            # A write must find every node whose creation was acknowledged before it began, even if
+            # another client created the node.
             intent, began = self.intents[call["key"]], call["t0"]
             ends = {*intent["src"], *intent["dst"]} - set(intent["ids"])
             fine = all(self.known.get(node, began) >= began for node in call["unknown"])
@@ -234,7 +253,7 @@ class Checker:
         return [e for e in events if window["t0"] <= e["t0"] and e["t1"] <= window["t1"]]
 
     def faults(self):
-        """Promises 5 and 8, and service, given what was broken when."""
+        """Checks promises 5 and 8 during each outage, and that one faulty server stalls nothing."""
         reads = self.of["rows"] + self.of["sample"]
         for window in self.of["outage"]:
             dead = set(window["partitions"])
@@ -265,7 +284,9 @@ class Checker:
             self.counts["faults"] += fault["name"] != "rest"
             if not fault["single"]:
                 continue
-            # No acknowledgement is owed while every server is shown that it has no memory.
+            # The `squeeze` fault makes every server believe that memory is full, and writes may be
+            # refused meanwhile. So gaps between acknowledgements are measured only outside those
+            # times.
             mounts = sorted((e["t0"], e["unmounted"]) for e in self.shortages(fault))
             ends, gap = [fault["t0"], *chain(*mounts), fault["t1"]], 0
             for t0, t1 in zip(ends[::2], ends[1::2], strict=True):
@@ -275,7 +296,10 @@ class Checker:
                 self.note(self.late, "no write for over 3 s", fault, f"{gap:.1f} s")
 
     def shortages(self, event):
-        """The windows of `squeeze` that overlap an event. Each ends 1 s after its unmount."""
+        """The simulated shortages of memory that overlap an event.
+
+        Each is taken to last until 1 s after the fake /proc/meminfo was unmounted.
+        """
         return [e for e in self.of["shortage"] if overlap(event, e)]
 
     def refused_for_memory(self, write):
@@ -288,11 +312,13 @@ class Checker:
         nodes = {*intent["ids"], *intent["src"], *intent["dst"]}
         touched = {shard(node, self.config["partitions"]) for node in nodes}
         touched |= {self.owner.get(node) for node in nodes}
-        # A node that was never created has no owner, but the write had chosen a partition for it.
+        # The error should name only partitions that the write touched. A node that was never
+        # created has no known owner, though the write had chosen a partition for it. So one
+        # unexplained partition is allowed for each such node.
         return len(set(write["partitions"]) - touched) <= len(nodes - self.owner.keys())
 
     def squeezes(self):
-        """A shortage of memory must be felt by a writer, and shown by the status."""
+        """Checks that each shortage of memory got a write refused, and showed in the status."""
         refusals = list(filter(self.refused_for_memory, self.of["write"]))
         if refusals:
             self.counts["writes refused for lack of memory"] = len(refusals)
@@ -304,12 +330,14 @@ class Checker:
 
     def mild(self, call):
         """Whether at most one server was faulty throughout a call."""
-        if call.get("ahead"):  # a loader hands over later what it met earlier
+        # A loader fetches ahead, so what it returns now may come from an earlier fault. Such a call
+        # counts only if it lies wholly within a fault of one server.
+        if call.get("ahead"):
             return any(e["single"] and self.during(e, [call]) for e in self.of["fault"])
         return not any(overlap(call, e) for e in self.of["fault"] if not e["single"])
 
     def service(self):
-        """The limits that hold with one server faulty, or none."""
+        """Checks the limits on failures, lag and waits that hold with at most one server faulty."""
         for read in filter(self.mild, self.of["rows"] + self.of["sample"]):
             frozen, lag = self.frozen(read), read.get("lag", 0)
             if read.get("error") == "Unavailable":
@@ -319,7 +347,8 @@ class Checker:
                 self.note(self.late, "lag over 5 s with one server faulty", read)
         for write in filter(self.mild, self.of["write"]):
             took = write["t1"] - write["t0"]
-            if write["client"] == "wire":  # which stays with a silent server
+            # This client uses plain gRPC, and does not move on from a server that is silent.
+            if write["client"] == "wire":
                 continue
             if took > 3:
                 self.note(self.late, "a writer waited over 3 s", write, f"{took:.1f} s")
@@ -329,7 +358,11 @@ class Checker:
                 self.note(self.late, "a write failed with one server faulty", write)
 
     def new_nodes(self):
-        """A read looks for half a second for a node that was acknowledged to another client."""
+        """Checks that reads find a node whose creation was acknowledged to another client.
+
+        A read may call such a node unknown only during a fault, and only after it has kept looking
+        for about half a second.
+        """
         for call in self.of["rows"] + self.of["sample"] + self.of["owner"]:
             self.counts["reads of another client's new node"] += "told" in call
             if call.get("error") != "UnknownNode" or "at" in call or call.get("ahead"):
@@ -344,7 +377,10 @@ class Checker:
 
 
 def prove_fallible(config, events):
-    """Corrupts a true record in several ways. Returns whether the checker noticed each."""
+    """Tests the checker by corrupting a correct record in several ways.
+
+    Returns whether the checker noticed each corruption.
+    """
     base = Checker(config, events).run()
     last = max((e for e in base.answers if e.get("final")), key=lambda e: e["bytes"])
     fresh = [e for e in base.answers if e["op"] == "sample" and e["client"] == "cache"]
@@ -391,7 +427,8 @@ def prove_fallible(config, events):
         "6 a refused write": change(read, op="rows", refused="other"),
         "8 an answer": [*events, {"op": "trap", "t0": 0, "partition": owner, "epoch": 2**60}],
     }
-    # Limits, on a call after the last fault. Its client was frozen, but not for long enough.
+    # These cases test the limits on time and service, with a made-up call after the last fault. Its
+    # client was frozen, but too briefly to excuse it.
     now = last["t1"]
     freeze = {"op": "freeze", "who": "victim", "t0": now, "t1": now + 4}
     call = {**read, "client": "victim", "t0": now, "t1": now + 5.1}
@@ -418,7 +455,10 @@ def prove_fallible(config, events):
 
 
 def squeezed_records(base, now):
-    """A faultless record of `squeeze`, and corruptions of it with what each must be taken for."""
+    """Makes up the events of a shortage of memory, to test the checker's rules for one.
+
+    Returns a correct list of events, and corrupted ones, each with the finding that it must cause.
+    """
     node, partitions = next(iter(base.owner)), base.config["partitions"]
     touched = {base.owner[node], shard(node, partitions)}
     untouched = sorted(set(range(partitions)) - touched)[:1]

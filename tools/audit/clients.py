@@ -1,4 +1,4 @@
-"""Client processes. Each writes what it sent and got to a file, a line for each call."""
+"""Client processes. Each records what it sent and got in a file, with a line for each call."""
 
 import itertools
 import json
@@ -15,7 +15,8 @@ import shoal
 
 TIMEOUT = 5.0
 PIN = "audit"
-THREADS = 12  # of each client that sends small writes
+# The number of threads in each client that sends small writes.
+THREADS = 12
 # Nodes that writes created before the load began, and that are rewritten all the time.
 YOUNG = list(range(2**34, 2**34 + 1500))
 SETTINGS = {
@@ -29,7 +30,11 @@ SETTINGS = {
 
 
 class Client:
-    """One connection and its record. `name` is the scope of "never goes back"."""
+    """One connection to the cluster, and the record of its calls.
+
+    The checker treats calls with the same `name` as one client's, whose epochs must never go back.
+    The methods under "Roles" are the loops that a client process can run.
+    """
 
     def __init__(self, folder, name, settings="bare"):
         config = json.loads((folder / "config.json").read_text())
@@ -48,7 +53,8 @@ class Client:
         return not (self.folder / "stop").exists()
 
     def log(self, **event):
-        if "span" in event:  # a slice of the imported ids, which stands for them in the record
+        # If the ids are a slice of the imported ones, record only the slice, to save space.
+        if "span" in event:
             del event["ids"]
         os.write(self.file, (json.dumps({"client": self.name, **event}) + "\n").encode())
 
@@ -59,7 +65,8 @@ class Client:
             result = action()
             event["t1"] = time.monotonic()
             event.update(describe(result))
-        except BaseException as error:  # a native panic is not an Exception
+        # A panic in the Rust code is raised as a BaseException that is not an Exception.
+        except BaseException as error:
             event.update(t1=time.monotonic(), error=type(error).__name__, message=str(error))
             event["ours"] = isinstance(error, shoal.Error)
             event["partitions"] = [int(p) for p in getattr(error, "partitions", [])]
@@ -77,13 +84,17 @@ class Client:
     # Reading
 
     def pick(self, count):
-        """Distinct ids. Half are from the few hundred that are hot, and most often rewritten."""
+        """Up to `count` distinct ids. Half are among 300 hot nodes, which are rewritten most."""
         rng = self.rng
         pools = [self.ids[:300], self.ids[:300], self.ids, self.created or self.ids]
         return list(dict.fromkeys(rng.choice(rng.choice(pools)) for _ in range(count)))
 
     def hold(self, x):
-        """Keeps some rows for a while: a server that wakes late must not write into them."""
+        """Keeps some returned arrays for a while, and checks that they do not change.
+
+        A server on this host writes rows straight into the array, and one that was frozen must not
+        go on writing when it wakes.
+        """
         if self.rng.random() < 0.3:
             self.held.append((x, digest(x)))
         if len(self.held) > (12 if x.nbytes < 8 << 20 else 2):
@@ -205,7 +216,8 @@ class Client:
         twin = threading.Thread(target=self.send, args=[write])
         if 0.3 < kind < 0.36:
             twin.start()
-        # A tiny deadline leaves a write in doubt, or refuses it, even without a fault.
+        # A tiny timeout makes some writes fail, or end with an unknown outcome, even without a
+        # fault.
         event = self.send(write, rng.uniform(0.001, 0.08) if kind > 0.88 else TIMEOUT)
         if twin.ident:
             twin.join()
@@ -215,20 +227,26 @@ class Client:
                 self.send(write, altered=rng.random() < 0.5)
         elif event["error"] == "WriteInDoubt":
             self.unsettled.append(write)
-        # A write that was Unavailable is given up, and must then never appear.
+        # Only writes in doubt are sent again. One that was Unavailable is given up, and must then
+        # never appear.
         if self.unsettled and rng.random() < 0.3 and "error" not in self.send(self.unsettled[0]):
             self.unsettled.pop(0)
         return event
 
     def dice(self):
-        """A node that may not exist yet. Every client names the same ones at the same time."""
+        """An id that may not exist yet. It follows the clock, so clients pick the same ones."""
         return 2**35 + int(time.monotonic() * 10) + self.rng.randrange(-3, 25)
 
     def small_write(self):
-        """Creates a node of its own, the witness, which shows whether the write was applied."""
+        """Sends a small write, which also creates a node that no other write creates.
+
+        That node is its *witness*: it exists if and only if the write was applied.
+        """
         rng, kind, witness = self.rng, self.rng.random(), self.rng.randrange(2**36, 2**40)
         ids, ends = [witness], [rng.choice(self.ids[:300])]
-        if kind < 0.5:  # named in a write that is in flight, acknowledged, refused or in doubt
+        # An edge to the witness of a recent write, which may be in flight, acknowledged, refused or
+        # in doubt.
+        if kind < 0.5:
             ends += rng.sample(self.recent[-16:], min(len(self.recent), rng.choice([1, 2])))
         elif kind < 0.65:
             ends.append(self.dice())
@@ -267,7 +285,7 @@ class Client:
         self.repeat(self.read, 0.08)
 
     def victim(self):
-        """Keeps the shared cache busy, so that a kill or a freeze finds it at work."""
+        """Reads without rest, so that a kill or a freeze is likely to hit it inside a call."""
 
         def step():
             start = self.rng.randrange(2000)
@@ -283,7 +301,7 @@ class Client:
         reader.join()
 
     def swarm(self):
-        """Many small writes at once, through whichever server the client prefers."""
+        """Sends many small writes at once, through whichever server the client prefers."""
         work = [self.small_write, 0.1]
         threads = [threading.Thread(target=self.repeat, args=work) for _ in range(THREADS)]
         for thread in threads:
@@ -292,14 +310,14 @@ class Client:
             thread.join()
 
     def wire(self):
-        """The same, through every server."""
+        """Sends many small writes at once by plain gRPC, each to a random server."""
         from wire import Gateways
 
         self.gateways = Gateways(self.address, self.rng)
         self.swarm()
 
     def rewriter(self):
-        """Changes rows that caches hold, of written nodes and of imported ones."""
+        """Keeps rewriting rows that caches hold, of both imported nodes and those in `YOUNG`."""
 
         def step():
             ids = self.rng.sample(YOUNG, self.rng.choice([1, 20, 200]))
@@ -310,7 +328,7 @@ class Client:
         self.repeat(step, 0.1)
 
     def young(self):
-        """Reads written nodes alone, so each row from the cache is a written node's."""
+        """Reads only nodes that writes created, so that every cache hit is on such a node."""
 
         def step():
             ids, tags = self.rng.sample(YOUNG, 700), {"young": True}
@@ -338,7 +356,7 @@ class Client:
         self.repeat(step, 0.7)
 
     def span(self, count):
-        """A slice of the imported ids. Half begin among the hottest."""
+        """A slice of the imported ids. Half of the slices begin among the most rewritten nodes."""
         step = self.rng.choice([1, 1, 2, 7])
         start = self.rng.randrange(self.rng.choice([1000, len(self.ids)]))
         return [start, start + count * step, step]
@@ -365,7 +383,8 @@ class Client:
         ids = self.ids[slice(*span)]
         if self.rng.random() < 0.6:
             self.rows(ids, source, span=span, **tags)
-        else:  # only a sample says how many rows came from the cache
+        # Only `sample` reports how many rows came from the cache, so it is used too.
+        else:
             self.sample(ids, [3] * (len(ids) <= 50), source, span=span, **tags)
 
     def scanner(self):
@@ -399,12 +418,12 @@ class Client:
         self.repeat(step, 0.03)
 
     def gulper(self):
-        """Is nearly always in a long read, with a deadline that outlasts a freeze."""
+        """Makes long reads without rest, with a timeout that outlasts a freeze of this client."""
         span = [0, len(self.ids) // 2, 1]
         self.repeat(lambda: self.rows(self.ids[slice(*span)], span=span, timeout=30.0), 0.002)
 
     def herald(self):
-        """Creates a node, and tells other processes the moment that it is acknowledged."""
+        """Keeps creating nodes, and tells the listeners of each as soon as it is acknowledged."""
         post = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
 
         def step():
@@ -417,7 +436,7 @@ class Client:
         self.repeat(step, 0.05)
 
     def listener(self):
-        """Asks at once for each node that the herald names."""
+        """Reads each node that a `herald` client has created, as soon as it is told of it."""
         post = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
         post.bind(str(self.folder / f"{self.name}.socket"))
         post.settimeout(0.5)
@@ -435,7 +454,11 @@ class Client:
         self.repeat(step, 0)
 
     def newcomer(self):
-        """Has seen nothing, and knows one server, so nothing shields it from a stale answer."""
+        """Keeps connecting as a new client, sometimes with only one server's address.
+
+        A new client has seen no epoch, so it cannot tell that an answer is stale. Only the servers
+        can prevent one.
+        """
         first = self.name
 
         def step():

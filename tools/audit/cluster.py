@@ -15,7 +15,8 @@ from pathlib import Path
 import timed_model
 
 SHOAL = str(Path(sys.executable).parent / "shoal")
-CLIENTS = "clients"  # the clients' place on the network, beside the servers' ids
+# How the injector names the clients' end of a link. A server's end is named by its id.
+CLIENTS = "clients"
 
 
 def run(*command, **options):
@@ -97,7 +98,10 @@ class Cluster:
             self.inject("terminate", server=n)
 
     def retire(self, servers):
-        """Notes any server that ended by itself, and returns those of these that are alive."""
+        """Marks these servers as stopped, and returns those that were still running.
+
+        It first records any server that has exited by itself.
+        """
         for n, code in self.inject("exits"):
             if n in self.running:
                 self.exits.append(
@@ -145,7 +149,11 @@ class Cluster:
         self.inject("wipe", folder=self.image(n))
 
     def roll_back(self, n, in_place):
-        """In place, files keep their inodes, as they would in an image of the whole disk."""
+        """Replaces a server's data with the copy that was taken earlier.
+
+        With `in_place`, files keep their inodes, as they would if an image of the whole disk were
+        restored.
+        """
         if not in_place:
             self.wipe(n)
         self.inject("copy_image", source=self.image(n), target=self.data(n))
@@ -168,7 +176,7 @@ class Cluster:
 
     @contextmanager
     def full_disk(self, n):
-        """Another program takes every free block, and any that the server gives back."""
+        """Keeps a server's disk full, even if the server frees some blocks."""
         self.inject("fill_disk", disk=self.data(n).parent)
         yield
         self.inject("free_disk", disk=self.data(n).parent)

@@ -1,4 +1,4 @@
-"""The edges of the contract, on a cluster from `shoal up`: errors, limits, fork and Ctrl-C."""
+"""Probes corner cases of the API on a cluster from `shoal up`: errors, limits, fork and Ctrl-C."""
 
 import json
 import os
@@ -68,7 +68,7 @@ class Probes:
             os.kill(server["pid"], how)
 
     def batches(self):
-        """Odd but legal questions, and the arrays that come back."""
+        """Checks unusual but legal requests, and that the arrays that come back stay right."""
         model, ids = Model(self.spec), self.ids
         for options in {}, {"same_host": False}, {"same_host": False, "cache_bytes": 1}:
             graph = self.connect(**options)
@@ -86,7 +86,8 @@ class Probes:
                 batch = graph.sample(seeds, fanouts, seed=seed)
                 want = model.sample(seeds, fanouts, seed)[0]
                 self.expect("an odd batch is right", summary(batch) == want, (options, fanouts))
-                batch.x[:] = 0  # must reach neither the cache nor a later batch
+                # Overwriting a batch must affect neither the cache nor a later batch.
+                batch.x[:] = 0
             held = [graph.sample(ids[at : at + 50], [10, 5], seed=at) for at in range(30)]
             for at, batch in enumerate(held):
                 want = model.sample(ids[at : at + 50], [10, 5], at)[0]
@@ -182,7 +183,11 @@ class Probes:
         self.expect("a second import is refused", run(*self.load, "--directed").returncode)
 
     def uniform(self):
-        """Forty hubs with the same six neighbors: all 20 subsets, and independence."""
+        """Checks that sampling is uniform, and independent between nodes and between random seeds.
+
+        Forty nodes have the same six neighbors, of which each draws three. All 20 subsets must be
+        equally likely.
+        """
         hubs, leaves = list(range(100, 140)), list(range(200, 206))
         src, dst = np.repeat(hubs, 6), np.tile(leaves, 40)
         self.graph.write(ids=hubs + leaves, x=self.spec.rows(2, 46), src=src, dst=dst)
@@ -241,7 +246,9 @@ class Probes:
                         held[:] = 0
                     finally:
                         os._exit(not right)
-                if tag % 2:  # the parent uses that memory again, which the child must not see
+                # The parent frees the array and reuses its memory. The child's copy must not
+                # change.
+                if tag % 2:
                     held = graph.features(ids[::-1]).x[::-1]
                     for _ in range(5):
                         graph.features(ids[::-1])
@@ -309,7 +316,7 @@ class Probes:
         self.expect("a loader resumes exactly", head + list(map(summary, second)) == whole)
 
     def ingest(self):
-        """Killed again and again, it still writes each record once."""
+        """Checks that `shoal ingest` writes each record once, though it is killed repeatedly."""
         hub, leaves, feed = 300, self.ids[:1000] * 200, self.folder / "feed.txt"
         self.graph.write(ids=[hub], x=self.x)
         feed.write_text("".join(f'{{"src": {hub}, "dst": {leaf}}}\n' for leaf in leaves))
@@ -322,7 +329,7 @@ class Probes:
         self.expect("ingest is exactly once, in order", got == leaves, len(got))
 
     def secrets(self):
-        """A cluster with keys, whose rows another client of this host has cached."""
+        """Checks tokens and TLS, even for rows that another client of this host has cached."""
         run(SHOAL, "down", "--dir", self.folder / "disk", check=True)
         shutil.rmtree(self.folder / "disk")
         use_keys(keys := self.folder / "keys")
@@ -345,7 +352,10 @@ class Probes:
             self.raises("no TLS", shoal.Error, lambda c=plain: c().features(ids))
 
     def successor(self):
-        """Another graph with the same ids takes the addresses, while a shared cache lives on."""
+        """Checks that clients do not confuse a graph with a new one at the same addresses.
+
+        The new graph has the same ids, and the old one's rows are still in the shared cache.
+        """
         ids, old = self.ids[:700], self.connect(same_host=False, timeout=3)
         for _ in range(3):
             seen = old.features(ids, timeout=20).epoch
@@ -368,7 +378,7 @@ class Probes:
         self.raises("reading what it wrote", shoal.UnknownNode, lambda: new.features([7]))
 
     def silence(self):
-        """With the catalog's majority frozen, and then every server."""
+        """Checks lag, errors and Ctrl-C while most servers are frozen, and then while all are."""
         graph, ids = self.connect(), self.ids[:600]
         strict = self.connect(max_lag=2, timeout=2)
         status = json.loads(run(SHOAL, "status", "--json", "--cluster", self.address).stdout)
@@ -377,7 +387,9 @@ class Probes:
         graph.features(ids)
         self.signal(signal.SIGSTOP, [s for s in self.servers if s["id"] not in keep])
         time.sleep(6)
-        for node in mine[:12]:  # one whose place in the directory is in that partition too
+        # Only partition 0 still has a majority. Look for one of its nodes whose directory entry is
+        # there too.
+        for node in mine[:12]:
             try:
                 with warnings.catch_warnings(record=True) as caught:
                     warnings.simplefilter("always")

@@ -15,7 +15,10 @@ class Exhaustion(SingleFaults):
 
     @contextmanager
     def threads(self, n):
-        """The limit on processes does not bind root, so each `clone` is made to fail."""
+        """Keeps a server from starting threads.
+
+        The limit on processes does not apply to root, so each `clone` is made to fail instead.
+        """
         log = self.folder / f"clones{n}"
         with self.cluster.failing(n, "clone,clone3", "EAGAIN", log) as attached:
             if not attached:
@@ -24,7 +27,7 @@ class Exhaustion(SingleFaults):
 
     @contextmanager
     def memory(self, n):
-        """The kernel gives it no more. It may die of that, and is then started again."""
+        """Makes the kernel refuse a server any more memory. If it dies, it is started again."""
         cluster, log = self.cluster, self.cluster.log(n)
         before = log.stat().st_size
         with cluster.limit(n, "data", 4096):
@@ -46,7 +49,8 @@ class Exhaustion(SingleFaults):
         with ExitStack() as stack:
             for n in servers:
                 stack.enter_context(getattr(self, what)(n))
-            for n in servers:  # idle connections, as a crowd of clients would make
+            # Open idle connections, as a crowd of clients would.
+            for n in servers:
                 host, port = self.cluster.addresses[n].split(":")
                 for _ in range(50):
                     with suppress(OSError):
@@ -67,7 +71,7 @@ class Exhaustion(SingleFaults):
         self.starve(what, self.cluster.ids)
 
     def short_memory(self):
-        """Every server's `ulimit -m` falls below what it holds, so rows must come from disk."""
+        """Lowers every server's `ulimit -m` below what it holds, so rows must come from disk."""
         with ExitStack() as stack:
             for n in self.cluster.ids:
                 stack.enter_context(self.cluster.limit(n, "resident", 16 << 20))

@@ -86,7 +86,7 @@ class Features(Probes):
         self.expect("a client keeps its strings", graph.names(batch.n_id) == names)
 
     def named(self):
-        """Graphs with the same ids share a cache, keys and pins' names, and nothing else."""
+        """Checks that two graphs stay apart, though they share ids, a cache, keys and pin names."""
         ids, graphs = np.arange(1000), {}
         for name, value in ("one", 1), ("two", 2):
             nodes = {"id": ids, "x": np.full((1000, 64), value, np.float32)}
@@ -168,7 +168,10 @@ class Features(Probes):
             self.raises(what, shoal.TimeExpired, lambda ask=ask: graph.sample([1], [1], **ask))
 
     def loaders(self):
-        """Each row holds its own time, so a leak needs no model to be seen."""
+        """Checks that a loader with `input_time` returns nothing from after a seed's time.
+
+        Each row's value is its own time, so a leak can be seen without a model of the graph.
+        """
         rng, count = np.random.default_rng(self.spec.seed), 300
         ids, times = np.repeat(np.arange(count), 10), np.tile(np.arange(10) * 100, count)
         times += (ids % 50) * 2

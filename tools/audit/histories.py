@@ -41,12 +41,15 @@ class EraClient(Client):
         return {**super().acked(ack), "history": ack.history}
 
     def compose(self, ids, src=(), dst=(), **more):
-        """Each write creates a node of its own, which shows whether a history has it."""
+        """Makes a write that also creates a node of its own, its *mark*.
+
+        Whether the mark exists after a restore shows whether the write survived.
+        """
         mark = self.rng.choice(WITNESSES)
         return super().compose([*ids, mark], src, dst, mark=mark, **more)
 
     def write(self):
-        """One at a time, until it is acknowledged, in this era or the next."""
+        """Sends one write at a time, again and again until it is acknowledged, in whichever era."""
         rng, hot = self.rng, self.ids[:700]
         ends = [rng.choices(hot, k=30) for _ in range(2)]
         self.doubt = self.doubt or self.compose(rng.sample(hot, rng.choice([1, 30])), *ends)
@@ -99,7 +102,10 @@ class Histories(Scenario):
     client = EraClient
 
     def settled(self):
-        """Waits until every client works in this era, and no write of the last is in doubt."""
+        """Waits until every client has had a call succeed in this era.
+
+        For a writer, that means that no write from the previous era is still in doubt.
+        """
         deadline, era = time.monotonic() + 60, f"-era{self.me.era}" * bool(self.me.era)
         for name, role, _ in self.plan["cast"]:
             sign = self.folder / f"{name}{era}.{'settled' if role == 'writer' else 'reading'}"
@@ -119,13 +125,18 @@ class Histories(Scenario):
         self.cluster.start(*self.cluster.ids)
         self.heal()
         time.sleep(3)
-        for _ in range(int(elections)):  # the lost history's terms are then higher than the next's
+        # Force elections, so that the history to be lost has higher Raft terms than the next one.
+        for _ in range(int(elections)):
             self.stop("leader")
             self.heal()
         return taken
 
     def begin(self, ended, kept, healthy=True, **facts):
-        """`ended` is when the old history was gone. Writes acknowledged before `kept` remain."""
+        """Records that a new era has begun, and moves the clients to it.
+
+        `ended` is when the old history was gone. Writes that were acknowledged before the time
+        `kept` must have survived.
+        """
         if healthy:
             self.heal()
         old, me = self.me, EraClient(self.folder, "auditor", era=self.me.era + 1)
@@ -150,7 +161,8 @@ class Histories(Scenario):
         (self.folder / "next").write_text(str(me.era))
         (self.folder / "next").rename(self.folder / "era")
         self.heal()
-        # As docs/restoring.md says to: what was lost is applied anew, and the rest is not.
+        # Send some of the old era's writes again, as docs/restoring.md advises. Those that were
+        # lost must be applied anew, and the rest must not be applied twice.
         events = [e for e in load(self.folder)[1] if e["era"] == old.era]
         acked = {e["key"] for e in events if e["op"] == "write" and "error" not in e}
         again = [e for e in events if e["op"] == "intent" and e["key"] in acked]
@@ -172,7 +184,7 @@ class Histories(Scenario):
         return {}
 
     def put_back(self, how, elections=0):
-        """Every folder goes back to a backup: as a copy, or as an image that keeps its inodes."""
+        """Restores every server's folder, as a copy or as an image that keeps its inodes."""
         taken, self.began = self.backup(elections), time.monotonic()
         self.cluster.kill(*self.cluster.ids)
         ended = time.monotonic()
@@ -182,7 +194,10 @@ class Histories(Scenario):
         self.begin(ended, taken, lost=taken, same_name=how == "image")
 
     def put_back_all_but_one(self, how, elections):
-        """Returns the server that was spared, and the times of the backup and of the kill."""
+        """Restores every server but the leader from a backup, and leaves the leader stopped.
+
+        Returns that server, and the times of the backup and of the kill.
+        """
         taken = self.backup(elections)
         self.began, cluster, late = time.monotonic(), self.cluster, self.target("leader")
         others = [n for n in cluster.ids if n != late]
@@ -195,7 +210,10 @@ class Histories(Scenario):
         return late, taken, ended
 
     def straggler(self, how, elections=0):
-        """All but one go back to a backup. That one returns later, with the lost epochs."""
+        """Restores all servers but one, and runs `shoal restore`.
+
+        The remaining server returns later, with the lost epochs still on its disk.
+        """
         late, taken, ended = self.put_back_all_but_one(how, elections)
         time.sleep(3)
         facts = self.restore()
@@ -203,11 +221,15 @@ class Histories(Scenario):
         self.begin(ended, taken, healthy=False, lost=taken, **facts)
 
     def undeclared(self, elections=0):
-        """Images go back on all but one, which returns later. Nobody runs `shoal restore`."""
+        """Restores disk images on all servers but one, without `shoal restore`.
+
+        The remaining server returns later, with the lost epochs still on its disk.
+        """
         late, taken, ended = self.put_back_all_but_one("image", elections)
         signs, delay = f"*-era{self.me.era + 1}.settled", self.rng.choice([0, 0, 5])
 
-        def come_back():  # once the others have committed something, as docs/restoring.md asks
+        # The last server returns once the others have committed a write, as docs/restoring.md asks.
+        def come_back():
             while not any(self.folder.glob(signs)):
                 time.sleep(0.02)
             time.sleep(delay)
@@ -217,7 +239,11 @@ class Histories(Scenario):
         self.begin(ended, taken, healthy=False, lost=taken, same_name=True)
 
     def declare(self, trouble=None):
-        """`shoal restore` on a cluster that is serving: with a server down, or after a crash."""
+        """Runs `shoal restore` on a cluster that is serving.
+
+        If `trouble` is "absent", one server is down. If it is "crash", a first attempt is
+        interrupted and all servers restart.
+        """
         self.settled()
         away = [self.target()] if trouble == "absent" else []
         self.cluster.kill(*away)
@@ -233,7 +259,10 @@ class Histories(Scenario):
         self.begin(ended, self.began - 1, **facts)
 
     def lose_majority(self, how):
-        """Most of the catalog's disks are wiped or old. Each partition keeps a replica."""
+        """Wipes or rolls back a majority of the catalog's members, and runs `shoal restore`.
+
+        They are chosen so that each partition keeps a replica.
+        """
         self.settled()
         ids, gone = self.cluster.ids, self.cluster.ids
         while any(set(at) <= set(gone) for at in self.replicas().values()):
@@ -252,13 +281,14 @@ class Histories(Scenario):
         self.begin(time.monotonic(), self.began - 1, **facts)
 
     def reimport(self, how):
-        """The very same files again: after a drop, by a swap, or into a new cluster."""
+        """Imports the same files again: after a drop, followed by a swap, or into a new cluster."""
         self.settled()
         cluster, partitions = self.cluster, self.plan["partitions"]
         if how == "swap":
             cluster.load(self.spec, partitions, "--graph", "next")
             cluster.command("swap", "default", "next", check=True)
-            time.sleep(3)  # the clients stay with their graph
+            # After the swap, the connected clients must go on reading the graph that they had.
+            time.sleep(3)
         self.began = time.monotonic()
         if how == "cluster":
             cluster.kill(*cluster.ids)
@@ -291,7 +321,10 @@ class Histories(Scenario):
 
 
 class HistoryChecker:
-    """Splits a record by era, and has the ordinary checker judge each with what it inherited."""
+    """Splits a record by era, and has the ordinary checker judge each era.
+
+    The writes that survived from earlier eras are added to its record.
+    """
 
     def __init__(self, config, events):
         self.config, self.events = config, events
@@ -309,7 +342,10 @@ class HistoryChecker:
         self.wrong[what].append(f"{detail} {brief}")
 
     def inherit(self, era, writes):
-        """The acknowledgements that remain: whole epochs, from the first on."""
+        """Returns the acknowledged writes that survived into `era`.
+
+        It checks that they make up whole epochs, from the first on and without a gap.
+        """
         marks, acks = set(era["marks"]), [e for e in writes if "error" not in e]
         kept = [e for e in acks if self.intents[e["key"]]["mark"] in marks]
         lost = [e for e in acks if self.intents[e["key"]]["mark"] not in marks]
@@ -343,7 +379,8 @@ class HistoryChecker:
             writes = [e for e in own if e["op"] == "write"]
             acked = {e["key"] for e in inherited + writes if "error" not in e}
             doubts = [e for e in earlier if "error" in e and e["key"] in acked]
-            # A write that was in doubt when its history ended may be in any later epoch.
+            # A write that was in doubt when its history ended may be in any epoch after it was
+            # sent. The model cannot know what those epochs hold, so answers from them are left out.
             highest = Highest((e["t1"], e["epoch"]) for e in inherited + writes if "error" not in e)
             open_ = [e for e in writes if e["key"] not in acked and e["error"] != "Unavailable"]
             known = min((highest.before(e["t0"]) for e in open_), default=2**63)
@@ -368,15 +405,16 @@ class HistoryChecker:
         return self
 
     def belongs(self, call, after):
-        """Whether a call was made in its history. Any other must have failed."""
+        """Whether a call began before its client's history ended. A later call must have failed."""
         if "timeout" not in call:
             return True
         if call.get("error") == "OtherHistory" and not (after and call["t1"] > after["began"]):
             self.note("9 a false OtherHistory", call)
         if not after or call["t0"] < after["ended"]:
             return True
-        # With no `shoal restore`, nothing sets apart a new process that knows only an epoch
-        # from before the backup. Both histories hold that epoch, and the model judges it.
+        # A snapshot that is unpickled makes a new connection, and knows only its epoch. If the
+        # history kept its name and that epoch is from before the backup, both histories hold it. An
+        # answer is then allowed, and is compared with the model as usual.
         fresh = after.get("same_name") and call.get("unpickled") and "error" not in call
         if fresh and call["epoch"] <= self.acked[call["era"]].before(after["kept"]):
             self.counts["answers at an epoch of both histories"] += 1
@@ -394,7 +432,7 @@ class HistoryChecker:
 
 
 def corruptions(config, events):
-    """True records, each changed in one way, by the finding that each must cause."""
+    """Corrupted copies of a correct record, keyed by the finding that each must cause."""
     era = min((e for e in events if e["op"] == "era"), key=lambda e: e["era"])
     read = [e for e in events if "got" in e and e["era"] == 0][-1]
     new = next(e for e in events if "got" in e and e["era"] == 1 and "at" not in e)

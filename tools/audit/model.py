@@ -17,12 +17,15 @@ def mix(x):
 
 
 def shard(node, partitions):
-    """The partition that is asked where an id lives. This alone is taken from the source."""
+    """The partition that holds an id's directory entry.
+
+    This is the only rule in the model that is taken from Shoal's source and not its documents.
+    """
     return (mix(node) >> 32) * partitions >> 32
 
 
 def positions(seed, node, degree, fanout):
-    """The draw, as docs/draw.md gives it."""
+    """The positions in a neighbor list that are sampled, as docs/draw.md specifies them."""
     if fanout == -1 or degree <= fanout:
         return range(degree)
     state, drawn = mix(mix(seed + GOLDEN & MASK) ^ node), []
@@ -35,7 +38,7 @@ def positions(seed, node, degree, fanout):
 
 @dataclass(frozen=True)
 class Spec:
-    """Names an imported graph. Every process can make the same one from it."""
+    """Describes a generated graph. Every process can generate the same graph from it."""
 
     seed: int
     dim: int = 128
@@ -44,7 +47,8 @@ class Spec:
     merge: bool = False
     nodes: int = 3000
     edges: int = 20000
-    step: int = 0  # of the rows' versions, or 0 in a graph without times
+    # The import's --row-step, or 0 for a graph without times.
+    step: int = 0
     window: int = 0
     idle: bool = False
 
@@ -54,13 +58,13 @@ class Spec:
         return ids
 
     def pairs(self):
-        """Skewed, with repeats, self-loops and some nodes that have no edge."""
+        """The edges' ends. Degrees are skewed, with repeats, self-loops and some isolated nodes."""
         rng = np.random.default_rng([self.seed, 1])
         ends = (rng.random((2, self.edges)) ** 2.5 * (self.nodes - 50)).astype(int)
         return self.ids()[ends]
 
     def rows(self, tag, count):
-        """Arbitrary bits, so NaNs of all kinds are among them."""
+        """The rows of the write with this `tag`. They are random bits, so they include all NaNs."""
         size = count * self.dim * np.dtype(self.dtype).itemsize
         raw = np.random.default_rng([self.seed, 2, tag]).bytes(size)
         return np.frombuffer(raw, self.dtype).reshape(count, self.dim)
@@ -88,7 +92,7 @@ def summary(batch):
 
 
 class Model:
-    """The graph at one epoch. It only moves forward."""
+    """The graph at one epoch. Applying writes moves it to later epochs, and it cannot go back."""
 
     def __init__(self, spec):
         self.spec, self.lists, self.rows, self.listed = spec, {}, {}, set()

@@ -37,7 +37,7 @@ class Scenario(Exhaustion):
         undo(b)
 
     def zone(self, how):
-        """The leader's zone is lost, and service is owed as if one server were."""
+        """Takes out the leader's whole zone. No more service may be lost than with one server."""
         cluster, leader = self.cluster, self.target("leader")
         zone = [n for n in cluster.ids if (n - leader) % cluster.zones == 0]
         {"cut": cluster.isolate, "pause": cluster.pause}.get(how, cluster.kill)(*zone)
@@ -82,7 +82,10 @@ class Scenario(Exhaustion):
 
     @contextmanager
     def crowd(self, write):
-        """Clients that have seen nothing keep asking for the trapped write's partition."""
+        """Keeps new clients reading from the partition of `write`, which the cluster may have lost.
+
+        A new client has seen no epoch, so it would accept one from before that write.
+        """
         if write is None:
             yield
             return
@@ -122,7 +125,11 @@ class Scenario(Exhaustion):
             cluster.start(*dead)
 
     def replace_both(self):
-        """An operator replaces the only two holders of a write. The partition must wait."""
+        """Kills the only two servers that hold a write, and asks for them to be replaced.
+
+        The partition must wait for one of them, and not be rebuilt from the replica that lacks the
+        write.
+        """
         self.single, cluster, (partition, (a, b, c)) = False, self.cluster, self.trio()
         cluster.isolate(c)
         write = self.write_to([partition])

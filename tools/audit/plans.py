@@ -135,7 +135,8 @@ SCENARIOS = {
         "faults": "cut:both flap cut:outbound kill cut:clients two_gone:cut storm",
     },
 }
-# These run after the others, whose share of the machine they would otherwise change.
+# Scenarios run in shifts, one for each of these tables (see `shift_of`). Those of one shift run at
+# the same time, so a later shift does not slow down an earlier one.
 LATER = {
     "churn": {
         "partitions": 3,
@@ -153,7 +154,8 @@ LATER = {
         "truncate:running stutter",
     },
     "churn-cuts": {
-        "size": 6,  # a dead member's seat needs a spare server
+        # A dead catalog member can be replaced only if there is a sixth server.
+        "size": 6,
         "partitions": 7,
         "spec": {"nodes": 30_000, "edges": 100_000, "merge": True, "dim": 25},
         "cluster": {"routed": True, "replace_after": 20},

@@ -30,7 +30,7 @@ class RacingClient(timed.TimedClient):
         return super().parts(write, altered) | {n: write[n] for n in names if n in write}
 
     def writer_of(self, write):
-        """Only the gRPC call has `keep_rows`."""
+        """Uses plain gRPC for the client "wire", and for `keep_rows`, which Python's API lacks."""
         if self.name != "wire" and "keep_rows" not in write:
             return self.graph
         from wire import Gateways
@@ -39,12 +39,18 @@ class RacingClient(timed.TimedClient):
         return self.gateways
 
     def contest(self, ids, src, dst, **more):
-        """Gives the nodes several rows each, or lets them keep theirs, or does neither."""
+        """Makes a write that races with others to create these nodes.
+
+        Some such writes give a node several rows, and some set `keep_rows`, which leaves an
+        existing node's row alone.
+        """
         rng, kind = self.rng, self.rng.random()
         write = self.draft(ids, src, dst) | {"create_missing": True} | more
         if kind < 0.5 and self.name == "wire":
             write["keep_rows"] = True
-            if "row_time" in write:  # the documents do not say that an unused row moves the clock
+            # The documents do not say whether a row that `keep_rows` discards moves the clock. So
+            # no row is made later than the write's last edge.
+            if "row_time" in write:
                 last = max(write["time"], default=self.clock)
                 write["row_time"] = [min(at, last) for at in write["row_time"]]
         elif "row_time" in write and kind > 0.4:
@@ -57,7 +63,7 @@ class RacingClient(timed.TimedClient):
                 write.update(doomed=True, invalid=True)
             rng.shuffle(rows)
             ids, write["row_time"] = map(list, zip(*rows, strict=True))
-        # Hints that disagree make two gateways put one node in different partitions.
+        # Placement hints that disagree make two gateways put one new node in different partitions.
         if ids and rng.random() < 0.6:
             write["near"] = rng.choices(self.ids[:300], k=len(ids))
         if src and rng.random() < 0.4:
@@ -65,7 +71,10 @@ class RacingClient(timed.TimedClient):
         return self.intend(ids, src, dst, **write)
 
     def race(self):
-        """All racers name the same new nodes at the same time, and some that are going idle."""
+        """Sends a write with new nodes that the other racers are creating at the same time.
+
+        It also names older nodes, which may be about to be dropped as idle.
+        """
         rng, slot = self.rng, int(time.monotonic() * 10)
         nodes = [CONTESTED + slot * 4 + n for n in rng.sample(range(8), 4)]
         nodes += [CONTESTED + (slot - rng.randrange(10, 200)) * 4 + n for n in range(2)]
@@ -89,7 +98,7 @@ class RacingClient(timed.TimedClient):
             thread.join()
 
     def hauler(self):
-        """Large writes, whose nodes others create, and which go idle, while they are under way."""
+        """Sends large writes. While one is in flight, others create its nodes, and some go idle."""
 
         def step():
             ids = self.rng.sample(BULK, 4000)
@@ -101,7 +110,7 @@ class RacingClient(timed.TimedClient):
         self.repeat(step, 2)
 
     def nibbler(self):
-        """Small writes to the nodes of the large ones."""
+        """Sends small writes to the same nodes as `hauler`'s large ones."""
 
         def step():
             ids = self.rng.sample(BULK, 12)
@@ -140,7 +149,11 @@ class RacingClient(timed.TimedClient):
                     self.one_pass(pinned, kind, options, tags)
 
     def ids_at_pin(self):
-        """Those that existed at time 700. Some imported nodes were idle, or were created anew."""
+        """The nodes of the pinned epoch that existed at time 700.
+
+        Not all imported nodes did, since some have been dropped as idle, or dropped and created
+        again.
+        """
         pinned = self.graph.snapshot(PIN)
         for some in pinned.ids():
             yield from some[pinned.created(some) <= 700].tolist()
@@ -169,14 +182,14 @@ class RacingClient(timed.TimedClient):
 
 
 def moments(horizon, clock):
-    """The times at which a copy's rows are compared."""
+    """The times as of which the rows of a graph and of its imported export are compared."""
     low = -60 if horizon is None else horizon
     ends = {*range(low, low + 12), *range(clock - 12, clock + 12)}
     return sorted(ends | {*range(low, clock, (clock - low) // 15 + 1)})
 
 
 def contents_of(graph):
-    """A graph's nodes, edges and rows, in a form that does not depend on the order of ties."""
+    """Digests a graph's nodes, edges and rows, whatever the order of edges with equal times."""
     graph = graph.snapshot()
     ids = np.sort(np.concatenate(list(graph.ids())))
     batch, created = graph.sample(ids, [-1]), graph.created(ids)
@@ -279,7 +292,7 @@ class RaceChecker(timed.TimedChecker):
 
 
 def corruptions(config, events):
-    """True records, each changed in one way, by the finding that each must cause."""
+    """Corrupted copies of a correct record, keyed by the finding that each must cause."""
     base = RaceChecker(config, events).run()
     narrow = [e for e in base.answers if e["options"].get("dtype") == EIGHT_BITS][-1]
     raced = [e for e in base.answers if e["client"].startswith("racer")]

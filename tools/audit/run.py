@@ -29,7 +29,8 @@ from plans import SCENARIOS, shift_of
 import shoal
 from cluster import run
 
-FAULT_SECONDS = 220  # no fault begins later than this
+# No fault begins later than this many seconds into a scenario.
+FAULT_SECONDS = 220
 LIMIT_SECONDS = 480
 
 
@@ -37,7 +38,8 @@ class TimedScenario(Scenario):
     client = timed.TimedClient
 
 
-# For each kind of plan: what plays it, what judges it, and what corrupts its record.
+# For each kind of plan: the class that runs it, the class that judges its record, and the function
+# that corrupts a record to test that judge.
 KINDS = {
     "plain": (Scenario, Checker, None),
     "timed": (TimedScenario, timed.TimedChecker, timed.corruptions),
@@ -70,7 +72,8 @@ def inside(folder, seed, faults):
     run("ip", "link", "set", "lo", "up", check=True)
     os.chdir(folder)
     run("mount", "-t", "tmpfs", "shm", "/dev/shm", check=True)
-    if not folder.exists():  # it was under /dev/shm
+    # If the folder was under /dev/shm, the new mount has hidden it. Bind it to its old path.
+    if not folder.exists():
         folder.mkdir(parents=True)
         run("mount", "--no-canonicalize", "--bind", ".", folder, check=True)
     os.chdir(folder)
@@ -111,7 +114,7 @@ def report(name, verdict):
 
 
 def verdicts(root, options):
-    """Runs the scenarios in shifts."""
+    """Runs the scenarios in four groups, each group's at the same time, and yields the verdicts."""
     for shift in range(4):
         names = [name for name in options.only.split(",") if shift_of(name) == shift]
         began, running = time.monotonic(), {name: launch(root / name, options) for name in names}

@@ -112,7 +112,7 @@ class BaseScenario:
                 client.kill()
 
     def finish(self):
-        """Settles what is in doubt, sends old writes again, and reads the whole graph."""
+        """Sends again the writes in doubt and some acknowledged ones, and reads the whole graph."""
         self.stop_clients()
         events, me = load(self.folder)[1], self.me
         intents = {e["key"]: e for e in events if e["op"] == "intent" and not e.get("doomed")}
@@ -147,7 +147,9 @@ class BaseScenario:
             self.problem("1 the final graph is unreadable", event["message"], True)
         else:
             me.log(op="owners", owners=dict(zip(ids, me.graph.owner(ids).tolist(), strict=True)))
-            # A server of an earlier release counts a dropped node until compaction frees it.
+            # If idle nodes are dropped, the status may still count some: a server of an earlier
+            # release counts a dropped node until compaction frees it. So the count may be as high
+            # as all nodes that ever existed.
             ends = {
                 node
                 for key in acked | doubted

@@ -115,7 +115,7 @@ class SingleFaults(BaseScenario):
             self.me.log(op="freeze", who=who, t0=self.frozen.pop(who), t1=time.monotonic())
 
     def freeze_clients(self):
-        """Readers stop in the middle of long reads, while those rows are rewritten and settled."""
+        """Freezes readers in the middle of long reads, while other clients rewrite those rows."""
         kinds = ["bare", "roomy", "local"]
         victims = [self.spawn(f"victim{next(self.serial)}", "gulper", kind) for kind in kinds]
         self.await_start(victims)
@@ -133,7 +133,7 @@ class SingleFaults(BaseScenario):
             victim.wait()
 
     def harm_clients(self):
-        """Freezes and kills other users of the shared cache, and same-host readers."""
+        """Freezes and kills extra clients that use the shared cache or read on the same host."""
         kinds = ["shared", "shared", "shared", "local"]
         victims = [self.spawn(f"victim{next(self.serial)}", "victim", kind) for kind in kinds]
         self.await_start(victims)
@@ -150,7 +150,7 @@ class SingleFaults(BaseScenario):
             victim.wait()
 
     def stutter(self, who=None):
-        """Freezes servers for moments, while they write into busy same-host readers' memory."""
+        """Freezes servers briefly while they copy rows into same-host clients' memory."""
         victims = [self.spawn(f"victim{next(self.serial)}", "victim", "local") for _ in range(2)]
         self.await_start(victims)
         for _ in range(30):
@@ -165,11 +165,11 @@ class SingleFaults(BaseScenario):
     # Compaction
 
     def stripes(self):
-        """The files of neighbor lists. A new one shows a merge, which is here called a fold."""
+        """The files of neighbor lists. A new one shows a compaction, here called a fold."""
         return set(self.folder.glob("disk*/data/graphs/*/replicas/*/*/neighbors.*"))
 
     def flood(self):
-        """Writes until a fold has left its files, and then restarts a server."""
+        """Writes edges until a compaction has written a new file, and then restarts a server."""
         me, rng, before = self.me, self.rng, self.stripes()
         for _ in range(40):
             src, dst = rng.choices(me.ids, k=50_000), rng.choices(me.ids, k=50_000)
@@ -182,7 +182,7 @@ class SingleFaults(BaseScenario):
         self.kill()
 
     def fold(self, then=None):
-        """Writes edges until a server begins a fold, and perhaps kills that server in it."""
+        """Writes edges until a server begins a compaction. With "kill", it kills that server."""
         me, rng, before = self.me, self.rng, self.stripes()
         # A partition merges its lists after about half a million new entries of its own.
         for _ in range(max(40, 15 * len(self.status["partitions"]))):
@@ -197,14 +197,17 @@ class SingleFaults(BaseScenario):
         return self.problem("a fault was left out", "no fold was seen")
 
     def look_over(self):
-        """Reads every imported row, now and at the first pin."""
+        """Reads every imported row, at the newest epoch and at the epoch pinned at the start."""
         me, tags = self.me, {"at": self.me.pins[PIN], "pinned": True}
         me.rows(me.ids, span=[0, len(me.ids), 1])
         if pinned := me.snapshot(PIN, **tags):
             me.rows(me.ids, pinned, span=[0, len(me.ids), 1], **tags)
 
     def squeeze(self):
-        """Memory seems to run out and return, so settled rows are let go and copied again."""
+        """Makes the machine's memory seem to run out and to return, twice.
+
+        Servers then drop rows from memory, and later load them from disk again.
+        """
         for _ in range(2):
             began = time.monotonic()
             self.cluster.inject("hide_memory", fake=self.folder / "meminfo")
@@ -226,7 +229,7 @@ class SingleFaults(BaseScenario):
             time.sleep(0.2)
         return False
 
-    # Returns
+    # Servers that return
 
     def rolling(self):
         """Restarts each server in turn, and reads every row while it is gone and as it returns."""

@@ -5,23 +5,30 @@ from clients import Client
 from model import digest
 from timed_model import FIELDS, NEVER, PAST, TimedModel, attributes, row_digest
 
-RARE = range(2**35, 2**35 + 600)  # written so seldom that they leave a window, and come back
+# Nodes that are written so seldom that they are dropped as idle, and then created again.
+RARE = range(2**35, 2**35 + 600)
 
 
 class TimedClient(Client):
-    clock = PAST  # the latest that this client has heard of
+    # The latest value of the graph's clock that this client has seen.
+    clock = PAST
     types = ("float16", "bfloat16")
 
     def compose(self, ids, src=(), dst=(), **more):
         return self.intend(ids, src, dst, **self.draft(ids, src, dst, **more))
 
     def draft(self, ids, src, dst, **more):
-        """Times out of order, many of them late, and many equal."""
+        """Chooses a write's times and edge ids.
+
+        The times are out of order, and many are equal or earlier than the graph's clock.
+        """
         rng = self.rng
         times = [self.clock + rng.choice([-40, -3, 0, 1, 2, 3, 4]) for _ in src]
         first = rng.getrandbits(60)
         more.update(time=times, e_id=list(range(first, first + len(times))))
-        if ids and rng.random() < 0.5:  # no row may be later than the first edge of a new node
+        # A new node's row may be no later than its first edge, so each row's time is capped by
+        # that.
+        if ids and rng.random() < 0.5:
             soonest = {}
             for time, *ends in sorted(zip(times, src, dst, strict=True), reverse=True):
                 soonest.update(dict.fromkeys(ends, time))
@@ -56,7 +63,8 @@ class TimedClient(Client):
         got = {"x": got} | {name: None if a is None else digest(a) for name, a in arrays.items()}
         got["nodes"] = [int(n) for n in result.num_sampled_nodes]
         got["edges"] = [int(n) for n in result.num_sampled_edges]
-        if times := options.get("input_time"):  # this needs no model
+        # Count the edges that are later than their seed's time, which needs no model of the graph.
+        if times := options.get("input_time"):
             roots = result.batch[result.edge_index[1]]
             found["future"] = sum(
                 times[r] < t for r, t in zip(roots, result.time.tolist(), strict=True)
@@ -93,7 +101,7 @@ class TimedClient(Client):
         return facts and facts[0]
 
     def census(self, snapshot, **tags):
-        """Reads every node through the caches, while new nodes take the places of idle ones."""
+        """Reads every node through the caches, while new nodes reuse dropped ones' slots."""
 
         def action():
             return sorted(node for ids in snapshot.ids() for node in ids.tolist())
@@ -119,11 +127,12 @@ class TimedClient(Client):
             return self.sample(ids, [10, 5], source, options | {"disjoint": kind < 0.05}, **tags)
         if kind < 0.25:
             return self.rows(self.ids[:300] * 2, source, options, **tags)
-        if kind < 0.35:  # enough for the caches
+        # Some reads are made large enough for the client to use its caches.
+        if kind < 0.35:
             ids = self.ids[:100] * 6
         elif rng.random() < 0.5:
             ids = [node for node in ids if node in self.ids[:100]] * 3 or ids
-        # Times about the clock, well inside the window, and right at the horizon.
+        # The times are near the clock or anywhere in the window, and some are right at the horizon.
         width = rng.choice([0, 5, 100, 300] + [None] * 3 * (not window))
         oldest = clock - window + width if window else 0
         low, high = rng.choice([(clock - 20, clock + 10), (oldest + 100, clock), (oldest, clock)])
@@ -137,7 +146,7 @@ class TimedClient(Client):
         return self.sample(ids, rng.choice([[6, 4], [3, 2, 2], [-1]]), source, options, **tags)
 
     def founder(self):
-        """Creates so many nodes that compaction gives the places of idle ones to new ones."""
+        """Creates so many nodes that compaction reuses the slots of idle ones for new ones."""
         pool = range(2**37, 2**37 + 30_000)
 
         def step():
@@ -166,7 +175,7 @@ class TimedClient(Client):
 
 class TimedChecker(Checker):
     def question(self, model, read):
-        """Whether it reaches below the horizon, and the nodes that do not exist."""
+        """Whether a read asks for times before the horizon, and which of its seeds do not exist."""
         options = read.get("options", {})
         times = options.get("input_time") or [NEVER] * len(read["ids"])
         expired = min(times) - (options.get("time_window") or 0) < model.horizon
@@ -206,14 +215,15 @@ class TimedChecker(Checker):
         self.counts["rows_from_cache"] += read.get("stats", {}).get("rows_from_cache", 0)
 
     def true(self, model, call):
-        """Whether a refusal is true of the graph as the model now has it."""
+        """Whether an UnknownNode or TimeExpired error is justified by the model's present state."""
         if call["op"] == "write":
             intent = self.intents[call["key"]]
             ends = {*intent["src"], *intent["dst"]} - set(intent["ids"])
             if intent.get("create_missing") or not set(call["unknown"]) <= ends:
                 return False
             return not any(map(model.exists, call["unknown"]))
-        if "ids" not in call:  # a pinned loader, whose seeds all exist
+        # A call without ids is a pinned loader's. Its seeds all exist, so no refusal is justified.
+        if "ids" not in call:
             return False
         expired, unknown = self.question(model, call)
         if call["error"] == "TimeExpired":
@@ -221,7 +231,7 @@ class TimedChecker(Checker):
         return call["unknown"] and set(call["unknown"]) <= unknown
 
     def refusals(self):
-        """Each with the first and the last epoch that it can have been made at."""
+        """Yields each UnknownNode or TimeExpired error, with the epochs that it may be from."""
         begun = Highest((e["t0"], e["epoch"]) for e in self.order)
         acked = Highest((e["t1"], e["epoch"]) for e in self.order)
         for call in self.calls:
@@ -255,7 +265,8 @@ class TimedChecker(Checker):
                 late = sum(t < model.clock for t in intent["time"] + intent.get("row_time", []))
                 if write["late"] != late:
                     self.note(self.wrong, "10 an ack counts the late wrongly", write, late)
-                # A node that is new to this write, and that another in flight with it also names.
+                # Count the races, in which a write names a node that another write created while
+                # both were in flight.
                 for node in {*intent["ids"], *intent["src"], *intent["dst"]}:
                     if not model.exists(node):
                         creators[node] = write["t1"]
@@ -283,7 +294,9 @@ class TimedChecker(Checker):
             )
 
     def ends(self):
-        self.known = {}  # `contents` has judged the ends
+        # Nothing is checked here, because `contents` has already checked that each edge's ends
+        # exist.
+        self.known = {}
 
     def explained(self, call):
         if call["error"] in ("UnknownNode", "TimeExpired"):
@@ -296,7 +309,7 @@ class TimedChecker(Checker):
 
 
 def corruptions(config, events):
-    """True records, each changed in one way, by the finding that each must cause."""
+    """Corrupted copies of a correct record, keyed by the finding that each must cause."""
     base = TimedChecker(config, events).run()
     timed = [e for e in base.answers if e["op"] == "sample" and e["options"].get("input_time")]
     read = max(timed[-200:], key=lambda e: sum(e["got"]["edges"]))
@@ -306,7 +319,8 @@ def corruptions(config, events):
     def change(target, **fields):
         return [{**e, **fields} if e is target else e for e in events]
 
-    def shifted(by):  # as if the servers had answered for another time
+    # Changes the times asked for, as if the servers had answered for other times.
+    def shifted(by):
         times = [time + by for time in options["input_time"]]
         return change(read, options={**options, "input_time": times})
 

@@ -15,7 +15,7 @@ TIME = itemgetter(0)
 
 
 def attributes(e_id):
-    """An edge's attributes follow from its id, so the record needs only that."""
+    """Computes edges' attributes from their ids, so that the record needs only the ids."""
     e_id = np.asarray(e_id, np.int64)
     return np.stack([e_id % 1009, e_id % 13 / 4], axis=1).astype(np.float32)
 
@@ -49,7 +49,7 @@ def save(spec, folder):
 
 
 def eight_bits(x):
-    """The nearest float8_e4m3fn within 448, with ties to even."""
+    """Rounds to the nearest float8_e4m3fn, with ties to even, and clamps to ±448."""
     codes = np.arange(127)
     values = np.where(codes < 8, codes * 2.0**-9, (8 + codes % 8) * 2.0 ** (codes // 8 - 10))
     middles, size = ((values[1:] + values[:-1]) / 2).astype(np.float32), np.abs(x)
@@ -59,7 +59,7 @@ def eight_bits(x):
 
 
 def rounded(x, dtype):
-    """float32 to 16 or 8 bits, to the nearest and ties to even."""
+    """Rounds float32 to a 16-bit or 8-bit type, to the nearest value and with ties to even."""
     if dtype == "float8_e4m3fn":
         return eight_bits(x)
     if dtype == "float16":
@@ -70,7 +70,10 @@ def rounded(x, dtype):
 
 
 def row_digest(x, dtype):
-    """The documents do not say which NaN a rounded NaN is."""
+    """A digest of rows. If they were rounded, all NaNs count as the same one.
+
+    The documents do not say which bits a NaN has after rounding.
+    """
     if dtype is None:
         return digest(x)
     if dtype == "float8_e4m3fn":
@@ -80,7 +83,10 @@ def row_digest(x, dtype):
 
 
 class TimedModel:
-    """The graph at one place in the order of writes. It forgets nothing that a window drops."""
+    """The graph after some number of writes.
+
+    It keeps expired edges and idle nodes, and leaves them out when it is read.
+    """
 
     def __init__(self, spec):
         self.spec, self.lists, self.rows, self.active = spec, {}, {}, {}
@@ -115,7 +121,7 @@ class TimedModel:
             self.active[node] = max(self.active.get(node, time), time)
 
     def apply(self, write):
-        """Returns the ends that should have had the write refused."""
+        """Applies a write, and returns any missing nodes for which it should have been refused."""
         times = [max(time, self.clock) for time in write["time"]]
         edges = zip(write["src"], write["dst"], times, write["e_id"], strict=True)
         edges, first = sorted(edges, key=itemgetter(2)), {}
