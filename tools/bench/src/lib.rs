@@ -4,7 +4,7 @@
 //! machine: trainers ask for batches, writers stream writes, and watchers record the servers' CPU time
 //! and memory. The conductor gives them the [`Plan`], a common clock and the start of each phase. Each
 //! leaves a [log](logs), which is small because seeds and writes can be generated again from their
-//! numbers. Afterwards the oracle recomputes every batch ([`check`]) and the logs become a [`Report`].
+//! numbers. Afterwards the oracle recomputes every batch ([`check()`]) and the logs become a [`Report`].
 //! A run with a wrong batch, or with writes that fell behind, is invalid and reports no headline
 //! throughput.
 //!

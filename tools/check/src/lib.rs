@@ -2,7 +2,7 @@
 //!
 //! The three parts share only the [`Record`]. `load` runs real clients with their caches, and
 //! records what each call sent and got, and when. `faults` injects faults into real server
-//! processes, and records when, and what service is still expected meanwhile. [`judge`] reads only
+//! processes, and records when, and what service is still expected meanwhile. [`judge()`] reads only
 //! the finished record, so it can also check one from a cluster on other machines, whose faults
 //! came from outside.
 //!

@@ -97,7 +97,7 @@ fn cluster(servers: usize, trainers: usize, machines: Machines, batch: Batch) ->
 }
 
 /// A scenario by its name. A name such as `16x48` means 16 small servers and 48 trainers, with the
-/// batches of [`batch_of_m`]. Only `storm` depends on the seed.
+/// batches of `batch_of_m`. Only `storm` depends on the seed.
 pub fn named(name: &str, seed: u64) -> Option<Scenario> {
     let equal = Machines { speed_spread: 1.0, ..SMALL };
     let full_size = |machines| cluster(64, 200, machines, batch_of_l());

@@ -62,7 +62,7 @@ pub struct Report {
 
 impl Report {
     /// The report of a run, which has a headline throughput only if the run has been
-    /// [checked](crate::check).
+    /// [checked](crate::check()).
     pub fn new(run: &Run) -> Self {
         let (plan, conductor) = (run.plan(), &run.conductor);
         let phases: Vec<_> =
