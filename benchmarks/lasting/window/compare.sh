@@ -6,7 +6,8 @@ set -euo pipefail
 shoal=$1 case=$2 edges=${5:-20000000}
 graph=(--nodes "${4:-1000000}" --edges "$edges" --seed "$3")
 dir=$(mktemp -d)
-trap '"$shoal" down --dir "$dir/cluster" >/dev/null 2>&1; rm -rf "$dir"' EXIT
+# Only the aged case has a cluster to stop.
+trap '"$shoal" down --dir "$dir/cluster" >/dev/null 2>&1 || true; rm -rf "$dir"' EXIT
 job=(bench --size M "${graph[@]}" --label "$case" ${COMMIT:+--commit "$COMMIT"} --phases throughput --warm-up 5s --duration 15s --dir "$dir" --out "$dir/report.json")
 case $case in
   young) "$shoal" "${job[@]}" ;;

@@ -132,6 +132,9 @@ impl Appender {
         for group in entries.chunks(APPENDED_TOGETHER) {
             let tails = || group.iter().map(|&(_, slot)| lists.find(slot));
             prefetch_all(tails(), |(live, node), fetch| fetch.add(Some(live.tails.record(node))));
+            prefetch_all(tails(), |(live, node), fetch| {
+                fetch.add(live.tails.of(node).spine_word())
+            });
             prefetch_all(tails(), |(live, node), fetch| fetch.add(live.tails.of(node).last_word()));
             for (&(index, slot), (live, node)) in group.iter().zip(tails()) {
                 live.tails.push(

@@ -91,12 +91,11 @@ impl<'a> Place<'a> {
     }
 
     /// If the list has grown since `epoch`, [`Place::at`] looks up its [past](super::past) length,
-    /// which takes two dependent reads. This prefetches the first.
+    /// which takes two dependent reads. This prefetches the first, unless that is of the tail's spine.
     #[inline(always)]
     pub fn prefetch_growth_index(&self, epoch: Epoch, fetch: &mut Prefetcher<'_, 'a>) {
-        match epoch < self.live.stripe.epoch() {
-            true => self.live.stripe.past.prefetch(self.node, fetch),
-            false => fetch.add(self.newest().tail.spine_word()),
+        if epoch < self.live.stripe.epoch() {
+            self.live.stripe.past.prefetch(self.node, fetch);
         }
     }
 

@@ -238,10 +238,16 @@ impl<'a> Tail<'a> {
         (place * UNIT + offset) * self.tails.entry_words
     }
 
-    /// The first word of the spine, if the tail is long enough to have one. This does not read it.
+    /// Whether it is long enough to have a spine.
+    #[inline(always)]
+    pub fn has_spine(&self) -> bool {
+        self.count() > INLINE_ENTRIES
+    }
+
+    /// The first word of the spine, if it has one. This does not read it.
     #[inline(always)]
     pub fn spine_word(&self) -> Option<&'a AtomicU64> {
-        self.tails.spines.word(self.spine()).filter(|_| self.count() > INLINE_ENTRIES)
+        self.tails.spines.word(self.spine()).filter(|_| self.has_spine())
     }
 
     /// The first word of the entry at a position, if there is one. This does not read it.

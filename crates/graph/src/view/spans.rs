@@ -81,13 +81,16 @@ impl<'a> Spans<'a> {
         });
 
         // Most lists have not grown since the epoch. The others are set aside, and searched together.
-        let mut grown = Subset::<BLOCK>::default();
+        let (mut grown, mut long) = <(Subset<BLOCK>, Subset<BLOCK>)>::default();
         found.clear();
         found.extend(places.iter().enumerate().map(|(at, (place, id))| {
             let list = place.newest();
             grown.add_if(list.may_have_grown(epoch), at);
+            long.add_if(list.tail.has_spine(), at);
             Span { list, id: NodeId(id.load(Acquire) as i64), first: 0, len: list.len }
         }));
+        // Nearly every read of a long tail goes through its spine, be it to search or to sample.
+        prefetch_all(long.iter(), |at, fetch| fetch.add(found[at].list.tail.spine_word()));
         prefetch_all(grown.iter(), |at, fetch| places[at].0.prefetch_growth_index(epoch, fetch));
         prefetch_all(grown.iter(), |at, fetch| places[at].0.prefetch_growth(epoch, fetch));
         for at in grown.iter() {
