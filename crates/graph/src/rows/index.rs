@@ -229,16 +229,20 @@ impl<'a> TimeSearch<'a> {
     }
 }
 
-/// The length of the prefix of `0..count` that passes `test`. Most often it is all of them.
+/// The length of the prefix of `0..count` that passes `test`.
+///
+/// Reads, checkpoints and eviction nearly always look for one of a node's last few versions. So this
+/// searches back from the end in doubling steps, and its cost does not grow with the node's history.
 #[inline(always)]
 fn count_while(count: u32, test: impl Fn(u32) -> bool) -> u32 {
-    if count == 0 || test(count - 1) {
-        return count;
-    }
-    let (mut low, mut high) = (0, count - 1);
+    let (mut low, mut high, mut step) = (0, count, 1_u32);
     while low < high {
-        let middle = low.midpoint(high);
-        (low, high) = if test(middle) { (middle + 1, high) } else { (low, middle) };
+        let probe = high.saturating_sub(step).max(low.midpoint(high));
+        if test(probe) {
+            low = probe + 1;
+        } else {
+            (high, step) = (probe, step.saturating_mul(2));
+        }
     }
     low
 }
@@ -392,6 +396,21 @@ impl Index {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_recent_version_is_found_in_a_few_steps_however_long_the_history() {
+        for count in (0..40).chain([1 << 20, u32::MAX]) {
+            for newer in 0..=count.min(40) {
+                let steps = std::cell::Cell::new(0);
+                let found = count_while(count, |at| {
+                    steps.set(steps.get() + 1);
+                    at < count - newer
+                });
+                assert_eq!(found, count - newer);
+                assert!(steps.get() <= 2 * (newer + 1).ilog2() + 2, "{newer} of {count}");
+            }
+        }
+    }
 
     #[test]
     fn a_search_finds_the_version_of_any_time_wherever_the_array_lies() {
