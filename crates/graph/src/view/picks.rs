@@ -2,7 +2,10 @@
 //!
 //! Whether a sampled entry lies in the stripe or in the list's tail is unpredictable, so a branch on
 //! that would often be mispredicted. Instead, every pick first reads some entry of the stripe, and
-//! those that really lie in tails are corrected afterwards.
+//! those that really lie in tails are corrected afterwards. They all read the stripe's first entry, which
+//! therefore stays in the cache.
+
+use std::hint::select_unpredictable;
 
 use super::spans::Span;
 use crate::lists::entries::Entry;
@@ -98,7 +101,7 @@ impl<'a> Picks<'a> {
         let (noted, mut more) = (&mut self.noted[self.noted_count..][..count], 0);
         for (at, entry) in self.entries[self.count..][..count].iter_mut().enumerate() {
             let position = position(at);
-            *entry = entry_at(start + position.min(in_stripe));
+            *entry = entry_at(select_unpredictable(position < in_stripe, start + position, 0));
             noted[more] = Pick { place: (self.count + at) as u16, span: span as u16, position };
             more += usize::from(position >= noted_from);
         }
