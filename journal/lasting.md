@@ -88,11 +88,13 @@ a member that had refused the import made its server delete the whole graph.
 The oracle for graphs with times took 0.35 s of a core for a batch, and each share of the check built its lists for every stretch of the run. A share is now a run of consecutive epochs, and a batch finds the start of the window
 by an edge's number and not by its time. One twelfth of a ten-minute run, 2,299 batches, went from 17 minutes of CPU to 11, with the same verdict. Huge pages gained nothing.
 
-## Where the driver is looser than before
+## The driver for eight machines was looser at first
 
-An independent reader compared the driver for eight machines with the earlier one. The load and the limits are the same, and every batch is still checked once.
-Speed is now judged only in turnovers without a fault, as the target says. Three other differences should be removed before the hour is run:
+An independent reader compared the driver for eight machines with the earlier one. The load and the limits were the same, and every batch was still checked once.
+Speed is now judged only in turnovers without a fault, as the target says. Three other differences made the run easier to pass:
 
-- No server is killed at the last moment of the run, so an hour has eight faults and not nine.
-- `soak summarize` does not require the full hour or all eight machines' samples. Wrong batches and a backlog of writes show only in `shoal bench report`.
-- After the final restart, a replay that fails is tried again for up to 900 s. Before, it was tried once, when every server was ready.
+- No server was killed at the last moment of the run, so an hour had eight faults and not nine.
+- `soak summarize` did not require the full hour or all eight machines' samples. Wrong batches and a backlog of writes showed only in `shoal bench report`.
+- After the final restart, a replay that failed was tried again for up to 900 s. The earlier driver tried it once, when every server was ready.
+
+Commit `cc5abb5` closed all three, and an independent reader confirmed that.
