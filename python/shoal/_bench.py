@@ -1,7 +1,8 @@
 """One trainer of `shoal bench --python`, which starts it and says when each batch is due.
 
-It reads a line of settings, and then a line for each batch: a new pass's seeds, or null to go on.
-It answers each with a line of what the oracle and the report need to know.
+It reads a line of settings, and then a line for each batch. That line holds the seeds of a new
+pass, or null to take the next batch of the current pass. It answers each with a line that holds
+what the oracle and the report need to know.
 """
 
 import json
@@ -51,7 +52,7 @@ def take(batches: Iterator[LoaderBatch]) -> dict[str, Any]:
     held = {
         "epoch": batch.epoch,
         "seed": batch.seed,
-        "clock": 0,  # Only the timed variant has one, and Python does not run that.
+        "clock": 0,  # Only a graph with times has a clock, and `--python` never uses one.
         "digest": _native.digest(*arrays, batch.num_sampled_nodes, batch.num_sampled_edges),
         "lag": duration(batch.lag),
         "nodes": len(batch.n_id),

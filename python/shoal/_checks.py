@@ -1,4 +1,4 @@
-"""Turns what a caller passed into exactly what the client needs, or refuses it by name.
+"""Converts arguments into exactly what the client needs, or raises an error that names them.
 
 Nothing is converted if that could change its value: a float is never taken for an id, nor a
 float64 array for float32 rows.
@@ -20,7 +20,7 @@ Ids = NDArray[np.int64]
 
 MAX_UINT64 = 2**64 - 1
 MAX_INT32 = 2**31 - 1
-# A year, which stands for "no limit" and still fits any clock.
+# A year. It stands for "no limit", and is small enough not to overflow when added to a time.
 MAX_SECONDS = 365 * 86_400.0
 
 # NumPy has no bfloat16 or 8-bit floats, so those rows are handed over as their bits.
@@ -60,7 +60,7 @@ def ids(name: str, value: Any) -> Ids:
 
 
 def floats(name: str, value: Any, dtype: Any) -> NDArray[Any]:
-    """`value` as an array. Python's own numbers have no width, so they become `dtype`."""
+    """`value` as an array. Plain Python numbers have no dtype, so they become `dtype`."""
     given = array(name, value)
     plain = isinstance(value, list | tuple) and not any(hasattr(row, "dtype") for row in value)
     if not (plain and given.dtype.kind in "bif"):
@@ -105,7 +105,7 @@ def integer(name: str, value: Any, least: int = 0, most: int = MAX_UINT64) -> in
 
 
 def size(name: str, value: Any) -> int:
-    """A number of bytes, which may be written as `2e9` or as a share of something."""
+    """A number of bytes, which may be a float such as `2e9` or `0.1 * total`."""
     is_float = isinstance(value, float) and 0 <= value < math.inf
     return integer(name, int(value) if is_float else value)
 

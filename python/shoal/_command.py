@@ -21,6 +21,6 @@ def program() -> str:
 
 
 def error_message(stderr: str) -> str:
-    """What a command that failed gave as the reason."""
+    """The reason that a failed command printed."""
     _, found, message = ("\n" + stderr).rpartition("\nerror: ")
     return (message.split("\n\nUsage:")[0] if found else stderr).strip()

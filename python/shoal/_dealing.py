@@ -1,8 +1,9 @@
 """Which seeds each rank gets in a pass, and in what order.
 
-Every rank works this out alone and arrives at the same deal, because it is a pure function of the
+Every rank works this out alone and arrives at the same result, because it is a pure function of the
 loader's arguments, the partitions on each rank's host, and the number of the pass. Nothing here
-depends on the version of NumPy: `RandomState`'s stream is frozen, where `Generator`'s is not.
+depends on the version of NumPy: it uses `RandomState`, whose output NumPy promises never to change,
+and not `Generator`.
 """
 
 import hashlib
@@ -25,7 +26,7 @@ class Share(NamedTuple):
 
 
 def derive(*numbers: int) -> int:
-    """A 63-bit seed that is unrelated to the one for any other numbers."""
+    """Hashes some numbers into a 63-bit random seed."""
     digest = hashlib.blake2b(struct.pack(f"<{len(numbers)}Q", *numbers), digest_size=8).digest()
     return int.from_bytes(digest, "little") >> 1
 
@@ -46,7 +47,9 @@ def deal_by_owner(
     ranks: Sequence[int],
     hosts: Sequence[Sequence[int]],
 ) -> list[Share]:
-    """Gives each of `ranks` a share of `order` from few partitions, its own host's if it can.
+    """Gives each of `ranks` a share of `order` whose seeds come from few partitions.
+
+    Partitions that have a replica on the rank's own host are preferred.
 
     `owners` is the partition of each seed, and `hosts` lists the partitions on each rank's host.
     A share keeps the order of `order`.
@@ -61,7 +64,8 @@ def deal_by_owner(
         places = np.concatenate([by_owner[:0], *(by_owner[run] for run in runs[rank])])
         return order[np.sort(places)]
 
-    # Rank 0 is never short, so padding with its seeds puts no seed twice in one batch.
+    # A rank that is one seed short is padded with one of rank 0's. Rank 0 itself is never short, so
+    # no rank is padded with a seed that it already has.
     spare = share_of(0)
     return [_padded(share_of(rank), order, rank, world_size, spare) for rank in ranks]
 
@@ -101,10 +105,10 @@ def _padded(
 def _take_runs(
     counts: list[int], wanted: list[int], hosts: Sequence[Sequence[int]]
 ) -> list[list[slice]]:
-    """Each rank's runs of the seeds, when those are lined up by partition.
+    """The ranges that each rank takes from the seeds, once those are sorted by partition.
 
-    The ranks take first from the partitions matched to their host, then from the others on it, and
-    last from whatever is left.
+    The ranks take first from the partitions that `_match` gave to their host, then from the other
+    partitions on that host, and last from whatever is left.
     """
     ends = np.cumsum(counts).tolist()
     left, runs = counts.copy(), [list[slice]() for _ in hosts]
@@ -121,9 +125,10 @@ def _take_runs(
 
 
 def _match(hosts: Sequence[Sequence[int]], partitions: int) -> dict[tuple[int, ...], list[int]]:
-    """Gives as many partitions as possible to a host that holds them, in proportion to its ranks.
+    """Assigns as many partitions as possible to hosts that hold a replica of them.
 
-    This is bipartite matching by augmenting paths. The hosts take turns to gain one partition.
+    Each host gets partitions in proportion to its number of ranks. This is bipartite matching by
+    augmenting paths. The hosts take turns to gain one partition.
     """
     ranks = Counter(tuple(host) for host in hosts)
     holder: dict[int, tuple[int, ...]] = {}

@@ -22,7 +22,8 @@ from .graph import live_graph
 from .results import LoaderBatch
 
 RETRY_PAUSE_SECONDS = 0.5
-# With `skip_unknown`, a batch is asked for again at most this often, while nodes come and go.
+# With `skip_unknown`, a batch that fails on an unknown node is asked for again without that node.
+# Other nodes may have been dropped by then, so this can repeat, up to this many times.
 MAX_ATTEMPTS_TO_SKIP = 100
 
 
@@ -85,7 +86,8 @@ class Fetcher:
         """The next batch of `queue`, for which `ask` returned `request`."""
         inputs = self._inputs
         for attempt in itertools.count(1):
-            queue.advance_to(self.min_epoch)  # Another loop over this loader may have raised it.
+            # Another loop over this loader may have seen a newer epoch.
+            queue.advance_to(self.min_epoch)
             try:
                 fields = inputs.graph._hand_over(queue.take(), self._dtype)
                 break
@@ -150,7 +152,8 @@ class Loop(Iterator[LoaderBatch]):
 
     def _start(self) -> _native.Loader:
         queue = self._fetcher.new_queue()
-        self._asked: deque[tuple[Step, Request, float]] = deque()  # Each with when it was asked.
+        # The batches in flight, each with the time at which it was asked for.
+        self._asked: deque[tuple[Step, Request, float]] = deque()
         self._pid, self._has_taken = os.getpid(), False
         self._ask(queue, self._handed)
         self._queue = queue
@@ -187,7 +190,8 @@ class Loop(Iterator[LoaderBatch]):
         try:
             (step, request, asked_at), began = self._asked.popleft(), time.monotonic()
             batch = self._fetcher.take(queue, step, request)
-            # A trainer must wait for the first batch, however many are fetched ahead.
+            # The wait for the first batch is ignored, since fetching more batches ahead would not
+            # shorten it.
             waited = time.monotonic() - began if self._has_taken else 0.0
             size = sum(it.nbytes for it in vars(batch).values() if isinstance(it, np.ndarray))
             self._fetcher.depth.observe(waited, began - asked_at, size)

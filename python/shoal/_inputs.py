@@ -1,6 +1,6 @@
 """A loader's inputs: how some of them become a request, and how the answer becomes a batch.
 
-Here the inputs are nodes. `_links` has those that are pairs of nodes.
+In this module each input is a node. In `_links` each is a pair of nodes.
 """
 
 import hashlib
@@ -26,7 +26,7 @@ class Request:
     positions: Ids
     """The inputs that the batch is about."""
     seeds: Ids
-    """The nodes to sample from: each once, if they share a subgraph."""
+    """The nodes to sample from. Repeats are left out, unless each has its own subgraph."""
     places: Ids
     """For each seed that the inputs called for, its place in `seeds`."""
     times: Times | None
@@ -100,7 +100,7 @@ class Nodes:
         return request.positions[exists[request.places]]
 
     def assemble(self, fields: dict[str, Any], request: Request) -> LoaderBatch:
-        """The batch that has these fields, and those that the request gives."""
+        """Builds the batch from the sampled `fields` and the request's inputs."""
         positions = request.positions
         input_id = positions.copy() if self._mask_length is None else self.seeds[positions]
         return LoaderBatch(
@@ -129,7 +129,10 @@ class Nodes:
         return Request(positions, *_seeds.distinct(seeds), None, seed)
 
     def _read_times(self, value: Any) -> Times:
-        """A time for each seed. With a mask, there may be one for each of its entries."""
+        """A time for each seed.
+
+        If the seeds were given as a mask, the caller may give a time for every entry of the mask.
+        """
         given = _checks.array("input_time", value)
         if self._mask_length is not None and given.shape == (self._mask_length,):
             given = given[self.seeds]

@@ -32,7 +32,7 @@ class Negatives(NamedTuple):
     """If the pairs have times, when each of `ids` was created, in ascending order."""
 
     def select(self, places: Ids) -> "Negatives":
-        """The same, with only the nodes at these places, in this order."""
+        """A copy that has only the nodes at these places in `ids`, in this order."""
         src, dst = (
             None if sums is None else np.cumsum(np.diff(sums, prepend=0)[places])
             for sums in (self.src_weights, self.dst_weights)
@@ -62,7 +62,11 @@ class Links(NamedTuple):
 
 
 class Pairs(Nodes):
-    """The sources of the pairs stand in for the seeds, so `locality` goes by the source."""
+    """Inputs that are pairs of nodes.
+
+    The base class takes the pairs' sources as its seeds, so `locality` groups pairs by their
+    source.
+    """
 
     def __init__(self, graph: Graph | Snapshot, links: Links, **options: Any) -> None:
         src, self._dst, negatives, is_named = links
@@ -117,8 +121,9 @@ class Pairs(Nodes):
     def keep_known(self, request: Request) -> Ids:
         """Keeps the pairs whose ends both exist.
 
-        On the live graph, a negative may have gone idle, and may even have been created anew. A
-        snapshot's negatives were all looked up at the start, and never change.
+        On the live graph, a negative may have been dropped as idle since it was looked up, and may
+        even have been created anew. So the request's negatives are looked up again. A snapshot's
+        negatives were all looked up at the start, and never change.
         """
         if (how := self._negatives) and isinstance(self.graph, Graph):
             self._negatives = self._look_up(how, np.flatnonzero(np.isin(how.ids, request.seeds)))
@@ -144,7 +149,7 @@ class Pairs(Nodes):
 def _draw(
     random: "np.random.RandomState", ids: Ids, weights: NDArray[np.float64] | None, among: Ids
 ) -> Ids:
-    """Draws one node for each of `among`, from that many of the first `ids`."""
+    """For each number `n` in `among`, draws one node from `ids[:n]`."""
     if len(among) == 0:
         return np.empty(0, np.int64)
     if among.min() == 0 or (weights is not None and weights[among - 1].min() == 0):

@@ -23,8 +23,9 @@ class Names:
         self._table: _native.Names | None = None
 
     def ids(self, name: str, value: Any, timeout: float | None, *, lenient: bool = False) -> Ids:
-        """Converts nodes to ids for reading. An unknown string is an error or, if `lenient`, gets
-        an id that no node has.
+        """Converts nodes to ids for reading.
+
+        An unknown string is an error or, if `lenient`, gets an id that no node has.
         """
         if not self.exist or (strings := _strings(name, value)) is None:
             return _checks.ids(name, value)
@@ -40,13 +41,17 @@ class Names:
         return ids
 
     def hints(self, name: str, value: Any, timeout: float | None) -> Any:
-        """Placement hints, with any strings converted to ids. An unknown string is no hint."""
+        """Placement hints, with any strings converted to ids. Unknown strings are ignored."""
         if not self.exist or (strings := _strings(name, value)) is None:
             return value
         return self.ids(name, strings, timeout, lenient=True)
 
     def ids_to_create(self, name: str, value: Any, timeout: float | None) -> Ids:
-        """Ids that a write may create. New strings get ids, and an integer must have a string."""
+        """Converts nodes that a write may create to ids.
+
+        In a graph with string ids, a new string is given an id, and an integer is accepted only if
+        it is already the id of some string.
+        """
         if self.exist and (strings := _strings(name, value)) is not None:
             return _int64s(self._connect(timeout).ids(strings, True, timeout))
         ids = _checks.ids(name, value)

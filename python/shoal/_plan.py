@@ -1,10 +1,13 @@
 """Plans a loader's passes: which inputs each step has, and where the next loop starts.
 
+A pass goes once over all the inputs, and a loop is one `for` statement over the loader. A run is
+all of a loader's passes, and a place in it is a pass and a step within that pass.
+
 `_dealing` gives each rank its share of a pass, and each batch's random seed is derived from its
 place in the run. So all of a loader's state is a place in the run. Whatever stops a pass (an error,
 Ctrl-C, `fork`, a restart), the loader recovers by fetching again from that place.
 
-With a `Balance`, the ranks pass inputs to each other within each step. A step as a whole still has
+With a `Balance`, the ranks hand inputs to each other within each step. A step as a whole still has
 the same inputs, so the state is the same with and without one.
 """
 
@@ -46,7 +49,7 @@ class Balance(Protocol):
     """A way for the ranks to agree on unequal batches."""
 
     def begin(self, number: int, full_steps: int, length: int) -> Sizes:
-        """The sizes in the pass with this number, of whose `length` steps the first are full."""
+        """The sizes for pass `number`. The first `full_steps` of its `length` steps are full."""
 
 
 class Job(NamedTuple):
@@ -69,7 +72,7 @@ class Step(NamedTuple):
     seed: int
     padding: int = 0
     weight: float | None = None
-    """What each input adds to `loss_scale`, if the batches are unequal."""
+    """If the batches are unequal, `loss_scale` is this times the batch's number of inputs."""
 
 
 class Place(NamedTuple):
@@ -109,7 +112,9 @@ class Plan:
             raise InvalidArgument(f'locality must be True, False or "community", not {locality!r}')
         self.locality = locality if isinstance(locality, str) else bool(locality)
         self._communities = inputs.communities() if self.locality else None
-        # The hosts with which a resumed pass first began, by the number of that pass.
+        # For a pass that is resumed from a saved state, the value of `Job.hosts` when that pass
+        # first began. The pass must go on with the same shares, even if the ranks are now on other
+        # hosts.
         self._resumed_hosts: dict[int, list[list[int]] | None] = {}
 
         self._next = Place(0, 0)  # Where the next loop starts.
@@ -136,7 +141,7 @@ class Plan:
         return BalancedPass(self, self._next, shares, homes, job.balance)
 
     def begin(self, planned: "Pass") -> bool:
-        """Begins a pass, unless the place of the next loop has changed since it was planned."""
+        """Begins a pass, unless the next loop's starting place has changed since `next_pass`."""
         if (planned.start, planned.seed) != (self._next, self.seed):
             return False
         self._place, self._next = self._next, Place(self._next.number + 1, 0)
@@ -267,8 +272,8 @@ class BalancedPass(Pass):
             pieces = _native.pieces(sizes, self._batch_size, self._places, self._rank)
             parts = [self._shares[of].positions[first + a : first + b] for of, a, b in pieces]
             return Step(np.concatenate(parts), even.seed, 0, 1 / self._batch_size)
-        # In a last, smaller step each rank keeps its own inputs. It needs padding only if it has
-        # none, and that must not count towards the gradient.
+        # In a last, smaller step each rank keeps its own inputs. A rank needs padding only if it
+        # has no inputs left, and the padding must not count towards the gradient.
         own = even.positions[: len(even.positions) - even.padding]
         if len(own) == 0:
             return even._replace(weight=0.0)

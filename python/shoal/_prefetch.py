@@ -2,7 +2,8 @@
 
 Each batch in flight keeps about one core busy, holds its memory, and grows older while it waits. So
 a loader begins with two, and adds one whenever the trainer had to wait, as far as this process's
-share of the cores and of the memory allows. It gives one up when batches grow old in the queue.
+share of the cores and of the memory allows. It fetches one fewer when batches wait so long in the
+queue that they become stale.
 """
 
 import os
@@ -13,14 +14,16 @@ LEAST, MOST = 2, 8
 MAX_BYTES = 4 << 30
 # The batches that all of a host's trainers fetch ahead take at most this part of its memory.
 MEMORY_SHARE = 1 / 8
-# Taking a batch that is ready is much quicker than this.
+# A trainer counts as having waited if it took this long to get a batch. Taking one that is ready is
+# much quicker.
 WAIT_SECONDS = 0.001
-# Well under the lag that gives a `LagWarning`.
+# A batch counts as stale after this long in the queue. That is well under the lag that gives a
+# `LagWarning`.
 STALE_SECONDS = 1.0
 
 
 class Depth:
-    """The number of batches to fetch ahead: `fixed`, or else one that follows the trainer."""
+    """The number of batches to fetch ahead: `fixed`, or else adapted to the trainer's speed."""
 
     def __init__(self, fixed: int | None) -> None:
         self.batches = fixed or LEAST
@@ -30,7 +33,10 @@ class Depth:
         self._bytes = min(MAX_BYTES, int(_native.memory_bytes() * MEMORY_SHARE) // ranks)
 
     def observe(self, waited: float, queued: float, batch_bytes: int) -> None:
-        """Learns from a batch that was asked for `queued` seconds ago, and waited for `waited`."""
+        """Adapts to a batch that was asked for `queued` seconds ago.
+
+        `waited` is how many seconds the trainer had to wait for it.
+        """
         if self._is_fixed:
             return
         if waited >= WAIT_SECONDS:

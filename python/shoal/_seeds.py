@@ -46,7 +46,8 @@ def read_ids(graph: Graph | Snapshot, name: str, value: Any, lenient: bool = Fal
     for start in range(0, len(given), NAMES_PER_CALL):
         ids = graph._names.ids(name, given[start : start + NAMES_PER_CALL], None, lenient=lenient)
         if lenient and graph._names.exist and isinstance(graph, Snapshot):
-            # A string may get its id after the snapshot, and that must not show.
+            # A string may have got its id after the snapshot's epoch. Treat such a string as
+            # unknown, so that the snapshot always gives the same result.
             ids = np.where(exist(graph, ids, None, None), ids, NO_ID)
         found.append(ids)
     return np.concatenate(found)
@@ -97,7 +98,7 @@ def _of_known(read: Callable[[Ids], NDArray[np.int64]], ids: Ids) -> NDArray[np.
             try:
                 values[places] = read(ids[places])
                 break
-            except UnknownNode as error:  # It may name only some of those that are unknown.
+            except UnknownNode as error:  # The error may name only some of the unknown nodes.
                 places = places[~np.isin(ids[places], error.ids)]
     return values
 

@@ -19,7 +19,7 @@ Times = NDArray[np.int64]
 
 MAX_INT64 = 2**63 - 1
 DATES = datetime.date | np.datetime64
-# The length in seconds of each of NumPy's units that has a fixed one.
+# The length in seconds of each of NumPy's time units, except years and months, which vary.
 SECONDS = {"W": Fraction(604_800), "D": Fraction(86_400), "h": Fraction(3600), "m": Fraction(60)}
 SECONDS |= {
     name: Fraction(1, 1000**power)
@@ -81,7 +81,11 @@ def span(name: str, value: Any, unit: str | None) -> int:
 
 
 def _question_bare_number(name: str, count: int, unit: str) -> None:
-    """A number without a unit is likely to have been meant as days or seconds."""
+    """Warns of, or refuses, a length of time that has no unit in a graph with timestamps.
+
+    Such a number counts the graph's unit, such as milliseconds, but the user probably meant days or
+    seconds.
+    """
     seconds = count * SECONDS[unit]
     advice = 'give it a unit, as in "30d", or pass a timedelta'
     if seconds < 1:

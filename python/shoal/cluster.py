@@ -14,7 +14,7 @@ from typing import NamedTuple
 from . import _checks, _command
 from .errors import Unavailable
 
-# The kernel gives outgoing connections ports above these.
+# These are below the kernel's ephemeral ports, so outgoing connections do not take them.
 PORTS = range(10_000, 30_000)
 ATTEMPTS = 3
 
@@ -73,7 +73,8 @@ class LocalCluster:
                 done = subprocess.run(command, capture_output=True, text=True)
                 if done.returncode == 0:
                     return
-                # Without a layout, `up` has stopped early because another program took a port.
+                # If `up` failed before writing its layout file, another program took one of the
+                # ports, so try again with others. Any later failure is final.
                 if layout.exists():
                     break
             raise Unavailable(_command.error_message(done.stderr))

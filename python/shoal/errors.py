@@ -18,9 +18,10 @@ class Error(Exception):
 
 
 class Unavailable(Error):
-    """No majority, no epoch new enough, overload, or the deadline passed. Try again.
+    """The cluster could not answer in time. Try again.
 
-    The call wrote nothing.
+    A partition or the catalog had no majority, no epoch was new enough, the servers were
+    overloaded, or the deadline passed. The call wrote nothing.
     """
 
     partitions: list[int]
@@ -34,8 +35,8 @@ class Unavailable(Error):
 class WriteInDoubt(Error):
     """The write may or may not be committed. Send it again with `key` until it is acknowledged.
 
-    A later `Unavailable` does not mean it failed. `pin` and `unpin` raise it too, with the pin's
-    name as `key`: make the same call again.
+    If a later attempt raises `Unavailable`, the first may still have been committed. `pin` and
+    `unpin` raise this error too, with the pin's name as `key`: make the same call again.
     """
 
     key: str
@@ -75,7 +76,8 @@ class InvalidArgument(Error, ValueError):
 class OtherHistory(InvalidArgument):
     """The client, the snapshot or `history=` is of a graph that was restored, dropped or replaced.
 
-    Its epochs no longer mean the same, so trying again cannot help. Connect again.
+    The same epoch numbers now name other states of the graph, so trying again cannot help. Connect
+    again.
     """
 
 
@@ -96,7 +98,10 @@ class ClampWarning(UserWarning):
 
 
 class LateWarning(UserWarning):
-    """A write was committed, but some of its times were well before the clock and were replaced."""
+    """A write was committed, but some of its times were well before the graph's clock.
+
+    Those times were replaced by the clock's.
+    """
 
 
 def warn(warning: Warning) -> None:

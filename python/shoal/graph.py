@@ -20,7 +20,8 @@ from .results import Ack
 LAG_WARNING_SECONDS = 5.0
 # `repr` leaves the graph's size out if the cluster takes longer than this to tell it.
 REPR_SECONDS = 0.5
-# It holds no numbers, so that Python shows it once for each line that writes, and not every time.
+# Python shows the same warning only once for each line of code. This message holds no numbers, so
+# that it stays the same and is not repeated for every write.
 LATE_MESSAGE = (
     "the write is committed, but edges or rows in it were well before the graph's clock, and got"
     " the clock's time: see `ack.late` and `ack.clock`. If your data is on time, an earlier write"
@@ -85,7 +86,8 @@ class Graph(Reader):
     """The live graph, made by `connect`. Its reads never go back to an older epoch.
 
     It may be shared by threads, inherited by `fork`, and pickled for another process, which then
-    connects with the same settings (the token too) and starts from what this one has seen.
+    connects with the same settings (the token too) and never reads an older epoch than this one has
+    seen.
     """
 
     num_partitions: int
@@ -152,20 +154,22 @@ class Graph(Reader):
             time, edge_attr, e_id: One for each edge, if the graph was imported with them. An edge
                 that is earlier than the graph's clock gets the clock as its time: see `Ack.late`.
                 An array of attributes must be float32.
-            row_time: From when each row holds. By default a row is as late as the write's last
-                edge, except that a new node's first row is as early as that node's first edge.
+            row_time: From when each row holds. By default a row gets the time of the write's last
+                edge, except that a new node's first row gets the time of that node's first edge.
             create_missing: Creates each end that does not exist, with a row of zeros. It never
                 replaces a row, not even one that another client is writing at the same moment.
             near: For each of `ids`, an existing node that it will mostly share neighbors with, or
-                -1. A new node is stored beside it, which makes batches faster and never changes
-                them. Without it, a new node is stored beside its neighbors in this write.
+                -1. A new node is stored in the same partition as that node, which makes batches
+                faster and never changes them. Without `near`, a new node is stored beside its
+                neighbors in this write.
             src_near, dst_near: The same for each of `src` and of `dst`, to place the nodes that
                 `create_missing` makes.
             edges_before: For each of `ids`, how many of the edges come before its row. The write
-                then stores what its edges and rows would if each were written alone, in that
-                order. Their times must not fall.
-            key: Names the write, so that sending it again applies it once. After Ctrl-C the
-                outcome is not known, and only a write that was given a key can be sent again.
+                then stores what its edges and rows would if each were written alone, in that order.
+                Their times must not decrease from one to the next.
+            key: Names the write, so that sending it again applies it once. After Ctrl-C it is not
+                known whether the write was committed, so it is safe to send again only if it was
+                given a key.
             bookmark: `(name, expected, new)`. The write is committed only if that bookmark holds
                 `expected`, and it sets the bookmark to `new` in the same step. Otherwise it raises
                 `InvalidArgument`. A value is a string or up to 256 bytes. See `Graph.bookmark`.
@@ -249,7 +253,8 @@ class Graph(Reader):
     ) -> "Snapshot":
         """The graph as it was at an epoch, or at a pin's epoch, or by default at the newest.
 
-        With a saved epoch, pass its `history` too. It raises `OtherHistory` if that has changed.
+        With a saved epoch, pass its `history` too. The call then raises `OtherHistory` if the graph
+        has since been restored or imported again.
         """
         if history is not None:
             self._client.check_history(_checks.text("history", history))
@@ -337,6 +342,9 @@ def live_graph(reader: Any) -> Graph:
 
 
 def _edge_counts(edges_before: Any, rows: int) -> list[int]:
-    """The counts as uint32 would hold them. The server checks that they fit the write's edges."""
+    """Converts `edges_before` to counts that fit a uint32.
+
+    The server checks that they agree with the write's number of edges.
+    """
     counts = _times.int64s("edges_before", edges_before, rows).tolist()
     return [_checks.integer("each of edges_before", it, 0, _checks.MAX_INT32) for it in counts]

@@ -53,7 +53,8 @@ def import_graph(
         name: The graph's name in the cluster, for `connect(graph=)`.
         id, src, dst: The columns of the nodes' ids and of the edges' ends.
         features: The columns of numbers, or of lists of numbers, that make a node's row. A name
-            that ends in `*` stands for all that begin so. By default `x`, if there is one.
+            that ends in `*` stands for all the columns with that prefix. By default `x`, if there
+            is one.
         round: Allows values to be rounded to the graph's type, as most float64 values must be.
         fill_nulls: Takes the place of a null feature. By default nulls are refused. A NaN in a
             pandas frame is a null.

@@ -24,8 +24,9 @@ STATE_VERSION = 1
 class Loader:
     """Batches over `input_nodes`, in NumPy arrays. Each `for` loop is one pass.
 
-    A loader is a client of its own. Each pass starts from what `graph` has seen, and no batch is
-    older than the one before it. On a pinned snapshot a whole run repeats exactly.
+    A loader keeps track of epochs separately from `graph`. Each pass starts no earlier than the
+    newest epoch that `graph` has seen, and no batch is older than the one before it. On a pinned
+    snapshot a whole run repeats exactly.
 
     Args:
         graph: A graph, or a snapshot of one.
@@ -43,8 +44,8 @@ class Loader:
             PyTorch's `WeightedRandomSampler` does.
         drop_last: Whether to leave out a last batch that is not full.
         seed: Fixes the order and the draws of every pass. All ranks must pass the same.
-        rank, world_size: This trainer's place among those that share the seeds. Each gets the
-            same number: a rank that would be one short repeats another's seed (see `padding`).
+        rank, world_size: This trainer's place among those that share the seeds. Each gets the same
+            number of seeds: a rank that would be one short repeats another's seed (see `padding`).
         locality: True gives each rank the seeds of few partitions, so that fewer rows cross the
             network. "community" also takes each batch from one community of its partition.
         prefetch: How many batches to fetch ahead, each on a thread. No more are ever held. By

@@ -27,7 +27,10 @@ class Reader:
     edge_dim: int
     """The number of float32 attributes on each edge, which is 0 if there are none."""
     time_unit: str | None
-    """`"ms"`, `"us"` or `"ns"` if the graph's times are timestamps. Results hold such counts."""
+    """`"ms"`, `"us"` or `"ns"` if the graph's times are timestamps.
+
+    Times in results are then integers in this unit.
+    """
     history: str
     """Names the history that all its epochs belong to. A restore or another import changes it."""
     window: int | None
@@ -69,7 +72,8 @@ class Reader:
             dtype: `"bfloat16"` or `"float16"` has the servers round `x` to that type, which halves
                 the bytes on the network and in the cache. `"float8_e4m3fn"` halves them again, and
                 clamps to ±448. By default rows come as they are stored.
-            sampler: The name of the draw, which never changes its meaning. See `docs/draw.md`.
+            sampler: The name of the sampling algorithm. A name means the same algorithm in every
+                release. See `docs/draw.md`.
             timeout: Seconds, in place of the connection's.
         """
         given, seeds = seeds, self._ids("seeds", seeds, timeout)

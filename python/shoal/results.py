@@ -43,8 +43,10 @@ class Batch:
     """How stale the result may be. It includes every write that was acknowledged more than `lag`
     seconds before you received it."""
     stats: dict[str, int]
-    """What the batch cost: `calls`, `bytes_received`, `rows_from_cache`, `hedges` and more. A
-    loader adds `fetch_us`, the microseconds that it took, and `waited_us`, those that you waited.
+    """What the batch cost: `calls`, `bytes_received`, `rows_from_cache`, `hedges` and more.
+
+    A loader adds `fetch_us`, the microseconds that it took, and `waited_us`, how long you waited
+    for it.
     """
 
     def __repr__(self) -> str:
@@ -67,8 +69,10 @@ class LoaderBatch(Batch):
     padding: int
     """1 if the last seed is also another rank's in this pass, and should not be scored twice."""
     loss_scale: float
-    """With `balance=True`, this rank's seeds over the mean of all ranks in the step, and otherwise
-    1. Multiply the batch's mean loss by it."""
+    """With `balance=True`, this rank's number of seeds divided by the mean of all ranks.
+
+    Otherwise it is 1. Multiply the batch's mean loss by it.
+    """
     seed_time: NDArray[np.int64] | None
     """Each seed's time, if the loader has times."""
     skipped: int

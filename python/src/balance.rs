@@ -28,7 +28,8 @@ impl Balancer {
     }
 }
 
-/// The pieces of one rank's batch: whose each is, and where in that rank's batch it starts and ends.
+/// The ranges of seeds that make up the batch of `rank` in one step. Each is given as the rank that
+/// those seeds were first dealt to, and their start and end within that rank's batch.
 #[pyfunction]
 pub fn pieces(
     sizes: Vec<u32>,

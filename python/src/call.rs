@@ -1,4 +1,5 @@
-//! What every call has in common: it runs without the GIL, stops on Ctrl-C, and raises our errors.
+//! What every call has in common: it runs without the GIL, stops on Ctrl-C, and raises the exceptions
+//! of `shoal.errors`.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -30,7 +31,8 @@ pub fn call<T: Send>(
     interruptibly(py, |interrupted| work(&Call { timeout, interrupted: Some(interrupted) }))
 }
 
-/// Works without the GIL. If a signal's handler raises, the work is told to stop.
+/// Runs `work` without the GIL. If a Python signal handler raises an exception meanwhile, as on Ctrl-C,
+/// the work is told to stop.
 pub fn interruptibly<T: Send>(
     py: Python,
     work: impl Send + FnOnce(&dyn Fn() -> bool) -> Result<T, Error>,

@@ -13,10 +13,12 @@ use crate::names::Names;
 use crate::results::{self, Buffer};
 use crate::sampling::Sampling;
 
-/// Writers that run side by side overtake each other by up to this much, which is no cause for a warning.
+/// Concurrent writers overtake each other, so a write's times are often a little behind the graph's
+/// clock. Being behind by up to this much gives no `LateWarning`.
 const JITTER: std::time::Duration = std::time::Duration::from_secs(60);
 
-/// The epoch, the position, the clock and the number of late times.
+/// The fields of `shoal.Ack`: the epoch, the position, the clock, and the number of times that were
+/// behind the clock.
 type AckFields = (u64, u64, Option<i64>, u64);
 
 #[derive(FromPyObject)]
@@ -117,7 +119,8 @@ impl Client {
         self.0.seen().0
     }
 
-    /// Also says whether some time in the write was later than jitter would explain.
+    /// Commits a write. Besides the acknowledgement, it returns whether some time in the write was more
+    /// than `JITTER` behind the graph's clock.
     fn write(
         &self,
         py: Python,
@@ -267,7 +270,8 @@ impl Source {
         results::rows(py, rows?)
     }
 
-    /// Each node's community, numbered over the whole graph: partition by partition.
+    /// Each node's community. Communities are numbered over the whole graph, with those of partition 0
+    /// first, then those of partition 1, and so on.
     fn community(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {
         let found = call(py, timeout, |call| self.0.community(&call::ids(ids), call))?;
         let count = self.0.client().schema().communities;

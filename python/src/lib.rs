@@ -1,8 +1,8 @@
 //! `shoal._native`: the Rust client, as Python sees it.
 //!
-//! This half is thin. The package checks arguments before they get here and lays arrays over the
-//! buffers that leave, so this code knows neither NumPy's ABI nor PyTorch's. Input crosses as
-//! `bytes`, which no other thread can change while a call runs without the GIL.
+//! These bindings are thin. The Python package checks arguments before they get here, and wraps the
+//! returned buffers in arrays, so this code depends on neither NumPy's ABI nor PyTorch's. Input is
+//! passed as `bytes`, which no other thread can change while a call runs without the GIL.
 
 mod balance;
 mod call;

@@ -1,4 +1,4 @@
-//! The loader, which `shoal/loader.py` tells what to fetch.
+//! The client's prefetching loader. `shoal/_fetching.py` tells it which batches to fetch.
 
 use std::sync::{Mutex, PoisonError};
 
@@ -11,7 +11,8 @@ use crate::client::Source;
 use crate::results;
 use crate::sampling::Sampling;
 
-/// The mutex is never locked: a class must be `Sync`, and PyO3 already checks each `&mut self`.
+/// The mutex is only there to make the class `Sync`, as PyO3 requires. It is never locked, because PyO3
+/// already ensures that each `&mut self` is exclusive.
 #[pyclass(module = "shoal._native")]
 pub struct Loader(Mutex<shoal_client::Loader>);
 

@@ -11,7 +11,8 @@ pub struct Names(pub shoal_client::Names);
 
 #[pymethods]
 impl Names {
-    /// The id of each name. A name without one is given one if `register`, and otherwise has 0.
+    /// The integer id of each string. A string that has no id is given a new one if `register` is true,
+    /// and otherwise yields 0.
     fn ids(
         &self,
         py: Python,

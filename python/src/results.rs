@@ -10,12 +10,14 @@ use pyo3::types::{IntoPyDict, PyDict};
 use shoal_client::{Batch, Lag, Rows, Stats};
 use shoal_digest::Parts;
 
-/// Bytes that NumPy can lay an array over. The array, and any tensor over it, keeps them alive.
+/// Bytes that NumPy can wrap in an array without copying. The array, and any tensor over it, keeps them
+/// alive.
 #[pyclass(frozen, module = "shoal._native")]
 pub struct Buffer {
     address: usize,
     bytes: usize,
-    /// Rust never writes to it again, and reads it only for [`digest`].
+    /// The value that owns the bytes. Rust never writes to them again, and reads them only for
+    /// [`digest`].
     owner: Box<dyn Any + Send + Sync>,
 }
 
@@ -44,7 +46,8 @@ impl Buffer {
         Ok(interface)
     }
 
-    /// The memory under a batch's array, if the client will use it again for later batches.
+    /// The region of memory that holds this buffer, if it is one that the client reuses for later
+    /// batches.
     fn region(&self) -> Option<Region> {
         let of_rows = self.of_a_batch::<u8>().map(shoal_client::Buffer::region);
         let region =

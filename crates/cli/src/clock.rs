@@ -17,7 +17,7 @@ pub struct Args {
     /// as 2025-03-01T00:00:00Z or 2025-03-01T09:00:00+09:00. It can never be moved back.
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     move_to: Option<String>,
-    /// Move it even if that makes every edge leave the window.
+    /// Move the clock even if every edge then falls out of the graph's window.
     #[arg(long, requires = "move_to")]
     force: bool,
 }
@@ -54,7 +54,8 @@ pub fn parse_time(text: &str, unit: Option<TimeUnit>) -> Result<Time> {
     }
 }
 
-/// The number that Python's `graph.clock` gives, and its date if it has one.
+/// Formats a time as the number that Python's `graph.clock` gives, along with its date if the graph's
+/// times are timestamps.
 fn show(time: Time, unit: Option<TimeUnit>) -> String {
     match unit.filter(|_| time > Time::MIN) {
         Some(_) => format!("{time} ({})", format_time(time, unit)),

@@ -19,11 +19,11 @@ pub struct Args {
     /// The column of the node that each edge ends at.
     #[arg(long, value_name = "COLUMN", default_value = "dst")]
     dst: String,
-    /// The edges' column of times: integers or timestamps. If the nodes have it too, a node is listed
-    /// once for each version of its row.
+    /// The edges' column of times: integers or timestamps. If the table of nodes has this column too,
+    /// it lists a node once for each version of the node's features.
     #[arg(long, value_name = "COLUMN")]
     time: Option<String>,
-    /// The columns of the edges' attributes, named as the features are.
+    /// The columns of the edges' attributes, in the same form as --features.
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     edge_attr: Vec<String>,
     /// The column of your own int64 id for each edge.

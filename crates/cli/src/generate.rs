@@ -14,16 +14,17 @@ use shoal_workload::{Graph, RowVersions, Shape, Spec, Timeline};
 use crate::generator::WithTimes;
 use crate::tables;
 
-/// About how large a file is, and how much of it is made at a time.
+/// The approximate size of a file, and the size of the pieces in which it is generated.
 const FILE_BYTES: u64 = 128 << 20;
 const PIECE_BYTES: u64 = 4 << 20;
 const ID_BYTES: u64 = 8;
-/// Each day's new rows get a file of their own, numbered from here.
+/// With `--with-times all`, each day's new rows go in a file of their own. The numbers of those files
+/// start here.
 const FIRST_DAY_FILE: u64 = 90_000;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The kind of graph: payments, flat, rmat, or hub (payments with a merchant ten times as
+    /// The kind of graph: payments, flat, rmat, or hub (payments in which one merchant is ten times as
     /// busy).
     graph: Shape,
     /// How many nodes: at least 100.
@@ -58,7 +59,8 @@ pub fn run(args: Args) -> Result<()> {
 
     let style = ProgressStyle::with_template("{bar:40} {human_pos}/{human_len}, {eta} left")?;
     let bar = ProgressBar::new(nodes + edges).with_style(style);
-    // Writes `count` records of `bytes` each, in as many files as they need, and always in one.
+    // Writes `count` records of `bytes` bytes each, in as many files as they need. An empty table still
+    // gets one file.
     let write = |folder,
                  count: u64,
                  bytes: u64,

@@ -39,7 +39,8 @@ pub struct SwapArgs {
     second: String,
 }
 
-/// The graphs that a user is shown. A name that begins with a dot belongs to another graph's companion.
+/// The graphs that a user is shown. Those whose names begin with a dot are hidden, since each only
+/// holds the string ids of another graph.
 pub fn listed(status: &ClusterStatus) -> impl Iterator<Item = &GraphStatus> {
     status.graphs.iter().filter(|graph| !graph.name.starts_with('.'))
 }

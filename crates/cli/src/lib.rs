@@ -3,7 +3,8 @@
 //! Each subcommand is one file, with its `Args` and a `run`. It reads arguments, calls the crate that
 //! does the work, and prints. Results go to standard output; logs and errors go to standard error.
 
-// These versions of `println!` and its relatives do not panic when the reader has gone, as `head` does.
+// This crate's versions of `println!` and its relatives do not panic on a closed pipe, as in `shoal
+// status | head`.
 #[macro_use]
 extern crate anstream;
 

@@ -16,7 +16,8 @@ enum Format {
     Json,
 }
 
-// The option that every command has. A doc comment here would replace the commands' own help.
+// The option that every command has. This is not a doc comment, because clap would show one in place of
+// each command's own help.
 #[allow(missing_docs)]
 #[derive(clap::Args)]
 #[group(skip)]
@@ -30,7 +31,7 @@ impl Args {
     /// Starts logging, unless the process that embeds this command already has.
     pub fn start(self) {
         let filter = EnvFilter::try_from_env("SHOAL_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
-        // A full disk under the log must not stop a server.
+        // A full disk under the log must not stop a server, so errors in writing the log are ignored.
         let logs = tracing_subscriber::fmt()
             .with_env_filter(filter)
             .with_writer(stderr)

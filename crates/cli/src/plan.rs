@@ -1,4 +1,5 @@
-//! `shoal plan`: what a cluster would need and deliver, by a model.
+//! `shoal plan`: estimates what a cluster would need and deliver, with the model in the `capacity`
+//! crate.
 
 use bytesize::ByteSize;
 use clap::value_parser;
@@ -60,18 +61,18 @@ pub struct Args {
     /// New edges a second.
     #[arg(long, default_value_t = 200_000, help_heading = "Load")]
     edges_per_second: u32,
-    /// The nodes in a batch of your own graph [default: as in the generator's payments].
+    /// The number of nodes in a batch of your own graph [default: as in the generated payments graph].
     #[arg(long, value_name = "N", value_parser = positive, help_heading = "Load")]
     batch_nodes: Option<f64>,
-    /// Your cache's hit rate, in percent [default: as in the generator's payments].
+    /// Your cache's hit rate, in percent [default: as in the generated payments graph].
     #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(..=100), help_heading = "Load")]
     cache_hits: Option<u8>,
 
     /// Servers, each on a machine of its own.
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Hardware")]
     servers: u32,
-    /// Trainers run on the servers' machines. The cores, memory and link of a server are then its
-    /// whole machine's, and --cache is the one that the machine's trainers share.
+    /// Trainers run on the servers' machines. --server-cores, --server-memory and --server-gbit then
+    /// describe the whole machine, and --cache is the cache that the machine's trainers share.
     #[arg(long, conflicts_with_all = ["trainer_cores", "trainer_gbit"], help_heading = "Hardware")]
     beside_servers: bool,
     /// Each server's cores.

@@ -44,7 +44,9 @@ pub fn run(args: Args) -> Result<()> {
     loop {
         std::thread::sleep(POLL);
         let late = began.elapsed() > PATIENCE;
-        // Until the others have followed, they may still be a majority of the old history.
+        // The servers that have not yet followed the restore may still form a catalog majority in the
+        // old history, and their status would be mistaken for that of the restored cluster. So wait for
+        // them.
         if !(plan.majority || late || have_followed(&plan, &dialer)) {
             continue;
         }

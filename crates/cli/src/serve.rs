@@ -26,15 +26,15 @@ pub struct Args {
     /// members, are kept in different zones.
     #[arg(long, value_name = "NAME", env = "SHOAL_ZONE")]
     zone: Option<String>,
-    /// The founding servers, separated by commas: the same list on every machine. A server that is
-    /// not among them joins them.
+    /// The servers that the cluster first started with, separated by commas: the same list on every
+    /// machine. A server that is not on the list joins their cluster.
     #[arg(long, value_name = "ADDRS", required_unless_present = "cluster_file")]
     cluster: Option<String>,
     /// A file with the same list, one address a line. `#` starts a comment.
     #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
     cluster_file: Option<PathBuf>,
-    /// A name for the cluster, the same on every machine. With one, a server whose folder is empty
-    /// never joins another cluster that once used its address.
+    /// A name for the cluster, the same on every machine. It keeps a server with an empty folder from
+    /// joining a different cluster that once had a server at this address.
     #[arg(long, value_name = "NAME")]
     cluster_name: Option<String>,
     /// How long an epoch stays readable after a newer one replaced it.

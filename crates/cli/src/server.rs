@@ -1,6 +1,6 @@
 //! `shoal server`: adding, draining, replacing and removing servers while the cluster serves.
 //!
-//! The cluster does the moving, and goes on with it if this command is interrupted.
+//! The cluster itself moves the replicas, and goes on doing so if this command is interrupted.
 
 use std::time::{Duration, Instant};
 
@@ -34,7 +34,7 @@ enum Action {
         /// Its id or address.
         server: String,
     },
-    /// Rebuild a dead server's replicas elsewhere now. It serves again if it comes back.
+    /// Rebuild a dead server's replicas elsewhere now. If the server comes back, it is used again.
     Replace {
         /// Its id or address.
         server: String,

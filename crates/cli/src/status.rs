@@ -135,7 +135,7 @@ fn cells(server: &ServerStatus, status: &ClusterStatus) -> [String; HEADINGS.len
     ]
 }
 
-/// As `df -h` writes it.
+/// Formats a size in the style of `df -h`.
 fn size(bytes: u64) -> String {
     if bytes == 0 { "-".to_owned() } else { ByteSize(bytes).display().iec_short().to_string() }
 }

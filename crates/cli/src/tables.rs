@@ -29,7 +29,8 @@ pub const EDGE_ID: &str = "e_id";
 /// The size of a row group. Row groups are read in parallel, so each stays small.
 const GROUP_BYTES: usize = 16 << 20;
 
-/// Makes a folder for one table. Files of an earlier table would be read as part of this one.
+/// Makes a folder for one table. The folder must not hold an earlier table's files, since an import
+/// would read them as part of this one.
 pub fn create_folder(folder: &Path) -> Result<()> {
     let entries = fs::create_dir_all(folder).and_then(|()| fs::read_dir(folder));
     let mut entries = entries.with_context(|| format!("cannot make {}", folder.display()))?;
@@ -53,7 +54,8 @@ pub fn node_page(page: NodePage, schema: &Schema) -> Result<RecordBatch> {
     with_columns(&nodes(page.ids, &page.x, schema.dim, schema.dtype)?, [time])
 }
 
-/// As [`node_page`], and if rows have times, it also says which are their nodes' first.
+/// Like [`node_page`]. If rows have times, it adds a column that says whether each row is its node's
+/// first.
 pub fn version_page(mut page: NodePage, schema: &Schema) -> Result<RecordBatch> {
     let is_first: ArrayRef = Arc::new(BooleanArray::from(std::mem::take(&mut page.is_first)));
     with_columns(&node_page(page, schema)?, [schema.timed.map(|_| (FIRST_ROW, is_first))])
@@ -109,7 +111,7 @@ fn lists(rows: &[u8], count: usize, dim: u32, dtype: Dtype) -> Result<ArrayRef> 
         Dtype::Float16 => {
             Arc::new(Float16Array::from_iter_values(narrow().map(half::f16::from_bits)))
         }
-        // Parquet has no such type, so it gets the bits.
+        // Parquet has no bfloat16, so the values' bits are stored as uint16.
         Dtype::Bfloat16 => Arc::new(UInt16Array::from_iter_values(narrow())),
         Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
     };
@@ -132,7 +134,8 @@ fn column(ids: Vec<i64>) -> ArrayRef {
     Arc::new(Int64Array::from(ids))
 }
 
-/// Writes file `number` of the table in `folder`, from one or more pieces, and says where it is.
+/// Writes file `number` of the table in `folder`, from one or more record batches, and returns its
+/// path.
 pub fn write_file(
     folder: &Path,
     number: u64,

@@ -33,7 +33,8 @@ pub fn table(rows: &[Vec<String>], words: usize) -> String {
     rows.iter().map(line).collect()
 }
 
-/// Shortens text by cutting out its middle, since names of hosts and zones differ at either end.
+/// Shortens text by cutting out its middle, since the names of hosts and zones tend to differ at the
+/// start or at the end.
 fn shortened(text: &str, width: usize) -> String {
     let (length, head) = (text.chars().count(), width * 2 / 3);
     if length <= width {

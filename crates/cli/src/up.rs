@@ -10,7 +10,8 @@ const MAX_SERVERS: i64 = 256;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where the servers keep their data and logs. A cluster that it holds is started again.
+    /// The folder where the servers keep their data and logs. If it already holds a cluster, that
+    /// cluster is started again.
     #[arg(long)]
     dir: PathBuf,
     /// How many servers to run [default: 5].

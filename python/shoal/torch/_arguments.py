@@ -24,7 +24,8 @@ IGNORED = {
 
 NOT_INDUCED = "a batch holds only the edges that were drawn, or also their reverses"
 
-# Each of these is accepted only at PyG's default, which is given with the reason.
+# Each of these is accepted only at PyG's default. An entry gives that default, and the reason why
+# other values are refused.
 UNSUPPORTED: dict[str, tuple[Any, str]] = {
     "batch_sampler": (None, "use sampler= and batch_size= instead"),
     "directed": (True, NOT_INDUCED),
@@ -48,7 +49,7 @@ def loader_options(given: dict[str, Any]) -> dict[str, Any]:
                 raise InvalidArgument(f"{name} is not supported: {reason}")
         elif name not in IGNORED and name not in ("generator", "time_attr"):
             raise InvalidArgument(f"this loader has no argument {name}: leave it out")
-    # The times are the graph's own, so their name does not matter.
+    # Times always come from the graph in the cluster, so the name in `time_attr` is not used.
     if given.get("time_attr") is not None and options.get("input_time") is None:
         raise InvalidArgument(
             "time_attr needs the seeds' times: pass input_time or edge_label_time. To sample each"

@@ -3,8 +3,9 @@
 The policy is Rust's (`crates/balance`). The ranks talk through the process group's key-value store,
 on a thread, so this neither uses a collective nor delays a step. No rank ever waits for another.
 Each appends its report on a step to that step's key. Some steps before a batch is asked for, each
-proposes sizes from the reports that are there, and the first proposal to reach the store holds for
-all. So the ranks agree even if one is late, or has seen other reports.
+rank proposes the batch sizes of that step from the reports that have arrived, and the first
+proposal to reach the store holds for all. So the ranks agree even if one is late, or has seen other
+reports.
 """
 
 import os
@@ -34,7 +35,8 @@ class Balance:
         self._balancer = _native.Balancer(ranks, batch_size, prefetch)
         self.lead = self._balancer.lead()
         self.thread, self.pid = ThreadPoolExecutor(1, "shoal-balance"), os.getpid()
-        # A pass may be made again with `set_epoch`, by when its keys may have been deleted.
+        # How often each pass has been finished. `set_epoch` can repeat a pass while its old keys
+        # are being deleted, so this count is part of the keys' names.
         self._finished = Counter[int]()
         self._stale = deque[str]()  # Keys that no rank will read again.
 
@@ -49,7 +51,10 @@ class Balance:
         return list(map(int, store().compare_set(key, "", proposal).split()))
 
     def share(self, prefix: str, step: int, size: int, fetching: float, training: float) -> None:
-        """Reports on a step, and learns from the one before, on which all should have reported."""
+        """Publishes this rank's report on a step, and reads the reports on the step before.
+
+        All ranks should have published those by now.
+        """
         report = REPORT.pack(self._rank, size, fetching, training)
         store().append(f"{prefix}/reports/{step}", report.hex())
         # Unlike `get`, this does not wait if the key is missing.
@@ -62,7 +67,10 @@ class Balance:
             store().delete_key(self._stale.popleft())
 
     def finish(self, number: int, prefix: str, steps: int) -> None:
-        """Ends a pass. The last rank to do so deletes its keys, a few in each later step."""
+        """Ends a pass.
+
+        The last rank to do so deletes the pass's keys, a few during each later step.
+        """
         self._finished[number] += 1
         if store().add(f"{prefix}/finished", 1) == self._ranks:
             kinds = "sizes", "reports"
@@ -98,7 +106,7 @@ class Sizes:
         balance = self._balance
         self._agreed.pop(step, None)
         if step + 1 == self._length:
-            # This is waited for, since the store may end with rank 0 after the last step.
+            # Wait for this call, since rank 0 may host the store and exit after the last step.
             balance.thread.submit(
                 balance.finish, self._number, self._prefix, self._full_steps
             ).exception()

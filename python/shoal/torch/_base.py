@@ -152,7 +152,7 @@ class BaseLoader:
         raise NotImplementedError
 
     def _publish(self) -> None:
-        """Shows the other ranks this loader's inputs, once there is a process group."""
+        """Tells the other ranks which inputs this loader has, if there is a process group yet."""
         if self._is_on_its_own or self._comparison is not None or _presence.job()[1] == 1:
             return
         plan = self._loader.plan
@@ -164,11 +164,11 @@ class BaseLoader:
         settings |= {name: getattr(plan, name) for name in names}
         local = live_graph(self.graph).local_partitions() if plan.locality else []
         inputs = np.ascontiguousarray(inputs)
-        plan.job = Job(0, 1)  # `_ready` sets it, once the others have answered.
+        plan.job = Job(0, 1)  # `_ready` sets the real job, once the other ranks have answered.
         self._comparison = _ranks.Comparison(inputs, settings, local, self._loader.fetcher)
 
     def _ready(self) -> Loader:
-        """The NumPy loader, planning for the ranks that exist now.
+        """Returns the underlying `shoal.Loader`, set up for the ranks that exist now.
 
         A loader may be made before the process group is, as under Lightning.
         """
@@ -190,7 +190,7 @@ class BaseLoader:
         return self._loader
 
     def _join(self, comparison: _ranks.Comparison) -> Job:
-        """Finds out what the other ranks have in place of this loader."""
+        """Compares this loader with its counterparts on the other ranks."""
         job, verdict, loader = _presence.job(), comparison.verdict(), self._loader
         if verdict == "own" and self._is_balanced:
             raise InvalidArgument(

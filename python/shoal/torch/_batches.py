@@ -37,7 +37,9 @@ def make_bidirectional(data: Data) -> None:
 
 
 def add_local_attributes(data: Data, local: Data) -> None:
-    """Adds the part of `local` that the batch covers, and puts it all on `local`'s devices.
+    """Adds the attributes that the user's own `Data`, `local`, has for the batch.
+
+    The batch's tensors are moved to the devices that `local` uses.
 
     The edges and the feature rows always come from the cluster, if it has any.
     """

@@ -111,7 +111,10 @@ class _Pinned:
                 self._copying.popleft()
 
     def forget_all(self) -> None:
-        """Unregisters everything. A `fork` moves the regions to other pages, unknown to CUDA."""
+        """Unregisters every region.
+
+        A `fork` makes the regions copy-on-write, so their pages may move without CUDA knowing.
+        """
         with self._lock:
             self._forget(list(self._regions.values()))
 
@@ -140,7 +143,7 @@ def _pin(data: Data, batch: Batch) -> list[Any]:
 
 
 def _whole(array: Any) -> Any:
-    """The array that every view of this one keeps alive."""
+    """The base array of this one, which stays alive as long as any view of it does."""
     return _whole(array.base) if isinstance(array.base, np.ndarray) else array
 
 

@@ -1,7 +1,8 @@
 """Lets each rank of `torch.distributed` know what the others are doing, without a collective.
 
-Once a second, a thread writes this rank's status to the process group's key-value store. From
-those, a rank that is kept waiting can say for which rank and why, and whether the wait can end.
+Once a second, a thread writes this rank's status to the process group's key-value store. From these
+statuses, a rank that is kept waiting can tell which rank it is waiting for and why, and whether the
+wait can end.
 """
 
 import atexit
@@ -19,8 +20,8 @@ from .._fetching import Fetcher
 
 BEAT_SECONDS = 1.0
 WARN_AFTER_SECONDS = 10.0
-# A rank that has begun no new collective for this long is waiting in its last one, if that is one
-# which this rank has yet to join.
+# If another rank began a collective this long ago, and this rank has yet to join it, the other rank
+# is taken to be blocked in it.
 STILL_SECONDS = 2.0
 # A rank whose status has not changed for this long has ended, or is frozen.
 SILENT_SECONDS = 30.0
@@ -38,7 +39,7 @@ class Status(NamedTuple):
 
     beat: int
     collectives: int
-    """How many it has begun in the default group."""
+    """How many collectives it has begun in the default group."""
     still_for: float
     """The time since it began the last of them."""
     waiting_for: float
@@ -67,7 +68,8 @@ class Presence:
         # A strong reference would keep the group's threads and sockets after it is destroyed.
         self._group = weakref.ref(dist.group.WORLD)
         self._beat, self._collectives = 0, (0, time.monotonic())
-        self._heard: dict[int, tuple[int, float]] = {}  # Each rank's beat, and when it was new.
+        # For each rank, the number of its latest status, and when that was first seen here.
+        self._heard: dict[int, tuple[int, float]] = {}
         self._stop = threading.Event()
         self._publish()
         self._thread = threading.Thread(target=self._run, name="shoal-presence", daemon=True)
@@ -76,7 +78,8 @@ class Presence:
 
     def status(self) -> Status:
         """This rank's status now."""
-        # This is private, and some backends lack it. Their ranks are never found to be blocked.
+        # The count of collectives comes from a private method of PyTorch's, which some backends
+        # lack. With those backends, a rank is never found to be blocked.
         try:
             collectives = self._group()._get_sequence_number_for_group()  # type: ignore[union-attr]
         except (AttributeError, RuntimeError):
@@ -121,7 +124,8 @@ class Presence:
         while not self._stop.wait(BEAT_SECONDS) and self._is_current():
             try:
                 own = self._publish()
-                # Reading every status is the larger cost, so it is done on few of the beats.
+                # Reading every rank's status costs more than publishing one, so it is done only
+                # during a long wait, and only every fifth time.
                 is_due = own.still_for >= WARN_AFTER_SECONDS and own.beat % 5 == 0
                 reasons = self._delays(own) if is_due and explained != own.collectives else {}
             except (RuntimeError, ValueError):  # The group or its store has gone.
@@ -132,7 +136,10 @@ class Presence:
                 warnings.warn(f"{problem}: {describe(reasons)}", RuntimeWarning, stacklevel=1)
 
     def _end(self) -> None:
-        """PyTorch aborts the process if a thread is in one of its calls when Python exits."""
+        """Stops the thread before Python exits.
+
+        PyTorch aborts the process if a thread is still inside a PyTorch call at exit.
+        """
         self._stop.set()
         self._thread.join(WARN_AFTER_SECONDS)
 
@@ -140,7 +147,10 @@ class Presence:
         return dist.is_initialized() and self._group() is dist.group.WORLD
 
     def _delays(self, own: Status) -> dict[int, str]:
-        """Why ranks have not joined this rank's collective, unless it is the script's doing."""
+        """Why other ranks have not joined this rank's collective.
+
+        A rank that is merely busy with the script's own work is left out.
+        """
         reasons = {}
         for rank, other in self.others().items():
             if other.collectives < own.collectives and other.silent_for >= WARN_AFTER_SECONDS:

@@ -33,10 +33,14 @@ Verdict = Literal["shared", "own", "alone"]
 
 
 class Comparison:
-    """Compares one loader among the ranks. A rank's nth loader goes with the others' nth."""
+    """Compares one loader among the ranks.
+
+    Loaders are matched in order of creation: each rank's nth loader is compared with the nth loader
+    of every other rank.
+    """
 
     hosts: list[list[int]] | None = None
-    """The partitions on each rank's host, once all have told."""
+    """The partitions on each rank's host, once all ranks have published theirs."""
     _existing: ClassVar[weakref.WeakSet["Comparison"]] = weakref.WeakSet()
 
     def __init__(
@@ -58,7 +62,8 @@ class Comparison:
         )
         presence.fetchers[self.name] = fetcher
         self._existing.add(self)
-        # Equal sets of inputs give equal samples, and disjoint sets give disjoint samples.
+        # The sample is chosen by hashing the inputs, so equal sets of inputs give equal samples,
+        # and disjoint sets give disjoint samples.
         hashes = inputs.view(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
         if len(hashes) > SAMPLE_SIZE:
             hashes = np.partition(hashes, SAMPLE_SIZE)[:SAMPLE_SIZE]
@@ -99,13 +104,17 @@ class Comparison:
             return {}
         try:
             others = Presence.current().others()
-        except RuntimeError:  # The store has ended with rank 0.
+        except RuntimeError:  # Rank 0 hosted the store, and has exited.
             return {}
         found = {rank: status.totals.get(self.name) for rank, status in others.items()}
         return {rank: Totals(*totals) for rank, totals in found.items() if totals}
 
     def _go_alone(self, obstacles: dict[int, str]) -> None:
-        """Withdraws this loader and later ones, so that the next goes with the others' next."""
+        """Makes this loader, and any that this rank made after it, take all of their seeds.
+
+        The other ranks do not have these loaders. So they are taken out of this rank's numbering,
+        and its next loader is compared with the next one that the others make.
+        """
         if all(store().check([f"{self._unshared}/{rank}"]) for rank in obstacles):
             raise InvalidArgument(
                 f"rank {min(obstacles)} has a loader like this one, but not at the same place among"
@@ -135,7 +144,10 @@ class Comparison:
         store().add(f"{self.name}/{event}", 1)
 
     def _wait_until_all_have(self, event: str) -> dict[int, str]:
-        """Returns nothing once they have, or else the ranks that never will, with the reasons."""
+        """Waits until every rank has announced `event` for this loader, and then returns `{}`.
+
+        If some ranks turn out to be unable to, it returns those ranks, each with the reason.
+        """
         presence, began, has_warned = Presence.current(), time.monotonic(), False
         missing = list(range(self.world_size))
         while store().add(f"{self.name}/{event}", 0) < self.world_size:
@@ -143,7 +155,8 @@ class Comparison:
             time.sleep(min(0.001 + waited / 10, 0.5))
             if waited < min(_presence.STILL_SECONDS, PATIENCE_SECONDS):
                 continue
-            # The statuses are read first, so that a rank is still missing when it is found stuck.
+            # Read the statuses before checking who is missing. In the other order, a rank could
+            # announce the event and enter a collective in between, and be wrongly taken as stuck.
             others = presence.others()
             missing = [rank for rank in missing if not store().check([self._key(event, rank)])]
             reasons = {rank: presence.obstacle(others.get(rank)) for rank in missing}

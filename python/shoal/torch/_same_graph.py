@@ -17,7 +17,7 @@ from ..graph import Graph, Snapshot, live_graph
 def check(data: Data, graph: Graph | Snapshot) -> None:
     """Raises unless both have the same nodes, with the same number of neighbors.
 
-    A graph with a window may have lost some of either.
+    A graph with a window may have fewer nodes and fewer neighbors, since old ones expire.
     """
     snapshot = graph if isinstance(graph, Snapshot) else live_graph(graph).snapshot()
     if problem := _difference(data, snapshot):

@@ -1,4 +1,7 @@
-"""Tensors over a result's arrays. Only NumPy passes between us and PyTorch, so any version does."""
+"""Wraps a result's arrays in tensors.
+
+Shoal hands PyTorch only NumPy arrays, so it is not built against any one version of PyTorch.
+"""
 
 from typing import Any
 

@@ -111,7 +111,9 @@ class GraphStore(pyg.GraphStore):  # type: ignore[misc]
 
 
 class NeighborSampler(BaseSampler):  # type: ignore[misc]
-    """Draws on the servers. Seeds come from PyTorch's generator, so `torch.manual_seed` fixes them.
+    """Samples on the servers.
+
+    Its random seeds come from PyTorch's generator, so `torch.manual_seed` fixes them.
 
     Args:
         graph: A graph, or a snapshot of one.

@@ -1,7 +1,8 @@
 """Raises one rank's error on every rank.
 
-Ranks meet a fault at different steps: one still holds batches fetched ahead, or never touches the
-lost partition. It would go on into its next collective and wait there for a rank that has left.
+Ranks meet a fault at different steps: one rank may still hold batches fetched ahead, or may never
+touch the lost partition. Without this module, it would go on into its next collective and wait
+there for a rank that has left.
 """
 
 from collections.abc import Iterable, Iterator

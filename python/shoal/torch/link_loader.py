@@ -130,7 +130,8 @@ class LinkNeighborLoader(BaseLoader):
             data.src_index, data.dst_pos_index, false = ends.tensor_split([pairs, 2 * pairs])
             data.dst_neg_index = false.view(int(self._negatives.amount), pairs).T.squeeze(-1)
             data.seed_time = None if times is None else times[:pairs]
-            data.edge_label_index = data.edge_label_time = None  # A split's `Data` has its own.
+            # Clear any that were copied from the user's `Data`, as `RandomLinkSplit` sets them.
+            data.edge_label_index = data.edge_label_time = None
             return
         data.edge_label_index = ends.view(2, len(ends) // 2)
         data.edge_label_time = None if times is None else times[: len(ends) // 2]

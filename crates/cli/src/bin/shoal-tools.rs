@@ -1,7 +1,7 @@
-//! The companion program that `shoal bench` and `shoal check` run. Its code is under `tools/`.
+//! The program that `shoal bench` and `shoal check` run. Its code is under `tools/`.
 //!
-//! It is a second binary of this package so that whatever builds or installs `shoal` puts the
-//! companion beside it. `shoal` itself links none of that code.
+//! It is a second binary of this package, so that whatever builds or installs `shoal` puts
+//! `shoal-tools` beside it. `shoal` itself links none of that code.
 
 use std::process::ExitCode;
 
@@ -22,7 +22,8 @@ struct Cli {
 enum Command {
     Bench(Box<shoal_bench::command::Args>),
     Check(Box<shoal_check::command::Args>),
-    /// Start servers and harm them, as the lines of standard input say. The audit uses this.
+    /// Start servers and inject faults into them, following commands on standard input. The audit uses
+    /// this.
     Inject,
 }
 

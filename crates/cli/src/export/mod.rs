@@ -28,7 +28,8 @@ const TABLES: [&str; 2] = ["nodes", "edges"];
 const DESCRIPTION: &str = "export.json";
 const INTERRUPTED: i32 = 130;
 
-/// The value of each bookmark at the exported epoch, in hexadecimal, by its name.
+/// The value of each bookmark at the exported epoch, in hexadecimal, by its name. A bookmark is a value
+/// in the catalog that records how far a writer has read its input.
 type Bookmarks = BTreeMap<String, String>;
 
 #[derive(clap::Args)]
@@ -44,7 +45,8 @@ pub struct Args {
     /// The epoch to export [default: the newest, with its bookmarks].
     #[arg(long, value_name = "N")]
     epoch: Option<u64>,
-    /// How many files to write at once. Each loads the cluster about as much as one trainer.
+    /// How many files to write at once. Writing one loads the cluster about as much as one trainer
+    /// does.
     #[arg(long, value_name = "N", default_value = "4")]
     jobs: std::num::NonZeroUsize,
     /// How long to wait for a partition that does not answer.
@@ -100,8 +102,9 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// The newest epoch, unless a partition's replicas have halted before it. Then it is their last.
-/// The catalog knows only the newest epoch's bookmarks.
+/// Takes a snapshot of the newest epoch. If a partition's replicas have halted before that epoch, it
+/// takes the last epoch that they applied instead. Bookmarks are returned only in the first case,
+/// because the catalog keeps only their newest values.
 fn newest_whole(client: &Client, args: &Args) -> Result<(Snapshot, Option<Bookmarks>)> {
     let caught_up = client.catch_up(&briefly());
     if let Err(error) = &caught_up {
@@ -133,15 +136,15 @@ fn briefly() -> Call<'static> {
     Call { timeout: Some(Duration::from_secs(10)), ..Call::default() }
 }
 
-/// Keeps the epoch from expiring. It is named after the folder, so the next export to that folder
-/// takes over the pin of one that was killed.
+/// A pin that keeps the exported epoch from expiring. It is named after the output folder, so if an
+/// export is killed, the next export to that folder takes over the pin that was left behind.
 #[derive(Clone)]
 struct Pin {
     client: Client,
     name: String,
     is_held: bool,
-    /// False if an earlier export may have pinned the same epoch. That pin may be all that keeps
-    /// the epoch, so it stays until an export succeeds.
+    /// False if an earlier export may have pinned the same epoch. That pin may be all that keeps the
+    /// epoch readable for another attempt, so it is released only when an export succeeds.
     is_new: bool,
 }
 
@@ -158,8 +161,8 @@ impl Pin {
             Err(Error::InvalidArgument(_)) => (true, pin()),
             Err(_) => (false, pin()),
         };
-        // Go on without a pin. A backup matters most when the cluster is failing, and should need
-        // only the right to read.
+        // If pinning failed, go on without a pin. A backup matters most when the cluster is failing,
+        // and should need only the right to read.
         if let Err(error) = &pinned {
             eprintln!(
                 "warning: the export must end within the retention time, as it has no pin: {error}"
@@ -224,9 +227,12 @@ fn write(snapshot: &Snapshot, bookmarks: Option<&Bookmarks>, out: &Path) -> Resu
     Ok([nodes, edges])
 }
 
-/// The time that older rows are given. In a graph that drops idle nodes it is the horizon. The edges that
-/// kept a node alive before then are gone, so an ingest of its old row would drop it before its next edge.
-/// No read can tell the difference, since none may reach below the horizon.
+/// The earliest time that an exported row may have. Older rows are exported with this time.
+///
+/// It matters only in a graph that drops idle nodes, where it is the horizon. A node with an old row
+/// may have been kept alive by edges that have since left the window, and so are not exported. If that
+/// row were ingested with its true time, the node would be dropped as idle before its next edge
+/// arrived. Changing the time affects no read, since reads from before the horizon are refused.
 fn earliest_row_time(snapshot: &Snapshot) -> Result<Time> {
     let schema = snapshot.client().schema();
     if !schema.drops_idle() {

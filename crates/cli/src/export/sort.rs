@@ -1,9 +1,10 @@
-//! Sorts more records than memory holds by their times.
+//! An external merge sort of records by time, for tables that do not fit in memory.
 //!
 //! A record has a fixed width, and begins with its time. Threads add sorted runs of records to one
-//! scratch file. The sorted order is then cut into shares of about equal size, and each share can be
-//! merged from the runs by a thread of its own. Records with the same time stay in the order of their
-//! sources' numbers, and then in the order in which their source gave them.
+//! scratch file. The sorted order is then cut into ranges of about equal size, called shares, and each
+//! share can be merged from the runs by a thread of its own. Records come from numbered sources. Those
+//! with the same time are ordered by their source's number, and then stay in the order in which the
+//! source gave them.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -17,11 +18,12 @@ use std::path::Path;
 use parking_lot::Mutex;
 use shoal_types::Time;
 
-/// About how much one thread holds, of a run that it sorts or of the runs that it merges.
+/// About how many bytes one thread holds in memory, whether it is sorting a run or merging runs.
 pub const BUFFER_BYTES: usize = 32 << 20;
 /// The size of a page of sorted records.
 const PAGE_BYTES: usize = 1 << 20;
-/// The shares are cut at some of the records that are this far apart in their runs.
+/// One record in this many of each run is kept as a sample. The boundaries between shares are chosen
+/// from the samples.
 const SAMPLE_EVERY: usize = 256;
 
 /// A record's place in the sorted order: its time, its source, and its number in the scratch file.
@@ -48,7 +50,8 @@ pub struct Sorter {
 }
 
 impl Sorter {
-    /// Sorts records of `width` bytes. Its scratch file in `folder` has no name, so no crash leaves it.
+    /// Sorts records of `width` bytes. The scratch file in `folder` has no name, so a crash cannot
+    /// leave it behind.
     pub fn new(folder: &Path, width: usize, buffer_bytes: usize) -> io::Result<Self> {
         let file = tempfile::tempfile_in(folder)?;
         Ok(Self { file, width, buffer_bytes, contents: Mutex::default() })
@@ -112,13 +115,13 @@ pub struct Sorted {
 struct Cursor {
     source: u32,
     left: Range<u64>,
-    /// From `at` on, this holds the first of them.
+    /// The bytes from `at` on are the next few of those records, already read from the file.
     buffer: Vec<u8>,
     at: usize,
 }
 
 impl Sorted {
-    /// The records of one share, in order, in at least one page.
+    /// The records of one share, in order, as pages. An empty share gives one empty page.
     pub fn share(&self, share: usize) -> io::Result<impl Iterator<Item = io::Result<Vec<u8>>>> {
         let (mut cursors, mut heap) = (Vec::new(), BinaryHeap::new());
         for run in &self.runs {
@@ -148,7 +151,7 @@ impl Sorted {
         Ok(std::iter::from_fn(move || next_page().transpose()))
     }
 
-    /// The key of a cursor's next record, which is then in its buffer.
+    /// Returns the key of a cursor's next record, first reading that record into the buffer if need be.
     fn peek(&self, cursor: &mut Cursor) -> io::Result<Option<Key>> {
         let Cursor { source, left, buffer, at } = cursor;
         if left.is_empty() {

@@ -1,7 +1,8 @@
 //! Writes one table of an export, as a file for each partition.
 //!
 //! In a graph without times, a file holds its partition's nodes or edges. In a graph with times, the
-//! files together are in order of time, because an ingest gives a record that comes late a later time.
+//! records are instead sorted by time across all the files. Otherwise `shoal ingest` could not restore
+//! them: it would give each record that is out of order the latest time so far, in place of its own.
 
 use std::fs::File;
 use std::path::Path;
@@ -16,7 +17,8 @@ use shoal_client::{EdgePage, Error, Names, NodePage, PartitionId, Schema, Time};
 use super::sort::{BUFFER_BYTES, Sorter};
 use crate::tables;
 
-/// A page of nodes or of edges. With times, it can be turned into records to sort, and back.
+/// A page of nodes or of edges. In a graph with times, it is turned into fixed-width records for
+/// sorting, and then back into a page.
 pub trait Page: Sized {
     fn record_bytes(schema: &Schema) -> usize;
     fn to_records(&self, schema: &Schema) -> Vec<u8>;
@@ -96,7 +98,8 @@ pub fn sync(path: &Path) -> Result<()> {
     synced.with_context(|| format!("cannot sync {}", path.display()))
 }
 
-/// A record is a time, an id, whether the row is its node's first, and the row.
+/// A record holds a time, a node's id, a flag that says whether this is the node's first row, and the
+/// row.
 impl Page for NodePage {
     fn record_bytes(schema: &Schema) -> usize {
         size_of::<Time>() + size_of::<i64>() + size_of::<bool>() + schema.row_bytes()

@@ -88,7 +88,7 @@ impl Progress for Bars {
 
     fn advance(&self, work: u64) {
         self.bar.inc(work);
-        // Partitioning may take more passes than it said.
+        // Partitioning may take more passes than it announced, so the bar may have to grow.
         if Some(self.bar.position()) > self.bar.length() {
             self.bar.set_length(self.bar.position() / 10 * 11);
         }

@@ -1,7 +1,7 @@
 //! Gives an imported graph the bookmarks of the export that it was made from.
 //!
-//! Each pipeline can then be pointed at the new graph, and goes on with the first record that the export
-//! lacks.
+//! A bookmark records how far a writer, such as `shoal ingest`, has read its input. Each writer can
+//! therefore be pointed at the new graph, and resumes with the first record that the export lacks.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -35,7 +35,8 @@ impl Bookmarks {
         read().with_context(|| format!("cannot read bookmarks from {}", path.display()))
     }
 
-    /// Sets those that the graph lacks, so it is safe to repeat after a failure.
+    /// Sets only the bookmarks that the graph does not have yet, so it is safe to repeat after a
+    /// failure.
     pub fn set(&self, cluster: &str, graph: &str, patience: Duration) -> Result<()> {
         let options = Options { graph: graph.into(), timeout: patience, ..Options::default() };
         let again = "the graph lacks some of its bookmarks: run this again before you write to it";

@@ -61,8 +61,9 @@ pub struct Args {
     /// Import no records. The graph gets the columns of the files, for `shoal ingest` or writes to fill.
     #[arg(long, conflicts_with = "generate")]
     empty: bool,
-    /// The export.json of the export that is imported. The graph gets its bookmarks, so that each
-    /// ingest goes on with the first record that the export lacks. With --empty it is ignored.
+    /// The export.json of the export that is being imported. The new graph gets that export's
+    /// bookmarks, so that each ingest resumes with the first record that the export lacks. Ignored with
+    /// --empty.
     #[arg(long, value_name = "FILE", conflicts_with = "generate")]
     bookmarks: Option<PathBuf>,
     /// Print the report as JSON.
@@ -71,13 +72,15 @@ pub struct Args {
 
     #[command(flatten)]
     columns: columns::Args,
-    /// The type to keep the features in [default: float32, unless they have a narrow type already].
+    /// The type to store the features in [default: float32, unless the input's features are 16-bit
+    /// floats].
     #[arg(long, help_heading = "Columns")]
     dtype: Option<DtypeArg>,
     /// Take the ids as strings even if all of them are integers.
     #[arg(long, help_heading = "Columns")]
     string_ids: bool,
-    /// The most bytes that a string id may ever have [default: 64, or more if the longest needs it].
+    /// The most bytes that a string id may ever have [default: 64, or more if the input has a longer
+    /// id].
     #[arg(long, value_name = "N", help_heading = "Columns")]
     name_bytes: Option<u32>,
 
@@ -93,8 +96,8 @@ pub struct Args {
     /// The most disk for partitions not yet sent [default: two thirds of what is free].
     #[arg(long, value_name = "SIZE", help_heading = "Resources")]
     disk: Option<ByteSize>,
-    /// Build and send only this share of the partitions, as in 2/4. The last share to finish
-    /// commits the import.
+    /// Build and send only a share of the partitions, so that several machines can import together. 2/4
+    /// is the second of four shares. The last share to finish commits the import.
     #[arg(long, value_name = "I/N", default_value = "1/1", help_heading = "Resources")]
     share: Share,
     /// How long to wait for servers that do not answer.
@@ -140,7 +143,8 @@ enum PartitionerArg {
 enum BalanceArg {
     /// Nodes, neighbor lists and expected reads, so that all servers have the same load.
     All,
-    /// Nodes alone. This cuts fewer edges, but may put a dense core on one server.
+    /// Nodes alone. Fewer edges then cross between partitions, but the graph's densest part may land on
+    /// one server.
     Nodes,
 }
 

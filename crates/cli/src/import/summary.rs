@@ -10,7 +10,7 @@ use shoal_import::{Error, Imported};
 
 use super::bars::Timing;
 
-/// With more servers, only the fullest are listed.
+/// The most servers that the report lists. If the cluster has more, the fullest ones are listed.
 const SERVERS_SHOWN: usize = 8;
 
 pub fn json(imported: &Imported, timing: &Timing) -> serde_json::Result<Value> {

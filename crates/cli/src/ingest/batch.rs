@@ -1,9 +1,14 @@
-//! Gathers records into one write, which stores the same as writing each of them alone would.
+//! Gathers records into one write, which stores exactly what writing them one at a time would.
 //!
-//! So what an ingest stores does not depend on how fast its input arrives. A record that is written
-//! alone gets the latest of its own time and the clock, which the records before it have moved. Within
-//! a batch it is therefore given the latest time so far, and the catalog applies the clock. A record
-//! that the catalog would refuse if it came alone begins a batch, so that it is refused all the same.
+//! How many records share a write depends on how fast the input arrives, and that must not change what
+//! is stored. Two rules see to this in a graph with times:
+//!
+//! A record that is written alone gets its own time or the graph's clock, whichever is later, and the
+//! records before it have moved that clock. So within a write, each record is given the latest time so
+//! far in that write. The catalog then raises any time that is before the clock, as it always does.
+//!
+//! The catalog refuses a record whose time is too far from the clock. Any record that it might refuse
+//! is put first in a new write, where it is judged as if it had come alone.
 
 use std::collections::HashSet;
 
@@ -19,11 +24,13 @@ const WRITE_BYTES: usize = 1 << 20;
 pub struct Rules {
     pub timed: Option<Timed>,
     pub create_missing: bool,
-    /// False for a cluster of an older version, which cannot be told the order of a write's records.
+    /// Whether a write may say in which order its edges and rows come (`edges_before`). A cluster that
+    /// uses an older format version does not support that.
     pub has_sequences: bool,
     /// The graph's clock after the last write, once that is known.
     pub clock: Option<Time>,
-    /// The most records in a write. It falls when a write is refused, until the cause is found.
+    /// The most records in a write. It is halved whenever a write is refused, until the record at fault
+    /// is alone.
     pub most_records: usize,
 }
 
@@ -39,11 +46,14 @@ pub struct Batch {
     e_id: Vec<i64>,
     row_time: Vec<Time>,
     edges_before: Vec<u32>,
-    /// The placement hints for `src`, `dst` and `ids`.
+    /// The placement hints for `src`, `dst` and `ids`. A hint names an existing node to store a new
+    /// node beside.
     near: [Vec<i64>; 3],
     /// For each record that has a time of its own, that time and the one that it was given.
     times: Vec<(Time, Time)>,
-    /// Without sequences, the nodes whose next row must wait for another write.
+    /// The nodes whose next row must wait for another write, because this one already names them. It is
+    /// needed only if `has_sequences` is false, when a write cannot say which of its records came
+    /// first.
     closed: HashSet<i64>,
 }
 
@@ -90,8 +100,9 @@ impl Batch {
     }
 
     fn takes_time(&self, time: Time) -> bool {
-        // Either all of a write's rows have times or none do, so rows that are to get the clock's time
-        // are written before the first record that has its own.
+        // Either all of a write's rows have times or none do. So if the records so far have no times,
+        // and will get the clock's, a record with a time must begin a new write. It must also do so
+        // while the clock is unknown, since the limits below cannot be checked.
         let (Some(latest), Some(clock), Some(timed)) =
             (self.latest(), self.rules.clock, self.rules.timed)
         else {
@@ -153,7 +164,8 @@ impl Batch {
         }
     }
 
-    /// How many of its records got a later time than their own, if it was written at `clock`.
+    /// How many of this write's records got a later time than their own, given that the graph's clock
+    /// was at `clock` when it committed.
     pub fn count_late(&self, clock: Time) -> usize {
         self.times.iter().filter(|&&(own, given)| own < given.max(clock)).count()
     }

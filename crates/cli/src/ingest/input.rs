@@ -12,10 +12,11 @@ use super::order::{File, Group, Table};
 /// How many rows are read ahead of the edges that they are merged with.
 const ROWS_AHEAD: usize = 1024;
 
-/// The placement hint of a node that has none.
+/// The value that stands for no placement hint.
 pub const NO_HINT: i64 = -1;
 
-/// An edge or a row. `near` has a placement hint for each node that it names.
+/// An edge or a row. For each node that the record names, `near` may give a placement hint: an existing
+/// node beside which to store that node, if it is new.
 pub enum Record {
     Edge {
         src: i64,
@@ -53,8 +54,9 @@ impl Record {
     }
 }
 
-/// The records of one group after another. In a graph with times, a group's rows and edges
-/// are merged by time, since otherwise the last row would move the clock past all the edges.
+/// Reads the records of one group of files after another (see `order.rs`). In a graph with times, a
+/// group's rows and edges are merged by time. If all the rows came first, the last of them would move
+/// the graph's clock past the edges, which would then lose their own times.
 pub fn read_files(
     source: &Tables,
     groups: &[Group],

@@ -20,10 +20,11 @@ const BUFFER_BYTES: usize = 1 << 20;
 struct Line {
     src: Option<Value>,
     dst: Option<Value>,
-    /// An edge may carry an id of any type, which is ignored.
+    /// The node that a row belongs to. A line for an edge may have an `id` field too, of any type,
+    /// which is ignored.
     id: Option<Value>,
     x: Option<Vec<f64>>,
-    /// These three are ignored unless the graph has them.
+    /// This field and the next two are ignored unless the graph stores them.
     time: Option<Value>,
     edge_attr: Option<Value>,
     e_id: Option<Value>,

@@ -1,9 +1,10 @@
 //! `shoal ingest`: streams files or standard input into a live graph, each record exactly once.
 //!
-//! The command keeps no state of its own. Each write moves a bookmark in the catalog, which holds
-//! the number of records written so far and their digest. So recovery is the same after any failure
-//! or restart: read the bookmark, and skip the records that it covers. A write that timed out, or
-//! one from another copy of this command, can commit only if the bookmark has not moved.
+//! The command keeps no state of its own. Each write also updates a bookmark, which is a named value in
+//! the catalog. This one holds the number of records written so far and their digest. So recovery is
+//! the same after any failure or restart: read the bookmark, and skip the records that it covers. A
+//! write commits only if the bookmark still holds the value that the write expects. No record can
+//! therefore be written twice, whether by a write that timed out or by another copy of this command.
 
 mod batch;
 mod input;
@@ -30,7 +31,8 @@ use self::progress::{Backlog, Progress};
 use crate::cluster::{Cluster, GraphName};
 use crate::{columns, tables};
 
-/// How much of the input is read ahead, in records of a row each.
+/// About how many bytes of the input are read ahead. It is turned into a number of records by assuming
+/// that each is a row.
 const AHEAD_BYTES: usize = 16 << 20;
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -64,7 +66,8 @@ pub struct Args {
     /// Only print how many records have been ingested under the name.
     #[arg(long, conflicts_with_all = ["nodes", "edges", "after"])]
     count: bool,
-    /// Only forget the name. Giving the same input again afterwards would write it twice.
+    /// Only forget how far the input with this name has been ingested. Giving the same input again
+    /// afterwards would write it twice.
     #[arg(long, conflicts_with_all = ["nodes", "edges", "after", "count"])]
     forget: bool,
     /// How long to go on trying while the cluster takes no writes.
@@ -198,7 +201,8 @@ impl Ingest {
                 }
                 return Ok(progress);
             };
-            // The input has been checked by now, so a run with the wrong files cannot spoil the order.
+            // Save the order of the files only now that the input has been checked against the
+            // bookmark, so that a run with the wrong files cannot overwrite the saved order.
             if let Some(order) = order.take() {
                 self.save_order(&order)?;
             }
@@ -218,7 +222,8 @@ impl Ingest {
             if found != progress {
                 (progress, failing_since, rules.clock) = (found, None, None);
             } else if is_refused && batch.records() > 1 {
-                // Only a record that is refused alone stops the ingest, with all before it written.
+                // Try again with half as many records. The ingest stops only when a record is refused
+                // on its own, and by then all the records before that one have been written.
                 rules.most_records = batch.records() / 2;
             } else if is_refused && self.cross_gap(backlog.latest, batch.latest())? {
                 rules.clock = batch.latest();
@@ -236,8 +241,10 @@ impl Ingest {
         }
     }
 
-    /// Moves the clock over a gap between two records of an export, if that is too long for a write.
-    /// Such a gap is real, since a graph has held both records. Returns whether it moved the clock.
+    /// Moves the graph's clock from `last` to `next`, if these are the times of consecutive records of
+    /// an export and are further apart than `max_jump` lets a write move it. That limit guards against
+    /// mistaken times, but these are known to be good, since the exported graph held both records.
+    /// Returns whether it moved the clock.
     fn cross_gap(&self, last: Option<Time>, next: Option<Time>) -> Result<bool> {
         let Timed { max_jump, unit, .. } = self.client.schema().timed.unwrap_or_default();
         let (true, Some(last), Some(next), Some(most)) = (self.is_export, last, next, max_jump)
@@ -247,7 +254,8 @@ impl Ingest {
         if next.saturating_sub(last) <= most {
             return Ok(false);
         }
-        // If the clock is elsewhere, the graph holds other records too, which the jump might harm.
+        // If the clock is not at `last`, another writer is using the graph. Leave the clock alone then,
+        // since a jump could push that writer's edges out of the window.
         let call = Call::default();
         self.client.catch_up(&call)?;
         if Source::Live(self.client.clone()).clock(&call)? != last {
@@ -279,7 +287,7 @@ impl Ingest {
         }
     }
 
-    /// Opens the tables, and puts the files that earlier runs have read before the new ones.
+    /// Opens the tables, and orders their files so that those which earlier runs have read come first.
     fn open(
         &self,
         nodes: Option<&str>,
@@ -335,7 +343,8 @@ impl Ingest {
     }
 }
 
-/// Whether every server of the cluster takes a write that is a sequence of records.
+/// Whether every server of the cluster accepts a write that says in which order its edges and rows come
+/// (`edges_before`).
 fn has_sequences(addresses: &str, patience: Duration) -> Result<bool> {
     let (admin, began) = (Admin::new(addresses, &Dialer::from_environment()?)?, Instant::now());
     let unknown = || Error::unavailable("the catalog has not said which format version it uses");
@@ -347,7 +356,7 @@ fn has_sequences(addresses: &str, patience: Duration) -> Result<bool> {
     }
 }
 
-/// Whether the error is worth retrying. If so, this has already printed it and paused.
+/// Whether the error is worth retrying. If it is, this function prints it and pauses before returning.
 fn is_passing(error: &Error, since: Instant, patience: Duration) -> bool {
     let is_passing = matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. })
         && since.elapsed() < patience;

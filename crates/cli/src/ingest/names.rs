@@ -1,4 +1,4 @@
-//! The ids of an input's strings, in a graph that has string ids.
+//! Turns an input's string ids into the integer ids that the graph uses internally.
 
 use std::time::{Duration, Instant};
 
@@ -6,9 +6,10 @@ use shoal_client::{Call, Error, Names};
 
 use super::is_passing;
 
-/// Gives every string an id, and waits out an unavailable cluster.
+/// Gives every string an integer id, retrying while the cluster is unavailable.
 ///
-/// An id alone creates no node, so an edge to an unknown string is still refused when it is written.
+/// Giving a string an id does not create a node, so an edge to an unknown string is still refused when
+/// it is written.
 pub struct Registrar {
     pub names: Names,
     pub patience: Duration,

@@ -1,14 +1,17 @@
 //! The order in which an ingest reads its files.
 //!
-//! Progress is a count of records, so every run must begin with the files that earlier runs read,
-//! in the same order. The names alone cannot give that order, because a new file may sort before an
-//! old one. So each run saves its order in bookmarks, and the next run puts new files last.
+//! Progress is a count of records, so every run must begin with the files that earlier runs read, in
+//! the same order. The names alone cannot give that order, because a new file may sort before an old
+//! one. So each run saves its order in the catalog, split into pages of one bookmark each, and the next
+//! run puts new files last.
 //!
-//! In a graph with times, the rows and edges of the files that one run finds are merged by time. Those
-//! files stay a group of their own in later runs, or a new file would change the order of old records.
+//! In a graph with times, the rows and edges of the new files that one run finds are merged by time.
+//! Those files form a group, which later runs merge in the same way and add nothing to. Otherwise the
+//! records of a new file would be merged in among the old ones, and change their order.
 //!
-//! The saved order is only a hint. If it is wrong, the digest of the records does not match and the
-//! ingest stops. That is why short hashes are enough, and why the pages need not change together.
+//! A wrong saved order cannot harm the graph: the digest of the records then does not match, and the
+//! ingest stops. That is why a short hash is enough to identify a file, and why the pages need not be
+//! updated atomically.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -83,8 +86,9 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
     files
 }
 
-/// Puts the files that hold the first `written` records first, in the `saved` order, and then all the
-/// others as one group. If a group's files are merged, its first records depend on all of them.
+/// Orders the files for reading. Those that hold the first `written` records come first, in the `saved`
+/// order, and all the others follow as one new group. If `is_merged`, a group that has been partly
+/// written is kept whole, because merging by time makes its first records depend on all of its files.
 pub fn arrange(files: Vec<File>, saved: &[u8], written: u64, is_merged: bool) -> Vec<Group> {
     let mut places: HashMap<Tag, Vec<usize>> = HashMap::new();
     for (place, file) in files.iter().enumerate().rev() {
@@ -94,7 +98,8 @@ pub fn arrange(files: Vec<File>, saved: &[u8], written: u64, is_merged: bool) ->
     let (mut groups, mut group, mut records) = (Vec::new(), Group::default(), 0);
     for tag in saved.as_chunks().0 {
         let place = places.get_mut(tag).and_then(Vec::pop);
-        // Earlier releases marked the end of a group only by going back from edges to nodes.
+        // Earlier releases saved no `BETWEEN_GROUPS`. In their orders, a group ends wherever a file of
+        // nodes follows a file of edges.
         let goes_back = place
             .and_then(|place| rest[place].as_ref())
             .is_some_and(|file| matches!(file.table, Table::Nodes) && !group.edges.is_empty());

@@ -44,10 +44,11 @@ pub struct Backlog {
     held: VecDeque<Record>,
     /// The progress just before the first of these records.
     passed: Progress,
-    /// False while `passed` counts records that were missing from the input, so that its digest is
-    /// wrong.
+    /// Whether the digest in `passed` can be compared with the bookmark's. With `--after` it cannot at
+    /// first, because the input lacks the earliest records. It can once the bookmark's digest has been
+    /// adopted.
     is_checked: bool,
-    /// The latest time among the records that have been passed.
+    /// The latest time among the records that `passed` counts.
     pub latest: Option<Time>,
 }
 
@@ -57,7 +58,8 @@ impl Backlog {
         Self { arrivals, held: VecDeque::new(), passed, is_checked: left_out == 0, latest: None }
     }
 
-    /// Drops the records that are in the graph, and checks that they are the ones that were written.
+    /// Drops the records that `written` says are already in the graph, and checks by their digest that
+    /// they are the ones that were written.
     pub fn pass_over(&mut self, written: Progress) -> Result<()> {
         let (count, passed) = (written.records, self.passed.records);
         ensure!(
@@ -82,8 +84,9 @@ impl Backlog {
         Ok(())
     }
 
-    /// Waits for a record, and takes those at hand that one write can hold. It also gives the progress
-    /// once they are written. `None` at the end of the input.
+    /// Waits for one record, and adds as many of those that have already arrived as one write can hold.
+    /// Returns them with what the progress will be once they are written, or `None` at the end of the
+    /// input.
     pub fn next_batch(&mut self, rules: Rules) -> Option<(Batch, Progress)> {
         if self.held.is_empty() {
             self.held.push_back(self.arrivals.recv().ok()?);

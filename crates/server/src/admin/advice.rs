@@ -80,13 +80,16 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     problems
 }
 
-/// Says how many members a catalog without a majority needs back.
+/// The advice for a catalog that has lost its majority: which members to bring back, and how many of
+/// them.
 fn of_catalog(status: &ClusterStatus, survey: &Survey) -> String {
     let members = &status.catalog.members;
     let silent = Vec::from_iter(members.iter().filter(|id| !survey.reports.contains_key(id)));
     let voting = members.iter().filter_map(|id| survey.reports.get(id));
     let voting = voting.filter(|report| report.waiting.is_none()).count();
-    // A member that was only paused or cut off votes at once. One that restarts must first hear from others.
+    // A member that was only paused or cut off votes as soon as it is back. One that restarts may have
+    // an old disk, and must hear from enough other members before it votes. So more members may be
+    // needed if they have to restart.
     let to_restart = needed_for_a_start(members.len()).saturating_sub(members.len() - silent.len());
     let to_resume = majority(members.len()).saturating_sub(voting).min(to_restart);
     let (names, some) = (listed(&silent), |count| match count == silent.len() {
@@ -129,8 +132,9 @@ fn of_partitions(partitions: &[PartitionStatus]) -> Option<String> {
     })
 }
 
-/// A set of down servers whose return gives each of these partitions a majority, and from which none can be
-/// left out. A replica that is catching up needs no help.
+/// Finds a set of down servers whose return gives each of these partitions a majority, and from which
+/// none can be left out. A replica that is catching up counts towards the majority, since it will
+/// recover by itself.
 fn servers_to_bring_back(partitions: &[&PartitionStatus]) -> Vec<ServerId> {
     let mut partitions_of = BTreeMap::<_, Vec<_>>::new();
     for partition in partitions {
@@ -138,7 +142,8 @@ fn servers_to_bring_back(partitions: &[&PartitionStatus]) -> Vec<ServerId> {
             partitions_of.entry(replica.server).or_default().push(partition);
         }
     }
-    // Start with all of them, and leave out first those that help the fewest partitions.
+    // Start with all the down servers, and try leaving each one out, beginning with those that help the
+    // fewest partitions.
     let mut needed = BTreeSet::from_iter(partitions_of.keys().copied());
     let mut candidates = Vec::from_iter(partitions_of);
     candidates.sort_by_key(|(server, partitions)| (partitions.len(), Reverse(*server)));

@@ -1,4 +1,5 @@
-//! What an operator asks about a cluster's graphs: a status that covers them all, and to drop or swap them.
+//! The operator's requests that concern a cluster's graphs: a status that covers them all, dropping a
+//! graph, and swapping two.
 
 use std::time::Duration;
 
@@ -17,8 +18,9 @@ use crate::server::Server;
 const HEARING: Duration = Duration::from_secs(1);
 
 impl Server {
-    /// The cluster's status. Its epoch, pins and partitions are those of the graph `name`, or else of the
-    /// default or the first one. Its health, problems and figures for each server cover every graph.
+    /// The cluster's status. Its epoch, pins and partitions are those of the graph `name`. Without a
+    /// name, they are those of the default graph, or of the first graph if there is no default. Its
+    /// health, problems and figures for each server cover every graph.
     pub(crate) async fn status_of(&self, name: Option<&str>) -> Result<ClusterStatus, Error> {
         let choose = |layout: &Layout| {
             let first =
@@ -52,8 +54,8 @@ impl Server {
         Ok(status)
     }
 
-    /// Drops or swaps graphs. It returns once the servers that answer know, so that a client which
-    /// connects afterwards gets the new names from any of them.
+    /// Drops or swaps graphs. It returns once every server that answers has learned of the change, so
+    /// that a client which connects afterwards gets the new names from any of them.
     pub(super) async fn change_names(&self, order: Order, deadline: Instant) -> Result<(), Error> {
         self.protect_string_ids(&order, deadline).await?;
         self.proposer.order(order, deadline).await?;
@@ -64,9 +66,10 @@ impl Server {
         Ok(())
     }
 
-    /// Refuses to part a graph from the companion that holds its string ids. A companion that an
-    /// unfinished import left without its graph may be dropped. The catalog checks a drop again, since an
-    /// import may begin meanwhile.
+    /// A graph's string ids are held in a hidden second graph, its companion. This refuses to drop or
+    /// swap a companion on its own. The exception is a companion that an unfinished import left without
+    /// its graph, which may be dropped. The catalog checks such a drop again, since an import may begin
+    /// after this check.
     async fn protect_string_ids(&self, order: &Order, deadline: Instant) -> Result<(), Error> {
         let owner = match order {
             Order::Swap { names, .. } => {

@@ -1,4 +1,4 @@
-//! What one server says of itself.
+//! One server's report on itself. The cluster's status is built from the reports of all servers.
 
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use crate::monitoring::{Vitals, resident_bytes};
 use crate::replicas::{self, ReplicaReport};
 use crate::server::Server;
 
-/// How long a report waits for replicas to apply an epoch, so that a status counts the last write.
+/// How long a report waits for this server's replicas to apply the newest epoch, so that the status
+/// counts the nodes and edges of the last write.
 const SETTLE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,16 +21,17 @@ pub(crate) struct Report {
     pub started: bool,
     /// If this server should be taking part in the catalog and is not, the reason.
     pub waiting: Option<String>,
-    /// Only from the leader: each member's address, and whether it votes and keeps up.
+    /// Each catalog member's address, and whether that member votes and keeps up. Only the leader fills
+    /// this in.
     pub seats: Option<Vec<(String, bool)>>,
     pub replicas: Vec<ReplicaReport>,
-    /// All that the process holds, and the rows that it would hold too if it had room. It travels
-    /// beside the report, since format version 8 has no place for it.
+    /// The process's resident memory, plus the size of the rows that are on disk only for lack of room.
+    /// It is sent separately from the serialized report, since format version 8 has no field for it.
     #[serde(skip)]
     pub memory_bytes: u64,
     pub memory_limit_bytes: u64,
     pub free_bytes: u64,
-    /// Writes are refused once no more than this is free.
+    /// Writes are refused once the disk has no more than this many bytes free.
     pub reserve_bytes: u64,
     pub vitals: Vitals,
 }

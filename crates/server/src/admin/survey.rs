@@ -24,7 +24,7 @@ use crate::server::Server;
 
 /// How long the catalog has to answer, and then each server.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// A replica that lacks an epoch of this age is not keeping up.
+/// A replica is not keeping up if it has yet to apply an epoch that was committed this long ago.
 const BEHIND: Duration = Duration::from_secs(3);
 
 /// All that a status is made from.
@@ -33,7 +33,8 @@ pub(crate) struct Survey {
     pub state: Arc<State>,
     majority: bool,
     lag: Option<Duration>,
-    /// The roster, or the founding list if this server has never heard the catalog.
+    /// The roster or, if this server has never heard from the catalog, the list of servers that it was
+    /// started with.
     servers: BTreeMap<ServerId, String>,
     /// The catalog's members according to the mirror, in case no leader answers.
     members: Vec<String>,
@@ -46,7 +47,8 @@ pub(crate) struct Survey {
 }
 
 impl Server {
-    /// A survey of the graph that `choose` picks from the root catalog, or of the servers alone.
+    /// Surveys the servers and one graph, which `choose` picks from the catalog's list of graphs. If it
+    /// picks none, the survey covers the servers alone.
     pub(crate) async fn survey(&self, choose: impl Fn(&Layout) -> Option<GraphId>) -> Survey {
         let majority = self.proposer.newest_state(Instant::now() + PATIENCE).await.is_ok();
         let chosen = choose(&self.mirror.state().layout);
@@ -62,7 +64,9 @@ impl Server {
             servers = (0..).map(ServerId).zip(founders.iter().cloned()).collect();
         }
         let wanted = chosen.map(|id| (id, state.newest()));
-        // A server that has yet to learn of a restore is not healthy, however well it feels.
+        // Each request says which history this server is in. A server that has yet to learn of a
+        // restore is in another one, and must not count as healthy even if it sees nothing wrong with
+        // itself.
         let past = Past::encode(&self.mirror.state(), majority);
         let reports = servers.iter().map(|(&id, address)| {
             let report = timeout(PATIENCE, self.ask_for_report(past.clone(), address, wanted));
@@ -104,7 +108,7 @@ impl Server {
 }
 
 impl Survey {
-    /// The same survey, of the graph with this state.
+    /// The same reports, as a survey of another graph, whose catalog state is `state`.
     pub fn of_graph(&self, state: Arc<State>) -> Self {
         let (graph, mut reports) =
             (state.schema().map(|it| it.graph), (*self.full_reports).clone());
@@ -180,7 +184,8 @@ impl Survey {
         seats.map(|(id, keeps_up)| (id, keeps_up && takes_part(id))).collect()
     }
 
-    /// Whether the catalog has fewer members than it could, as it has for a moment after a restore.
+    /// Whether the catalog has fewer members than it could have. That is so for a moment after a
+    /// restore.
     pub fn lacks_members(&self) -> bool {
         let members = self.seats().into_keys().collect();
         self.majority
@@ -254,7 +259,8 @@ impl Survey {
         PartitionStatus { id, nodes, entries, replicas: placement.holders().map(replica).collect() }
     }
 
-    /// The nodes and edges, unless some partition has no replica that has reached `epoch`.
+    /// The numbers of nodes and edges, or `None` if some partition has no replica that has reached
+    /// `epoch`.
     pub fn counts_as_of(&self, epoch: Epoch) -> Option<(u64, u64)> {
         let partitions = self.status().partitions;
         let has_reached = |it: &PartitionStatus| {
@@ -263,8 +269,8 @@ impl Survey {
         self.counts(&partitions).filter(|_| partitions.iter().all(has_reached))
     }
 
-    /// The nodes and edges as replicas count them. Unlike the catalog, they know which edges were
-    /// merged as repeats.
+    /// The numbers of nodes and edges, as the replicas count them. Unlike the catalog, replicas know
+    /// which edges were merged as repeats.
     pub fn counts(&self, partitions: &[PartitionStatus]) -> Option<(u64, u64)> {
         let (mut nodes, mut edge_ends) = (0, 0);
         for partition in partitions {
