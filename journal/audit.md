@@ -52,7 +52,7 @@ So `make audit` does not end with status 0.
 
 The earlier scenarios checked the ten promises [as before](#what-is-promised-and-how-it-was-checked), and all ten were kept. The counts here are those of all three runs.
 
-| the contract or the documents promise | what the record must show | checked | verdict |
+| the promise | what the record must show | checked | verdict |
 | --- | --- | --- | --- |
 | Writers that create the same node at once share it | Every answer equals the model's, though the writers use different gateways and hints | 38,272 races | kept |
 | Large writes commit on a busy `--drop-idle` graph | Writes of 12,000 edges and 2,500 rows meet the limits of any other write | 385 writes; 315,921 nodes created anew | kept |
@@ -292,7 +292,7 @@ During the third audit the host took at most 9% of the machine's time, and 25% w
    The third audit timed 34 such cuts, one with the same seed. No write waited over 1.5 s. In 21 flappings none waited over 1.9 s.
 7. **A node just acknowledged to another client could be unknown. Fixed by `2e39556`.** [python.md](../docs/python.md) says that a read
    looks for it for half a second. With one server dead, a read gave up after 10 ms. With one silent, it spent all of its time in vain.
-   Twice it gave up with no server faulty. This broke no promise of the contract, since the read's epoch was within its lag.
+   Twice it gave up with no server faulty. This broke none of [the ten promises](../docs/promises.md), since the read's epoch was within its lag.
    It showed in 90 reads of 30,824 before the fix, and in none of 26,955 after it. The table counts 51 of the 90: a read that looks
    for its half second during a fault is no miss, nor one with several servers faulty.
 

@@ -128,7 +128,7 @@ The count is private in PyTorch, and has been tried with gloo only. Without it, 
 ## Repeated seeds
 
 The servers see each seed once. Python then copies the repeated seeds and their first-hop edges, which costs a copy of `x` in those batches only.
-Drawing each copy anew would need another draw function, and the contract fixes the one that we have.
+Drawing each copy anew would need another draw function, and [the one that we have](../docs/draw.md) must never change.
 
 ## A pinned pass
 

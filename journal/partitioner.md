@@ -81,7 +81,7 @@ different C libraries may disagree; the fingerprint catches that.
 
 ## Real graphs, and what to balance
 
-We were asked to come within 1.12 times KaMinPar's cut on graphs that we did not generate, where we had 1.49 on tolokers. The gap turned out to be entirely in what is balanced. We added
+We aimed to come within 1.12 times KaMinPar's cut on graphs that we did not generate, where we had 1.49 on tolokers. The gap turned out to be entirely in what is balanced. We added
 `--balance nodes`, which gives our partitioner KaMinPar's one constraint, and changed nothing else.
 
 | our cut over KaMinPar's, in 8 and 64 partitions | tolokers | AMLSim | R-MAT |
