@@ -76,6 +76,33 @@ took 13 for plain entries against 12, and prefetching the spines of long tails t
 **What is left.** Times travel as 8 bytes each, so a batch on the same host moves 12 MB and not 7. That is about 11 of the 200. Sending them as 4 would save about 3, and only for units as coarse as milliseconds, so we did not add a second format.
 Compaction also rewrites three times the bytes, since an entry on disk is 12 bytes and not 4.
 
+## What an aged graph costs
+
+After twice its edges had been written, M kept only 68% to 93% of a young graph's nodes a second. We guessed at work left over from the writes, long tails, long histories of rows, rows scattered over memory, and written nodes.
+We first profiled it on a busy machine whose disk was too small for it, so M's data were in memory, and only smaller graphs were on disk ([profiles](../benchmarks/lasting/window/aged-profiles.txt)).
+The figures are from single runs, in units in which a whole batch is 340 to 420.
+
+| | young | aged | |
+| --- | --- | --- | --- |
+| reading sampled entries | 20 to 23 | 29 to 44 | The lists are three times as long, so fewer samples share a cache line, and more of them are in tails. |
+| compaction and scrubbing | 3 | 7 to 17 | A young graph is measured before most of that work first falls due. |
+| finding and copying rows | 90 to 96 | 81 to 86 | Scattered rows cost nothing that we could see. Nearly nine tenths of a server's private memory was on huge pages. |
+| rows rewritten since the reader's epoch | 3 to 8 | 3 to 7 | This follows how far readers lag, more than the length of a history. |
+
+Up to a quarter of the time for reading entries was one instruction, the load from a long tail's *spine*, which says where its blocks are. The same load was over half of the time for an append.
+Prefetching spines had [gained nothing](#a-window-that-costs-little-to-read) in an earlier trial.
+
+| change, on half of M | before | after |
+| --- | --- | --- |
+| **Prefetch each long tail's spine once, when its list is found** | 6.3 in that load | 0.6, and 2 more in prefetches |
+| **The same in the appender** | 5.1 | 2.8 |
+| **A sample from a tail reads the stripe's first entry as its stand-in,** and not the one after its list | 32.7 for reading entries | 31.0, which is within the noise |
+| **Search a node's versions back from the newest,** and not from the middle | 6.5 | 5.3, which is within the noise |
+| Merge sooner, so that tails are shorter (reasoned about) | | A partition of M's size would rewrite three times as much, and the disk already limits a burst of writes. |
+| Put a stripe's small tables on huge pages (reasoned about) | | It would add up to a fifth to each stripe's memory. |
+
+Together that is about 2% of a batch. What is left of reading entries waits for the cache and the TLB, in a loop that does nothing else.
+
 ## Checked once, and the price
 
 A line used to carry its own checksum, because the kernel might read a mapped page again at any time. In the server's own memory, an entry takes 4 bytes in place of 4.6, and a draw checks nothing. The handler for lost pages and the
