@@ -17,7 +17,7 @@ DAY = 86_400_000
 
 if __name__ == "__main__":
     if not torch_geometric.typing.WITH_PYG_LIB:
-        sys.exit("pyg-lib is missing: install it, or see build-pyg-lib.sh")
+        sys.exit("pyg-lib is missing: install it as its own instructions say")
     is_timed = {"plain": False, "timed": True}[sys.argv[2]]
     data, accounts = Data(x=load("x"), edge_index=edge_index()), load("accounts")
     if is_timed:
