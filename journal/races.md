@@ -58,6 +58,10 @@ A review found two holes in that. A ping to a paused server fails after six seco
 And a write that was refused for lack of memory waited for that ping, although it would not have sent another copy. Now a failed ping is a failed attempt that adds no doubt, and a call ends
 as soon as it is worth no further copy and no server holds one. Those rules are now a state machine without I/O, `Progress`, apart from the loop that sends.
 
+One more test then got an outcome in doubt where it expected a refusal, once, on a very busy machine. The client meant to leave 200 ms for a refusal to come back, by giving the server an earlier gRPC deadline.
+But the gRPC library cancels the call at that deadline, at both ends, so the 200 ms were never used. All that was left was the server's own margin of a tenth, which for a late copy is 40 ms.
+The gRPC deadline is now the caller's real one, and the server's earlier one travels in a header of its own. Servers give up at the same moment as before. We found this by reading, since 48 further runs of the unchanged test did not fail.
+
 ## What is left
 
 - A write that cannot create a node is still refused if that node goes idle, and then fails with `UnknownNode`, which is true.

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_protocol::hedging::Attempts;
 use shoal_protocol::proto::graph_client::GraphClient;
-use shoal_protocol::{Channel, Error, GRAPH_HEADER, MARK_HEADER, ServerId, proto};
+use shoal_protocol::{Channel, Error, GRAPH_HEADER, MARK_HEADER, PATIENCE_HEADER, ServerId, proto};
 use shoal_types::Epoch;
 use tonic::{Request, Response, Status};
 
@@ -115,9 +115,10 @@ impl Cluster {
             Err(error) => (server, Err(error.into())),
         };
         let send_copy = async |server: ServerId| {
-            let time = server_time(kind, deadline.left(), allowed);
+            let left = deadline.left();
+            let request = self.addressed(request.clone(), left, server_time(kind, left, allowed));
             match process.channels.graph(&self.dialer, &map.servers[&server]) {
-                Ok(graph) => (server, send(graph, self.addressed(request.clone(), time)).await),
+                Ok(graph) => (server, send(graph, request).await),
                 Err(error) => (server, Err(error.into())),
             }
         };
@@ -178,11 +179,14 @@ impl Cluster {
         })
     }
 
-    /// Wraps a message in a request that names the graph and its history, and gives the server this
-    /// much `time`.
-    fn addressed<Q>(&self, message: Q, time: Duration) -> Request<Q> {
+    /// Wraps a message in a request that names the graph and its history. The caller waits for as long as
+    /// is `left`, and the server gives up after `patience`.
+    fn addressed<Q>(&self, message: Q, left: Duration, patience: Duration) -> Request<Q> {
         let mut request = Request::new(message);
-        request.set_timeout(time);
+        request.set_timeout(left);
+        if let Ok(patience) = format!("{}m", patience.as_millis()).parse() {
+            request.metadata_mut().insert(PATIENCE_HEADER, patience);
+        }
         request.metadata_mut().insert(GRAPH_HEADER, self.schema.graph.0.into());
         if let Ok(mark) = self.seen.mark().to_string().parse() {
             request.metadata_mut().insert(MARK_HEADER, mark);

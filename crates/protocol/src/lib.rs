@@ -31,6 +31,9 @@ pub const GRAPH_HEADER: &str = "shoal-graph";
 pub const GRAPH_NAME_HEADER: &str = "shoal-graph-name";
 /// The gRPC header in which a caller may give the [`history::Mark`] of the newest epoch it has seen.
 pub const MARK_HEADER: &str = "shoal-mark";
+/// The gRPC header in which a caller may give the server less time than `grpc-timeout` does, in the same
+/// format. gRPC cancels a call at its timeout, so this is how a caller leaves time for an error to come back.
+pub const PATIENCE_HEADER: &str = "shoal-patience";
 
 /// The messages and services that are generated from `proto/`.
 #[allow(missing_docs, clippy::all, clippy::unwrap_used)]

@@ -80,8 +80,9 @@ impl Server {
 
 /// When to give a call up: a little before its caller does, so that the reason still reaches it.
 pub(crate) fn deadline<T>(request: &tonic::Request<T>) -> Instant {
-    let header = request.metadata().get("grpc-timeout").and_then(|value| value.to_str().ok());
-    let patience = header.and_then(parse_timeout).unwrap_or(DEFAULT_PATIENCE).min(MAX_PATIENCE);
+    let timeout = |name| parse_timeout(request.metadata().get(name)?.to_str().ok()?);
+    let given = ["grpc-timeout", shoal_protocol::PATIENCE_HEADER].into_iter().filter_map(timeout);
+    let patience = given.min().unwrap_or(DEFAULT_PATIENCE).min(MAX_PATIENCE);
     Instant::now() + patience - (patience / 10).min(Duration::from_millis(200))
 }
 
