@@ -36,6 +36,8 @@ def local(servers: int = 3, *, dir: str | os.PathLike[str] | None = None) -> "Lo
     servers, now = _checks.integer("servers", servers, 1, 256), _current_cell_run()
     for earlier, then in list(_running.items()):
         if now and then and now.cell == then.cell and now.run != then.run:
+            message = f"Stopping the servers at {earlier.address}, from this cell's last run."
+            print(message, file=sys.stderr)
             earlier.close()
     cluster = LocalCluster(servers, dir)
     _running[cluster] = now

@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Instant;
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::{At, Bookmark, Epoch, Error, Options, PartitionId, Write};
+use shoal_client::{At, Bookmark, Call, Epoch, Error, Options, PartitionId, Write};
 use shoal_types::Repeats;
 
 use crate::call::{self, call, duration};
@@ -170,8 +171,11 @@ impl Client {
     /// What a bookmark holds. Later reads through this client see every write that has moved it.
     fn bookmark(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<Vec<u8>> {
         call(py, timeout, |call| {
+            let (began, allowed) =
+                (Instant::now(), call.timeout.unwrap_or(self.0.options().timeout));
             let value = self.0.bookmark(name, call)?;
-            self.0.catch_up(call).map(|()| value)
+            let rest = Call { timeout: Some(allowed.saturating_sub(began.elapsed())), ..*call };
+            self.0.catch_up(&rest).map(|()| value)
         })
     }
 

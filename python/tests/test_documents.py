@@ -115,8 +115,11 @@ def test_a_cell_that_runs_again_stops_the_servers_of_its_last_run(has_cell_ids):
         request = client.session.msg("execute_request", {"code": code, "silent": False})
         request["metadata"] = {"cellId": cell} if has_cell_ids else {}
         client.shell_channel.send(request)
-        reply = client.get_shell_msg(timeout=2 * PATIENCE)["content"]
-        assert reply["status"] == "ok", reply
+        # A kernel that starts slowly leaves replies to the client's earlier greetings.
+        reply = client.get_shell_msg(timeout=2 * PATIENCE)
+        while reply["parent_header"]["msg_id"] != request["header"]["msg_id"]:
+            reply = client.get_shell_msg(timeout=2 * PATIENCE)
+        assert reply["content"]["status"] == "ok", reply
 
     imports = """
 both = shoal.local(1), shoal.local(1)

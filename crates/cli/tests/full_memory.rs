@@ -5,7 +5,7 @@
 mod common;
 
 use std::process::Output;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use common::*;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
@@ -182,12 +182,17 @@ fn a_paused_server_that_was_not_sent_the_write_leaves_no_doubt_about_its_refusal
         let client = servers.client_with(PATIENCE);
         servers.time += 1;
         servers.cluster.pause(paused);
-        let outcome = servers.send(&client, 100, &CALL);
+        let began = Instant::now();
+        let error = servers.send(&client, 100, &CALL).unwrap_err();
+        let took = began.elapsed();
         servers.cluster.resume(paused);
-        outcome.unwrap_err()
+        (error, took)
     });
-    let is_refusal = |it: &&Error| {
-        matches!(it, Error::Unavailable { .. }) && it.to_string().contains(MEMORY_FULL)
+    // A gateway that waits for the paused server gives the same error, but only after half a minute.
+    let is_refusal = |(error, took): &&(Error, Duration)| {
+        matches!(error, Error::Unavailable { .. })
+            && error.to_string().contains(MEMORY_FULL)
+            && *took < PATIENCE / 2
     };
     assert!(outcomes.iter().filter(is_refusal).count() >= 2, "{outcomes:?}");
 }

@@ -147,8 +147,9 @@ pub(super) async fn store(
 }
 
 impl Holder {
+    /// Whether it has neither stored the write nor said that it is full, as when it is paused or dead.
     fn is_silent(&self) -> bool {
-        self.receipt.is_none() && self.problem.is_none()
+        self.receipt.is_none() && !self.problem.as_ref().is_some_and(|it| it.contains(NEARLY_FULL))
     }
 
     fn has_lasting_shortage(&self) -> bool {
