@@ -34,6 +34,8 @@ use crate::window::{Rank, WINDOW_BYTES};
 const RETRY_AFTER: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(320));
 /// When most calls have ended, one that has done less than this share of its work is late.
 const CRAWLING: f32 = 0.5;
+/// A call for which no better replica is left may be silent this many times longer, but not beyond this.
+const LAST_RESORT: (u32, Duration) = (16, Duration::from_secs(1));
 /// A round that is waiting for room in the window looks for it this often.
 const YIELDING_TICK: Duration = Duration::from_millis(3);
 
@@ -260,10 +262,12 @@ impl Round {
         }
         self.actions.pop_front().unwrap_or_else(|| {
             let trusted = self.calls.iter().filter(|call| !call.late);
-            let silence = trusted.map(|call| call.silence(self.terms.waited)).max();
+            let until_late = |call: &Call| {
+                patience(call, hedge_delay, cx).saturating_sub(call.silence(self.terms.waited))
+            };
             let timer = self.next_plan.min(self.deadline).saturating_duration_since(cx.now);
             let timer = if self.is_yielding { timer.min(YIELDING_TICK) } else { timer };
-            Action::Wait(silence.map_or(timer, |it| timer.min(hedge_delay.saturating_sub(it))))
+            Action::Wait(trusted.map(until_late).fold(timer, Duration::min))
         })
     }
 
@@ -342,6 +346,7 @@ impl Round {
         let idle = self.terms.waited;
         let mostly_done = self.planned.is_empty() && self.calls_finished >= self.calls.len();
         for call in self.calls.iter_mut().filter(|call| !call.late) {
+            let hedge_delay = patience(call, hedge_delay, cx);
             let crawls =
                 || mostly_done && call.age(idle) > 2 * hedge_delay && call.progress() < CRAWLING;
             if call.silence(idle) >= hedge_delay || crawls() {
@@ -371,4 +376,16 @@ impl Round {
         self.setbacks.insert((partition, server), Setback { why, pause, until: now + pause });
         self.next_plan = now;
     }
+}
+
+/// How long a call may be silent before it is late. If all the other replicas of its pieces are being
+/// avoided too, they are probably all overloaded, and asking them the same again would make that worse.
+fn patience(call: &Call, hedge_delay: Duration, cx: &Context) -> Duration {
+    let is_better = |&server: &ServerId| server != call.server && !cx.health.avoids(server, cx.now);
+    let mut asks = call.asks.iter().filter(|ask| ask.expects_chunks()).peekable();
+    if asks.peek().is_none() || asks.any(|ask| cx.map.replicas(ask.partition).iter().any(is_better))
+    {
+        return hedge_delay;
+    }
+    (hedge_delay * LAST_RESORT.0).min(LAST_RESORT.1).max(hedge_delay)
 }

@@ -176,9 +176,16 @@ impl Round {
         let held = self.terms.evidence.held(partition, server);
         let held = held.filter(|held| (self.terms.min_epoch..self.terms.epoch).contains(held));
         let replicas = cx.map.replicas(partition);
+        // A late call is no reason to give up on a server that is busy but answering, or that has
+        // already done its part.
+        let is_lost = |call: &Call| {
+            let has_done_its_part =
+                self.is_witness(partition, call.server) && self.left(partition).is_empty();
+            call.late && call.silence(self.terms.waited) >= SETTLE_AFTER && !has_done_its_part
+        };
         let may_serve = |&&other: &&ServerId| {
             !self.setbacks.contains_key(&(partition, other))
-                && self.call(other).is_none_or(|call| !call.late)
+                && !self.call(other).is_some_and(is_lost)
         };
         if let Some(epoch) = held
             && replicas.iter().filter(may_serve).count() < majority(replicas.len())
