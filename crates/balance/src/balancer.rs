@@ -21,6 +21,10 @@ const QUICK: f64 = 0.7;
 const SLOW: f64 = 0.3;
 /// A suggestion that differs from the weight by more than this share is taken for a real change.
 const CHANGE: f64 = 0.3;
+/// A rank whose weight is within this distance of the typical one, as a logarithm, gets the typical size.
+/// Times vary that much by chance, and a seed costs more on another rank than on its own. From twice
+/// this distance on, the weight counts in full.
+const TOLERANCE: f64 = 0.15;
 /// A rank's fetching is ignored only if training takes at least this many times as long.
 const MARGIN: f64 = 1.5;
 /// A rank that has not reported is behind. It counts as this many times slower than the others.
@@ -98,7 +102,12 @@ impl Balancer {
 
     /// The number of seeds for each rank in the next step to be dealt.
     pub fn sizes(&self) -> Vec<u32> {
-        crate::sizes(&Vec::from_iter(self.ranks.iter().map(|rank| rank.weight)), self.batch_size)
+        let typical = median(self.ranks.iter().map(|rank| rank.weight));
+        let tolerant = |rank: &Rank| {
+            let gap = (rank.weight / typical).ln();
+            (2.0 * (gap.abs() - TOLERANCE)).clamp(0.0, gap.abs()).copysign(gap).exp()
+        };
+        crate::sizes(&Vec::from_iter(self.ranks.iter().map(tolerant)), self.batch_size)
     }
 }
 

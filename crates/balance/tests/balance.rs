@@ -54,6 +54,12 @@ fn one_pause_changes_nothing() {
 }
 
 #[test]
+fn ranks_that_differ_by_a_tenth_keep_their_own_seeds() {
+    let dealt = run(40, 0.0, |_, rank| Some([0.9, 1.0, 1.1][rank % 3]));
+    assert!(dealt.iter().all(|sizes| *sizes == [BATCH; RANKS]), "{dealt:?}");
+}
+
+#[test]
 fn a_slow_fetch_that_training_hides_changes_nothing() {
     let dealt = run(40, 2.0, |_, rank| Some(if rank == 3 { 2.5 } else { 1.0 }));
     assert!(dealt.iter().all(|sizes| *sizes == [BATCH; RANKS]), "{dealt:?}");
