@@ -131,6 +131,11 @@ impl Health {
         self.servers.get(&server).and_then(|s| s.avoided_until).is_some_and(|until| now < until)
     }
 
+    /// Whether a server is being avoided, and has not answered in good time since.
+    pub(crate) fn is_struggling(&self, server: ServerId, now: Instant) -> bool {
+        self.avoids(server, now) && self.servers.get(&server).is_some_and(|it| it.strikes > 0)
+    }
+
     /// Where a server is.
     pub fn location(&self, server: ServerId) -> Location {
         self.servers.get(&server).map_or(Location::Unknown, |record| record.location)

@@ -378,14 +378,16 @@ impl Round {
     }
 }
 
-/// How long a call may be silent before it is late. If all the other replicas of its pieces are being
-/// avoided too, they are probably all overloaded, and asking them the same again would make that worse.
+/// How long a call may be silent before it is late. If the other replicas of its pieces have just been
+/// late too, they are probably all overloaded, and asking them the same again would make that worse.
 fn patience(call: &Call, hedge_delay: Duration, cx: &Context) -> Duration {
-    let is_better = |&server: &ServerId| server != call.server && !cx.health.avoids(server, cx.now);
+    let has_no_better_replica = |ask: &Ask| {
+        let mut others = cx.map.replicas(ask.partition).iter().filter(|&&it| it != call.server);
+        others.all(|&it| cx.health.is_struggling(it, cx.now))
+    };
     let mut asks = call.asks.iter().filter(|ask| ask.expects_chunks()).peekable();
-    if asks.peek().is_none() || asks.any(|ask| cx.map.replicas(ask.partition).iter().any(is_better))
-    {
-        return hedge_delay;
+    match asks.peek().is_some() && asks.all(has_no_better_replica) {
+        true => (hedge_delay * LAST_RESORT.0).min(LAST_RESORT.1).max(hedge_delay),
+        false => hedge_delay,
     }
-    (hedge_delay * LAST_RESORT.0).min(LAST_RESORT.1).max(hedge_delay)
 }
