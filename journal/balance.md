@@ -6,6 +6,8 @@
 
 **The result.** In a simulation, slow hosts cost almost nothing more than the barrier itself: 75% against 77% with equal hosts, and 44% without balance. Over capped links on one busy machine, 54% became 64% and 74%. The target of 80% was not reached there.
 
+Later runs on separate machines led to [a tolerance](slowest-trainer.md#balance-moved-seeds-for-no-reason), which the figures here do not include.
+
 ## Which seeds move
 
 - *Each rank reads its own share at its own speed, and takes from the others' when it runs out.* Seeds would stay longer on their own host. But a checkpoint would need a position for each rank, a slow host's partition would pile up at the end of the pass, and the steps would depend on timing.

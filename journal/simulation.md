@@ -22,7 +22,7 @@ servers on the trainer's host. So it cannot judge the window, whose purpose is t
 any replica refused it as too new, even with the other two well. At full load every round of rows is that long. With 64 servers and a fault a
 second, 199 reads failed in 4 seeds. A read now settles only if the other replicas make no majority, and 23 failed in 8 seeds.
 
-Those 23 remain. They had to start again because their majority needed a server that had just returned. When a batch takes 2 s of its 5,
+Those 23 remained until [later](slowest-trainer.md#reads-that-fail-at-full-load). They had to start again because their majority needed a server that had just returned. When a batch takes 2 s of its 5,
 twice that can be too long. Starting again as soon as such a server is heard was reasoned about, and would help only reads that have not yet
 begun on their rows.
 

@@ -52,7 +52,7 @@ For these runs the conductor took the tolerance from its environment. Each phase
 | the machines as they were | 209, 199 | 186, 182 | 190, 190 | 197, 191 |
 | one host capped at 1.6 Gbit/s | 103 | 132, 145 | 149, 148 | 142, 157 |
 
-The tolerance halves the loss and costs nothing where balance is needed. A loss of about 5% remains on hosts that are nearly equal, and we do not know why. Larger tolerances were not tried.
+The tolerance halves the loss, and the capped run shows no cost. The simulation of balance says that it costs up to three points with slow hosts. A loss of about 5% remains on hosts that are nearly equal, and we do not know why. Larger tolerances were not tried.
 
 ## Reads that fail at full load
 
@@ -63,9 +63,9 @@ a read now still counts, exactly as it would if the read had not called it again
 | --- | --- | --- |
 | before these changes | 10 of 51,726 | 402 of 357,069 |
 | with the mechanisms above | 0 of 54,107 | 774 of 372,334 |
-| with the two rules below | @F8@ | @F56@ |
+| with the two rules below | 0 of 54,586 | **35** of 376,274 |
 
-Most failures came in a few seeds, in which a partition's replicas were all on slow machines. Their queues grew until calls were hedged. The hedges went to the other overloaded replicas, each cancelled call
+The raw results are in [earlier-faults.jsonl](../benchmarks/slowest-trainer/simulated/earlier-faults.jsonl) and [faults.jsonl](../benchmarks/faults/simulated/faults.jsonl). Most failures came in a few seeds, in which a partition's replicas were all on slow machines. Their queues grew until calls were hedged. The hedges went to the other overloaded replicas, each cancelled call
 left work behind, and the queues reached 5 s. Steeper prices for a long queue or for silence did not help, since all three replicas are then equally dear. Twice the delay before any large hedge did, but it raised the p99
 with a slow server by a third. Two rules were kept:
 
