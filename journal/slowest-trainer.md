@@ -6,7 +6,8 @@ With one zone's servers dead, the slowest trainer fell to between a third and a 
 **The decision.** The oldest batch gets most of each link, in the client and on the server. A host whose trainers are behind serves less. A process's first batch goes alone.
 What no order of service can cure, a host whose own link is too slow, is left to [balance](balance.md).
 
-**The result.** @RESULT@ [benchmarks/slowest-trainer](../benchmarks/slowest-trainer) has every run.
+**The result.** On 16 separate machines, a job with a barrier makes 1.2 to 1.5 times the batches that it did. With a zone dead, the p99 rises by at most half, where it rose 1.7 to 2.7 times.
+Balanced batches reach about 80% of the rate without a barrier, which is the target, and two rounds of seven missed it. [benchmarks/slowest-trainer](../benchmarks/slowest-trainer) has every run.
 
 The mechanisms were first chosen in a series of runs on 16 machines whose raw results and notes were lost. Nothing here rests on that series. So the real runs measure all the
 mechanisms together, and only the simulator measures them one at a time.
@@ -56,7 +57,7 @@ The tolerance halves the loss, and the capped run shows no cost. The simulation 
 
 ## Reads that fail at full load
 
-The simulator's `faults` scenario lost 23 reads in eight seeds. They had started again because a witness had restarted or taken on a replica, although it had confirmed the epoch before that. What a server has told
+The simulator's `faults` scenario once lost 23 reads in eight seeds, and still lost 10 when this work began. They had started again because a witness had restarted or taken on a replica, although it had confirmed the epoch before that. What a server has told
 a read now still counts, exactly as it would if the read had not called it again. The eight seeds then lost nothing, and we thought that we were done. **Further seeds showed that more reads failed than before.**
 
 | failed reads | seeds 0 to 7 | seeds 8 to 63 |
