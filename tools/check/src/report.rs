@@ -78,7 +78,7 @@ impl Run {
 }
 
 impl Report {
-    /// Sums up runs that were judged with this slack.
+    /// Sums up runs. `slack` is the extra time that was allowed on every time limit when they were judged.
     pub fn new(runs: Vec<Run>, slack: Duration) -> Self {
         let mut report = Self { slack_s: slack.as_secs_f64(), ..Self::default() };
         for run in &runs {
