@@ -1,25 +1,25 @@
 //! Estimates how often each node's features will be read, which decides what the cache keeps.
 //!
-//! A row that only just deserves a place in the cache is in one batch of twenty or thirty, so
-//! counting its reads would take hundreds of batches. But the importer numbers each partition's
-//! rows by descending degree, so rows with close numbers are read about equally often. Reads are
-//! therefore counted for each *class*, a range of row numbers in one partition, and a single batch
-//! measures a class well. A row starts with its class's rate. After that its own hits and misses
-//! adjust the estimate.
+//! A row that only just deserves a place in the cache is in one batch of twenty or thirty, so counting
+//! its reads would take hundreds of batches. But the importer numbers each partition's rows by
+//! descending degree, so rows with close numbers are read about equally often. Reads are therefore
+//! counted for each *class*, a range of row numbers in one partition, and a single batch measures a
+//! class well. A row starts with its class's rate. After that its own hits and misses adjust the
+//! estimate, which is its [`Score`].
 //!
-//! A written node's row number says only when it was created, so its class gives just the mean rate
-//! of such nodes. The popular ones among them get in by being missed several times in a row, and stay
-//! by their hits.
+//! The row number of a node that was written after the import says only when it was created, so its
+//! class gives just the mean rate of such nodes. The popular ones among them get in by being missed
+//! several times in a row, and stay by their hits.
 //!
-//! When the seeds move to another part of the graph, the partitions' shares of recent reads stop
-//! matching the long-term counts. The counts are then replaced at once, so the old rows are
-//! evicted.
+//! When the trainers' seed nodes move to another part of the graph, the partitions' shares of recent
+//! reads stop matching the long-term counts. The counts are then replaced at once, so the rows of the
+//! old part lose their scores and are evicted.
 //!
 //! A read of a partition whose replicas are all busy is weighted by its [`Price`]. So when every
-//! trainer wants the same partition, their caches absorb load that three servers could not serve.
+//! trainer wants the same partition, their caches absorb load that its three servers could not serve.
 //!
-//! Time is counted in look-ups, and a *period* is a fixed number of them for each row of capacity.
-//! So nothing here depends on the size of the cache or of a batch, or on how many share the cache.
+//! Time is counted in look-ups, and a *period* is a fixed number of them for each row of capacity. So
+//! nothing here depends on the size of the cache or of a batch, or on how many share the cache.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -55,7 +55,7 @@ impl Price {
         Self(crowding.clamp(1.0, Self::MOST))
     }
 
-    /// A word that was never stored gives the usual price.
+    /// Reads a price from shared memory. A word that is still zero gives the usual price.
     fn load(word: &AtomicU64) -> Self {
         Self::of_crowding(f32::from_bits(word.load(Relaxed) as u32))
     }
@@ -89,9 +89,9 @@ impl Score {
         self.0 > other.0 + other.0 / 4 + 1
     }
 
-    /// The score of a row that its class gives this score, once it has been missed `sightings` times
-    /// recently. Two misses are mostly chance, and add nothing. Each further one adds as much as one
-    /// read in every period.
+    /// Takes this score, which comes from a row's class, and raises it for a row that has been missed
+    /// `sightings` times recently. Two misses are mostly chance, and add nothing. Each further one adds
+    /// as much as one read in every period.
     #[inline]
     pub fn given_sightings(self, sightings: u16) -> Self {
         Self((self.0 + sightings.saturating_sub(2) * Self::ONE_READ).min(Self::MAX))
@@ -141,11 +141,11 @@ impl Move {
 
 /// The counters of one partition.
 struct Counters<'a> {
-    /// A moving average.
+    /// A moving average of the partition's [`Price`].
     price: &'a AtomicU64,
     /// The reads since they were last compared with the long-term counts.
     recent: &'a AtomicU64,
-    /// The reads of each class within the current window of look-ups.
+    /// The long-term count of the reads of each class.
     by_class: &'a [AtomicU64; CLASSES],
 }
 
@@ -193,7 +193,8 @@ impl<'a> Heat<'a> {
     }
 
     /// Counts a request's look-ups. Every cached row's score is updated once a period, in groups of
-    /// `rows_a_turn` rows. Returns the groups that are now due.
+    /// `rows_a_turn` rows. Returns the numbers of the groups that are now due, which count on across
+    /// periods.
     pub fn advance(&self, lookups: usize, rows_a_turn: usize) -> std::ops::Range<u64> {
         let lookups = lookups as u64;
         let halve = |window| (window > 2 * PERIOD * self.capacity).then_some(window / 2);

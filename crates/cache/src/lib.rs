@@ -1,15 +1,16 @@
 //! A cache of node features that is exact at every epoch and shared by all the trainers on a host.
 //!
-//! **Exactness.** A cached row carries the epoch at which it was fetched. It is *open* until a
-//! server reports that the row has changed, which is called an invalidation. For each partition the
-//! cache knows the span of epochs for which it has received every invalidation. A row is valid at
-//! its own epoch and, while it is open, at any later epoch in that span. If invalidations are
-//! missed, the span starts again, so the result is a cache miss and never a stale row.
+//! **Exactness.** A cached row carries the epoch at which it was fetched. It is *open* until a server
+//! reports that the row has changed, which is called an invalidation. For each partition the cache
+//! knows the span of epochs for which it has received every invalidation. A row is valid at its own
+//! epoch and, while it is open, at any later epoch in that span. If invalidations are missed, the span
+//! starts again, so the result is a cache miss and never a stale row.
 //!
-//! **Sharing.** All of the state is in one [`Segment`] of shared memory, and no process ever waits
-//! for another. Readers check a version after they copy a row. A writer that finds a [set](set)
-//! locked skips it. Invalidations need no lock, and may be applied twice. A process that is killed
-//! or frozen in the middle of a write costs the others the four rows of one set.
+//! **Sharing.** All of the state is in one [`Segment`] of shared memory, and no process ever waits for
+//! another. Each node maps to one [*set*](set) of four places for rows. After copying a row, a reader
+//! checks that its set has not been written to meanwhile. A writer that finds a set locked skips it.
+//! Invalidations need no lock, and may be applied twice. A process that is killed or frozen in the
+//! middle of a write costs the others the four rows of one set.
 //!
 //! **Eviction.** The cache keeps the rows that are expected to be read most often: see [`heat`].
 
@@ -37,8 +38,8 @@ pub use self::versions::{Version, VersionCache};
 const LAYOUT_VERSION: u64 = 5;
 /// How many nodes ahead sets and rows are prefetched.
 const AHEAD: usize = 12;
-/// A reader that is this many epochs older than a cached row is taken to be reading a snapshot. It may
-/// replace the row with its own older one.
+/// Usually a cached row is not replaced by one from an earlier epoch. But a reader that is more than
+/// this many epochs behind the cached row is taken to be reading a snapshot, and may replace it.
 const FAR_BEHIND: u64 = 256;
 
 /// A cache of one graph's rows.
@@ -50,9 +51,10 @@ pub struct Cache {
     row_bytes: usize,
 }
 
-/// The nodes of one request that belong to one partition, and their places in its arrays.
+/// The nodes of one request that belong to one partition, and their places in the request's output
+/// arrays.
 pub struct Piece<'a> {
-    /// Their owner.
+    /// The partition that holds them.
     pub partition: PartitionId,
     /// How costly it is at present to fetch a row of this partition.
     pub price: Price,
@@ -103,12 +105,14 @@ impl Cache {
         let (partitions, row_bytes) = (schema.partitions as usize, schema.row_bytes());
         let fixed_words = 1 + 2 * partitions + Heat::words(partitions);
         let set_bytes = size_of::<u64>() * (SET_WORDS + WAYS) + WAYS * row_bytes;
-        // A segment is a whole number of huge pages, though only a large one is put on them.
+        // A segment is rounded up to whole huge pages. A large one really uses them, so its size is
+        // rounded down to stay within `bytes`. In a small one the excess is never touched.
         let usable =
             if bytes < 16 * HUGE_PAGE_BYTES { bytes } else { bytes - bytes % HUGE_PAGE_BYTES };
         let fit = usable.saturating_sub(size_of::<u64>() * fixed_words + 256) / set_bytes;
-        // The handles of one partition differ by multiples of the number of partitions. They reach
-        // every set only if the number of sets has no factor in common with that.
+        // A node's set is its handle modulo the number of sets, and the handles of one partition differ
+        // by multiples of the number of partitions. So they reach every set only if those two numbers
+        // have no common factor.
         let mut counts = (1..=fit.min(u32::MAX as usize / WAYS)).rev();
         let Some(sets) = counts.find(|&sets| coprime(sets, partitions)) else { return Ok(None) };
         let (words, rows) = (sets * (SET_WORDS + WAYS) + fixed_words, sets * WAYS * row_bytes);
@@ -248,8 +252,9 @@ impl Cache {
                 places.push(hit.place);
             }
         }
-        // A hit that was found to be torn may have left bytes in `x`. Flush them now, so that they
-        // cannot overwrite the right row once a server has written it.
+        // Rows are written with non-temporal stores, which may land late. A hit that was found to be
+        // torn has left such stores to `x`. Flush them now, so that they cannot overwrite the right row
+        // once a server has written it.
         x.publish();
     }
 
@@ -278,15 +283,17 @@ impl Cache {
         }
     }
 
-    /// The partition and row number of what a set holds under a tag.
+    /// The partition and row number of the node with this set and tag. It is the inverse of
+    /// [`Cache::split`].
     fn locate(&self, set: u32, tag: u32) -> (PartitionId, u32) {
         let node = Handle(u64::from(tag) * u64::from(self.sets.get()) + u64::from(set));
         (self.owners.of(node), self.row_of(node))
     }
 
-    /// Splits a node's handle into its set, which is a remainder, and its tag, which is the quotient.
-    /// Rows are numbered by descending degree, so a remainder spreads the popular ones more evenly than
-    /// a hash would. A node whose tag is too large for an entry is never cached.
+    /// Divides a node's handle by the number of sets. The remainder is its set, and the quotient is its
+    /// *tag*, which tells it apart from that set's other nodes. Rows are numbered by descending degree,
+    /// so a remainder spreads the popular ones more evenly than a hash would. A node whose tag is too
+    /// large for an [`Entry`] is never cached.
     #[inline]
     fn split(&self, node: Handle) -> (u32, usize) {
         let Some(index) = node.index() else {

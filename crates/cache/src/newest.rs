@@ -2,8 +2,8 @@
 //!
 //! After a restore from disk images, an epoch number can be used again for other contents. So a cache
 //! remembers the newest epoch that anyone has read through it, with a short tag of that epoch's
-//! *branch*, which identifies the leader that committed it. Two histories that agree on one epoch's
-//! branch agree on everything up to that epoch.
+//! *branch*, a random number that identifies the catalog's leader that committed it. Two histories that
+//! agree on one epoch's branch agree on everything up to that epoch.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 

@@ -1,9 +1,13 @@
-//! The metadata of one cache set, which has four slots (*ways*) and fills one CPU cache line.
+//! The metadata of one set of a set-associative cache. A set has four places for rows (*ways*), and its
+//! metadata fills one CPU cache line. A node's *tag* tells it apart from the other nodes that map to
+//! the same set.
 //!
-//! Words 0 to 3 hold an [`Entry`] for each way. Word 4 is the version, which is odd while a writer
-//! has locked the set. Word 5 is the newest epoch of any invalidation of a node that maps to this
-//! set, cached or not. Word 6 holds each way's score and its hits in this period. Word 7 holds four
-//! nodes that were missed recently, which the set *watches* for further misses.
+//! Words 0 to 3 hold an [`Entry`] for each way. Word 4 is the set's *version*, a counter of writes that
+//! is odd while a writer has locked the set. Word 5 is the newest epoch of any *invalidation*, a
+//! server's report that a row has changed, for a node that maps to this set, cached or not. Word 6
+//! holds each way's [`Score`], which says how much its row is worth keeping, and its hits since that
+//! was last updated. Word 7 holds four nodes that were missed recently, which the set *watches* for
+//! further misses.
 //!
 //! The last two words only steer eviction, so races in updating them do no harm.
 
@@ -34,7 +38,8 @@ const MAX_SIGHTINGS: u16 = (1 << SIGHTING_BITS) - 1;
 /// Of this many misses, one makes the set begin to watch that node.
 const WATCHED_ONE_IN: u32 = 3;
 
-/// What a way holds: 24 bits of tag, 39 bits of epoch, and whether it is open. Zero means empty.
+/// What a way holds: 24 bits of tag, 39 bits of epoch, and whether it is *open*, meaning not
+/// invalidated. Zero means empty.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Entry(u64);
 
@@ -42,7 +47,7 @@ impl Entry {
     const OPEN: u64 = 1;
     const TAG_SHIFT: u32 = 40;
 
-    /// An open entry, if these fit in one.
+    /// An open entry, or `None` if the tag or the epoch does not fit in its bits.
     pub fn new(tag: u32, epoch: Epoch) -> Option<Self> {
         let key = u64::from(tag) + 1;
         (key >> (u64::BITS - Self::TAG_SHIFT) == 0 && epoch.0 >> (Self::TAG_SHIFT - 1) == 0)
@@ -98,9 +103,9 @@ impl Set<'_> {
         }
     }
 
-    /// Inserts an entry, replacing an older one for the same node or one with a lower score, and
-    /// calls `write` to fill that way's row. Does nothing if there is no such entry, or if another
-    /// writer has locked the set.
+    /// Inserts an entry, and calls `write` to fill that way's row. It replaces the same node's entry of
+    /// another epoch, or else takes an empty way or one with a clearly lower score. Does nothing if
+    /// there is no such way, or if another writer has locked the set.
     pub fn put(self, entry: Entry, score: Score, write: impl FnOnce(usize)) {
         let Some(version) = self.version() else { return };
         let held = entry.tag().and_then(|tag| self.find(tag));
@@ -118,8 +123,8 @@ impl Set<'_> {
         fence(Release);
         write(way);
         self.0[way].store(entry.0, SeqCst);
-        // An invalidation of this row may have come while the row was being fetched. It must then be
-        // closed at once.
+        // An invalidation of this row may have come while the row was being fetched. The entry must
+        // then not stay open.
         if self.0[INVALIDATED].load(SeqCst) > entry.epoch().0 {
             self.0[way].store(entry.0 & !Entry::OPEN, SeqCst);
         }
@@ -154,7 +159,8 @@ impl Set<'_> {
     /// Notes a miss, and says how often this node has been missed since the set began to watch it.
     ///
     /// Most misses are of rows that will not be read again soon. If each began a watch, one batch could
-    /// push every earlier node out of the list. So only some do, chosen by a hash of `chance`.
+    /// push every earlier node out of the list. So only some do, chosen by a hash of `chance`, which
+    /// may be any number that varies from miss to miss.
     #[inline]
     pub fn count_miss(self, tag: u32, chance: u32) -> u16 {
         let mark = (tag as u16).wrapping_add(1) << SIGHTING_BITS;
@@ -169,8 +175,8 @@ impl Set<'_> {
         sightings
     }
 
-    /// Ends a period by updating each way's score from its hits and from the `expected` score of
-    /// its tag.
+    /// Updates each way's score from its hits and from the `expected` score of its tag, and starts
+    /// counting hits afresh.
     pub fn age(self, mut expected: impl FnMut(u32) -> Prospect) {
         self.update_tallies(|tag, score, hits| score.aged(hits, expected(tag)).0 << HIT_BITS);
     }

@@ -2,12 +2,13 @@
 //!
 //! A node's row as of a time before the graph's clock never changes. So this cache needs no
 //! invalidation: a node and the start time of a version identify the same bytes for ever. Like the
-//! [`Cache`](crate::Cache) of current rows, it is shared without locks. A reader checks a set's
-//! version after it has copied a row, and a writer that finds a set locked skips it.
+//! [`Cache`](crate::Cache) of current rows, it is shared without locks. Each version maps to one *set*
+//! of three places for rows. After copying a row, a reader checks that its set has not been written to
+//! meanwhile, and a writer that finds a set locked skips it.
 //!
-//! Each row has a score. It begins as the number of times that its batch used it, rises with every
-//! hit, and falls whenever a new row is refused its place. So versions that are no longer read are
-//! eventually evicted.
+//! Each row has a score. It begins as the number of times that its batch used it, rises with every hit,
+//! and falls whenever a new row tries to take its place and fails. So versions that are no longer read
+//! are eventually evicted.
 
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -18,16 +19,15 @@ use shoal_memory::{Matrix, Segment};
 use shoal_types::{Handle, Time, mix};
 
 const WAYS: usize = 3;
-/// The words of a set: its version for lock-free reads, then the score, node and start time of each of
-/// its slots (*ways*), and then each way's id.
+/// The words of a set: a counter of writes that is odd while a writer has locked it, and then the
+/// score, node, start time and id of each of its places (*ways*).
 const SET_WORDS: usize = 16;
 const SCORES: usize = 1;
 const NODES: usize = SCORES + WAYS;
 const STARTS: usize = NODES + WAYS;
 const IDS: usize = STARTS + WAYS;
 
-/// What one use adds to a row's score. The score falls by one each time a new row is refused its
-/// place.
+/// What one use adds to a row's score. The score falls by one each time a new row fails to evict it.
 const USE: u64 = 8;
 const MAX_SCORE: u64 = 64 * USE;
 /// Part of a shared cache's name, so that it is never taken for one of another layout.
@@ -92,8 +92,8 @@ impl VersionCache {
         Some(id as i64)
     }
 
-    /// Caches the row at `place` in `x`, which a batch needed `uses` times, if it scores higher
-    /// than a row in its set.
+    /// Caches the row at `place` in `x`, which a batch needed `uses` times, if its score is at least
+    /// twice the lowest in its set.
     pub fn offer(&self, version: Version, uses: u32, id: i64, x: &Matrix, place: usize) {
         let (number, set) = self.set(version);
         let (before, score) = (set[0].load(Acquire), (USE * u64::from(uses)).min(MAX_SCORE));
@@ -117,7 +117,8 @@ impl VersionCache {
         set[0].store(before + 2, Release);
     }
 
-    /// Nodes are stored inverted, so that an empty way matches none.
+    /// The way that holds a version. Handles are stored with their bits inverted, so that an empty way,
+    /// which is zero, matches none.
     fn find(set: &[AtomicU64], Version { node, start }: Version) -> Option<usize> {
         (0..WAYS).find(|way| {
             let stored = set[NODES + way].load(Relaxed);

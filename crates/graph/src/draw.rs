@@ -1,7 +1,7 @@
 //! Which entries of a list a sample takes: the draw named `floyd-mix-1`.
 //!
-//! It is a pure function of the seed, the node's id, its degree and the fanout, and it never changes.
-//! `docs/draw.md` states it for other implementations, with test vectors.
+//! It is a pure function of the random seed, the node's id, its degree and the fanout, and it never
+//! changes. `docs/draw.md` states it for other implementations, with test vectors.
 
 use std::collections::HashSet;
 
@@ -52,10 +52,11 @@ fn fill(seed: u64, id: NodeId, degree: u64, out: &mut [u64]) {
 /// How many lists [`fill_side_by_side`] draws from at once.
 pub(crate) const LANES: usize = 16;
 
-/// Makes the same draws as [`fill`] from [`LANES`] lists at once, which the compiler does in vector registers.
+/// Makes the same draws as [`fill`] from [`LANES`] lists at once, which the compiler does in vector
+/// registers.
 ///
-/// Each list has a seed, an id and a degree. `out[i][list]` becomes its `i`th position, if it has that many.
-/// The time grows with the square of the fanout, which is the length of `out`.
+/// Each list has a random seed, an id and a degree. `out[i][list]` becomes its `i`th position, if it
+/// has that many. The time grows with the square of the fanout, which is the length of `out`.
 #[inline(never)]
 pub(crate) fn fill_side_by_side(
     seeds: &[u64; LANES],

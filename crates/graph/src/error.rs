@@ -121,12 +121,12 @@ pub enum ViewError {
     /// It is later than the last one applied.
     #[error("this replica has not reached that epoch yet: wait, or ask another")]
     NotYet,
-    /// It is before the horizon and not pinned.
+    /// It is older than the retention time, and is not pinned.
     #[error("that epoch is past retention and not pinned")]
     Expired,
 }
 
-/// Why a read has no answer. What it has appended to its outputs so far is to be thrown away.
+/// Why a read has no answer. The caller must discard whatever the read has appended to its outputs.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     /// The node at this place in the request is not in this partition at this epoch.
@@ -144,7 +144,8 @@ pub enum ReadError {
 }
 
 impl ReadError {
-    /// The same error, for a request that has this many more `nodes` before the part in which it arose.
+    /// Corrects an error that arose in a slice of a request, where `nodes` nodes come before that
+    /// slice. The index in `Unknown` then counts from the start of the whole request.
     pub(crate) fn after(self, nodes: usize) -> Self {
         match self {
             Self::Unknown(at) => Self::Unknown(nodes + at),

@@ -10,12 +10,12 @@
 //! | --- | --- |
 //! | `replica` | opening, applying, checkpoints and compaction: everything that makes a new state |
 //! | `segment` | writing an imported partition |
-//! | `view` | the read kernels |
+//! | `view` | sampling neighbors and reading rows at one epoch |
 //! | `state` | the lists and the nodes, as readers see them |
 //! | `rows` | every version of the feature rows, in managed memory and on disk |
 //! | `lists` | the neighbor lists with their times and edge data, in stripes |
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
-//! | `disk` | immutable files, the log, and the manifest that names them |
+//! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
 //! | `machine` | prefetching, and memory that grows without moving |
 //!
 //! Two words are private to the crate. A *slot* is where a replica keeps a node: an index into each of

@@ -7,13 +7,15 @@ use crate::envelope::Envelope;
 use crate::{DecodeError, EdgeData, Handle, NodeId, PartitionId, Schema, Time, packed};
 
 const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: Part::VERSION };
-/// The envelope of a part that is followed by its [`Contingent`]. Format version 8 has none.
+/// The envelope of a part that is followed by its [`Contingent`]. Servers of the cluster's format
+/// version 8 know only parts without one.
 const CONTINGENT: Envelope = Envelope { version: Part::VERSION + 1, ..ENVELOPE };
 
 /// What one write changes in one partition. Its rows take effect before its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
-    /// `(list, neighbor)`, in the order of the write's edges. This partition owns each `list`.
+    /// The new entries, in the order of the write's edges. Each is a node of this partition, and the
+    /// neighbor to append to its list.
     #[serde(with = "packed::pairs")]
     pub entries: Vec<(Handle, Handle)>,
     /// The nodes that get a row, among which are all that are `created`.
@@ -27,14 +29,18 @@ pub struct Part {
     /// The time of each row, if the graph has times.
     #[serde(with = "packed::numbers")]
     pub row_times: Vec<Time>,
-    /// The ids of the nodes that the write creates in this partition. They get its next rows, in this order.
+    /// The ids of the nodes that the write creates in this partition. They get its next row numbers, in
+    /// this order.
     #[serde(with = "packed::numbers")]
     pub created: Vec<NodeId>,
-    /// The ids of this partition's shard of the directory that the write creates, here or elsewhere.
+    /// The new nodes whose ids are in this partition's share of the directory. The nodes themselves may
+    /// be in any partition.
     pub named: Vec<(NodeId, Handle)>,
-    /// If the graph drops idle nodes: the ids of this shard that get a row or an edge, and its time.
+    /// If the graph drops idle nodes: the ids in this share of the directory whose nodes get a row or
+    /// an edge, each with the time of that row or edge.
     pub active_ids: Vec<(NodeId, Time)>,
-    /// If such a graph is directed: this partition's nodes that are an edge's source, and its time.
+    /// If such a graph is directed: this partition's nodes that are an edge's source, each with the
+    /// edge's time.
     pub active_sources: Vec<(Handle, Time)>,
     /// What depends on whether the nodes that the write is to create exist already.
     #[serde(skip)]
@@ -46,12 +52,13 @@ pub struct Part {
 /// it to the rest of the part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contingent {
-    /// For each such node, the time that its row gets instead, or `None` if the row is then left out.
-    /// They are in the order of [`Part::nodes`], and each concerns the first row of its node.
+    /// For each node that may turn out to exist, the time that its row then gets instead, or `None` if
+    /// the row is then left out. They are in the order of [`Part::nodes`], and each concerns the first
+    /// row of its node.
     pub rows: Vec<(Handle, Option<Time>)>,
     /// More [`Part::active_ids`], each of which counts only if the node with that handle is new.
     pub active_if_new: Vec<(Handle, NodeId, Time)>,
-    /// The same, for those that count only if it exists.
+    /// More [`Part::active_ids`], each of which counts only if the node turns out to exist already.
     pub active_if_existing: Vec<(Handle, NodeId, Time)>,
 }
 
@@ -78,7 +85,9 @@ impl Part {
             && self.named.iter().all(|&(_, handle)| handle <= Handle::MAX)
     }
 
-    /// Gives the write's unborn nodes their handles, and creates only those that did not exist.
+    /// Until the commit, the write's new nodes have placeholders for handles. This replaces those by
+    /// the handles that the catalog chose, which `settlement` gives. A node that turned out to exist
+    /// already is not created again.
     pub fn place(&mut self, settlement: &Settlement, partition: PartitionId, schema: &Schema) {
         if settlement.is_empty() {
             return;

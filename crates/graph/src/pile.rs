@@ -1,4 +1,5 @@
-//! A queue that is cheap to copy, so that each state can have its own and readers need no lock.
+//! A queue that is cheap to copy, so that each immutable state of a replica can have its own copy and
+//! readers need no lock.
 //!
 //! It is made of a few shared, immutable runs. A push merges runs of similar size until they are a
 //! quarter of a mebibyte long. Items that were pushed together stay in one run.
@@ -9,7 +10,7 @@ const RUN_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Default)]
 pub(crate) struct Pile<T> {
-    /// Each run, after the count of all items pushed before it.
+    /// Each run, with the number of items that were pushed before it.
     runs: Vec<(usize, Arc<Vec<T>>)>,
     skipped: usize,
     pushed: usize,

@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
 
-/// A set of epochs: the pins, and everything from the horizon on.
+/// A set of epochs: all from `horizon` on, and some pinned ones before it. Here `horizon` is the oldest
+/// retained epoch, and has nothing to do with a graph's window.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retention {
-    /// Ascending, distinct and before the horizon.
+    /// Ascending, distinct and before `horizon`.
     pins: Vec<Epoch>,
     horizon: Epoch,
 }
@@ -29,7 +30,7 @@ impl Retention {
         self.horizon
     }
 
-    /// The kept epochs before the horizon.
+    /// The pinned epochs that are older than all the other retained ones.
     pub fn pins(&self) -> &[Epoch] {
         &self.pins
     }
@@ -44,7 +45,7 @@ impl Retention {
         epoch >= self.horizon || self.pins.binary_search(&epoch).is_ok()
     }
 
-    /// What a compaction at `newest` keeps of these epochs: those that are `wanted`, and `newest` itself.
+    /// The epochs that are both in this set and `wanted`, together with `newest` and all later ones.
     pub fn narrowed(&self, wanted: &Self, newest: Epoch) -> Self {
         let pins = self.pins.iter().chain(&wanted.pins).copied();
         let horizon = self.horizon.max(wanted.horizon).min(newest);

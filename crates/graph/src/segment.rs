@@ -1,4 +1,6 @@
 //! Building an imported partition, in memory that does not depend on its size.
+//!
+//! Here a node's *index* is its handle in 32 bits, which is enough for every imported node.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -32,7 +34,8 @@ pub struct SegmentWriter {
     set: FileSet,
     files: Vec<FileEntry>,
     rows: RowsWriter,
-    /// The nodes' ids or, if the graph drops idle nodes, their lives.
+    /// The file of the nodes' ids. If the graph drops idle nodes it has a whole [`Life`] for each,
+    /// which includes the time of the node's latest row or edge.
     nodes: FileWriter,
     node_count: u32,
     activity: Arc<Vec<Time>>,
@@ -43,7 +46,8 @@ pub struct SegmentWriter {
 }
 
 impl SegmentWriter {
-    /// The size of the files of a partition whose shard has as many ids as it has nodes.
+    /// The size of a partition's files, assuming that its share of the directory has as many ids as it
+    /// has nodes.
     pub fn expected_bytes(schema: &Schema, nodes: u64, entries: u64) -> u64 {
         let of_id = if schema.drops_idle() {
             2 * Life::BYTES as u64
@@ -116,12 +120,12 @@ impl SegmentWriter {
         })?)
     }
 
-    /// Adds the next node's list: indices, in the order of their nodes' ids.
+    /// Adds the next node's list. `neighbors` has their indices, in the order of their ids.
     pub fn push_list(&mut self, neighbors: &[u32]) -> io::Result<()> {
         self.push_list_with(neighbors, &EdgeData::default())
     }
 
-    /// Adds the next node's list, with its entries' times, attributes and ids. Times must not fall.
+    /// Adds the next node's list, with its entries' times, attributes and ids. Times must not decrease.
     pub fn push_list_with(&mut self, neighbors: &[u32], edges: &EdgeData) -> io::Result<()> {
         let own = self.index_of(self.lists.slot())?;
         require(!neighbors.contains(&(Handle::MAX_INDEX + 1)), "a neighbor's index is too large")?;
@@ -148,7 +152,8 @@ impl SegmentWriter {
         Ok(self.lists.end_list(&[], &[])?)
     }
 
-    /// Adds, once, the ids whose shard is this partition, each with its index.
+    /// Adds the partition's share of the directory, which is each id with its node's index. Call it
+    /// once.
     pub fn write_directory(&mut self, shard: &[(NodeId, u32)]) -> io::Result<()> {
         let owners = self.schema.owners();
         let belongs = |&(id, _): &(NodeId, u32)| id.0 >= 0 && owners.shard_of(id) == self.partition;

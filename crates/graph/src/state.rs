@@ -1,7 +1,7 @@
 //! A replica's lists and nodes as a reader finds them.
 //!
 //! A state never changes. Each epoch and each step of compaction publishes another, which shares nearly
-//! all of the last, and a view keeps the one that it began with.
+//! all of the last, and a reader keeps the one that it began with.
 
 use std::sync::Arc;
 
@@ -32,9 +32,9 @@ pub(crate) struct State {
     pub tail_bytes: u64,
     /// How many slots hold no node.
     pub vacant: u32,
-    /// The memory that the records after the checkpoint take.
+    /// The memory taken by the records of what has changed since the last checkpoint.
     pub unsaved_bytes: u64,
-    /// The rows written in every epoch after `recent_since`, oldest first.
+    /// The node and the epoch of each row that was written after `recent_since`, oldest first.
     pub recent: Pile<(Handle, Epoch)>,
     pub recent_since: Epoch,
 }

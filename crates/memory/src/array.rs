@@ -81,7 +81,7 @@ impl Array {
         self.0.file.as_ref().map(OwnedFd::as_fd)
     }
 
-    /// The array as rows to be filled, and the file by which a server can fill some of them.
+    /// The array as rows to be filled, and the file through which a server can fill some of them.
     pub fn fill(&mut self, row_bytes: usize) -> (Matrix<'_>, Option<BorrowedFd<'_>>) {
         let mapping = &self.0.mapping;
         // SAFETY: the exclusive borrow keeps the memory mapped, and references out of it.
@@ -98,12 +98,14 @@ impl Array {
         *lock(&self.0.state) = State::Filled;
     }
 
-    /// Keeps what this process writes to a filled array apart from what any other does.
+    /// Maps a filled shared array copy-on-write, so that no other process sees what this one writes to
+    /// it.
     pub fn isolate(&mut self) -> io::Result<()> {
         self.0.isolate()
     }
 
-    /// Makes the array ready to be filled again, if it may be. No server may still be writing to it.
+    /// Makes the array ready to be filled again, or returns `None` if it cannot be reused, as after a
+    /// fork. No server may still be writing to it.
     pub fn reopen(self) -> Option<Self> {
         let mut state = lock(&self.0.state);
         if self.0.forked.load(Ordering::SeqCst) {

@@ -15,7 +15,8 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// What a server's feature rows leave free for requests, compaction and the kernel's cache.
+    /// The memory that a server's feature rows must leave free for requests, compaction and the page
+    /// cache.
     pub fn row_reserve_bytes(self) -> u64 {
         (self.total_bytes / 10).clamp(160 << 20, 8 << 30).min(self.total_bytes / 2)
     }
@@ -30,7 +31,7 @@ impl Memory {
         reserve.min(self.total_bytes / 2)
     }
 
-    /// For callers whose behaviour must not depend on the machine.
+    /// Unlimited memory, for callers whose behaviour must not depend on the machine.
     pub const AMPLE: Self = Self { total_bytes: u64::MAX, available_bytes: Some(u64::MAX) };
 
     /// Asks the kernel.
@@ -83,7 +84,8 @@ fn resident_limit() -> u64 {
 struct Limit {
     group: PathBuf,
     bytes: u64,
-    /// The keys in the group's `memory.stat` of what cannot be paged out.
+    /// The keys in the group's `memory.stat` for its anonymous and shared memory, which the kernel
+    /// cannot drop as it can cached files.
     unpaged: [&'static str; 2],
 }
 

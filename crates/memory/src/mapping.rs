@@ -6,7 +6,8 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 /// Mappings start on a multiple of this, and are a multiple of it long.
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// Linux 6.1 and later; not every libc names it.
+/// The advice that moves a range to huge pages at once. Linux has it from 6.1 on, but not every libc
+/// names it.
 const MADV_COLLAPSE: libc::c_int = 25;
 const READ_WRITE: libc::c_int = libc::PROT_READ | libc::PROT_WRITE;
 
@@ -67,7 +68,8 @@ impl Mapping {
     pub fn collapse(&self) {
         // SAFETY: the pages are within the mapping, and neither call changes their contents.
         unsafe {
-            // A range must have one page before it can be collapsed.
+            // Each huge page's range must have at least one small page in memory before it can be
+            // collapsed.
             for at in (0..self.len).step_by(HUGE_PAGE_BYTES) {
                 libc::madvise(self.start.add(at).cast(), 1, libc::MADV_POPULATE_READ);
             }

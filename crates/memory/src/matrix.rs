@@ -66,7 +66,7 @@ impl<'a> Matrix<'a> {
         unsafe { self.copy(at, source.row(from)) }
     }
 
-    /// Starts to bring a row into the cache.
+    /// Starts to bring a row into the processor's cache.
     #[inline]
     pub fn prefetch(&self, at: usize) {
         for offset in (0..self.row_bytes.min(PREFETCHED_BYTES)).step_by(LINE_BYTES) {

@@ -43,7 +43,8 @@ impl<'a> Prefetcher<'_, 'a> {
     }
 }
 
-/// Calls `ask` with each item, and returns once all the lines that it asked for are in the cache.
+/// Calls `ask` with each item, and returns once the lines that it asked for are in the cache, or for
+/// the last few, on their way.
 ///
 /// Give it a few hundred items at a time, so that their lines are still there when they are used.
 #[inline(always)]

@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 use crate::Matrix;
 use crate::mapping::Mapping;
 
-/// The start of a segment holds its name. The rest stays aligned to a pair of cache lines.
+/// The header holds the segment's name. It is this long so that the rest stays aligned to a pair of
+/// cache lines.
 const HEADER_BYTES: usize = 128;
 /// How long to wait for another process that is finding or making the same segment.
 const TURN_WAIT: Duration = Duration::from_millis(200);

@@ -159,7 +159,8 @@ impl FileEntry {
     }
 }
 
-/// Ties checksums to a file and a place in it, so that right bytes in the wrong place fail too.
+/// A value that is mixed into a file's checksums together with each one's position, so that intact
+/// bytes in the wrong file or place fail their check too.
 #[derive(Clone, Copy)]
 pub(crate) struct Salt(u32);
 
@@ -188,7 +189,7 @@ impl Folder {
         Salt(xxh3_64_with_seed(name.as_bytes(), self.identity) as u32)
     }
 
-    /// Removes the files with our kind of name that are not `needed`.
+    /// Removes the files that are named like a replica's and are not `needed`.
     pub fn sweep(&self, needed: impl Fn(&str, FileSetName) -> bool) -> Result<(), StoreError> {
         for file in fs::read_dir(&self.dir).map_err(StoreError::at(&self.dir))? {
             let file = file.map_err(StoreError::at(&self.dir))?;

@@ -1,4 +1,8 @@
 //! What the manifest says of a partition's lists and nodes.
+//!
+//! The *log* here is the replica's own, and not the catalog's. It has a record of what each epoch
+//! changed in the lists and nodes. Each stripe, and the files that hold the nodes, include the log up
+//! to some epoch, and the later records are replayed when the replica is opened.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +21,7 @@ pub(crate) struct Totals {
     /// The entries that were imported or written, including those that have left the window.
     pub entries: EntryCount,
     /// The cost of replaying every record that the log has ever had, counted in neighbor entries. It
-    /// serves as a position in the log.
+    /// only grows, so it serves as a position in the log.
     pub logged: u64,
 }
 
@@ -27,7 +31,7 @@ pub(crate) struct Progress {
     pub epoch: Epoch,
     /// [`Totals::logged`] at that epoch.
     pub logged: u64,
-    /// The clock at that epoch. No later entry is earlier.
+    /// The graph's clock at that epoch. No entry that is written later has an earlier time.
     pub clock: Time,
 }
 
@@ -35,7 +39,7 @@ pub(crate) struct Progress {
 pub(crate) struct ListsLayout {
     /// How many nodes the import gave the partition.
     pub imported: u32,
-    /// At the manifest's epoch.
+    /// The totals at the manifest's epoch.
     pub totals: Totals,
     /// The entries that compaction has found to have left the window.
     pub expired: EntryCount,
@@ -43,7 +47,7 @@ pub(crate) struct ListsLayout {
     pub kept: Retention,
     /// The size that stripes are meant to have.
     pub stripe_bytes: u64,
-    /// In order of slot.
+    /// The stripes in order of slot, each with how much of the log it includes.
     pub stripes: Vec<(StripeLayout, Progress)>,
     /// How much of the log the files of nodes include.
     pub nodes: Progress,

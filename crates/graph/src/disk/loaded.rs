@@ -1,6 +1,7 @@
 //! A file that was read whole into memory, and checked once on the way.
 //!
-//! The memory is our own, so the kernel never reads it from the disk again, and reads need no checksum.
+//! It is copied into anonymous memory and not mapped, so the kernel never reads it from the disk again,
+//! and reads need no checksum.
 
 use std::io::{self, Read};
 use std::path::Path;
@@ -22,7 +23,8 @@ pub(crate) struct Loaded {
 }
 
 impl Loaded {
-    /// Reads a file in `dir`. One that the manifest leaves out is empty.
+    /// Reads a file in `dir`. An empty file is never written or listed in the manifest, so `None` gives
+    /// no bytes.
     pub fn read(dir: &Path, entry: Option<&FileEntry>) -> Result<Self, StoreError> {
         let Some(entry) = entry else {
             return Self::filled(0, |_| ()).map_err(StoreError::at(dir));

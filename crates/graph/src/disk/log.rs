@@ -1,4 +1,4 @@
-//! The log of what each epoch changed in a partition's lists and nodes.
+//! A replica's own log, which has a record of what each epoch changed in its lists and nodes.
 //!
 //! A checkpoint appends the records of its epochs. Opening a replica replays the records that its
 //! stripes and its table of nodes do not include yet. A file of the log is deleted once they all
@@ -12,7 +12,7 @@ use super::folder::FileEntry;
 use super::loaded::Loaded;
 use crate::{Damage, EdgeData, Epoch, Handle, NodeId, Schema, StoreError, Time, packed};
 
-/// What one epoch changed, after its parts were checked and their repeats dropped.
+/// What one epoch changed, after its parts were checked and any repeated edges were merged.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub epoch: Epoch,
@@ -20,9 +20,11 @@ pub(crate) struct Record {
     pub clock: Time,
     /// The slot and the id of each node that was created here, in order of row.
     pub created: Vec<(u32, NodeId)>,
-    /// The nodes of this shard of the directory that were created, here or elsewhere.
+    /// The new nodes whose ids are in this partition's share of the directory. The nodes themselves may
+    /// be in any partition.
     pub named: Vec<(NodeId, Handle)>,
-    /// In a graph that drops idle nodes, the ids of this shard that were written to, and when.
+    /// In a graph that drops idle nodes, the ids in this share of the directory whose nodes got a row
+    /// or an edge, each with its time.
     pub active_ids: Vec<(NodeId, Time)>,
     /// In such a graph, the slots that got a row or were an edge's source, and when.
     pub active_slots: Vec<(u32, Time)>,
@@ -54,7 +56,7 @@ impl Record {
         (size_of::<Self>() + pairs * 16 + self.lists.len() * 12 + self.edges.bytes()) as u64
     }
 
-    /// Moves the entries to a record of their own.
+    /// Moves the new neighbor entries out, into a record that has nothing else.
     pub fn take_entries(&mut self) -> Self {
         Self {
             lists: std::mem::take(&mut self.lists),

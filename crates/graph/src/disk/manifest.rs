@@ -17,7 +17,8 @@ use crate::envelope::Envelope;
 use crate::retention::Retention;
 use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
 
-/// The version in this envelope also covers the format of every file that the manifest names.
+/// The kind and version at the start of a manifest. The version also covers the format of every file
+/// that the manifest names.
 const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 4 };
 
 const NAME: &str = "manifest";
@@ -100,7 +101,8 @@ impl Manifest {
         loaded.map(|file| file.bytes).sum::<u64>() + u64::from(self.lists.totals.slots) * NODE_BYTES
     }
 
-    /// The nodes and the [edge ends](crate::Stats::edge_ends) of an import.
+    /// The size of an imported partition: its number of nodes, and twice its [share of the
+    /// edges](crate::Stats::edge_ends).
     pub fn base_size(&self) -> (u64, u64) {
         (self.lists.imported.into(), self.lists.totals.entries.edge_ends(&self.schema))
     }

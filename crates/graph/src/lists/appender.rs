@@ -1,4 +1,7 @@
-//! Adding entries to the tails, and dropping those that repeat in a graph that merges repeats.
+//! Appends written entries to the lists' tails.
+//!
+//! They come as a [`Record`], which holds what one epoch changed. A graph may be set to merge repeated
+//! edges, so that a list has each neighbor only once. The repeats are then dropped here.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -19,10 +22,10 @@ const APPENDED_TOGETHER: usize = 256;
 const SEARCHES: usize = 32;
 
 /// In a graph that merges repeated edges, each stripe has a hash set of the entries in its tails. The
-/// set is in this many pieces, so that growing one piece never takes long.
+/// set is split into this many smaller ones, so that growing one of them never takes long.
 const SEEN_SHARDS: usize = 16;
 
-/// What an entry takes in that set, with the room left for others.
+/// The bytes that one entry takes in that set, including its share of the hash table's empty places.
 const SEEN_BYTES: u64 = 20;
 
 /// What only the writer needs to know of one stripe's tails.
@@ -38,12 +41,13 @@ pub(crate) struct Appender {
     pub lists: Arc<Lists>,
     /// The slots that it appends to. It skips entries for any other slot.
     slots: Range<u64>,
-    /// For each stripe.
+    /// The writer's own state for each stripe.
     written: Vec<Written>,
 }
 
 impl Appender {
-    /// Gives empty tails to stripes that hold the slots from the first one's up to `end`.
+    /// Gives each of `stripes` empty tails. The appender covers the slots from the first stripe's first
+    /// up to `end`, or all later ones if that is `None`.
     pub fn new(schema: &Schema, stripes: Vec<super::stripe::Stripe>, end: Option<u32>) -> Self {
         let shards = if schema.repeats == Repeats::Merge { SEEN_SHARDS } else { 0 };
         let written =
@@ -67,7 +71,8 @@ impl Appender {
         Self { schema, lists, slots: 0..u64::MAX, written }
     }
 
-    /// Replaces the stripes at `old` by those of `new`, and returns the replaced ones.
+    /// Replaces the stripes at `old` by those of `new`. Returns the writer's state for the replaced
+    /// ones, so that the caller can free it after releasing its lock.
     pub fn replace(&mut self, old: Range<usize>, new: Self) -> impl Send + Sync + use<> {
         let lists = Arc::new(self.lists.replacing(old.clone(), &new.lists.stripes));
         self.lists = lists;
@@ -79,7 +84,8 @@ impl Appender {
         self.written.iter().map(|written| written.filled).collect()
     }
 
-    /// The memory that grows with what is appended, and that merging gives back.
+    /// The memory that appended entries take. It is freed when compaction merges the tails into
+    /// stripes.
     pub fn bytes(&self) -> u64 {
         let of_stripe = |(live, written): (&LiveStripe, &Written)| {
             let seen: usize = written.seen.iter().map(HashSet::capacity).sum();
@@ -88,7 +94,8 @@ impl Appender {
         self.lists.stripes.iter().zip(&self.written).map(of_stripe).sum()
     }
 
-    /// Whether the tails that a record is for can take entries of its epoch.
+    /// Whether the tails that a record appends to can take entries of its epoch. One stripe's tails can
+    /// span only a limited number of epochs.
     pub fn has_room(&self, record: &Record) -> bool {
         let is_full =
             |live: &LiveStripe| live.tails.stamp(record.epoch) >= super::tails::MOST_EPOCHS;
@@ -112,8 +119,9 @@ impl Appender {
         }
     }
 
-    /// Appends a record that has been applied before. Opening a replica and merging both do this, to
-    /// bring new tails up to date. Entries that a stripe's files already include are skipped.
+    /// Appends a record that has been applied before. This brings new tails up to date, when a replica
+    /// is opened and when compaction has written new stripes. Entries that a stripe's files already
+    /// include are skipped.
     pub fn replay(&mut self, record: &Record) {
         if self.schema.repeats == Repeats::Merge {
             for (&slot, &neighbor) in record.lists.iter().zip(&record.neighbors) {
@@ -155,14 +163,14 @@ impl Appender {
 
     /// Adds an entry to the set of those in the tails, and returns whether it was new.
     fn see(&mut self, slot: u32, neighbor: Handle) -> bool {
-        // A set may later be taken over by another appender, so the piece must not depend on a random
-        // hasher.
+        // An appender's sets may later be taken over by another appender, so the choice of set must not
+        // depend on a hasher with a random state.
         let shard = mix(neighbor.0 ^ u64::from(slot) << 32) as usize % SEEN_SHARDS;
         self.written[self.lists.index_of(slot)].seen[shard].insert((slot, neighbor))
     }
 
-    /// For each of a record's entries, whether the stripe holds it. The searches of a group take their
-    /// steps in turn, so that their cache misses overlap.
+    /// For each of a record's entries, whether the list's part in the stripe already has that neighbor.
+    /// A group of binary searches take their steps in turn, so that their cache misses overlap.
     fn in_stripes(&self, record: &Record) -> Vec<bool> {
         let (mut held, mut searches) = (vec![false; record.lists.len()], Vec::new());
         for (group, slots) in record.lists.chunks(SEARCHES).enumerate() {

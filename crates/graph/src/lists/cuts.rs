@@ -7,8 +7,9 @@
 //! one.
 //!
 //! Another reader can use the cut if the start of its own window lies between those two times. To fit
-//! in one word the times are coarse, and they are rounded so that the test never passes wrongly. Any
-//! cut is therefore safe to test at any epoch, and readers may overwrite each other's without a lock.
+//! in one word the times are coarse, and they are rounded so that the test never passes wrongly.
+//! Entries never change, so what a cut says stays true. Any cut is therefore safe to test at any epoch,
+//! and readers may overwrite each other's without a lock.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -36,8 +37,9 @@ pub(crate) struct Cut<'a> {
 }
 
 impl Ticks {
-    /// Chooses ticks that cover the times within two windows of `latest`. If the window's start moves
-    /// beyond those, cuts are of no use and every read searches.
+    /// Chooses ticks that cover the times within two window lengths of `latest`, the time of the
+    /// stripe's newest entry. If the window's start moves beyond those, cuts are of no use and every
+    /// read searches.
     pub fn new(window: i64, latest: Time) -> Self {
         let reach = window.max(1).saturating_mul(2);
         let shift = ((reach.unsigned_abs() * 2).ilog2() + 1).saturating_sub(TIME_BITS);
@@ -67,7 +69,8 @@ impl Cut<'_> {
         let before = before.map_or(0, |time| self.ticks.of(time));
         let word =
             (expired << TIME_BITS | before) << TIME_BITS | self.ticks.of(after.saturating_add(1));
-        // Cuts only advance, so that readers of an old epoch do not undo those of the newest.
+        // A cut is only ever moved forward, so that a reader of an old epoch does not undo the work of
+        // a reader of a newer one.
         if expired <= MOST_EXPIRED && word > self.word.load(Relaxed) {
             self.word.store(word, Relaxed);
         }

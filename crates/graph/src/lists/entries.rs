@@ -1,8 +1,10 @@
 //! A stripe's neighbors in memory, each with its time beside it if the graph has times.
 //!
-//! A sampled entry is a cache miss, and its time in a column of its own would be a second. So the two files
-//! are interleaved as they are loaded. A time is kept as its distance from the stripe's earliest, in as few
-//! bytes as the latest needs. An entry is at least eight bytes, so that both of its ends can be read as words.
+//! Reading a sampled entry costs a cache miss, and reading its time from a separate array would cost a
+//! second one. So the files of neighbors and of times are interleaved as they are loaded. A time is
+//! kept as its distance from the stripe's earliest, in as few bytes as the latest needs. An entry with
+//! a time takes at least eight bytes, so that its neighbor can be read from its first eight and its
+//! time from its last eight.
 
 use std::io;
 use std::ops::Range;
@@ -123,7 +125,8 @@ impl Entries {
         self.finder()(position)
     }
 
-    /// [`Entries::at`] for use in a loop.
+    /// Returns a function that does what [`Entries::at`] does, with the set-up done once for a whole
+    /// loop.
     #[inline(always)]
     pub fn finder<'a>(&'a self) -> impl Fn(u64) -> Entry<'a> {
         let (bytes, packing, stride) = (self.memory.padded(), &self.packing, self.packing.stride);

@@ -28,8 +28,9 @@ pub(crate) struct List<'a> {
     pub len: u64,
 }
 
-/// The addresses of what describes one node's list: its bounds in the stripe, and the record of its
-/// tail. Making one reads neither, so they can be prefetched first.
+/// The addresses of what describes one node's list: its bounds in the stripe, and its tail's *record*,
+/// which has the tail's length and where its entries are. Making one reads neither, so they can be
+/// prefetched first.
 pub(crate) struct Place<'a> {
     live: &'a LiveStripe,
     node: u32,
@@ -76,7 +77,7 @@ impl<'a> Place<'a> {
         List { in_stripe: len, len, ..list }
     }
 
-    /// Where its cut is, if it has one.
+    /// The word that remembers where the graph's window begins in this list, if it has one.
     #[inline(always)]
     pub fn cut(&self) -> Option<Cut<'a>> {
         self.live.stripe.starts.cut(self.node)
@@ -90,8 +91,10 @@ impl<'a> Place<'a> {
         fetch.add(Some(self.record));
     }
 
-    /// If the list has grown since `epoch`, [`Place::at`] looks up its [past](super::past) length,
-    /// which takes two dependent reads. This prefetches the first, unless that is of the tail's spine.
+    /// If the list has grown since `epoch`, [`Place::at`] looks up its earlier length, which takes two
+    /// dependent reads. For an epoch before the stripe was written, this prefetches the first, which is
+    /// of the stripe's index of [earlier degrees](super::past). For a later epoch the first read is of
+    /// a long tail's table of blocks, and the caller prefetches that.
     #[inline(always)]
     pub fn prefetch_growth_index(&self, epoch: Epoch, fetch: &mut Prefetcher<'_, 'a>) {
         if epoch < self.live.stripe.epoch() {
@@ -99,7 +102,8 @@ impl<'a> Place<'a> {
         }
     }
 
-    /// Prefetches the second of those reads, once the first has arrived.
+    /// Prefetches the second of the reads that [`Place::prefetch_growth_index`] describes, once the
+    /// first has arrived.
     #[inline(always)]
     pub fn prefetch_growth(&self, epoch: Epoch, fetch: &mut Prefetcher<'_, 'a>) {
         match epoch < self.live.stripe.epoch() {
@@ -158,7 +162,8 @@ impl<'a> List<'a> {
         }
     }
 
-    /// Records in the list's `cut` that a search found this many expired entries, at an epoch with this clock.
+    /// Remembers in `cut`, for later reads, that this many of the list's entries have left the window.
+    /// `clock` is the graph's clock at the epoch that was read.
     pub fn note_expired(&self, cut: Cut, expired: u64, clock: Time) {
         let before = expired.checked_sub(1).map(|last| self.time(last));
         // Whatever is written to the list later has at least the clock's time.

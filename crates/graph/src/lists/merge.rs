@@ -1,9 +1,11 @@
-//! Merging the tails of some stripes into new ones, without the entries that no readable epoch holds.
+//! Merging the tails of some stripes into new stripes, without the entries that no readable epoch
+//! holds.
 //!
 //! A merge reads the lists at one epoch, as any reader would, while later epochs are being applied.
 //!
-//! In a graph with a window, each readable epoch holds one range of a list. The merge keeps the union of
-//! those ranges. So an old pin costs its own window, and not everything that was written after it.
+//! In a graph with a window, each readable epoch holds one range of a list. The merge keeps the union
+//! of those ranges. So an old pinned epoch keeps only the entries of its own window, and not everything
+//! that was written after it.
 
 use std::ops::Range;
 
@@ -22,7 +24,7 @@ const PIECE_ENTRIES: u64 = 1 << 14;
 /// How many slots ahead the tails are prefetched.
 const AHEAD: u32 = 8;
 
-/// A number of entries, and how many of them name their own node.
+/// A number of entries, and how many of them are self-loops.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct EntryCount {
     pub entries: u64,
@@ -30,7 +32,8 @@ pub(crate) struct EntryCount {
 }
 
 impl EntryCount {
-    /// See [`Stats::edge_ends`](crate::Stats::edge_ends).
+    /// Twice the number of edges that these entries stand for. An undirected edge has an entry at each
+    /// end, unless it is a self-loop, and a directed edge has only one.
     pub fn edge_ends(self, schema: &crate::Schema) -> u64 {
         self.entries.saturating_add(if schema.directed { self.entries } else { self.self_loops })
     }
@@ -157,15 +160,17 @@ impl<'a> Merge<'a> {
         let of_tail = in_tail.map(|position| old.tails.epoch(list.tail.address(position)));
         let of_stripe = stripe.past.of(node).after(horizon, &stripe.layout.kept);
         self.recent.extend(of_stripe.chain(of_tail).map(|epoch| (epoch.0 - horizon.0) as u32));
-        // A reader takes a pin without a mark at or after it to have the degree of the oldest unpinned
-        // epoch.
+        // A *mark* stores the list's degree at a pin. For a pin with no mark at or after it, a reader
+        // uses the degree at the oldest retained epoch that is not a pin. So a last mark with that same
+        // degree can be left out.
         let at_horizon = count.saturating_sub(self.recent.len() as u64);
         self.marks.pop_if(|&mut (_, degree)| degree == at_horizon);
         Ok(())
     }
 
-    /// Records the list's degree at a pin. If several pins in a row have the same degree, only the last
-    /// needs a mark.
+    /// Records the list's degree at the `pin`th pinned epoch. If several pins in a row have the same
+    /// degree, it is stored only for the last, since a reader takes the first stored degree at or after
+    /// its pin.
     fn mark(&mut self, pin: u32, degree: u64) {
         self.marks.pop_if(|&mut (_, earlier)| earlier == degree);
         self.marks.push((pin, degree));
@@ -207,8 +212,8 @@ impl<'a> Merge<'a> {
         Ok(())
     }
 
-    /// In a graph that merges repeated edges, writes the sorted copy of a list, by merging the old
-    /// sorted copy with the tail.
+    /// In a graph that merges repeated edges, each list has a sorted copy in which repeats are looked
+    /// up. This writes the new copy, by merging the old one with the tail.
     fn write_members(&mut self, list: &List, writer: &mut ListsWriter) -> Result<(), StoreError> {
         self.neighbors.clear();
         self.neighbors.extend((list.in_stripe..list.len).map(|position| list.neighbor(position)));

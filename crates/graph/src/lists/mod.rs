@@ -7,7 +7,7 @@
 //!
 //! | module | holds |
 //! | --- | --- |
-//! | `appender` | adding entries to the tails, and dropping repeats |
+//! | `appender` | adding entries to the tails, and dropping repeated edges |
 //! | `merge` | merging tails into stripes |
 //! | `writer` | writing stripes, for an import or a merge |
 //! | `list` | one node's list at one epoch |

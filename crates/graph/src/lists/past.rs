@@ -1,15 +1,16 @@
 //! The degrees that a stripe's nodes had at the earlier epochs that can still be read.
 //!
 //! Lists only grow, so a list at an earlier epoch is a prefix of the stored one, and only its length is
-//! needed. The readable epochs are the pinned ones, and all from the *retention horizon* on. A node
-//! that has gained no entry since the oldest of them has nothing here. Any other has a run of 32-bit
-//! words. The first is the number of *marks*.
+//! needed. The readable epochs are all those from the *oldest retained epoch* on
+//! (`Retention::horizon`), and any pinned ones before it. A node that has gained no entry since the
+//! first readable epoch has nothing here. Any other has a run of 32-bit words. The first is the number
+//! of *marks*, each of which gives the degree at one pin.
 //!
-//! The marks follow, of two words each: a pin's index among the stripe's pins, and the degree at that
-//! pin. A pin has a mark only if the list grew between it and the next readable epoch.
+//! The marks follow, of three words each: one for the pin's index among the stripe's pins, and two for
+//! the degree. A pin has a mark only if the list grew between it and the next readable epoch.
 //!
-//! Last comes a word for each entry that was written after the retention horizon, which says how many
-//! epochs after.
+//! Last comes a word for each entry that was written after the oldest retained epoch, which says how
+//! many epochs after.
 
 use crate::Epoch;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
@@ -29,7 +30,7 @@ pub(crate) struct Past {
     words: Loaded,
 }
 
-/// One node's past.
+/// How one node's list grew: its marks, and the epochs of its recent entries.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Growth<'a> {
     marks: &'a [[Word; MARK_WORDS]],
@@ -93,7 +94,8 @@ impl<'a> Growth<'a> {
         degree.saturating_sub(self.after(epoch, kept).len() as u64)
     }
 
-    /// The epoch of each entry that was written after both `epoch` and the horizon of `kept`.
+    /// The epoch of each entry that was written after both `epoch` and the oldest retained epoch of
+    /// `kept`.
     #[inline]
     pub fn after(
         self,
@@ -114,12 +116,12 @@ impl<'a> Growth<'a> {
     }
 }
 
-/// Writes the past of a stripe's nodes, one node after another.
+/// Writes the earlier degrees of a stripe's nodes, one node after another.
 pub(super) struct PastWriter {
     starts: FileWriter,
     words: FileWriter,
     /// How many nodes have been added so far, while none of them has had any words. Their starts are
-    /// written only once one has, so that a stripe with no past gets an empty file.
+    /// written only once one has, so that a stripe in which no list has grown needs no file.
     without: u64,
     word_count: u64,
 }
@@ -134,7 +136,8 @@ impl PastWriter {
         self.word_count * size_of::<Word>() as u64
     }
 
-    /// Adds the next node: `(pin, degree)` for each mark, and each recent entry's distance from the horizon.
+    /// Adds the next node. `marks` has `(pin, degree)` for each mark, and `recent` says how many epochs
+    /// after the oldest retained epoch each recent entry was written.
     #[inline]
     pub fn push(&mut self, marks: &[(u32, u64)], recent: &[u32]) -> Result<(), StoreError> {
         if !marks.is_empty() || !recent.is_empty() {

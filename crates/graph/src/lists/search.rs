@@ -1,9 +1,9 @@
-//! Finding a time among the ascending times of a list, one cache line at a step.
+//! Finding a time among the ascending times of a list, one cache line in each step.
 //!
-//! A search says which line its next step reads, so a caller that takes the steps of many searches in turn
-//! can fetch those lines together. A step guesses the place from the times on either side, which takes
-//! three or four steps at any degree if the times are spread evenly. In case they are not, every second
-//! step after the first few halves the range, so no search takes more than O(log degree) steps.
+//! A search says which line its next step reads, so a caller that takes the steps of many searches in
+//! turn can fetch those lines together. A step guesses the place from the times on either side, which
+//! takes three or four steps at any degree if the times are spread evenly. In case they are not, every
+//! second step after the first few halves the range, so no search takes more than O(log degree) steps.
 
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ use super::entries::Entries;
 use crate::Time;
 use crate::machine::LINE_BYTES;
 
-/// A search interpolates for this many steps, and then falls back on binary search.
+/// A search interpolates for this many steps. After that, every second step halves the range.
 const GUESSES: u32 = 4;
 
 /// For each size of an entry, how many entries fit into 256 bytes. It is a table because a division

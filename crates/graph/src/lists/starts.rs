@@ -1,4 +1,8 @@
-//! Where each of a stripe's lists starts, with its [cut](super::cuts) in the same cache line.
+//! Where each of a stripe's lists starts among the stripe's entries.
+//!
+//! In a graph with a window, each list also has a [*cut*](super::cuts): one word that remembers how
+//! many of its entries have left the window. It is stored next to the list's start, because a read
+//! needs both.
 
 use std::io;
 use std::ops::Range;
@@ -35,7 +39,8 @@ impl Bounds<'_> {
 }
 
 impl Starts {
-    /// Takes each list's start and then the end of the last. There are `ticks` if the graph has a window.
+    /// `starts` gives each list's start and then the end of the last. `ticks` is the coarse unit in
+    /// which cuts store times, or `None` if the graph has no window and so needs no cuts.
     pub fn new(
         starts: impl ExactSizeIterator<Item = u64>,
         ticks: Option<Ticks>,
@@ -51,7 +56,8 @@ impl Starts {
         size_of_val(&*self.words) as u64
     }
 
-    /// The bounds of the stripe's `node`th slot. A node that was created later has an empty list.
+    /// The bounds of the stripe's `node`th list. A node that was created after the stripe was written
+    /// has an empty list.
     #[inline(always)]
     pub fn bounds(&self, node: u32) -> Bounds<'_> {
         let first = node as usize * self.step;
@@ -61,7 +67,8 @@ impl Starts {
         }
     }
 
-    /// The cut of that slot, unless the graph has no window or the node was created later.
+    /// The cut of the stripe's `node`th list. There is none if the graph has no window, or if the node
+    /// was created after the stripe was written.
     #[inline(always)]
     pub fn cut(&self, node: u32) -> Option<Cut<'_>> {
         let word = self.words.get(2 * node as usize + 1);

@@ -1,6 +1,7 @@
-//! The lists of a run of slots, as they were at one epoch.
+//! A stripe: the neighbor lists of a range of slots, as they were at one epoch.
 //!
-//! Each column is a file of its own, and all are in memory. `docs/storage.md` describes them.
+//! Its *columns* are arrays such as the neighbors, their times and their attributes. Each is a file of
+//! its own, and all are in memory. `docs/storage.md` describes them.
 
 use std::ops::Range;
 use std::path::Path;
@@ -21,13 +22,14 @@ use crate::{Damage, EdgeData, Epoch, Handle, Repeats, Schema, StoreError, Time};
 /// The fewest bytes that a neighbor takes.
 pub(super) const NARROW_BYTES: u8 = 4;
 
-/// A list no longer than this is searched for a neighbor as it is, without its sorted copy.
+/// To find a repeated edge, a list no longer than this is scanned. A longer one is searched in a sorted
+/// copy.
 const SCAN_ENTRIES: u64 = 16;
 
 /// What the manifest says of a stripe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StripeLayout {
-    /// The name of its files. They hold the lists as of that name's epoch.
+    /// The epoch and serial number in the names of its files. They hold the lists as of that epoch.
     pub files: FileSetName,
     /// Its first slot.
     pub first: u32,
@@ -37,7 +39,8 @@ pub(crate) struct StripeLayout {
     pub width: u8,
     /// The earlier epochs that it can answer for.
     pub kept: Retention,
-    /// The window's horizon at its epoch. Entries before it have been counted as expired.
+    /// The start of the graph's window at the stripe's epoch. Entries before it have been counted as
+    /// expired.
     pub horizon: Time,
     /// The time of the stripe's oldest entry, leaving out those that are kept only for pinned epochs.
     pub oldest: Time,
@@ -52,7 +55,7 @@ pub(crate) struct Stripe {
     pub entries: Entries,
     /// Each entry's id and then its attributes, as far as the graph has them.
     data: Loaded,
-    /// Each list again, by ascending handle, if the graph merges repeats.
+    /// In a graph that merges repeated edges, a copy of each list that is sorted by handle.
     members: Loaded,
     mask: u64,
     data_bytes: usize,
@@ -168,7 +171,8 @@ impl Stripe {
         prefetch(bounds.end);
     }
 
-    /// Where the list of the stripe's `node`th slot is. A node that was created later has none.
+    /// The positions of the stripe's `node`th list. They are empty for a node that was created after
+    /// the stripe was written.
     #[inline(always)]
     pub fn positions(&self, node: u32) -> Range<u64> {
         self.starts.bounds(node).positions()
@@ -179,7 +183,7 @@ impl Stripe {
         self.entries.at(position).neighbor()
     }
 
-    /// The first byte of what [`Stripe::values`] reads. This does not read it.
+    /// The address of the first byte that [`Stripe::values`] reads, for a prefetch.
     #[inline(always)]
     pub fn values_byte(&self, position: u64) -> Option<&u8> {
         self.data.bytes().get(position as usize * self.data_bytes)

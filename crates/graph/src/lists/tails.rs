@@ -3,9 +3,10 @@
 //! One thread appends and any number read, with no lock between them. Nothing here is ever moved or
 //! changed. Each entry carries its epoch, and a reader ignores those that are later than its own.
 //!
-//! A tail is blocks of 4, 8, 16... entries, so an append takes the same time at any degree and a position
-//! leads to its entry by arithmetic. Each node has a record of 32 bytes, which holds its count, the epoch
-//! of its last entry, and the places of its first five blocks. The places of later blocks lie in a *spine*.
+//! A tail is made of blocks of 4, 8, 16... entries, so an append takes the same time at any degree and
+//! a position leads to its entry by arithmetic. Each node has a record of 32 bytes, which holds its
+//! count, the epoch of its last entry, and the places of its first five blocks. The places of later
+//! blocks lie in a separate table, the tail's *spine*.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -24,13 +25,15 @@ const INLINE_ENTRIES: u64 = UNIT * ((1 << INLINE_BLOCKS) - 1);
 /// could have.
 const SPINE_WORDS: u64 = 32;
 
-/// A *stamp* is an epoch, counted from just before the epoch of the stripe's first written entry. It
-/// takes the bits of a word from this one up. In an entry's first word, the bits below hold the
-/// neighbor. In a record's first word, they hold the count, and the stamp is that of the last entry.
+/// A *stamp* is an epoch in fewer bits. It counts from the epoch just before that of the first entry in
+/// any of the stripe's tails. It takes the bits of a word from this one up. In an entry's first word,
+/// the bits below hold the neighbor. In a record's first word, they hold the count, and the stamp is
+/// that of the last entry.
 const STAMP_SHIFT: u32 = Handle::BITS;
 const BELOW_STAMP: u64 = (1 << STAMP_SHIFT) - 1;
 
-/// The limit on the epochs that tails can span. It is six days at the highest rate of epochs.
+/// The limit on the epochs that one stripe's tails can span, since a stamp must fit in its bits. It is
+/// six days at the highest rate of epochs.
 pub(crate) const MOST_EPOCHS: u64 = 1 << (u64::BITS - STAMP_SHIFT);
 
 /// As long as the tails have no more entries than this, the next epoch's entries are sure to fit,
@@ -57,7 +60,7 @@ pub(crate) struct Tails {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Filled {
     pub entries: u64,
-    /// Every bit that is set in any neighbor.
+    /// The bitwise OR of all the neighbors, from which compaction learns how many bytes each needs.
     pub neighbor_bits: u64,
     units: u64,
     spines: u64,
@@ -72,7 +75,7 @@ fn block_of(position: u64) -> (u32, u64) {
 }
 
 impl Tails {
-    /// What the records take for each node, written to or not.
+    /// The bytes of one node's record, which it takes even if its tail is empty.
     pub const NODE_BYTES: u64 = RECORD_WORDS as u64 * 8;
 
     pub fn new(schema: &Schema) -> Self {
@@ -92,7 +95,8 @@ impl Tails {
         self.records.reserve(u64::from(nodes) * RECORD_WORDS as u64);
     }
 
-    /// How many epochs the tails would span if they had an entry of this one.
+    /// The stamp of an epoch, which is also how many epochs the tails would span if they had an entry
+    /// of it.
     #[inline(always)]
     pub fn stamp(&self, epoch: Epoch) -> u64 {
         epoch.0.saturating_sub(self.origin.load(Acquire))

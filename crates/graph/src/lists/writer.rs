@@ -14,7 +14,8 @@ use crate::{EdgeData, Epoch, Handle, Schema, StoreError, Time};
 /// What the stripes that one writer makes have in common.
 pub(crate) struct Plan {
     pub schema: Schema,
-    /// A stripe ends at the first bucket boundary after it has reached this many bytes.
+    /// A stripe ends once it has reached this many bytes, at the next slot where [`begins_bucket`] lets
+    /// a new one begin.
     pub stripe_bytes: u64,
     /// The bytes that each neighbor takes.
     pub width: u8,
@@ -144,7 +145,8 @@ impl ListsWriter {
         open.data.write(from.data(positions))
     }
 
-    /// Adds the list's neighbors again, in ascending order, as a graph that merges repeats must.
+    /// Adds a sorted copy of the list. A graph that merges repeated edges needs one, to look for
+    /// repeats in.
     pub fn push_members(
         &mut self,
         members: impl Iterator<Item = Handle>,
@@ -164,7 +166,8 @@ impl ListsWriter {
         self.open.layout.held[pin].1 += entries * entry_bytes(&self.plan.schema, self.plan.width);
     }
 
-    /// Ends the list, with its [past](super::past).
+    /// Ends the list. `marks` has its degrees at pinned epochs and `recent` the epochs of its recent
+    /// entries, from which its [earlier degrees](super::past) are worked out.
     #[inline]
     pub fn end_list(&mut self, marks: &[(u32, u64)], recent: &[u32]) -> Result<(), StoreError> {
         self.open.layout.nodes += 1;

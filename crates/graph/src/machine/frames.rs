@@ -1,7 +1,8 @@
 //! Memory for feature rows: equal pieces, called frames, in anonymous huge pages.
 //!
 //! A frame is filled once, by the thread that took it, and then only read until it is freed. So readers
-//! borrow plain slices. The arena grows by mappings that double in size, and never moves a frame.
+//! borrow plain slices. This memory, the *arena*, grows by mappings that double in size, and never
+//! moves a frame.
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
@@ -160,7 +161,8 @@ impl Frames {
             bytes = bytes.next_multiple_of(HUGE_PAGE_BYTES);
         }
         let memory = MmapOptions::new().len(bytes).no_reserve_swap().map_anon();
-        // The server aborts on a panic whose message has the system's words for a lack of memory.
+        // The message must include the system's error, by which a server recognizes that it is out of
+        // memory and stops at once.
         let memory = memory.unwrap_or_else(|error| panic!("cannot map memory for rows: {error}"));
         // This is only advice: small pages are slower, but work as well.
         #[cfg(target_os = "linux")]

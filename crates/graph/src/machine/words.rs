@@ -50,7 +50,7 @@ impl Words {
         }
     }
 
-    /// Where a word is, unless it was never written. This does not read it.
+    /// The address of a word, or `None` if its mapping has not been made yet. This does not read it.
     #[inline(always)]
     pub fn word(&self, index: u64) -> Option<&AtomicU64> {
         self.group(index).map(|[word]| word)
@@ -61,7 +61,8 @@ impl Words {
         (0..count).step_by(FIRST_WORDS as usize).for_each(|index| self.set(index, self.get(index)));
     }
 
-    /// The words from `group * N` to just before `(group + 1) * N`, unless they were never written.
+    /// The words from `group * N` to just before `(group + 1) * N`, unless their mapping has not been
+    /// made yet.
     #[inline(always)]
     pub fn group<const N: usize>(&self, group: u64) -> Option<&[AtomicU64; N]> {
         const { assert!(FIRST_WORDS.is_multiple_of(N as u64)) };
@@ -72,7 +73,7 @@ impl Words {
         (!start.is_null()).then(|| unsafe { &*start.add(offset).cast() })
     }
 
-    /// A run of words, unless they were never written or lie in more than one mapping.
+    /// A run of words, unless their mapping has not been made yet or they lie in more than one.
     #[inline(always)]
     pub fn run(&self, first: u64, count: usize) -> Option<&[AtomicU64]> {
         let (size, offset) = Self::place(first);

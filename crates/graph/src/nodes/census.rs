@@ -1,9 +1,10 @@
 //! Counts the nodes that exist, in a graph that drops idle ones.
 //!
 //! A node ceases to exist when its last row or edge leaves the window, and no write marks that moment.
-//! So for each block of slots, the census keeps how many nodes it has, and the earliest time at which
-//! any of them was last active. The count stays right until a node is created in the block or that time
-//! leaves the window, and only then is the block counted again.
+//! So for each block of slots, a [`Census`] keeps how many nodes it has, and the earliest time at which
+//! any of them was last *active*, meaning that it got a row or an edge. The count stays right until a
+//! node is created in the block or that time leaves the window, and only then is the block counted
+//! again.
 //!
 //! A write to an existing node costs nothing here. It may leave the block's time too early, which only
 //! causes one needless recount. So a node causes at most one recount for each window's length that it

@@ -1,7 +1,11 @@
-//! This partition's shard of the directory, which says where the node with an id lives.
+//! This partition's share of the directory, which says where the node with an id lives.
 //!
-//! Imported nodes are in an immutable table, and written ones in a hash table in memory. In a graph that
-//! drops idle nodes all are in the second, because there each node's latest activity is kept beside it.
+//! Imported nodes are in an immutable table, and written ones in a hash table in memory. In a graph
+//! that drops idle nodes all are in the second, because there the time of each node's latest row or
+//! edge is kept beside it.
+//!
+//! An id that is dropped and then written again becomes a new node. Each such node is one *life* of the
+//! id, and earlier lives are kept for as long as old epochs need them.
 
 use std::collections::HashMap;
 
@@ -13,10 +17,11 @@ use super::life::Life;
 use crate::machine::prefetch_all;
 use crate::{Epoch, Handle, NodeId, Time, mix};
 
-/// The hash table is in this many pieces, so that nobody waits long while one grows or is saved.
+/// The hash table is split into this many *pieces*, each with its own lock, so that nobody waits long
+/// while one grows or is saved.
 pub(super) const PIECES: usize = 256;
 
-/// The most ids for which the pieces are locked at a time.
+/// The most ids that are handled before the locks on the pieces are released.
 const TOGETHER: usize = 4096;
 /// Imported ids are looked up in groups of this size, and a whole group is prefetched first.
 const PREFETCHED: usize = 256;
@@ -53,7 +58,7 @@ impl Piece {
         Some(entry.of(id))
     }
 
-    /// An estimate, which takes each id in `earlier` to have one life there.
+    /// An estimate of its memory, which assumes that each id in `earlier` has one life there.
     fn bytes(&self) -> usize {
         table_bytes(&self.latest) + table_bytes(&self.earlier) + self.earlier.len() * Life::BYTES
     }

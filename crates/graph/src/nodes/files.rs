@@ -1,8 +1,13 @@
-//! Saving a partition's nodes, and loading them.
+//! Saves a partition's nodes, and loads them.
 //!
-//! The import writes the ids and the directory of its nodes once. Three more files hold the rest as of one
-//! epoch: the lives in the slots, the lives in the directory, and the timeline. Compaction replaces those
-//! in turn with the stripes, and the log has what came later.
+//! The import writes the ids and the directory of its nodes once. Three more files hold the rest as of
+//! one epoch. Two have a [`Life`] for each node, which is its id, its handle, and when it was created
+//! and last written to: one file for the nodes in the slots, and one for those in this partition's
+//! share of the directory. The third is the *timeline*, which has the clock and the number of nodes at
+//! each epoch.
+//!
+//! Compaction rewrites those three from time to time, as it does the stripes. What came later is in the
+//! replica's log.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -23,7 +28,8 @@ use crate::{Damage, Manifest, NodeId, StoreError, Time};
 pub(crate) const KINDS: [Kind; 3] = [Kind::Slots, Kind::Names, Kind::Timeline];
 
 impl Nodes {
-    /// The nodes at the epoch of the manifest's files of nodes.
+    /// Loads the nodes as they were when their files were last written. The caller replays the log from
+    /// there.
     pub fn load(dir: &Path, manifest: &Manifest) -> Result<Self, StoreError> {
         let load = |kind| Loaded::read(dir, manifest.files_of(kind).next());
         let nonsense = || Damage::new(dir, "its files of nodes do not agree");
@@ -62,7 +68,8 @@ impl Nodes {
         if is_sound { Ok(nodes) } else { Err(nonsense().into()) }
     }
 
-    /// Writes the nodes as of the epoch of `set`, which is this copy's. `pace` is told each amount written.
+    /// Writes the nodes as of the epoch of `set`, which must be the epoch that `self` is at. `pace` is
+    /// told each amount written, and may sleep.
     pub fn save(
         &self,
         set: &FileSet,
@@ -94,7 +101,8 @@ impl Nodes {
         save_timeline(&Vec::from_iter(self.timeline.moments()), set, files)
     }
 
-    /// About how much [`Nodes::save`] writes, if the directory's shard is as large as the partition.
+    /// About how much [`Nodes::save`] writes, assuming that the partition's share of the directory has
+    /// as many ids as it has nodes.
     pub fn saved_bytes(&self) -> u64 {
         let lives = 2 * (self.slot_count - self.first_saved_slot()) as usize;
         (lives * Life::BYTES + self.timeline.moments().len() * size_of::<Moment>()) as u64

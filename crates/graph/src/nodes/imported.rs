@@ -14,7 +14,7 @@ const BUCKET_IDS: usize = 5;
 /// Buckets are this full on average.
 const MEAN_IDS: usize = 4;
 
-/// Marks an empty slot. No id is negative.
+/// Marks an empty place in a bucket. No id is negative.
 const VACANT: i64 = -1;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -57,7 +57,7 @@ impl ImportedDirectory {
         None
     }
 
-    /// Writes a table of distinct ids, none negative, each with its node's index.
+    /// Writes a table of distinct ids, none negative, each with its node's handle in 32 bits.
     pub fn write(
         pairs: &[(NodeId, u32)],
         mut file: FileWriter,

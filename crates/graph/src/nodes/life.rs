@@ -11,15 +11,15 @@ use crate::{Epoch, Handle, NodeId, Schema, Time};
 /// another life.
 ///
 /// Only the newest value of `active` is kept, and it also serves for earlier epochs. That is right
-/// because a write can refresh a node only while it exists. So a node that was active later than some
-/// epoch, and was created before it, existed at that epoch.
+/// because a write can advance `active` only while the node exists, so a life has no gaps. So a node
+/// that was active later than some epoch, and was created before it, existed at that epoch.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Life {
     pub id: NodeId,
     pub handle: Handle,
     pub born: Epoch,
-    /// The time of its latest row or edge. In a graph that keeps idle nodes it is the greatest time.
+    /// The time of its latest row or edge. In a graph that keeps idle nodes it is `Time::MAX`.
     pub active: Time,
 }
 
@@ -32,7 +32,7 @@ impl Life {
         self.born <= epoch && is_alive(self.active, horizon)
     }
 
-    /// The lives in a file of them.
+    /// Decodes the contents of a file of lives.
     pub fn all_in(records: &[[u8; Self::BYTES]]) -> impl Iterator<Item = Self> {
         records.iter().map(|&record| zerocopy::transmute!(record))
     }
@@ -43,7 +43,8 @@ pub(crate) struct Readable {
     pub epochs: Retention,
     /// The window's horizon at each pin.
     pub at_pins: Vec<Time>,
-    /// The window's horizon at the oldest epoch that is not a pin. Later epochs have later horizons.
+    /// The window's horizon at the oldest retained epoch, not counting pins. Later epochs have the same
+    /// horizon or a later one.
     pub at_oldest: Time,
 }
 

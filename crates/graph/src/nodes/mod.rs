@@ -1,7 +1,8 @@
-//! The nodes of one partition, and its shard of the directory.
+//! The nodes of one partition, and its share of the directory.
 //!
-//! A node has an *id*, which is the user's; a *handle*, which is its partition and its *row* there; and a
-//! *slot*, which is where this replica keeps it. Rows are given out in order of creation and never again.
+//! A node has an *id*, which is the user's; a *handle*, which is its partition and its *row number* there;
+//! and a *slot*, which is where this replica keeps it. Row numbers are given out in order of creation,
+//! and never reused.
 //!
 //! | module | holds |
 //! | --- | --- |
@@ -35,7 +36,8 @@ use crate::{Epoch, Handle, Owners, PartitionId, Schema, Time};
 /// How many handles ahead the tables are prefetched.
 const AHEAD: usize = 16;
 
-/// The nodes as of one epoch. A copy is cheap, and shares the tables, which may hold later epochs too.
+/// The nodes as of one epoch. A clone is cheap, since it shares the tables, which may therefore hold
+/// later epochs too.
 #[derive(Clone)]
 pub(crate) struct Nodes {
     owners: Owners,
@@ -50,9 +52,10 @@ pub(crate) struct Nodes {
     table: SlotTable,
     pub directory: Arc<Directory>,
     pub timeline: Timeline,
-    /// How many nodes exist at this copy's epoch.
+    /// How many nodes exist at this value's epoch.
     pub count: u64,
-    /// What keeps `count` up to date in a graph that drops idle nodes. It follows the newest copy.
+    /// What keeps `count` up to date in a graph that drops idle nodes. All clones share it, and it is
+    /// at the epoch of the newest.
     census: Arc<Mutex<Census>>,
     /// In a graph that drops idle nodes, the handles of all nodes at the epoch that was last scanned,
     /// in order. The next page of the scan is taken from here.
@@ -66,7 +69,7 @@ pub(crate) struct When {
     pub clock: Time,
     /// The window's horizon.
     pub horizon: Time,
-    /// The rows below this one have been given out.
+    /// The row numbers below this one have been given out.
     pub rows: u64,
 }
 
@@ -88,7 +91,8 @@ impl Nodes {
         self.owners.handle(self.partition, row)
     }
 
-    /// Appends the slot of each node. The error is the place of the first that is not here at that epoch.
+    /// Appends the slot of each node. The error is the index of the first node that is not in this
+    /// partition at that epoch.
     #[inline(always)]
     pub fn find(&self, nodes: &[Handle], when: &When, slots: &mut Vec<u32>) -> Result<(), usize> {
         if self.drops_idle {
@@ -138,7 +142,8 @@ impl Nodes {
         imported.into_iter().chain(written.into_iter().flatten())
     }
 
-    /// Appends up to `limit` of the nodes that exist at an epoch, after the first `from`, in order of row.
+    /// Appends up to `limit` of the nodes that exist at an epoch, after the first `from`, in order of
+    /// row number.
     pub fn scan(&self, when: &When, from: u64, limit: usize, nodes: &mut Vec<Handle>) {
         if !self.drops_idle {
             return nodes.extend((from..when.rows).take(limit).map(|row| self.handle_of_row(row)));
@@ -157,7 +162,7 @@ impl Nodes {
             if rest.len() < limit { Default::default() } else { (when.epoch, all) };
     }
 
-    /// Adds what an epoch changed. Only one thread may, and only to the newest copy.
+    /// Adds what an epoch changed. Only one thread may call this, and only on the newest clone.
     pub fn apply(&mut self, record: &Record) {
         let (born, mut rows) = (record.epoch, self.timeline.last().nodes);
         let active = if self.drops_idle { Time::MIN } else { Time::MAX };
@@ -217,13 +222,14 @@ impl Nodes {
         slots.rev().filter(|&slot| self.slots.life(slot).handle == VACANT.handle).collect()
     }
 
-    /// In a graph that uses slots again, each slot and the epoch at which its node was created.
+    /// In a graph that drops idle nodes, and so reuses slots, each slot and the epoch at which its node
+    /// was created.
     pub fn births(&self) -> impl Iterator<Item = (u32, Epoch)> {
         let slots = 0..if self.drops_idle { self.slot_count } else { 0 };
         slots.map(|slot| (slot, self.slots.life(slot).born))
     }
 
-    /// The slots whose nodes exist at no `readable` epoch, if they were created by `epoch`.
+    /// The slots whose nodes were created by `epoch`, and exist at no `readable` epoch.
     pub fn idle(&self, readable: &Readable, epoch: Epoch) -> Vec<u32> {
         let is_idle = |life: Life| life.born <= epoch && !readable.needs(&life);
         let slots = 0..if self.drops_idle { self.slot_count } else { 0 };

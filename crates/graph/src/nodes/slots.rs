@@ -1,8 +1,10 @@
 //! Which node is in each slot.
 //!
-//! Ordinarily a node's slot is its row, and nothing but its id is kept. A graph that drops idle nodes uses
-//! their slots again, so that its memory follows the nodes that exist and not all that ever did. Rows are
-//! never used again, so there a hash table leads from a row to its slot. Readers take no lock.
+//! Ordinarily a node's slot is its row number, and nothing but its id is kept. A graph that drops idle
+//! nodes uses their slots again, so that its memory follows the nodes that exist and not all that ever
+//! did. Row numbers are never used again, so there a hash table leads from a handle to its slot. Each
+//! slot then also holds its node's [`Life`], which tells at which epochs the node exists. Readers take
+//! no lock.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -12,7 +14,7 @@ use crate::machine::Words;
 use crate::{Epoch, Handle, NodeId, Time, mix};
 
 /// A slot takes this many words, which is half a cache line. They hold its node's handle, the epoch of
-/// its creation and the time of its last activity.
+/// its creation and the time of its latest row or edge.
 const LIFE_WORDS: u64 = 4;
 
 /// The life of a slot that holds no node.
@@ -54,7 +56,8 @@ impl Slots {
     }
 
     /// The life in a slot, without its id. The words are read in the opposite order to
-    /// [`Slots::set_life`], so whoever sees a new node's activity sees its handle and birth too.
+    /// [`Slots::set_life`], so whoever sees a new node's `active` time sees its `handle` and `born`
+    /// too.
     #[inline(always)]
     pub(super) fn life(&self, slot: u32) -> Life {
         let word = |at| self.lives.get(u64::from(slot) * LIFE_WORDS + at);
@@ -75,8 +78,8 @@ impl Slots {
     }
 }
 
-/// From a handle to the slot that it was given. An entry stays when its node is dropped, so the caller
-/// checks the slot's life, and the table is made afresh whenever it is half full.
+/// A hash table from a handle to the slot that it was given. An entry stays when its node is dropped,
+/// so the caller checks the slot's life, and the table is made afresh whenever it is half full.
 #[derive(Clone)]
 pub(super) struct SlotTable {
     /// Each word is zero if it is unused. Otherwise its upper half is part of the handle's hash, and

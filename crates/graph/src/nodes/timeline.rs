@@ -12,7 +12,8 @@ pub(crate) struct Moment {
     pub epoch: Epoch,
     /// The latest time committed anywhere in the graph.
     pub clock: Time,
-    /// How many nodes the partition had been given, by the import and by writes.
+    /// How many nodes the partition had been given, by the import and by writes, including any that
+    /// were dropped since.
     pub nodes: u64,
 }
 

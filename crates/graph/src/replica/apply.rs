@@ -1,8 +1,9 @@
 //! Applying one epoch's parts.
 //!
-//! The parts are committed, so only a bug can make them unfit to apply. The first pass looks for one
-//! while it finds their nodes' slots, and changes nothing, so the epochs before stay readable.
-//! Then the rows, the nodes and the tails are appended to, which cannot fail, and a new state is published.
+//! The parts are committed, so only a bug can make them unfit to apply. A first pass checks them and
+//! finds their nodes' slots. It changes nothing, so if a check fails the earlier epochs stay readable.
+//! Then the rows, the nodes and the tails are appended to, which cannot fail, and readers are given the
+//! new [`State`].
 
 use std::sync::Arc;
 
@@ -31,12 +32,12 @@ impl Replica {
         self.apply_at(epoch, Time::MIN, parts)
     }
 
-    /// Applies the parts of an epoch, in commit order, and makes the epoch readable: all or nothing. The
-    /// parts must have been [placed](Part::place) and [stamped](Part::stamp). `clock` is the graph's clock
-    /// after them.
+    /// Applies the parts of an epoch, in commit order, and makes the epoch readable: all or nothing.
+    /// The parts must already have their final handles ([`Part::place`]) and times ([`Part::stamp`]).
+    /// `clock` is the graph's clock after them.
     ///
-    /// The epoch may be any after [`Replica::applied`]. Those between changed nothing in this partition,
-    /// and did not move the clock.
+    /// The epoch may be any after [`Replica::applied`]. Those between changed nothing in this
+    /// partition, and did not move the clock.
     ///
     /// If compaction has fallen far behind, this first takes steps of it, so memory stays bounded.
     pub fn apply_at<'a>(
@@ -116,10 +117,10 @@ impl Replica {
 /// An epoch's changes, while they are being checked.
 struct Draft<'a, 'p> {
     state: &'a State,
-    /// The slots that hold no node, and have not been taken by this epoch. The last goes first.
+    /// The slots that hold no node, and have not been taken by this epoch. They are taken from the end.
     vacant: &'a [u32],
     slot_count: u32,
-    /// What holds before this epoch.
+    /// The clock, the horizon and the number of nodes before this epoch.
     before: When,
     /// The latest time of any entry so far.
     latest: Time,
@@ -165,7 +166,8 @@ impl<'a, 'p> Draft<'a, 'p> {
         Ok(())
     }
 
-    /// Adds a part's rows. The rows of this partition from `first_new` on are those that it creates.
+    /// Adds a part's rows. The nodes with row numbers from `first_new` on are those that the part
+    /// creates.
     fn add_rows(&mut self, part: &'p Part, first_new: u64) -> Result<(), BrokenInvariant> {
         let State { schema, nodes, .. } = self.state;
         let (width, owners) = (schema.row_bytes(), schema.owners());

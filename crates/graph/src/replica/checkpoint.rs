@@ -1,9 +1,9 @@
 //! Makes applied epochs durable, at a cost proportional to what they changed.
 //!
-//! A checkpoint adds one file to the log and one of row versions. If nothing changed, it only
-//! replaces the manifest. So that frequent checkpoints do not pile up files, a new file absorbs the
-//! small ones just before it. A checkpoint also records which epochs have expired, after which they
-//! may be forgotten.
+//! A checkpoint adds one file to the replica's log, with a record of what each epoch changed in the
+//! lists and nodes, and one file of row versions. If nothing changed, it only replaces the manifest. So
+//! that frequent checkpoints do not pile up files, a new file absorbs the small ones just before it. A
+//! checkpoint also records which epochs have expired, after which they may be forgotten.
 
 use std::sync::Arc;
 
@@ -18,8 +18,8 @@ use crate::{Epoch, FileEntry, Manifest, StoreError};
 /// A file below this size is merged into the next checkpoint's file.
 const SMALL_FILE_BYTES: u64 = 4 << 20;
 
-/// An epoch that is not pinned expires at the latest after this many later ones, which takes two years.
-/// The limit lets stripes store differences between epochs in 32 bits.
+/// An epoch that is not pinned expires at the latest after this many later ones, which takes two years
+/// or more. The limit lets stripes store differences between epochs in 32 bits.
 const MOST_KEPT_EPOCHS: u64 = 1 << 31;
 
 impl Replica {

@@ -1,7 +1,9 @@
-//! Checkpoints and the upkeep of rows, and what they share with [merging](super::merge).
+//! Runs checkpoints and the compaction of rows. It also has what those share with
+//! [merging](super::merge) tails into stripes: replacing the manifest, and freeing what was replaced.
 //!
-//! A *checkpoint* appends what was applied since the last one to the folder, at a cost that follows what
-//! was written. It takes turns with other changes to the manifest, but never waits for a merge to write.
+//! A checkpoint adds to the folder what was applied since the last one, at a cost proportional to what
+//! was written. It takes turns with other changes to the manifest, but never waits while a merge writes
+//! its files.
 
 use std::collections::HashSet;
 use std::sync::atomic::Ordering::SeqCst;
@@ -16,7 +18,8 @@ use crate::{Epoch, Manifest, StoreError};
 /// A checkpoint is wanted once this much is in memory only.
 const UNSAVED_BYTES: u64 = 16 << 20;
 
-/// `pace` is called about this often.
+/// The caller's `pace` function, which may sleep to limit the rate of compaction, is called after about
+/// this many bytes of work.
 const PACE_BYTES: u64 = 1 << 20;
 
 /// The state of the thread that writes checkpoints. Only the holder of its lock may replace the
@@ -35,8 +38,8 @@ pub(super) struct Leftovers {
     memory: Vec<Arc<dyn Send + Sync>>,
     /// Replaced manifests. While a `Checkpoint` holds one, its files must stay.
     manifests: Vec<Weak<Manifest>>,
-    /// The readable epochs of earlier states, oldest first. A node is kept while any state in use
-    /// can see it.
+    /// The readable epochs of each earlier state of the replica, oldest first. An idle node is kept for
+    /// as long as a reader holds a state in which it can be seen.
     pub readable: Vec<Weak<Readable>>,
 }
 
@@ -75,16 +78,17 @@ impl Replica {
             || leftovers.manifests.iter().any(|manifest| manifest.strong_count() == 0)
     }
 
-    /// Makes all that has been applied durable, and tidies the files of rows. It runs beside applying and
-    /// reading. `pace` is told each amount of work done, in bytes, and may sleep.
+    /// Makes all that has been applied durable, and tidies the files of rows. Applying and reading go
+    /// on meanwhile. `pace` is told each amount of work done, in bytes, and may sleep.
     ///
     /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
     pub fn compact(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
         self.compact_with(false, &mut Pacer::new(pace))
     }
 
-    /// Takes every step of compaction, due or not, which leaves nothing of expired epochs on disk but
-    /// imported rows. It needs room for only one stripe at a time.
+    /// Takes every step of compaction, due or not. Afterwards the only data of expired epochs on disk
+    /// are rows in the imported file, which is never rewritten. It needs spare room for only one stripe
+    /// at a time.
     pub fn compact_fully(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
         let (pacer, mut next) = (&mut Pacer::new(pace), Some(0));
         self.compact_with(true, pacer)?;
@@ -157,8 +161,9 @@ impl Replica {
         let manifests = held.iter().map(|manifest| &**manifest).chain(&saver.in_doubt);
         let needed: HashSet<&str> =
             manifests.flat_map(|it| &it.files).map(|file| &*file.name).collect();
-        // A merge may begin writing files while the folder is being listed, so its first serial number
-        // is read again for each file.
+        // The files that a merge is writing are in no manifest yet, and must stay. They are those with
+        // serial numbers from `unswept_from` on. A merge may begin while the folder is being listed, so
+        // that is read again for each file.
         let swept = self.folder.sweep(|name, set| {
             needed.contains(name) || set.serial >= self.unswept_from.load(SeqCst)
         });

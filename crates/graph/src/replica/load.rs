@@ -1,7 +1,9 @@
-//! Loading a replica's lists and nodes, and replaying the log into them.
+//! Loading a replica's lists and nodes, and replaying into them the replica's log, which has a record
+//! of what each epoch changed since they were saved.
 //!
-//! The stripes have nothing in common, so a large partition divides them among several threads. Each reads
-//! its own stripes and then goes through the whole log, taking the entries that are for them.
+//! The stripes are independent of each other, so a large partition divides them among several threads.
+//! Each reads its own stripes and then goes through the whole log, taking the entries that are for
+//! them.
 
 use std::path::Path;
 

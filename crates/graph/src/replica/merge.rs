@@ -2,9 +2,9 @@
 //! nodes.
 //!
 //! A step reads one epoch as any reader would, and writes its files with no lock held. Meanwhile epochs
-//! are applied and checkpoints are made. It then commits the files, and copies what has been written
-//! since into the new stripes' tails. Applying is paused only for the last of that copying, and to swap
-//! the new stripes in.
+//! are applied and checkpoints are made. It then adds the files to the manifest, and copies what has
+//! been written since into the new stripes' tails. Applying is paused only for the last of that
+//! copying, and to swap the new stripes in.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -41,7 +41,7 @@ struct Source {
     nodes: Nodes,
 }
 
-/// Gives a merge of stripes the files, handles and rate limit that it needs.
+/// Gives a merge of stripes the files, node handles and rate limit that it needs.
 struct Work<'a, 'p> {
     replica: &'a Replica,
     source: &'a Source,
@@ -69,8 +69,9 @@ impl Replica {
         self.schedule(|schedule| schedule.due()).is_some()
     }
 
-    /// Takes the next step of compacting the lists and the nodes, if one is due. It runs beside reading,
-    /// applying and [`Replica::compact`]. `pace` is told each amount of work done, in bytes, and may sleep.
+    /// Takes the next step of compacting the lists and the nodes, if one is due. Reading, applying and
+    /// [`Replica::compact`] may go on meanwhile. `pace` is told each amount of work done, in bytes, and
+    /// may sleep.
     ///
     /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
     pub fn merge(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
@@ -252,7 +253,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Replaces the `old` files by the `new` in the manifest, and cuts the log that is then not needed.
+    /// Replaces the `old` files by the `new` in the manifest. It also drops the files of the replica's
+    /// log whose changes are now all in the stripes and the saved nodes.
     fn commit_step(
         &self,
         old: &[String],
@@ -270,7 +272,8 @@ impl Replica {
         self.commit(&mut saver, manifest).map(|()| layout)
     }
 
-    /// Publishes a changed state, with the applier's lists.
+    /// Gives readers a new state: the present one after `change`, with the lists that `applier` has
+    /// now.
     pub(super) fn publish(&self, applier: &mut super::Applier, change: impl FnOnce(&mut State)) {
         let mut state = State::clone(&self.state.load());
         change(&mut state);

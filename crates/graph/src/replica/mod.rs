@@ -1,11 +1,11 @@
 //! One copy of one partition: a folder, and the epochs applied to it since.
 //!
 //! Four kinds of thread share a replica. Readers load the current state and never wait. The *applier*
-//! appends an epoch and publishes a new state. The *saver* makes checkpoints, and the *merger* rewrites one
-//! stripe of the lists at a time. Both write their files beside the others, and hold the applier up only
-//! to swap in what they have finished.
+//! appends an epoch and publishes a new state. The *saver* makes checkpoints, and the *merger* rewrites
+//! one stripe of the lists at a time. Both write their files while the other threads go on, and block
+//! the applier only to swap in what they have finished.
 //!
-//! Nothing applied is durable here until a compaction: whoever applies parts keeps them until
+//! Nothing applied is durable here until a checkpoint. So whoever applies parts keeps them until
 //! [`Replica::checkpointed`] has passed them, and applies them again after a restart.
 
 mod apply;
@@ -49,14 +49,15 @@ pub struct Replica {
     /// The epochs that the caller wants readable.
     wanted: ArcSwap<Retention>,
     applier: Mutex<Applier>,
-    /// Taken before `applier`.
+    /// A thread that needs both locks takes this one before `applier`.
     saver: Mutex<Saver>,
-    /// Held for a step of merging. Taken before `saver`.
+    /// Held for a step of merging tails into stripes. A thread that needs both locks takes this one
+    /// before `saver`.
     merger: Mutex<()>,
     step_has_failed: AtomicBool,
-    /// The last serial that was used in a file's name.
+    /// The last serial number that was used in a file's name.
     serial: AtomicU64,
-    /// Files from this serial on may be those that a merge is writing.
+    /// Files from this serial number on must not be deleted, because a merge may be writing them.
     unswept_from: AtomicU64,
     leftovers: Mutex<Leftovers>,
     rows: Arc<RowStore>,
@@ -220,13 +221,15 @@ impl Replica {
             + self.rows.memory().index_bytes
     }
 
-    /// The further memory that it would take for a moment if it were opened again, to read its log.
+    /// The extra memory that opening it again would take for a moment, to read its log of recent
+    /// changes.
     pub fn reopening_bytes(&self) -> u64 {
         self.manifest.load().files_of(Kind::Log).map(|file| file.bytes).sum()
     }
 
-    /// For each pin, the bytes that are kept for it: replaced rows, and entries that have left the window.
-    /// What several pins need counts for each. Compaction keeps it up to date.
+    /// For each pin, the bytes that are kept for it: replaced rows, and entries that have left the
+    /// window. Bytes that several pins need are counted for each of them. Compaction keeps it up to
+    /// date.
     pub fn held_by_pins(&self) -> Vec<(Epoch, u64)> {
         let mut held = std::collections::BTreeMap::from_iter(self.rows.held_by_pins());
         for (stripe, _) in &self.state.load().layout.stripes {
@@ -235,8 +238,9 @@ impl Replica {
         held.into_iter().collect()
     }
 
-    /// Says which epochs must stay readable: the pins, and all from the horizon on. The others expire at
-    /// once, and compaction forgets them. Until it is first called, all that the files hold are kept.
+    /// Says which epochs must stay readable: the pins, and all from `horizon` on, which here is the
+    /// oldest retained epoch and not a time. The others expire at once, and compaction forgets them.
+    /// Until this is first called, all epochs that the files hold are kept.
     pub fn retain(&self, horizon: Epoch, pins: &[Epoch]) {
         self.wanted.store(Arc::new(Retention::new(horizon, pins.iter().copied())));
     }

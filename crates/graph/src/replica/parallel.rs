@@ -1,4 +1,5 @@
-//! Loading the pieces of a large replica side by side. One thread spends most of that time on page faults.
+//! Loads a large replica on several threads. A single thread would spend most of its time on page
+//! faults.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{Builder, scope};

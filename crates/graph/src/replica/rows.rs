@@ -37,13 +37,15 @@ impl Replica {
         self.rows.pack();
     }
 
-    /// Whether [`Replica::warm`] has rows to load, and room for them.
+    /// Whether some rows have not been loaded since the replica was opened, and there is room for them.
+    /// [`Replica::warm`] loads them.
     pub fn is_cold(&self) -> bool {
         self.rows.is_cold()
     }
 
-    /// Loads rows into memory, so that reads need not fetch them one by one. It stops when the replica is
-    /// warm, or after reading about `bytes`. Several threads may call it at once.
+    /// Loads rows into memory, so that reads need not fetch them one by one. It stops when
+    /// [`Replica::is_cold`] is false, or after reading about `bytes`. Several threads may call it at
+    /// once.
     pub fn warm(&self, bytes: u64) -> Result<(), Damage> {
         self.rows.warm(bytes)
     }
@@ -53,7 +55,7 @@ impl Replica {
         self.rows.scrub(pace)
     }
 
-    /// Drops the row versions that have expired, and rewrites the files that this leaves sparse.
+    /// Drops the row versions that have expired, and rewrites the files in which few versions are left.
     pub(super) fn compact_rows(
         &self,
         saver: &mut Saver,
@@ -72,7 +74,7 @@ impl Replica {
         Ok(())
     }
 
-    /// A time that is not after the start of the window at `epoch`.
+    /// A lower bound on the start of the graph's window at `epoch`.
     pub(super) fn horizon_at(&self, epoch: Epoch) -> Time {
         self.schema.horizon(self.state.load().nodes.timeline.clock_by(epoch))
     }

@@ -1,10 +1,11 @@
 //! Decides which step of compaction is due.
 //!
 //! The stripes and the table of nodes are rewritten one after another, and one *round* rewrites them
-//! all. The steps are spread evenly over the writes, so that a large partition grows by a fourteenth
-//! during a round. So about fifteen entries are rewritten for each new one, the tails hold a
-//! twenty-eighth of the entries on average, and opening a replica replays no more than one round. A
-//! small partition may grow by more during a round, because its tails cost little.
+//! all. Each rewrite is a *step*. The steps are spread evenly over the writes, at such a rate that a
+//! large partition grows by a fourteenth during a round. So about fifteen entries are rewritten for
+//! each new one, the tails hold a twenty-eighth of the entries on average, and opening a replica
+//! replays no more than one round's writes from its log. A small partition may grow by more during a
+//! round, because its tails cost little.
 //!
 //! A stripe is also rewritten when much of it has left the window, or was needed only by a pin that has
 //! been removed.
@@ -20,8 +21,7 @@ use crate::{Epoch, Time};
 
 /// During one round, a large partition grows by its size divided by this.
 const LARGE_SHARE: u64 = 14;
-/// The same divisor for a small partition, and the most that a partition may grow by in a round at that
-/// rate, in bytes on disk.
+/// A small partition grows by its size divided by this, but by no more than `SMALL_TAIL_BYTES` on disk.
 const SMALL_SHARE: u64 = 4;
 const SMALL_TAIL_BYTES: u64 = 64 << 20;
 
@@ -32,10 +32,10 @@ const LEAST_ROUND: u64 = 1 << 19;
 /// If compaction falls this many rounds behind, applying waits until it has taken a step.
 const MOST_ROUNDS: u64 = 3;
 
-/// An entry that has left the window is removed within this fraction of the window's length, here a
-/// third.
+/// Entries that have left the window are not removed at once. Their stripe is due once the window of
+/// the oldest retained epoch has moved past them by its length divided by this.
 const BUSY_SLACK: i64 = 3;
-/// The same fraction for a graph whose clock has not moved for the whole retention time.
+/// The same divisor for a graph whose clock has not moved for the whole retention time.
 const QUIET_SLACK: i64 = 8;
 
 #[derive(Clone, Debug)]
@@ -81,7 +81,8 @@ impl<'a> Schedule<'a> {
         (self.since(oldest.progress) > MOST_ROUNDS * self.round()).then(|| self.step(oldest.stripe))
     }
 
-    /// The step for the stripe that holds a slot, and the first slot after that step's.
+    /// The step that rewrites the stripe with this slot, and the first slot after that step's stripes,
+    /// if there is one.
     pub fn of_slot(&self, slot: u32) -> (Step, Option<u32>) {
         let run = self.run(self.state.lists.index_of(slot));
         let next = self.state.lists.stripes.get(run.end).map(|next| next.stripe.layout.first);
@@ -126,7 +127,7 @@ impl<'a> Schedule<'a> {
         (stripe.is_some() || has_idle).then(|| self.step(stripe))
     }
 
-    /// How much is written in a round.
+    /// How much is written during a round, in units of one entry.
     fn round(&self) -> u64 {
         let size: u64 = self.turns().map(|turn| turn.size).sum();
         let small = SMALL_TAIL_BYTES / entry_bytes(&self.state.schema, 4);

@@ -1,4 +1,4 @@
-//! The memory that holds the rows: how much of it may be used, and a checksum for each row in it.
+//! The frames that hold the rows in memory: how many may be used, and a checksum for the row in each.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,14 +9,15 @@ use crate::mix;
 
 /// Loading from disk uses no more frames than this, which leaves the rest for written rows.
 const MAX_CAPACITY: u32 = Frame::MAX - (1 << 26);
-/// Eviction keeps the capacity divided by this free.
+/// Eviction keeps one in this many frames free.
 pub(super) const SLACK: u32 = 32;
 
 pub(super) struct Arena {
     pub frames: Frames,
-    /// For each frame, this has the checksum that scrubbing compares its row with.
+    /// For each frame, the checksum that its row is compared with when memory is checked for damage.
     checksums: Words,
-    /// The store may use this many frames. Written rows may exceed it until they are saved.
+    /// The rows may use this many frames. Written rows cannot be evicted until a checkpoint has saved
+    /// them, so they may exceed it.
     capacity: AtomicU32,
 }
 
@@ -42,7 +43,8 @@ impl Arena {
         self.frames.used() + slacks * (capacity / SLACK) >= capacity
     }
 
-    /// Records that a frame holds this version of a slot's row, whose bytes have this digest.
+    /// Records that a frame holds a version of a row, which is named by its node's slot and its
+    /// [`Stamp`] (its epoch, and its order within that epoch). `digest` is a hash of its bytes.
     pub fn set_checksum(&self, frame: Frame, version: (u32, Stamp), digest: u64) {
         self.checksums.set(frame.number().into(), checksum(version, digest));
     }
@@ -63,7 +65,8 @@ impl Arena {
     }
 }
 
-/// The checksum covers the slot and the stamp too, so it also fails if the index points to the wrong frame.
+/// The checksum covers which version of which node the row is, so it also fails if a look-up leads to
+/// the wrong frame.
 fn checksum((slot, stamp): (u32, Stamp), digest: u64) -> u64 {
     digest ^ mix(stamp.0 ^ u64::from(slot).rotate_right(32))
 }

@@ -1,4 +1,5 @@
-//! The blocks of rows that have not been loaded from disk since the store was opened.
+//! The rows that are still to be loaded from disk since the replica was opened. They are loaded one
+//! block of a file at a time, which is about 2 MiB.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,7 +13,7 @@ use super::version::Location;
 pub(super) struct ColdBlock {
     pub file: Arc<RowFile>,
     pub locations: Range<Location>,
-    /// Whether to load the older versions in the block too, which reads by time use.
+    /// Whether to load the older versions in the block too, which reads as of a time use.
     pub is_for_old_versions: bool,
 }
 

@@ -1,10 +1,10 @@
 //! Saves written rows, and gives back the space of those that have expired.
 //!
 //! A checkpoint appends the rows written since the last one, as one new file. *Pruning* drops from the
-//! index the versions that no readable epoch needs. Once less than half of a file's versions are still
-//! needed, it is *rewritten*: those versions move to a new file. That copies fewer bytes than it frees,
-//! so the work is proportional to what was written. The imported file, which is most of the bytes, is
-//! never rewritten.
+//! in-memory index of row versions the versions that no readable epoch needs. Once less than half of a
+//! file's versions are still needed, it is *rewritten*: those versions move to a new file. That copies
+//! fewer bytes than it frees, so the work is proportional to what was written. The imported file, which
+//! is most of the bytes, is never rewritten.
 //!
 //! Pruning is not durable, and need not be: a version that comes back after a restart is pruned again.
 //! But a rewrite deletes versions, so its manifest records which epochs can still be read.
@@ -24,7 +24,8 @@ use crate::disk::folder::{FileSet, Kind};
 use crate::retention::Retention;
 use crate::{Epoch, Manifest, StoreError};
 
-/// Pruning is due when it could drop at least the number of old versions divided by this.
+/// Pruning is due when it could drop at least one in this many of the versions that are not their
+/// node's newest.
 const PRUNING_SHARE: u64 = 8;
 /// A rewrite copies about this much at most, so that the next checkpoint does not wait long.
 const STEP_BYTES: u64 = 256 << 20;
@@ -39,7 +40,7 @@ const MANY_FILES: usize = 64;
 /// A change to the row files that has been written, and takes effect once its manifest is committed.
 #[must_use]
 pub(crate) struct NewFile {
-    /// The new file, unless it would be empty, and the version in each of its cells.
+    /// The new file, unless it would be empty. `keys` names the versions in it, in order.
     file: Option<Arc<RowFile>>,
     keys: Vec<Key>,
     replaces: Vec<Arc<RowFile>>,
@@ -73,8 +74,9 @@ impl RowStore {
         self.finish(writer, keys, Vec::new(), manifest)
     }
 
-    /// Copies the live versions out of the files that are worth it, and changes `manifest` to match.
-    /// With `is_thorough`, that is every file of versions of which a sixteenth is dead.
+    /// Copies the versions that are still needed out of the files that are worth rewriting, and changes
+    /// `manifest` to match. With `is_thorough`, that is every file of versions of which more than about
+    /// a sixteenth has been pruned.
     pub fn rewrite(
         self: &Arc<Self>,
         is_thorough: bool,
@@ -144,7 +146,8 @@ impl RowStore {
                 let mut ledger = self.ledger.lock();
                 for (location, key) in (first..).zip(keys) {
                     let history = self.index.history(key.slot);
-                    // It is gone only if a new node has taken its slot since the file was written.
+                    // The version is missing only if a new node has taken its slot since the file was
+                    // written.
                     let Some((at, version)) = history.find(key.stamp) else { continue };
                     self.index.update(
                         key.slot,
@@ -201,7 +204,8 @@ impl RowStore {
         old > 0 && ((ripe > 0 && ripe * PRUNING_SHARE >= old) || has_moved || has_lost_pin)
     }
 
-    /// Drops the versions that no lease can ask for, if that is due or `is_thorough`.
+    /// Drops the versions that no present or future reader can ask for, if that is due or
+    /// `is_thorough`.
     pub fn prune(
         self: &Arc<Self>,
         is_thorough: bool,
@@ -272,7 +276,8 @@ impl RowStore {
         })
     }
 
-    /// The files that the next rewrite should take: sparse ones, and small ones if there are several.
+    /// The files that the next rewrite should take: those that are mostly pruned, and small ones if
+    /// there are several.
     fn files_to_rewrite(&self, ledger: &Ledger, is_thorough: bool) -> Vec<Arc<RowFile>> {
         let bytes = |cells: u32| u64::from(cells) * self.shape.version_bytes();
         let dead = |usage: &FileUse| usage.file.locations.len() as u32 - usage.live;

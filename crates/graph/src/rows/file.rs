@@ -1,9 +1,11 @@
 //! Feature rows on disk.
 //!
-//! A file is a series of blocks of about 2 MiB. A block holds *cells*, and then a *key* for each of them.
-//! A cell is a node's id, one row and a checksum. A key says which version of which slot the cell is, so
-//! opening a replica reads only the keys. The imported file of a graph without times needs no keys,
-//! since its cells are in the order of their slots.
+//! A file is a series of blocks of about 2 MiB. A block holds *cells*, and then a *key* for each of
+//! them. A cell is a node's id, one row and a checksum. A key says which version of which slot the cell
+//! is, so opening a replica reads only the keys. The imported file of a graph without times needs no
+//! keys, since its cells are in the order of their slots.
+//!
+//! A cell's *location* is its number among the cells of all the replica's row files.
 //!
 //! These files are never mapped. Bytes are read into a buffer and checked there, once.
 
@@ -103,7 +105,7 @@ pub(super) struct RowFile {
     pub locations: Range<Location>,
     shape: Shape,
     file: File,
-    /// It is opened when rows first do not fit in memory.
+    /// The same file, opened for direct I/O when rows first do not fit in memory.
     #[cfg(target_os = "linux")]
     direct: std::sync::OnceLock<Option<direct::DirectFile>>,
     salt: Salt,

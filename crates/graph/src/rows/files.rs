@@ -1,7 +1,8 @@
-//! The open files of rows, in which a reader finds a version by its location.
+//! The open files of rows, in which a reader finds a version by its *location*.
 //!
-//! Each file has a range of locations, one for each version in it. Readers take no lock, and only the
-//! holder of the [ledger](super::ledger) adds or removes a file.
+//! A location numbers a version among those of all the files, so each file has a range of them. The
+//! [index](super::index) gives each version's location. Readers take no lock, and only the thread that
+//! holds the [writers' lock](super::ledger) adds or removes a file.
 
 use std::sync::Arc;
 

@@ -1,15 +1,16 @@
 //! Decides when the memory and files that readers may still be using can be freed.
 //!
-//! A reader takes a reference to the store's current *generation* before it looks in the index. Whoever
-//! takes a frame, an array or a file out of the index adds it to the garbage, and later starts a new
-//! generation. A reader of the new generation cannot find that garbage. So it is freed once no reader of
-//! its own or an earlier generation is left.
+//! Readers find rows through the [index](super::index), without a lock. Time is divided into
+//! *generations*, and a reader takes a reference to the current one before it looks in the index.
+//! Whoever takes a frame, a node's array of versions or a file out of the index adds it to the garbage,
+//! and later starts a new generation. A reader of the new generation cannot find that garbage. So it is
+//! freed once no reader of its own or an earlier generation is left.
 //!
-//! A generation also says which epochs its readers may ask for. So the oldest one that is still referred to
-//! tells compaction which versions it must keep.
+//! A generation also says which epochs its readers may ask for. So the oldest one that is still
+//! referred to tells compaction which versions it must keep.
 //!
-//! The `unsafe` call here and the one in [`lease`](super::lease) rest on that rule, and on one more: within
-//! `rows`, a frame leaves the index only by being put in the garbage, once.
+//! The `unsafe` call here and the one in [`lease`](super::lease) rest on that rule, and on one more:
+//! within `rows`, a frame leaves the index only by being put in the garbage, once.
 #![allow(unsafe_code)]
 
 use std::collections::VecDeque;
@@ -82,7 +83,8 @@ impl Garbage {
         &self.readable
     }
 
-    /// Lets new readers ask only for the epochs that are `wanted`, and for `saved` and later ones.
+    /// Lets new readers ask only for the epochs that are `wanted`, and for those from `saved` on, which
+    /// is the last checkpoint's.
     pub fn expire(&mut self, generation: &Generation, wanted: &Retention, saved: Epoch) {
         let kept = generation.0.load().narrowed(wanted, saved);
         if kept != **generation.0.load() {
@@ -90,7 +92,8 @@ impl Garbage {
         }
     }
 
-    /// Gives back what no reader can reach any more. The arguments must all be those of this garbage's store.
+    /// Frees what no reader can reach any more. The arguments must all belong to the same row store as
+    /// this garbage.
     pub fn free(
         &mut self,
         generation: &Generation,

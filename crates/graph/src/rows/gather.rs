@@ -1,13 +1,16 @@
 //! Finds many rows at once, and passes them to a reader without copying them.
 //!
-//! A row costs two cache misses in a chain: its node's entry in the index (its *head*), and then the
-//! row itself. Usually the head leads straight to a row in memory. The rows then go through a pipeline,
-//! a small group at a time. While the reader gets one group, the rows of the next are being prefetched,
-//! and so are the heads of the group after that. Each kind of prefetch has a short loop of its own, so
-//! that its TLB misses overlap.
+//! A row costs two cache misses in a chain: its node's entry in the index of row versions (its *head*),
+//! and then the row itself. Usually the head leads straight to a row in memory. The rows then go
+//! through a pipeline, a small group at a time. While the reader gets one group, the rows of the next
+//! are being prefetched, and so are the heads of the group after that. Each kind of prefetch has a
+//! short loop of its own, so that its TLB misses overlap.
 //!
 //! Rows as of a time need a search, and rows that are only on disk are best read together. Those are
 //! all found first, and the pipeline then only prefetches them and passes them on.
+//!
+//! A reader holds a [`Lease`], which fixes the epoch that it reads and keeps the rows that it finds
+//! from being freed.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -166,7 +169,7 @@ impl<'a> Gathered<'a> {
         })
     }
 
-    /// Reads the misses from disk.
+    /// Reads from disk the rows that were not in memory.
     fn fetch(&mut self, lease: &Lease) -> Result<(), Damage> {
         let store = &*lease.store;
         if self.misses.is_empty() {
@@ -234,8 +237,9 @@ impl Lease {
         })
     }
 
-    /// Hands over the versions of a node that reads as of `horizon` or later can return, with their times.
-    /// Only the rows of those whose places among them are `wanted` are read.
+    /// Calls `each` with the time and the row of each version of a node that a read as of `horizon` or
+    /// later can return. Of those versions, oldest first, only the ones with an index in `wanted` are
+    /// read and passed on.
     pub fn versions(
         &self,
         slot: u32,
@@ -267,8 +271,8 @@ impl Lease {
     }
 
     /// Finds the version of each slot's row that a read as of its time gets, or the newest if there are
-    /// no times. It calls `each` with the slot's history and that version's index in it. A node that
-    /// was created after its time gets its first version.
+    /// no times. It calls `each` with the slot's index in `slots`, the list of all its versions, and
+    /// that version's index in the list. A node that was created after its time gets its first version.
     ///
     /// The search looks only at times. The version that it finds is seldom newer than the reader's
     /// epoch, and is corrected afterwards if it is.

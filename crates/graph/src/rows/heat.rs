@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicBool, AtomicU8};
 
 use crate::machine::Words;
 
-/// All counts are halved when the coldest rows in memory reach this, so that old reads are forgotten.
+/// All counts are halved when even the least read rows in memory have this count, so that old reads are
+/// forgotten.
 const FORGET_HEAT: u8 = 16;
 
 #[derive(Default)]
@@ -58,8 +59,8 @@ impl Heat {
         }
     }
 
-    /// Halves the counts of all `nodes` if even the coldest rows in memory, whose heat is `cutoff`, have
-    /// been read often. Returns the heat that those rows have afterwards.
+    /// Halves the counts of all `nodes` if even the least read rows in memory, whose heat is `cutoff`,
+    /// have been read often. Returns the heat that those rows have afterwards.
     pub fn age(&self, nodes: u32, cutoff: u8) -> u8 {
         if cutoff < FORGET_HEAT {
             return cutoff;
@@ -70,8 +71,8 @@ impl Heat {
         cutoff / 2
     }
 
-    /// Sets the heat that a row from disk needs to stay, after rows of up to `cutoff` have been evicted.
-    /// `ran_out` says whether every frame had been taken before that eviction.
+    /// Sets the heat that a row from disk needs to stay, after rows with a heat of up to `cutoff` have
+    /// been evicted. `ran_out` says whether every frame had been taken before that eviction.
     pub fn adjust_admission(&self, cutoff: u8, ran_out: bool) {
         // If memory filled up before this eviction, it went to the rows that came first and not to the
         // hottest, so raise the threshold.

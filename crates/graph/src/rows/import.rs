@@ -1,7 +1,7 @@
 //! Writing the rows of an import.
 //!
 //! Each node's newest row goes into one file, in the order of the slots, which is never rewritten. Its
-//! older versions go into ordinary files of versions, which compaction may trim later.
+//! older versions go into ordinary files of versions, which compaction rewrites once they have expired.
 
 use std::io;
 
@@ -11,7 +11,7 @@ use super::version::{Stamp, Step, Version};
 use crate::disk::folder::{FileEntry, FileSet, Kind};
 use crate::{Epoch, NodeId, Schema, StoreError};
 
-/// A file of older versions ends at about this size, so that trimming it is a short step.
+/// A file of older versions ends at about this size, so that rewriting one does not take long.
 const FILE_BYTES: u64 = 512 << 20;
 
 pub(crate) struct RowsWriter {
@@ -20,7 +20,7 @@ pub(crate) struct RowsWriter {
     slot: u32,
     newest: RowFileWriter,
     older: RowFileWriter,
-    /// The file set that `older` belongs to.
+    /// The epoch and serial number in the name of the file that `older` writes.
     set: FileSet,
     files: Vec<FileEntry>,
 }
@@ -80,7 +80,7 @@ impl RowsWriter {
         Ok(())
     }
 
-    /// Adds its files to `files`, and returns the greatest serial in their names.
+    /// Adds its files to `files`, and returns the greatest serial number in their names.
     pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<u64, StoreError> {
         files.extend(
             self.newest.finish()?.into_iter().chain(self.files).chain(self.older.finish()?),

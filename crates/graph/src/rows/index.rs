@@ -1,8 +1,10 @@
-//! Where each version of each node's row is.
+//! The index of the rows, which says where each version of each node's row is.
 //!
-//! A node's *head* holds its id and the frame of its newest row, so most reads cost one cache line here.
-//! Its *history* is an array of all its versions, oldest first, for binary search. An imported node that
-//! was never rewritten has no array: its one version lies at its slot in the imported file.
+//! A node's *head* holds its id and the frame of its newest row, so most reads cost one cache line
+//! here. Its *history* is an array of all its versions, oldest first, for binary search. Each has a
+//! *record* there, with its *stamp* (its epoch, and its order within that epoch), its *location* in the
+//! files on disk, and its frame in memory. An imported node that was never rewritten has no array: its
+//! one version lies at its slot in the imported file.
 //!
 //! One thread at a time changes the index, and any number read it without a lock. An array that must
 //! grow or shrink is copied, and the old one is reused only when no reader can still be in it.
@@ -20,8 +22,8 @@ use crate::{Epoch, NodeId};
 const HEAD_EPOCHS: u64 = (1 << (64 - Frame::BITS)) - 1;
 
 /// A word describes an array of versions: this many bits hold its length, and the rest hold its start.
-/// The start can then address eight records for each version that a partition may hold. Arrays that
-/// grow by doubling waste at most three.
+/// The start can then address eight times as many records as a partition may hold versions. That is
+/// enough, since arrays that grow by doubling waste at most three records for each one in use.
 const LENGTH_BITS: u32 = 31;
 
 const NO_LOCATION: u32 = u32::MAX;
@@ -30,13 +32,14 @@ pub(super) struct Index {
     /// The slots below this one hold imported nodes.
     imported: u32,
     is_timed: bool,
-    /// For each slot: the id, then `epoch << Frame::BITS | frame`. The id is set when a frame first is.
+    /// For each slot: the id, then `epoch << Frame::BITS | frame`. The id is set when one of the node's
+    /// rows first comes into memory.
     heads: Words,
     /// For each slot: `start << LENGTH_BITS | length` of its array.
     arrays: Words,
     /// For each record of an array: the stamp, then `location << 32 | frame`.
     records: Words,
-    /// For each record, if the graph has times.
+    /// The time of each record, if the graph has times.
     times: Words,
 }
 
@@ -55,7 +58,7 @@ impl Array {
     }
 }
 
-/// Which records are free.
+/// The allocator of arrays, which knows which records are free.
 #[derive(Default)]
 pub(super) struct Heap {
     end: u64,
@@ -158,7 +161,7 @@ impl<'a> History<'a> {
         TimeSearch { times: &[], time, place, left: 1 }
     }
 
-    /// The place and the state of a version, unless it has been dropped.
+    /// The version with this stamp and its index in the history, unless it has been dropped.
     pub fn find(&self, stamp: Stamp) -> Option<(u32, Version)> {
         let at = count_while(self.len(), |at| self.stamp(at) <= stamp).checked_sub(1)?;
         Some((at, self.get(at))).filter(|(_, version)| version.stamp == stamp)
@@ -320,7 +323,7 @@ impl Index {
         self.heads.set(2 * u64::from(slot), id.0 as u64);
     }
 
-    /// Changes where the version at a place in a node's history lies.
+    /// Changes the location and the frame of the version at index `at` in a node's history.
     pub fn update(&self, slot: u32, at: u32, version: Version) {
         let history = self.history(slot);
         if history.array.length > 0 {

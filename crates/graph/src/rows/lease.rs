@@ -1,7 +1,9 @@
 //! Leases, with which readers use the rows in memory without a lock.
 //!
-//! A lease holds a reference to the store's [generation](super::garbage), which keeps every frame that the
-//! reader finds in the index from being reused until the lease ends.
+//! A reader finds a row's frame in the [index](super::index), and the row may be evicted just
+//! afterwards. So a frame that leaves the index is reused only once all the leases that were taken
+//! before have ended. To track that, each lease holds a reference to the
+//! [*generation*](super::garbage), or period, in which it began.
 #![allow(unsafe_code)]
 
 use std::sync::Arc;
@@ -16,7 +18,8 @@ use crate::{Damage, Epoch};
 /// How many rows lie between the prefetch of one and its check.
 const ROWS_AHEAD: usize = 8;
 
-/// The right to read the rows of one epoch. While it is held, the store frees nothing that it replaces.
+/// The right to read the rows of one epoch. While it is held, no frame or file that its holder could
+/// have found is freed.
 #[derive(Clone)]
 pub(crate) struct Lease {
     pub(super) store: Arc<RowStore>,

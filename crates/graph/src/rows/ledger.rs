@@ -1,4 +1,8 @@
-//! The records that only the threads which change the store need. Readers never look at them.
+//! The *ledger*: the bookkeeping that only the threads which change the rows need. Readers never look
+//! at it.
+//!
+//! Its lock also guards changes to the [index](super::index), which lists each node's versions with
+//! their frames in memory and their *locations*, or positions in the files on disk.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -23,19 +27,20 @@ pub(super) struct Ledger {
     pub saved: Epoch,
     /// The versions that are only in memory, oldest first.
     pub unsaved: VecDeque<Key>,
-    /// The versions that were replaced while in memory, each with its slot and the epoch that replaced it.
+    /// The versions that were replaced while in memory. Each is its node's slot, its own [`Stamp`], and
+    /// the epoch that replaced it.
     pub replaced: VecDeque<(u32, Stamp, Epoch)>,
     /// The files that the manifest names, by their first location.
     pub files: BTreeMap<Location, FileUse>,
     pub garbage: Garbage,
     pub last_pruning: Pruning,
-    /// The slot at which eviction goes on.
+    /// Eviction goes round the slots in order. This is where it last stopped.
     pub hand: u32,
 }
 
 pub(super) struct FileUse {
     pub file: Arc<RowFile>,
-    /// How many of its cells the index refers to.
+    /// How many of its versions the index still refers to.
     pub live: u32,
     /// The latest epoch among its versions.
     pub newest: Epoch,
@@ -68,7 +73,8 @@ impl Ledger {
         }
     }
 
-    /// Drops those of a node's versions whose place in its history fails `stays`. They must be saved.
+    /// Keeps only those of a node's versions whose index, oldest first, passes `stays`. The others must
+    /// have been saved to disk.
     pub fn keep_only(&mut self, index: &Index, slot: u32, stays: impl Fn(usize) -> bool) {
         let mut staying = Vec::new();
         for (at, version) in index.history(slot).versions().enumerate() {
@@ -85,7 +91,7 @@ impl Ledger {
         self.garbage.add_array(index.replace(&mut self.heap, slot, &staying));
     }
 
-    /// Takes a saved version out of memory.
+    /// Takes a version out of memory, if it is also on disk.
     pub fn unload(&mut self, index: &Index, slot: u32, at: u32, version: Version) {
         if let (Some(frame), Some(_)) = (version.frame, version.location) {
             index.update(slot, at, Version { frame: None, ..version });

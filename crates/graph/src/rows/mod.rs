@@ -16,7 +16,7 @@
 //! | `index` | from a node's slot to its versions |
 //! | `arena` | the rows in memory, their checksums, and the limit on them |
 //! | `file`, `files` | the format on disk, and which file has a version |
-//! | `ledger` | what is unsaved, what is replaced, and how much of each file is in use |
+//! | `ledger` | which versions are unsaved or replaced, and how much of each file is in use |
 //! | `garbage` | what waits for readers to finish before it is freed |
 //! | `heat` | how often each node is read |
 //! | `cold` | what has yet to be loaded after a start |

@@ -1,17 +1,18 @@
-//! Decides when to move rows to lower frames, so that the memory of a past peak goes back to the kernel.
+//! Decides when to *pack* the rows, which means moving them to frames with lower numbers, so that the
+//! memory of a past peak goes back to the kernel.
 //!
-//! The arena can give back only what lies above its last frame in use. After a restart, a backlog or a
-//! removed pin, a few long-lived rows would hold it at its peak for good. So when the rows have needed
-//! clearly less for a while, those above that need are copied into the free frames below it.
+//! Only the memory above the last frame in use can be given back. After a restart, a backlog or a
+//! removed pin, a few long-lived rows would hold the memory at its peak for good. So when the rows have
+//! needed clearly less for a while, those above that need are copied into the free frames below it.
 
 use std::ops::Range;
 
 use crate::machine::{Frames, HUGE_PAGE_BYTES};
 
 /// The number of frames that are needed is taken as the most that were in use during the present period
-/// and the one before. A period is this many calls.
+/// and the one before. A period is this many calls of [`Packing::next_step`].
 const CALLS_A_PERIOD: u32 = 60;
-/// Packing is due when it would give back at least the frames divided by this, and at least
+/// Packing is due when it would give back more than the needed frames divided by this, and at least
 /// `LEAST_GAIN_BYTES`.
 const GAIN_SHARE: u32 = 32;
 const LEAST_GAIN_BYTES: usize = 2 * HUGE_PAGE_BYTES;

@@ -1,10 +1,12 @@
 //! Moves rows into memory and out of it.
 //!
-//! With room to spare, memory holds every node's newest row, the versions that reads by time and pins use,
-//! and whatever else has been read. A replaced version leaves once readers have moved past it.
+//! With room to spare, memory holds every node's newest row, the versions that reads as of a time and
+//! pinned epochs use, and whatever else has been read. A replaced version leaves once readers have
+//! moved past it.
 //!
-//! When the frames are nearly all in use, the rows with the least [heat](super::heat) are evicted, and a row
-//! that comes from disk stays only if it is hotter than those.
+//! When the frames are nearly all in use, each node's reads are [counted](super::heat). The least read,
+//! or *cold*, rows are evicted, and a row that comes from disk stays only if it is read more often than
+//! those.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,7 +22,7 @@ use crate::machine::{HUGE_PAGE_BYTES, Vacant};
 use crate::retention::Retention;
 use crate::{Damage, Epoch, mix};
 
-/// This many nodes are looked at to tell hot rows from cold ones.
+/// This many nodes are sampled to estimate the count of reads below which a row is cold.
 const SAMPLES: u64 = 2048;
 
 /// The memory that a replica's feature rows use.
@@ -81,8 +83,8 @@ impl RowStore {
         !self.cold.is_empty() && !self.arena.is_nearly_full(1)
     }
 
-    /// Loads blocks until [`RowStore::is_cold`] is false, or it has read `bytes`. Several threads may do
-    /// this at once.
+    /// Loads rows from disk, a block at a time, until [`RowStore::is_cold`] is false or it has read
+    /// `bytes`. Several threads may do this at once.
     pub fn warm(self: &Arc<Self>, mut bytes: u64) -> Result<(), Damage> {
         let mut buffer = Vec::new();
         while bytes > 0 && !self.arena.is_nearly_full(1) {
@@ -109,8 +111,8 @@ impl RowStore {
         Ok(())
     }
 
-    /// Frees the memory of versions that were replaced by `in_use`, the oldest epoch that most reads are
-    /// of. Then it evicts cold rows until the store is within its limit.
+    /// Frees the memory of versions that had been replaced by the epoch `in_use`, which is the oldest
+    /// epoch that most reads are of. Then it evicts cold rows until the store is within its limit.
     pub fn evict(self: &Arc<Self>, in_use: Epoch, wanted: &Retention) {
         while self.evict_replaced(in_use, wanted) {}
         self.recycle(&mut self.ledger.lock());
@@ -136,7 +138,8 @@ impl RowStore {
         }
     }
 
-    /// Handles one group of replaced versions, and says whether there may be more.
+    /// Evicts one group of the versions that had been replaced by the epoch `in_use`, apart from those
+    /// that a pin or a read as of a time may use. Returns whether there may be more.
     pub(super) fn evict_replaced(&self, in_use: Epoch, wanted: &Retention) -> bool {
         let ledger = &mut *self.ledger.lock();
         let until = in_use.min(ledger.saved);
@@ -193,7 +196,8 @@ impl RowStore {
         }
     }
 
-    /// How many frames the index refers to. The other frames in use wait for leases to end.
+    /// How many frames hold a row that a new reader can find. The other frames in use are waiting for
+    /// earlier readers to finish.
     fn resident(&self) -> u32 {
         let ledger = self.ledger.lock();
         self.arena.frames.used() - ledger.garbage.frames()
@@ -214,13 +218,15 @@ impl RowStore {
         self.heat.age(nodes as u32, cutoff)
     }
 
-    /// Keeps in memory those of the rows that a read has fetched from disk which are hot enough.
+    /// Takes the rows that a read has fetched from disk, and keeps in memory those that are read often
+    /// enough.
     pub(super) fn offer(&self, mut rows: Vec<(u32, Stamp, Cell)>) {
         self.heat.admit(&mut rows, |row| row.0);
         self.load(&rows);
     }
 
-    /// Takes a step of [packing](super::packing), if one is due. It is called about twice a second.
+    /// Moves some rows to lower frames, if [that is due](super::packing), so that the memory above them
+    /// can go back to the kernel. It is called about twice a second.
     pub fn pack(self: &Arc<Self>) {
         let (mut packing, nodes) = (self.packing.lock(), || self.ledger.lock().nodes);
         let step = packing.next_step(&self.arena.frames, self.heat.is_crowded(), nodes);

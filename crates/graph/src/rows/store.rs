@@ -1,4 +1,8 @@
-//! Puts the parts of the row store together, opens it, and appends written rows.
+//! Puts the row store together, opens it, and appends written rows.
+//!
+//! The *index* lists each node's versions, and says where each is in memory and on disk. A reader holds
+//! a *lease* on one epoch, which keeps what it finds there from being freed. The *ledger* is the
+//! bookkeeping that only writers need, and whoever changes the index holds its lock.
 
 use std::sync::Arc;
 
@@ -38,9 +42,10 @@ pub(crate) struct NewRow<'a> {
 }
 
 pub(crate) struct RowStore {
-    /// The files of written versions have this shape.
+    /// The sizes of the items and blocks in the files of written versions.
     pub(super) shape: Shape,
-    /// Only a graph with times has a step, and only such a graph may have a window.
+    /// The graph's `--row-step`, to a multiple of which a read as of a time rounds that time down. Only
+    /// a graph with times has one, and only such a graph may have a window.
     pub(super) step: Option<Step>,
     pub(super) window: Option<i64>,
     pub(super) index: Index,
@@ -55,7 +60,8 @@ pub(crate) struct RowStore {
 }
 
 impl RowStore {
-    /// Opens the rows of a replica that has this many nodes. It reads the keys, and no row.
+    /// Opens the rows of a replica that has this many nodes. It reads only which versions each file
+    /// holds, and no row.
     pub fn open(folder: &Folder, manifest: &Manifest, nodes: u32) -> Result<Self, StoreError> {
         let (schema, kept) = (&manifest.schema, &manifest.rows_kept);
         let (row_bytes, step, imported) =
@@ -147,7 +153,8 @@ impl RowStore {
         }
     }
 
-    /// Whether each of an epoch's rows can get a [`Stamp`] of its own.
+    /// Whether each of an epoch's rows can get a [`Stamp`] of its own, which must hold both the epoch
+    /// and the row's order among its node's rows in that epoch.
     pub fn can_number(epoch: Epoch, rows: &[NewRow]) -> bool {
         let most = Stamp::MAX_PLACE as usize;
         let most_for_one_node = || {
@@ -198,7 +205,8 @@ impl RowStore {
         ledger.versions += rows.len() as u64;
     }
 
-    /// Drops all the rows of nodes that no lease can see any more. They must be saved.
+    /// Drops all the rows of nodes that no lease can see any more. The rows must have been saved to
+    /// disk.
     pub fn forget(&self, slots: &[u32]) {
         for slots in slots.chunks(GROUP) {
             let ledger = &mut *self.ledger.lock();
@@ -220,7 +228,7 @@ impl RowStore {
         self.recycle(ledger);
     }
 
-    /// Frees the garbage that no lease can reach any more.
+    /// Frees the frames, files and index memory that no lease can reach any more.
     pub(super) fn recycle(&self, ledger: &mut Ledger) {
         ledger.garbage.free(&self.generation, &self.arena.frames, &mut ledger.heap, &self.files);
     }

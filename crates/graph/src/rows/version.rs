@@ -6,7 +6,8 @@ use crate::Epoch;
 use crate::machine::Frame;
 use crate::retention::Retention;
 
-/// A cell's number among those of all the row files. It is given out anew each time a replica is opened.
+/// Where a version is on disk, as its number among the versions in all the row files. It is given out
+/// anew each time a replica is opened.
 pub(super) type Location = u32;
 
 /// Names a version among those of its node, and orders them: its epoch, then its place in that epoch.
@@ -44,13 +45,14 @@ impl Stamp {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Version {
     pub stamp: Stamp,
-    /// It is `i64::MIN` for a row without a time. A node's times never decrease.
+    /// The row's time, or `i64::MIN` if it has none. A node's times never decrease.
     pub time: i64,
     pub location: Option<Location>,
     pub frame: Option<Frame>,
 }
 
-/// A graph's `--row-step`. A read as of a time sees the rows as they were at the start of that time's step.
+/// A graph's `--row-step`. Time is divided into steps of this length, and a read as of a time sees the
+/// rows as they were at the start of that time's step.
 #[derive(Clone, Copy)]
 pub(super) struct Step(pub i64);
 
@@ -82,7 +84,8 @@ impl Step {
     /// later.
     ///
     /// A node's first row is kept for as long as its time is in the window, even if it was replaced at
-    /// once. A link loader reads that row for a node that was created at the time of the labelled edge.
+    /// once, because a link loader reads that row for a node that was created at the time of the
+    /// labelled edge.
     pub fn shows(self, version: &Version, next: &Version, horizon: i64) -> bool {
         let range = self.range(version, Some(next));
         (!range.is_empty() && horizon <= *range.end())

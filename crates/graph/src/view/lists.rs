@@ -1,8 +1,8 @@
 //! Drawing from neighbor lists.
 //!
-//! Nodes are taken a block at a time, and each block goes through three stages. [`Spans`] finds the part of
-//! each list that may be drawn from. The positions are then drawn, which needs no memory. Last, [`Picks`]
-//! reads the entries at those positions.
+//! Nodes are taken a block at a time, and each block goes through three stages. [`Spans`] finds each
+//! list's *span*, the range of it that may be drawn from. The positions are then drawn, which is only
+//! arithmetic. Last, [`Picks`] reads the entries at those positions.
 
 use super::View;
 use super::picks::Picks;
@@ -10,13 +10,13 @@ use super::spans::{BLOCK, Span, Spans};
 use crate::draw::{self, LANES};
 use crate::{EdgeData, Fanout, Handle, ReadError, Time};
 
-/// Up to this fanout, lists are drawn from side by side.
+/// Up to this fanout, several lists are drawn from at once, in vector registers.
 const SMALL_FANOUT: usize = 64;
 
 /// How to draw from the lists of some nodes.
 #[derive(Clone, Copy, Debug)]
 pub struct Draw<'a> {
-    /// The batch's seed. It is not used if there are `subgraphs`.
+    /// The batch's random seed. It is not used if there are `subgraphs`.
     pub seed: u64,
     /// How many entries of each list to take, at most.
     pub fanout: Fanout,
@@ -26,10 +26,11 @@ pub struct Draw<'a> {
     pub subgraphs: Option<Subgraphs<'a>>,
 }
 
-/// What each node of a [`Draw`] takes from the subgraph that it is in.
+/// For a [`Draw`] in which each seed node has its own subgraph, the settings that each node takes from
+/// its subgraph.
 #[derive(Clone, Copy, Debug)]
 pub struct Subgraphs<'a> {
-    /// For each node, the [seed of its subgraph](crate::subgraph_seed).
+    /// For each node, the [random seed of its subgraph](crate::subgraph_seed).
     pub seeds: &'a [u64],
     /// For each node, the latest time that an entry may have. Empty if there is no bound.
     pub until: &'a [Time],
@@ -40,8 +41,8 @@ pub struct Subgraphs<'a> {
 }
 
 impl View {
-    /// Draws from each node's list: how many entries to `counts`, and which to `neighbors`.
-    /// Fails if they would be more than `limit` in all.
+    /// Draws from each node's list. It appends the number of entries drawn for each node to `counts`,
+    /// and the entries to `neighbors`. Fails if they would be more than `limit` in all.
     pub fn draw(
         &self,
         nodes: &[Handle],

@@ -66,8 +66,10 @@ impl View {
         (self.state.totals.slots - self.state.vacant).into()
     }
 
-    /// The handle of each id that is of this partition's shard and exists at this epoch. Returns a time
-    /// at or after which each of those has had a row or an edge, which matters if idle nodes are dropped.
+    /// Appends the handle of each id, or `None` unless the id is in this partition's share of the
+    /// directory and exists at this epoch. Returns a time at or after which every node found has had a
+    /// row or an edge. If idle nodes are dropped, none of them can be until the window has passed that
+    /// time.
     pub fn locate(&self, ids: &[NodeId], handles: &mut Vec<Option<Handle>>) -> Time {
         let mut active_since = Time::MAX;
         self.locate_each(ids, |found| {
@@ -83,7 +85,8 @@ impl View {
         self.locate_at(self.when.epoch, ids, each);
     }
 
-    /// As [`View::locate`], for just the nodes that have that handle at `epoch` and at all later ones.
+    /// As [`View::locate`], but finds only the nodes that are sure to have that handle at `epoch` and
+    /// at all later ones. In a graph that drops idle nodes, that is none.
     pub fn locate_lasting(&self, epoch: Epoch, ids: &[NodeId], handles: &mut Vec<Option<Handle>>) {
         if self.state.nodes.drops_idle {
             handles.resize(handles.len() + ids.len(), None);
@@ -115,8 +118,8 @@ impl View {
         })
     }
 
-    /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no more.
-    /// The order is that of their rows, so it is the same on every replica.
+    /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no
+    /// more. The order is that of their row numbers, so it is the same on every replica.
     pub fn scan(&self, from: u64, limit: usize, nodes: &mut Vec<Handle>) -> Result<(), ReadError> {
         self.state.nodes.scan(&self.when, from, limit, nodes);
         Ok(())

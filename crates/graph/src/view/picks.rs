@@ -2,8 +2,8 @@
 //!
 //! Whether a sampled entry lies in the stripe or in the list's tail is unpredictable, so a branch on
 //! that would often be mispredicted. Instead, every pick first reads some entry of the stripe, and
-//! those that really lie in tails are corrected afterwards. They all read the stripe's first entry, which
-//! therefore stays in the cache.
+//! those that really lie in tails are corrected afterwards. The picks in tails all read the stripe's
+//! first entry, which therefore stays in the cache.
 
 use std::hint::select_unpredictable;
 
@@ -20,7 +20,8 @@ const CAPACITY: usize = 2048;
 /// How many picks lie between the prefetch of a neighbor and its use.
 const AHEAD: usize = 64;
 
-/// A pick's place among those that wait, the span that it is from, and its position in that span's list.
+/// One sampled entry: its index among the picks that wait to be read, the index of its list in the
+/// block, and its position in that list.
 #[derive(Clone, Copy, Default)]
 struct Pick {
     place: u16,
@@ -40,7 +41,7 @@ pub(super) struct Picks<'a> {
     noted: Vec<Pick>,
     noted_count: usize,
     wants_values: bool,
-    /// For each pick in a tail, its place among those that wait and its address.
+    /// For each pick in a tail, its index among the waiting picks, and where its entry is.
     in_tails: Vec<(u16, &'a Tails, u64)>,
 }
 

@@ -11,17 +11,18 @@ pub struct Rows<'a> {
     view: &'a View,
     nodes: &'a [Handle],
     as_of: Option<&'a [Time]>,
-    /// The rows of the nodes just before `found`.
+    /// The rows of the nodes that were looked up last, which end at index `found`.
     gathered: Gathered<'a>,
     /// How many of the nodes have been looked up.
     found: usize,
 }
 
 impl Rows<'_> {
-    /// Lends the next `count` rows, or all that are left, each with its node's id. A row in memory is
-    /// not copied. One that is not is read from disk, which blocks.
+    /// Calls `each` with the id and the row of the next `count` nodes, or of all that are left. A row
+    /// in memory is not copied. Any other is read from disk, which blocks.
     ///
-    /// A node that is unknown may be reported before its turn.
+    /// Nodes are looked up ahead, so an unknown node may cause an error before the rows ahead of it
+    /// have all been passed on.
     #[inline(always)]
     pub fn for_each(
         &mut self,
@@ -68,10 +69,12 @@ impl View {
         Rows { view: self, nodes, as_of: None, gathered: Gathered::default(), found: 0 }
     }
 
-    /// The row of each node as of its time: its last version at or before the start of that time's step,
-    /// or else its first. The caller must refuse times below the horizon.
+    /// The row of each node as of its time: its last version at or before that time, rounded down to a
+    /// multiple of the graph's `--row-step`, or else its first. The caller must refuse times below the
+    /// horizon.
     ///
-    /// A node that was created after its time gives its first row too. [`View::row_ranges`] tells that.
+    /// A node that was created after its time gives its first row too. [`View::row_ranges`] shows which
+    /// nodes those are.
     ///
     /// # Panics
     /// If there are not as many times as nodes.
@@ -105,8 +108,8 @@ impl View {
         Ok(())
     }
 
-    /// Lends every version of a node's row that a read as of `horizon` or later can return, oldest first,
-    /// each with its time. The horizon must not be before this epoch's.
+    /// Calls `each` with the time and the row of every version of a node that a read as of `horizon` or
+    /// later can return, oldest first. `horizon` must not be before the start of this epoch's window.
     pub fn row_versions(
         &self,
         node: Handle,
@@ -116,7 +119,8 @@ impl View {
         self.some_row_versions(node, horizon, 0..usize::MAX, each)
     }
 
-    /// As [`View::row_versions`], for only some of the versions. The rows of the others are not read.
+    /// As [`View::row_versions`], but only for those whose index among these versions is in `wanted`.
+    /// The rows of the others are not read.
     pub fn some_row_versions(
         &self,
         node: Handle,

@@ -89,7 +89,8 @@ impl<'a> Spans<'a> {
             long.add_if(list.tail.has_spine(), at);
             Span { list, id: NodeId(id.load(Acquire) as i64), first: 0, len: list.len }
         }));
-        // Nearly every read of a long tail goes through its spine, be it to search or to sample.
+        // A long tail finds its later blocks through a table, its *spine*. Nearly every search or
+        // sample of such a tail reads that.
         prefetch_all(long.iter(), |at, fetch| fetch.add(found[at].list.tail.spine_word()));
         prefetch_all(grown.iter(), |at, fetch| places[at].0.prefetch_growth_index(epoch, fetch));
         prefetch_all(grown.iter(), |at, fetch| places[at].0.prefetch_growth(epoch, fetch));
@@ -138,7 +139,7 @@ impl<'a> Spans<'a> {
         for (span, &until) in self.found.iter().zip(until) {
             self.searches.push(span.list.search(0, self.since(until)));
         }
-        // No entry has the greatest time, so it does no harm that the sum saturates.
+        // No entry has the time `Time::MAX`, so it does no harm that adding one saturates.
         let ends = self.found.iter().zip(until);
         self.searches
             .extend(ends.map(|(span, until)| span.list.search(0, until.saturating_add(1))));
