@@ -1,7 +1,7 @@
 //! An operator's calls: the cluster's status, and changes to its roster.
 //!
-//! They need no graph and no map, only one server that answers. Each is safe to repeat, so servers
-//! are asked one after another, without waiting long for any, until one gives a good answer.
+//! They need only one server that answers, even if the cluster has no graph. Each is safe to repeat, so
+//! servers are asked one after another, without waiting long for any, until one gives a good answer.
 
 use std::time::Duration;
 
@@ -119,7 +119,8 @@ impl Admin {
         self.ask(ask, |_| true)
     }
 
-    /// Starts a new history as planned. The servers may then take some seconds to start again.
+    /// Restores the cluster as planned, which starts a new history. The servers may then take some
+    /// seconds to start again.
     pub fn restore(plan: &RestorePlan, dialer: &Dialer) -> Result<(), Error> {
         let ask = async |mut server: AdminClient<Channel>| {
             server.restore(timed(RestoreRequest { majority: plan.majority })).await.map(drop)

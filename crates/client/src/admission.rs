@@ -25,7 +25,8 @@ const LARGE_BATCH: usize = 20_000;
 const DEVIATIONS: f32 = 4.0;
 /// The weight of one batch in the moving averages.
 const GAIN: f32 = 0.125;
-/// A batch waits for the first one for at most this share of its timeout, and at most this long.
+/// A batch waits for the process's first batch for at most this share of its timeout, and at most this
+/// long.
 const RAMP_WAIT: (f32, Duration) = (0.4, Duration::from_secs(2));
 
 /// One process's large batches.
@@ -39,8 +40,8 @@ pub struct Admission {
 struct State {
     start: Start,
     in_flight: usize,
-    /// A hash of the size and fanouts of the last large batch. A batch with another one resets the
-    /// averages.
+    /// A hash of the last large batch's number of seeds, fanouts and kind. A batch with another hash
+    /// resets the averages.
     shape: Option<u64>,
     mean_s: f32,
     deviation_s: f32,

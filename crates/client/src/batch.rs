@@ -12,7 +12,7 @@ use crate::buffer::Buffer;
 /// A batch to sample.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sample<'a> {
-    /// The nodes to start from: each once, if they share a subgraph.
+    /// The seed nodes. If they share a subgraph, none may be given twice.
     pub seeds: &'a [i64],
     /// For each hop, how many neighbors to sample for each node. `-1` takes all of them.
     pub fanouts: &'a [i32],
@@ -39,7 +39,7 @@ pub enum Subgraphs<'a> {
 /// Which edges and rows belong to a seed's time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct TimeRules {
-    /// Leaves out the edges that are more than this much older.
+    /// Leaves out the edges that are more than this much older than the seed's time.
     pub window: Option<i64>,
     /// Takes each node's latest edges, and not a uniform sample.
     pub last: bool,
@@ -71,15 +71,15 @@ pub struct Batch {
     pub x: Option<Buffer<u8>>,
     /// The edges' times, attributes and ids.
     pub edges: EdgeValues,
-    /// If each seed has its own subgraph: for each of `n_id`, the place of its seed.
+    /// If each seed has its own subgraph: for each of `n_id`, the position of its seed among the seeds.
     pub batch: Option<Buffer<i64>>,
-    /// The seeds, then the nodes that each hop reached first.
+    /// The number of seeds, and then the number of nodes that each hop was the first to reach.
     pub num_sampled_nodes: Vec<usize>,
-    /// The edges of each hop.
+    /// The number of edges that each hop sampled.
     pub num_sampled_edges: Vec<usize>,
     /// The epoch that held all of this.
     pub epoch: Epoch,
-    /// The seed of the draws.
+    /// The random seed of the sampling.
     pub seed: u64,
     /// How far behind the writes `epoch` is.
     pub lag: Lag,
@@ -117,7 +117,7 @@ impl Rows {
 /// What a read cost.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// Calls to servers, hedges included.
+    /// Calls to servers, including those that `hedges` counts.
     pub calls: u64,
     /// Bytes sent over sockets.
     pub bytes_sent: u64,

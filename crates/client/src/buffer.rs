@@ -4,9 +4,10 @@
 //! large arrays live in reusable mappings, on huge pages where the system allows. A mapping is reused
 //! once its owner has dropped it and no server can still write to it.
 //!
-//! If a server on this host is paused while it writes to an array, that array cannot be reused. Making
-//! another can take ten times as long as a batch, just when batches are late already. So the pool keeps
-//! one spare, which it makes in the background.
+//! A server on this host writes rows straight into an array. If it is paused meanwhile, it may write
+//! more after its call has been cancelled. Such a call is a *straggler*, and its array cannot be reused
+//! until it ends. Making another can take ten times as long as a batch, just when batches are late
+//! already. So the pool keeps one spare, which it makes in the background.
 //!
 //! How many idle mappings are worth keeping depends on how many batches the program holds at a time.
 //! The pool learns that: whenever it has to make a mapping like one that it has freed, it keeps one
@@ -59,7 +60,7 @@ enum Memory {
 
 struct Mapped {
     array: Array,
-    /// Servers that may yet write to it.
+    /// The cancelled calls whose servers may yet write to it.
     stragglers: Vec<Straggler>,
 }
 
@@ -144,7 +145,7 @@ impl Idle {
 }
 
 impl Pool {
-    /// An array that may hold what an earlier one did: the caller fills all of it.
+    /// Returns an array that may still hold an earlier one's contents. The caller must fill all of it.
     pub fn take<T: Element>(
         self: &Arc<Self>,
         len: usize,
@@ -204,7 +205,8 @@ fn no_memory(error: std::io::Error) -> Error {
 }
 
 impl Buffer<u8> {
-    /// The array as rows to be filled, and the file by which a server can fill some of them.
+    /// The array as a matrix to be filled, and its shared memory file, through which a server on this
+    /// host can fill some rows.
     pub(crate) fn fill(&mut self, row_bytes: usize) -> (Matrix<'_>, Option<BorrowedFd<'_>>) {
         match &mut self.memory {
             Memory::Heap(words) => (Matrix::new(words.as_mut_bytes(), row_bytes), None),
@@ -238,7 +240,8 @@ impl<T> Buffer<T> {
 
 impl<T> Drop for Buffer<T> {
     fn drop(&mut self) {
-        // After a fork, a thread that no longer exists may hold the pool's lock.
+        // Only the process that made the array gives it back. After a fork, a thread that no longer
+        // exists may hold the pool's lock.
         if let Memory::Mapped(mapped, pool, owner) =
             std::mem::replace(&mut self.memory, Memory::Heap(Vec::new()))
             && owner == Pid::current()

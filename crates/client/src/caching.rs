@@ -4,7 +4,8 @@
 //! Trainers find their shared cache by a name that is made from the graph's history, so an election
 //! does not change it. After a restore from disk images, which nobody can detect at the time, the cache
 //! may turn out to hold epochs that were lost. The client then moves to another cache, whose name also
-//! includes the present leader's branch of the history.
+//! includes a random number drawn by a later leader of the catalog. A graph's *lineage* says which
+//! leader committed each epoch, and that is how lost epochs are recognized.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -30,9 +31,9 @@ const USELESS: u32 = 40;
 /// A useless cache still sees one large request in this many, in case things change.
 const TRIED_ONCE_IN: u32 = 16;
 
-/// A cache of either kind, which is opened when it is first needed.
+/// The cache of newest rows or that of past rows. Each is opened when it is first needed.
 struct Opened<C> {
-    /// The number that it is shared under, if it has been opened.
+    /// The name by which other processes find it, if it has been opened.
     name: Option<u64>,
     /// Where the system gives no shared memory, reads go on without a cache.
     cache: Option<Arc<C>>,
@@ -140,8 +141,9 @@ impl Caching {
         options: &Options,
         reading: (&Lineage, Epoch),
     ) -> Option<Arc<VersionCache>> {
-        // If the window is shorter than the row step, a node could be dropped and its handle reused
-        // within one step. The cache could not tell the two nodes' rows apart.
+        // Rows are read as of a time that is rounded down to a multiple of `row_step`. If the graph's
+        // window is shorter than that step, a node could be dropped and its handle reused within one
+        // step. The cache could not tell the two nodes' rows apart.
         if schema.timed.is_some_and(|it| it.drop_idle && it.window < Some(it.row_step)) {
             return None;
         }

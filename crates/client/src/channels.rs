@@ -18,7 +18,8 @@ pub struct Channels {
 }
 
 impl Channels {
-    /// A failure to start is not remembered: the process may be short of files or threads only for now.
+    /// The runtime, which is started on first use. A failure to start is not remembered, since the
+    /// process may be short of files or threads only for now.
     pub fn runtime(&self) -> Result<&Runtime, Error> {
         let _starting = lock(&self.starting);
         if let Some(runtime) = self.runtime.get() {
@@ -52,7 +53,7 @@ impl Channels {
         Ok(channels[address].clone())
     }
 
-    /// The same, for writes and pins.
+    /// A client of the service for writes and pins, on the connection to an address.
     pub fn graph(&self, dialer: &Dialer, address: &str) -> Result<GraphClient<Channel>, Error> {
         let channel = self.channel(dialer, address)?;
         Ok(GraphClient::new(channel).max_encoding_message_size(MAX_MESSAGE_BYTES))
@@ -61,7 +62,8 @@ impl Channels {
 
 impl Drop for Channels {
     fn drop(&mut self) {
-        // Waiting is not allowed inside another runtime, and a look-up of a name may never end.
+        // Do not wait for the runtime to end. Tokio forbids that inside another runtime, and a look-up
+        // of a host name may never end.
         if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }

@@ -47,7 +47,8 @@ impl Client {
         })
     }
 
-    /// A client of its own, which starts from what this one has seen and shares its connections.
+    /// A client that shares this one's connections, but keeps its own record of the newest epoch seen.
+    /// That record starts from this client's.
     #[must_use]
     pub fn detached(&self) -> Self {
         Self { min_epoch: Arc::new(self.seen().0.into()), ..self.clone() }
@@ -81,7 +82,8 @@ impl Client {
         history::check(history, self.history())
     }
 
-    /// The newest epoch that this connection has seen, for another client's [`Options::mark`].
+    /// The newest epoch that this connection has seen, with what tells it from an epoch of the same
+    /// number in another history. It is for another client's [`Options::mark`].
     pub fn mark(&self) -> Mark {
         self.cluster.seen.mark()
     }
@@ -111,7 +113,7 @@ impl Client {
         self.read_newest(call, |reader, wanted| self.read_live(reader, sample, wanted))
     }
 
-    /// Samples a batch within `max_lag`, and records its epoch as seen.
+    /// Samples a batch and records its epoch as seen. It fails if the batch's lag is over `max_lag`.
     pub(crate) fn read_live(
         &self,
         reader: Reader,
@@ -133,7 +135,8 @@ impl Client {
         Ok(self.community(ids, call)?.into_iter().map(|(partition, _)| partition).collect())
     }
 
-    /// The partition that owns each node, and the node's community within that partition.
+    /// The partition that owns each node, and the node's *community*, which is a closely connected
+    /// group of nodes within that partition.
     pub fn community(&self, ids: &[i64], call: &Call) -> Result<Vec<(PartitionId, u32)>, Error> {
         let (epoch, nodes) =
             self.read_newest(call, |reader, wanted| reader.handles(ids, wanted))?;

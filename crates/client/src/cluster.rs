@@ -1,4 +1,5 @@
-//! What the clones of a client share: the map, and each process's connections, hints and memory.
+//! What the clones of a client share: the *map* of which servers hold each partition, and each
+//! process's connections, memory and knowledge of the servers.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -37,7 +38,7 @@ pub struct Process {
     pub health: Mutex<Health>,
     pub admission: Admission,
     pub buffers: Arc<Pool>,
-    /// One for each type that rows can be read in.
+    /// One cache for each type that rows can be read in.
     pub caching: [Caching; Dtype::ALL.len()],
     pub channels: Channels,
     pub router: Mutex<WriteRouter>,
@@ -62,7 +63,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// The head of a call, with no pieces yet.
+    /// The fields that every read call has. The caller adds the pieces.
     pub fn read(&self, map: &ClusterMap, epoch: Epoch, work: Work, patience: Duration) -> Read {
         Read {
             graph: self.schema.graph,
@@ -79,7 +80,7 @@ impl Cluster {
         }
     }
 
-    /// Learns from a report whether its server is on this host.
+    /// Learns whether a server is on this host, from the report with which it ended a reply.
     pub fn locate(&self, process: &Process, report: &Report) {
         let location = match self.options.same_host {
             true => process.connections.locate(report.server, report.local_socket, &self.dialer),
@@ -88,7 +89,7 @@ impl Cluster {
         lock(&process.health).locate(report.server, location);
     }
 
-    /// Takes a map, if it is a newer one of the same history.
+    /// Adopts a map that a server has sent, if it is newer and of the same history.
     pub fn offer_map(&self, offered: ClusterMap) {
         let (lineage, seen) = (&offered.lineage, self.seen.mark());
         if offered.schema == Some(self.schema)

@@ -1,9 +1,10 @@
 //! The gRPC calls: writes and pins, through any server that will take them.
 //!
-//! Every one of these calls is safe to repeat. So if a server fails or stays silent, the call is
-//! also sent to another, until the first real answer or the deadline. A copy of a change that is never answered
-//! leaves the outcome in doubt, so any server but the first must answer a ping before it is sent one.
-//! [`Progress`] decides when a call is no longer worth another copy, and when it is over.
+//! Every one of these calls is safe to repeat. So if a server fails or stays silent, the call is also
+//! sent to another, until the first real answer or the deadline. Each of these is a *copy* of the call.
+//! If a copy of a write or pin is never answered, the outcome is in doubt. So any server but the first
+//! must answer a ping before it is sent such a copy. [`Progress`] decides when a call is no longer
+//! worth another copy, and when it is over.
 
 use std::time::{Duration, Instant};
 
@@ -43,7 +44,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// The plan for a write of this size. A server may be silent for at least `patience`.
+    /// The plan for a write of this size. Another server is not tried until the first has been silent
+    /// for at least `patience`.
     pub fn write(
         has_times: bool,
         bytes: usize,

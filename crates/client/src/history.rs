@@ -1,8 +1,9 @@
 //! Keeping a client within the one history that it connected to.
 //!
-//! The client remembers a mark of the newest epoch that it has seen, and sends it with every call.
-//! A server whose lineage contradicts the mark refuses the call, and the client ignores that
-//! server's map. See [`shoal_protocol::history`] for what marks and lineages are.
+//! The client sends with every call a *mark* of the newest epoch that it has seen: the epoch, its
+//! history, and the catalog leader that committed it. Each server has the graph's *lineage*, which says
+//! which leader committed each epoch. If the two disagree, the server refuses the call, and the client
+//! ignores what that server says about the cluster. [`shoal_protocol::history`] has the details.
 
 use arc_swap::ArcSwap;
 use shoal_protocol::history::{HistoryId, Mark};

@@ -1,4 +1,8 @@
-//! String ids: finding the id of a name, and giving a new name one. See [`shoal_types::names`].
+//! String ids: finding the integer id of a string (a *name*), and giving a new name an id.
+//!
+//! The names are kept in a *table*, which is a hidden graph whose rows hold them. A name's possible
+//! ids, its *candidates*, are a sequence of hashes of it, and it gets the first that is free. See
+//! [`shoal_types::names`].
 
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,8 +26,8 @@ pub struct Names {
     client: Client,
     /// The client of the graph that the names belong to.
     named: Client,
-    /// An epoch of the graph for which `client` has seen a new enough epoch of the table to find every
-    /// name.
+    /// `client` has seen a new enough epoch of the table to find the name of every node in this epoch
+    /// of the graph.
     covered: AtomicU64,
 }
 
@@ -73,7 +77,7 @@ impl Names {
         self.look_up(search, |ids| ids.contains(&None), deadline, call)
     }
 
-    /// The id of each name. One that has none gets one for good, but that creates no node.
+    /// The id of each name. A name that has no id is given one permanently, but that creates no node.
     pub fn register(&self, names: &[&str], call: &Call) -> Result<Vec<i64>, Error> {
         let (deadline, width) = (self.client.deadline(call), self.table.width as usize);
         if let Some(name) = names.iter().find(|name| name.len() > width) {
@@ -82,7 +86,8 @@ impl Names {
             )));
         }
         let (mut ids, mut open) = (vec![0; names.len()], Vec::from_iter(0..names.len()));
-        // Another writer may take a free id first, so only a later search settles a name.
+        // Another writer may take a free id first. So after claiming an id, search again to see who got
+        // it.
         while !open.is_empty() {
             let sought = Vec::from_iter(open.iter().map(|&at| names[at]));
             let mut claims = HashMap::default();
@@ -134,8 +139,9 @@ impl Names {
 
     /// Reads the table, and reads it again if something is missing that may only be too recent.
     ///
-    /// A name never changes, so any epoch of the table may be believed about those that it has. A name is
-    /// committed before its node, so the catalog's newest epoch of the table has all that the graph needs.
+    /// A name never changes, so a name that is found in any epoch of the table is right. A name is
+    /// committed before its node, so the catalog's newest epoch of the table has all that the graph
+    /// needs.
     fn look_up<T>(
         &self,
         read: impl Fn() -> Result<T, Error>,

@@ -26,7 +26,8 @@ pub struct Options {
     pub min_epoch: Option<Epoch>,
     /// Connecting fails unless the graph has this history: the one that `min_epoch` came from.
     pub history: Option<HistoryId>,
-    /// Another client's [`mark`](crate::Client::mark). Calls fail if its epoch has been lost.
+    /// Another client's [`mark`](crate::Client::mark), which identifies the newest epoch that it had
+    /// seen. Calls fail if a restore has lost that epoch.
     pub mark: Option<Mark>,
     /// If set, a read of the newest epoch fails when its lag would exceed this.
     pub max_lag: Option<Duration>,

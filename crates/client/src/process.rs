@@ -49,8 +49,8 @@ impl<T> Drop for PerProcess<T> {
     }
 }
 
-/// Locks a mutex and ignores poisoning. Use it only for state that stays valid after a panic, such
-/// as hints and pools of idle things.
+/// Locks a mutex and ignores poisoning. Use it only for state that stays valid after a panic, such as
+/// estimates and pools of idle buffers.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

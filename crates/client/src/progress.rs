@@ -12,8 +12,9 @@ use shoal_protocol::limits::MEMORY_FULL;
 use shoal_protocol::{Error, ServerId, majority};
 use tonic::Status;
 
-/// Once a copy is refused, the others have until this long after the call began. A silent server may
-/// never answer, and a caller is better served by an outcome in doubt than by its whole timeout spent.
+/// Once a copy is refused, the others are waited for until this long after the call began. A silent
+/// server may never answer, and it is better to tell the caller soon that the outcome is in doubt than
+/// to use up the whole timeout.
 const WAIT_FOR_CERTAINTY: Duration = Duration::from_millis(2100);
 /// After a late refusal, the other copies still have this long. Gateways that waited for the same
 /// election answer at nearly the same time.
@@ -42,7 +43,8 @@ impl Kind {
     /// Whether this refusal of one copy proves that no other copy has any effect.
     fn is_settled_by(self, refusal: &Error) -> bool {
         match (self, refusal) {
-            // The node may be created a moment later, and the clock may catch up with the write's times.
+            // Another copy may yet succeed: the node may be created a moment later, and the graph's
+            // clock may catch up with times that were too far ahead of it.
             (Self::Write { .. }, Error::UnknownNode { .. }) => false,
             (Self::Write { has_times }, Error::InvalidArgument(_)) => !has_times,
             _ => true,
@@ -69,7 +71,7 @@ pub struct Progress {
     holders: BTreeSet<ServerId>,
     /// The most informative error that a server has sent.
     refusal: Option<Error>,
-    /// When `refusal` arrived, if it is one that a new attempt would get too.
+    /// When `refusal` arrived, if it is one that a new copy would get too.
     refused_at: Option<Instant>,
     /// The last failure on the way to or from a server.
     transport: Option<String>,

@@ -13,15 +13,16 @@ use crate::write_router::rank;
 pub struct Route<'a> {
     process: &'a Process,
     servers: VecDeque<ServerId>,
-    /// Whether the call is a small write, which goes where the process's other small writes go.
+    /// Whether the call is a small write, which goes to the same gateway as the process's other small
+    /// writes.
     is_routed: bool,
-    /// The server that got the latest copy of the call, and when.
+    /// The server that the call was last sent to, and when. Each sending is a *copy* of the call.
     latest: Option<(ServerId, Instant)>,
 }
 
 impl<'a> Route<'a> {
-    /// Starts at `gateway`, and goes on in the order that all writers share. Without a gateway, the order
-    /// is random.
+    /// Starts at `gateway`, and goes on in an order that is the same for all writers, so that they meet
+    /// again at one server if the gateway fails. Without a gateway, the order is random.
     pub fn new(process: &'a Process, map: &ClusterMap, gateway: Option<ServerId>) -> Self {
         let (mut servers, now) = (Vec::from_iter(map.servers.keys().copied()), Instant::now());
         match gateway {

@@ -105,7 +105,7 @@ struct Scan<'a> {
     page_nodes: usize,
     /// How many nodes have been scanned so far, or `None` once all have been.
     scanned: Option<u64>,
-    /// The nodes whose lists may go on past `position`.
+    /// The *open* nodes, whose lists may have more entries than the `position` that have been read.
     open: Vec<Handle>,
     position: u64,
 }

@@ -37,8 +37,8 @@ impl Client {
                 self.cluster.resolve(Some(checked_name("a pin's name", name)?), deadline)?
             }
             At::Epoch(epoch) => {
-                // A replica can confirm that an epoch exists. Only the catalog can say that it does
-                // not.
+                // Replicas may lag, so they can confirm only that an epoch exists. Only the catalog can
+                // say that it does not.
                 let mut newest = probe(Wanted::Newest(Epoch::IMPORT))?;
                 if epoch > newest {
                     newest = self.cluster.resolve(None, deadline)?;

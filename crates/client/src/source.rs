@@ -73,7 +73,8 @@ impl Source {
         Ok(degrees)
     }
 
-    /// The partition that owns each node, and the node's community within that partition.
+    /// The partition that owns each node, and the node's *community*, which is a closely connected
+    /// group of nodes within that partition.
     pub fn community(&self, ids: &[i64], call: &Call) -> Result<Vec<(PartitionId, u32)>, Error> {
         let (epoch, nodes) = self.read(call, |reader, wanted| reader.handles(ids, wanted))?;
         Ok(self.client().communities_of(epoch, nodes))

@@ -1,4 +1,4 @@
-//! Writes.
+//! Sends writes, and reads the bookmarks that writers keep with them.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -23,7 +23,7 @@ thread_local! {
     static BUSY_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
-/// Edges and rows that appear together or not at all. Any part may be empty.
+/// Edges and rows that appear together or not at all. Any of the arrays may be empty.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Write<'a> {
     /// Where each edge starts.
@@ -54,19 +54,21 @@ pub struct Write<'a> {
     pub dst_near: &'a [i64],
     /// Leaves the row of each of `ids` that exists already as it is.
     pub keep_rows: bool,
-    /// Promises that every node that this may create has been [registered](crate::Names::register).
-    /// In a graph with string ids, only such a write can create nodes.
+    /// Promises that the string id of every node that this may create has been
+    /// [registered](crate::Names::register). In a graph with string ids, only such a write can create
+    /// nodes.
     pub ids_have_names: bool,
-    /// Makes the write a sequence of records, by saying how many of the edges come before each row. It
-    /// then stores what the records would if each were written alone. The cluster must use at least
-    /// version [`SEQUENCES`](shoal_protocol::version::SEQUENCES).
+    /// For each row, how many of the write's edges come before it. This puts the edges and rows in one
+    /// order, and the write then has the same effect as if each had been written by itself in that
+    /// order. The cluster must use at least version [`SEQUENCES`](shoal_protocol::version::SEQUENCES).
     pub edges_before: Option<&'a [u32]>,
     /// The idempotency key, which makes the write safe to send again. One is generated if none is
     /// given.
     pub key: Option<&'a str>,
 }
 
-/// A move of a pipeline's bookmark, which says how far it has got. One that does not exist is empty.
+/// A change to a *bookmark*, which is a named value in which a writer records how far it has got in its
+/// input. A bookmark that does not exist counts as empty.
 #[derive(Clone, Copy, Debug)]
 pub struct Bookmark<'a> {
     /// The bookmark's name.
@@ -179,7 +181,8 @@ impl Client {
         };
         let bytes = request.checked_size()?;
         let has_times = !(write.time.is_empty() && write.row_time.is_empty());
-        // The key makes it safe to send the write through a second server while the first has it.
+        // The write may be sent through a second server while the first still has it. The key keeps it
+        // from being committed twice.
         let (process, deadline, sent) =
             (self.cluster.process.get(), self.deadline(call), Instant::now());
         let (planned, overdue) = {
@@ -193,7 +196,8 @@ impl Client {
             .call(deadline, plan, request, async |mut graph, request| graph.write(request).await)
             .map_err(|Failed { error, in_doubt }| match error {
                 Error::WriteInDoubt { .. } | Error::Interrupted => error,
-                // This copy changed nothing, but another may yet be committed.
+                // Every server refuses an invalid write that has no times. After the other refusals
+                // below, an attempt through another server that got no answer may yet be committed.
                 Error::InvalidArgument(_) if !has_times => error,
                 Error::Unavailable { .. }
                 | Error::UnknownNode { .. }
@@ -221,7 +225,7 @@ impl Client {
             epoch: Epoch(reply.epoch),
             position: Position(reply.position),
             clock: reply.clock,
-            // A server of an earlier release leaves the reply's count out.
+            // Count them here, since a server of an earlier release leaves the count out of its reply.
             late: Timed::count_late(write.time.iter().chain(write.row_time), reply.clock),
         })
     }

@@ -1,11 +1,11 @@
 //! Chooses the server that a write is sent to, and how long to wait before sending it to another.
 //!
 //! Small writes that meet at one gateway share their calls to the other servers. So each write goes to
-//! the gateway that the last acknowledgement named. That is only advice: any server takes any write.
+//! the gateway that the last acknowledgement named. That is only a *hint*: any server takes any write.
 //!
 //! When the gateway stops answering, all writes move to one substitute, which every process chooses
-//! alike. If they scattered, each would call every server by itself, and would do so just as the catalog
-//! is holding an election.
+//! alike. If they scattered, each gateway would make its own calls to every server, just when the
+//! catalog may be busy with an election.
 
 use std::time::{Duration, Instant};
 
@@ -32,7 +32,7 @@ pub fn rank(server: ServerId) -> u64 {
     mix(!u64::from(server.0))
 }
 
-/// One process's current gateway, and the recent history that it was chosen by.
+/// One process's current gateway, and the recent events that it was chosen by.
 #[derive(Default)]
 pub struct WriteRouter {
     gateway: Option<ServerId>,
@@ -56,7 +56,8 @@ pub struct Trip {
 }
 
 impl WriteRouter {
-    /// Until an acknowledgement has named a gateway, writes keep together at the first substitute.
+    /// Until an acknowledgement has named a gateway, sends writes to the server that is first in
+    /// [`rank`], so that all processes use the same one.
     pub fn begin(&mut self, map: &ClusterMap) {
         if self.last_acknowledged.is_none() && self.gateway.is_none() {
             self.gateway = map.servers.keys().copied().min_by_key(|&server| rank(server));
@@ -103,8 +104,9 @@ impl WriteRouter {
         if planned.is_none_or(|planned| planned == acknowledged_by) {
             self.usual_wait = (self.usual_wait * 15 + wait) / 16;
         }
-        // During an election every gateway is silent. So if the substitute has not acknowledged
-        // anything either, it may be the server that really failed.
+        // During an election every gateway is silent, so the one that was abandoned may be healthy. If
+        // another server acknowledges a write before the substitute has, take the substitute to be the
+        // one that failed.
         if planned.is_some()
             && std::mem::take(&mut self.is_untried)
             && let Some(substitute) = self.gateway.filter(|&it| it != acknowledged_by)

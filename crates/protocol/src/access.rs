@@ -1,9 +1,9 @@
 //! Access rights, and the tokens with which clients prove them.
 //!
 //! A *token* is a random secret that gives one [`Right`]. It travels only inside TLS: as a bearer
-//! header in gRPC, and in the greeting of a reader. A server is known by its certificate, which
-//! must be for [`SERVER_NAME`] and signed by the cluster's own authority. No host name is in it, so
-//! machines can come and go without new certificates.
+//! header in gRPC, and in the greeting with which a client opens a connection for batches. A server is
+//! known by its certificate, which must be for [`SERVER_NAME`] and signed by the cluster's own
+//! authority. No host name is in it, so machines can come and go without new certificates.
 
 use std::fmt;
 use std::str::FromStr;
@@ -76,7 +76,7 @@ impl fmt::Debug for Token {
     }
 }
 
-/// The ciphers of TLS 1.3, the fastest first: every byte of every batch goes through one.
+/// The ciphers of TLS 1.3. The fastest comes first, since every byte of every batch is encrypted.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, as docs/security.md says")]
 pub fn ciphers() -> Arc<CryptoProvider> {
     let cipher_suites = vec![

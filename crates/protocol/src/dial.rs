@@ -35,8 +35,8 @@ pub const UNDELIVERED: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug)]
 pub struct Dialer {
     credentials: Option<Arc<Credentials>>,
-    /// The addresses that names had when they were last found, so that connections can be made again
-    /// while a name server is silent.
+    /// The addresses that host names had when they were last found, so that connections can be made
+    /// again while a name server is silent.
     names: Names,
     /// The process that `names` belongs to. After a fork its lock may be held for ever.
     process: u32,
@@ -102,7 +102,7 @@ impl Dialer {
         Ok(Self { credentials, ..Self::default() })
     }
 
-    /// The token that a reader greets with.
+    /// The token to send on a connection for batches.
     pub fn token(&self) -> Option<&Token> {
         self.credentials.as_ref()?.token.as_ref()
     }
@@ -112,7 +112,7 @@ impl Dialer {
         self.credentials.is_some()
     }
 
-    /// Starts TLS on a reader's new connection. The dialer must be [secure](Self::is_secure).
+    /// Starts TLS on a new connection for batches. The dialer must be [secure](Self::is_secure).
     pub fn encrypt<S: Read + Write>(&self, socket: S) -> io::Result<TlsStream<S>> {
         let own =
             self.credentials.as_ref().ok_or_else(|| io::Error::other("no authority was given"))?;

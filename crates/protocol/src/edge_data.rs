@@ -1,4 +1,5 @@
-//! The times, attributes and ids of drawn edges, as the end of a chunk's body carries them.
+//! The times, attributes and ids of sampled edges. A reply comes in chunks, and these end the body of
+//! each chunk.
 //!
 //! They are three columns, one after another, with the edges in the order of their neighbors. A column
 //! that the graph does not have takes no room.

@@ -15,7 +15,8 @@ const ITEMS_SENT: usize = 256;
 /// Why a call failed. Messages say what happened and what to do.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// No majority, no epoch new enough, overload, or the deadline passed. This call wrote nothing.
+    /// The call failed for now, and wrote nothing. Too few replicas answered, none had a new enough
+    /// epoch, the servers were overloaded, or the deadline passed.
     #[error("{message}")]
     Unavailable {
         /// The partitions that could not answer, if the fault lies with some.

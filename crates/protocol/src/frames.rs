@@ -1,8 +1,8 @@
 //! The framing under [`reads`](crate::reads).
 //!
-//! A connection opens with a [`greeting`] from the client. After that each side sends
-//! frames: two little-endian lengths, a small *head* in postcard, and a *body* of raw arrays, which
-//! is read where it lies and never parsed into objects.
+//! A connection opens with a [`greeting`] from the client, which is also called the *reader*. After
+//! that each side sends frames: two little-endian lengths, a small *head* in postcard, and a *body* of
+//! raw arrays, which is read where it lies and never parsed into objects.
 
 use std::io::{self, Read};
 
@@ -21,7 +21,7 @@ pub const TLS_PREAMBLE: [u8; 8] = *b"SHOALRD\xff";
 /// The size of the prefix that begins every frame and holds its [`lengths`].
 pub const PREFIX_BYTES: usize = 8;
 const MAX_HEAD_BYTES: usize = 4 << 20;
-/// An empty inbox reads at most this much, which is a frame or so, and fits a core's own cache.
+/// An empty [`Inbox`] reads at most this much. That is about one frame, and fits in a core's own cache.
 const READ_BYTES: usize = 64 << 10;
 
 /// Bytes that are not what the protocol allows. The connection that sent them is closed.

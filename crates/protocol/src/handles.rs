@@ -1,7 +1,7 @@
 //! Encodes handles compactly, for the bodies of [reads](crate::reads).
 //!
 //! Each handle becomes a 32-bit number. That is the handle plus one or, if all the nodes are in one
-//! partition, the row number plus one. A handle that is too wide for 32 bits becomes zero.
+//! partition, the row number plus one. A *wide* handle, which does not fit in 32 bits, becomes zero.
 //!
 //! Every 128 numbers are packed in as many bits as the largest needs, after a byte that says how many.
 //! Any numbers that are left over take four bytes each. The wide handles follow at the end, in full.

@@ -1,8 +1,8 @@
 //! Hedging for a request that any one server can answer, and that is safe to repeat.
 //!
-//! If a server fails or stays silent, the request is also sent to another, until one answers. Clients
-//! do this to find the cluster, and for writes, pins and an operator's commands. Servers do it to fetch
-//! missing writes and to follow the catalog.
+//! If a server fails or stays silent, a *copy* of the request is sent to another, until one answers.
+//! Clients do this to find the cluster, and for writes, pins and an operator's commands. Servers do it
+//! to fetch missing writes and to follow the catalog.
 //!
 //! [`Attempts`] decides when the next copy is due, and does no I/O. [`Hedged`] runs it for the usual case,
 //! where the servers can be listed in advance and each call is a future.
@@ -25,7 +25,7 @@ pub struct Attempts<T> {
     hedge_delay: Duration,
     next_at: Instant,
     pause: Duration,
-    /// How many more failures are followed by the next copy at once.
+    /// How many more failures are followed by the next copy without a pause.
     free_failures: usize,
     sent: usize,
 }
@@ -101,8 +101,8 @@ pub struct Hedged<F> {
 }
 
 impl<F: Future> Hedged<F> {
-    /// The `calls` are started `hedge_delay` apart. When another would be due and none is left, those that
-    /// have not ended are waited for during `grace`.
+    /// The `calls` are started `hedge_delay` apart. Once all have started and the last has had its
+    /// `hedge_delay`, they are waited for during a further `grace`.
     pub fn new(calls: impl IntoIterator<Item = F>, hedge_delay: Duration, grace: Duration) -> Self {
         let unsent = VecDeque::from_iter(calls);
         let attempts = Attempts::among(unsent.len(), hedge_delay, now());
@@ -119,7 +119,8 @@ impl<F: Future> Hedged<F> {
         self.attempts.failed((), now().min(self.attempts.next_at()));
     }
 
-    /// The next answer, or `None` if every call has ended or the grace is over. Dropping this future loses nothing.
+    /// The next answer, or `None` if every call has ended or `grace` has run out. Dropping this future
+    /// loses nothing.
     pub async fn next(&mut self) -> Option<F::Output> {
         loop {
             if !self.unsent.is_empty() && self.attempts.next(now(), |_| Some(())).is_some() {

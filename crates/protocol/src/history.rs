@@ -54,7 +54,8 @@ pub struct Claim {
     pub seen: Mark,
     /// The branch that holds the epoch being read.
     pub branch: BranchId,
-    /// The last branch in the reader's map. A server with another one sends its own map.
+    /// The last branch in the reader's copy of the lineage. A server that has another sends its own
+    /// copy, in the cluster's map.
     pub last: BranchId,
 }
 
@@ -68,7 +69,8 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    /// The lineage of a graph that the leader with this nonce has just imported.
+    /// The lineage of a graph that has just been imported. `nonce` is the random number of the
+    /// catalog's leader.
     pub fn imported(history: HistoryId, nonce: u64) -> Self {
         let branches = vec![(Epoch::IMPORT, BranchId { number: 0, nonce })];
         Self { history, restored: false, branches }
@@ -146,7 +148,7 @@ impl Lineage {
 
     /// What a reader with this lineage, who has seen `seen`, claims when it reads `epoch`.
     pub fn claim(&self, seen: Mark, epoch: Epoch) -> Claim {
-        // The acknowledgement of a write can name a branch before the reader's map has it.
+        // The acknowledgement of a write can name a branch before the reader's lineage has it.
         let ahead = seen.branch.number > self.last().number && seen.epoch <= epoch;
         let branch = if ahead { seen.branch } else { self.mark(epoch).branch };
         Claim { seen, branch, last: self.last() }

@@ -29,7 +29,8 @@ pub use names::Names;
 pub const GRAPH_HEADER: &str = "shoal-graph";
 /// The gRPC header in which a caller may instead give the graph's name. Without either, it is `default`.
 pub const GRAPH_NAME_HEADER: &str = "shoal-graph-name";
-/// The gRPC header in which a caller may give the [`history::Mark`] of the newest epoch it has seen.
+/// The gRPC header in which a caller may give the newest epoch that it has seen, as a
+/// [`history::Mark`]. A server in another history then refuses the call.
 pub const MARK_HEADER: &str = "shoal-mark";
 /// The gRPC header in which a caller may give the server less time than `grpc-timeout` does, in the same
 /// format. gRPC cancels a call at its timeout, so this is how a caller leaves time for an error to come back.

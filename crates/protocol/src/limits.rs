@@ -2,7 +2,7 @@
 
 use crate::Error;
 
-/// Seeds in a batch, or ids in one call for rows or owners.
+/// Seeds in a batch, or ids in one call for rows or for the partitions that own them.
 pub const MAX_IDS: usize = 1 << 24;
 /// Hops in a batch.
 pub const MAX_HOPS: usize = 16;

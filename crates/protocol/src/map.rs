@@ -1,4 +1,4 @@
-//! The map of servers and replicas that a reader needs.
+//! The *map* that a client reads by: the cluster's servers, and where each partition's replicas are.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -25,7 +25,8 @@ impl fmt::Display for ServerId {
 /// to any client that has an older one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
-    /// Rises whenever anything below changes. Zero from a server that has not yet heard the catalog.
+    /// Rises whenever anything below changes. It is zero if the server that sent the map has not yet
+    /// heard from the catalog.
     pub version: u64,
     /// `None` until an import has committed.
     pub schema: Option<Schema>,

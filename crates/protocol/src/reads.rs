@@ -19,8 +19,8 @@ use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 use crate::urgency::{Pace, Urgency, if_sent};
 use crate::{ClusterMap, ServerId, handles};
 
-/// The longest body of a request. It has room for all of a batch's nodes, even if each has a wide
-/// handle and a position.
+/// The longest body of a request. It has room for all of a batch's nodes, even if each has a position
+/// in the client's array and a *wide* handle, which is one that does not fit in 32 bits.
 pub const MAX_REQUEST_BYTES: usize = 16 * MAX_BATCH_NODES;
 /// The longest body of a reply. It has room for all of a batch's edges, even if each leads to a node
 /// with a wide handle.
@@ -49,7 +49,7 @@ pub enum Request {
 pub struct Read {
     /// The graph that the client believes it is reading.
     pub graph: GraphId,
-    /// The version of the client's map. A server with a newer one sends it first.
+    /// The version of the client's map of the cluster. A server with a newer map sends that first.
     pub map_version: u64,
     /// The history that the client believes it is reading.
     pub claim: Claim,
@@ -68,16 +68,18 @@ pub struct Read {
     /// For the client's cache: the answer for each of these partitions begins with the
     /// [`Reply::Changes`] since the given epoch.
     pub changes_since: Vec<(PartitionId, Epoch)>,
-    /// How far behind the client is. It must stay the last field, so that an older release can ignore
-    /// it.
+    /// How far behind the client's trainer is. It must stay the last field, so that an older release
+    /// can ignore it.
     #[serde(deserialize_with = "if_sent")]
     pub urgency: Urgency,
 }
 
-/// The columns of 8-byte numbers that follow a piece's nodes and their places, in this order.
+/// The columns of 8-byte numbers that follow a piece's nodes, in this order. With [`Work::RowsInPlace`]
+/// they come after the nodes' positions in the client's array.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PerNode {
-    /// Each node draws with the seed of its own subgraph, and not with the batch's.
+    /// Each node's neighbors are sampled with the random seed of its own subgraph, and not with the
+    /// batch's.
     pub seeds: bool,
     /// Each node is read as of a time of its own.
     pub times: bool,
@@ -90,7 +92,8 @@ pub struct PerNode {
 /// What a call asks for each node, and so what the body of a chunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Work {
-    /// Turns [unlocated](Handle::unlocated) handles into real ones. An id that is not found stays as it is.
+    /// Looks up ids in the directory. Each is sent as a [placeholder handle](Handle::unlocated), and
+    /// comes back as the node's real handle. An id that is not found comes back as it was sent.
     Locate {
         /// Whether any later epoch will do. Then only the nodes that every such epoch holds are found.
         or_newer: bool,
@@ -98,7 +101,7 @@ pub enum Work {
     /// Samples each node's neighbors. The body is what [`put_drawn`] writes, followed by the [data
     /// of those edges](crate::edge_data) if the graph has any.
     Draw {
-        /// The batch's seed.
+        /// The batch's random seed.
         seed: u64,
         /// This hop's fanout.
         fanout: Fanout,
@@ -107,8 +110,9 @@ pub enum Work {
     Ids,
     /// Each node's id, followed by its row.
     Rows,
-    /// As [`Work::Rows`], through a [`LocalSocket`], with the client's array passed beside the request. Each
-    /// piece's nodes are followed by their places in it, and a chunk holds only their ids.
+    /// As [`Work::Rows`], but the server writes the rows straight into the client's array. The request
+    /// comes through a [`LocalSocket`], with the array's file descriptor. Each piece's nodes are
+    /// followed by their positions in the array, and a chunk holds only their ids.
     RowsInPlace,
     /// Lists a range of the partition's nodes, encoded like a sample of one list with a fanout of
     /// `limit`. The piece has one placeholder node.
@@ -145,7 +149,7 @@ pub enum Work {
 }
 
 impl Work {
-    /// The nodes in every chunk of a piece but the last.
+    /// The number of nodes in every chunk of a piece but the last.
     pub fn chunk_nodes(self, row_bytes: usize) -> usize {
         match self {
             Self::Rows | Self::RowsInPlace => {
@@ -267,7 +271,8 @@ pub fn take_changes(mut body: &[u8]) -> Result<Option<Vec<Handle>>, Malformed> {
     handles::take(&mut body, count as usize, &mut changed).map(|()| Some(changed))
 }
 
-/// Appends the draws from a run of lists: how many from each, then all the neighbors.
+/// Appends what was sampled from several lists: how many neighbors from each, and then all the
+/// neighbors.
 pub fn put_drawn(out: &mut Vec<u8>, fanout: Fanout, counts: &[u32], neighbors: &[Handle]) {
     if u8::try_from(fanout.0).is_ok() {
         out.extend(counts.iter().map(|&count| count as u8));

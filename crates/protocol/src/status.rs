@@ -75,7 +75,8 @@ pub struct CatalogStatus {
     pub leader: Option<ServerId>,
     /// The servers that are members of the group.
     pub members: Vec<ServerId>,
-    /// Whether a majority answered just now. If not, the rest is as of `lag` ago.
+    /// Whether a majority of the members answered just now. If not, the rest of the status may be as
+    /// old as the cluster's `lag`.
     pub majority: bool,
 }
 
@@ -122,7 +123,8 @@ pub struct ServerStatus {
 pub struct DaysLeft {
     /// The days until its replicas no longer fit in memory, and reads slow down.
     pub memory: Option<f64>,
-    /// The days until its disk is down to its reserve, and it refuses writes.
+    /// The days until its disk has only the free space left that it keeps in reserve, and it refuses
+    /// writes.
     pub disk: Option<f64>,
 }
 

@@ -2,7 +2,8 @@
 //!
 //! A synchronous job runs at the pace of its slowest trainer. So every call says how [urgent](Urgency)
 //! its batch is, and a server divides its link among the calls accordingly. A server also passes on the
-//! [pace of the trainers on its own host](HostPace), so that others can spare a host that is behind.
+//! [pace of the trainers on its own host](HostPace), which is the time that their batches take for each
+//! node. Other clients then send fewer calls to a host that is behind.
 //!
 //! No result depends on a hint. Hints come last in a frame's head, where a release that does not know
 //! them ignores them, and they have defaults for when such a release leaves them out.
@@ -11,9 +12,9 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-/// The total send buffer that a server's calls share, which Linux doubles. It is enough to fill a link
-/// within a data center. Without a limit, TCP puts megabytes in flight for each reader, and on a full
-/// link writes and heartbeats queue behind them.
+/// The total size of the socket send buffers of a server's calls, before Linux doubles it. It is enough
+/// to fill a link within a data center. Without a limit, TCP puts megabytes in flight for each reader,
+/// and on a full link writes and heartbeats queue behind them.
 const SHARED_SEND_BYTES: usize = 2 << 20;
 /// However low its weight, a call's send buffer is at least twice an equal share of the total, kept
 /// within these bounds. With less, it would be so slow that its client would ask another replica.
@@ -28,7 +29,7 @@ const AGES: (Duration, Duration) = (Duration::from_millis(10), Duration::from_se
 /// The pace of a client that has yet to get a batch.
 const ORDINARY_PACE: Pace = Pace(1000);
 
-/// A host's pace follows that of its trainers with this delay.
+/// The time constant of the moving average that is a host's pace.
 const HOST_PACE_DELAY: Duration = Duration::from_secs(1);
 
 /// The nanoseconds that a client's recent large batches took, for each of their nodes.

@@ -29,8 +29,9 @@ const SUPPORTED: Versions = Versions { oldest: 8, newest: 9 };
 /// nodes, or one of its nodes has been dropped as idle. In earlier versions the catalog refuses such a
 /// write.
 pub const SETTLED_RACES: u8 = 9;
-/// From this version on, every server understands a write that is a *sequence*. Such a write says how
-/// its rows and edges are interleaved, and stores what they would if each were written alone.
+/// From this version on, every server understands a write that is a *sequence*. Such a write puts its
+/// rows and edges in one order, and has the same effect as if each had been written by itself in that
+/// order.
 pub const SEQUENCES: u8 = 9;
 /// A server that supports this version can send 8-bit rows. No file or catalog entry changes for them,
 /// so it need not wait until the cluster uses this version.

@@ -6,8 +6,8 @@ pub struct Config {
     /// The address at which the other members reach this server. The group knows its members' places
     /// (*seats*) by these addresses.
     pub address: String,
-    /// The addresses of the first members, the same set on every founder. A server that is not
-    /// among them waits until it is added.
+    /// The addresses of the group's first members (its *founders*), which must be the same set on each
+    /// of them. A server that is not among them waits until it is added.
     pub founders: Vec<String>,
     /// A snapshot is taken, and most of the log before it dropped, after this many entries.
     pub snapshot_every_entries: u64,

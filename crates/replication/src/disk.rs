@@ -1,7 +1,7 @@
 //! The disk as the group sees it: a few named files, each replaced whole or appended to.
 //!
-//! Every write is durable when it returns, so there is no separate sync to forget. A simulation
-//! replaces the whole of it.
+//! Every write is durable when it returns, so there is no separate sync to forget. A simulation can
+//! supply its own disk.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
@@ -26,8 +26,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Adds to the end of an existing file, durably.
     fn append(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>>;
 
-    /// A number that stays the same for this disk and, as far as can be arranged, differs for a
-    /// copy of it. A member that knows it runs on a copy is not relied on until it has caught up.
+    /// A number that stays the same for this disk and, as far as can be arranged, differs for a copy of
+    /// it. A copy may be out of date, so a member that knows it runs on one is not relied on until it
+    /// has caught up.
     fn disk_id(&self) -> u64;
 }
 

@@ -16,7 +16,7 @@ pub enum Error {
         /// The address of the member believed to lead.
         leader: Option<String>,
     },
-    /// Nothing was proposed, because this server takes no part yet. Ask another member.
+    /// Nothing was proposed, because this server takes no part in the group yet. Ask another member.
     #[error("{0}")]
     Waiting(Waiting),
     /// No majority confirmed it in time. A proposal may still take effect.

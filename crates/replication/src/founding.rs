@@ -1,10 +1,14 @@
 //! Creates the group, exactly once.
 //!
-//! Each founder with an empty disk stores a random member id, and asks the other founders for theirs.
-//! The one with the lowest address writes the charter, but only when *every* founder has answered that
-//! it knows of no group. A majority would not be enough, because a founder with a wiped disk and one
-//! that never started could form that majority. A founder that learns of a charter stores it, and so never
-//! founds a group again. If its id is not in the charter, it has lost its disk, and waits to be admitted.
+//! The *founders* are the servers that are configured as its first members. Each founder with an empty
+//! disk stores a random member id, and asks the other founders for theirs. The one with the lowest
+//! address then writes the *charter*, which is the group's id and those first members.
+//!
+//! It does so only when *every* founder has answered that it knows of no group. A majority would not be
+//! enough: a founder with a wiped disk and one that never started could form a majority, and found a
+//! second group. A founder that learns of a charter stores it, and so never founds a group again. If
+//! its id is not in the charter, it has lost its disk, and waits for the leader to add it as a new
+//! member.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,8 +53,8 @@ pub async fn found(member: &Member) {
     member.store.note([Record::Identity(Identity { member: id, charter: None, disk_id })]);
     make_durable(member).await;
 
-    // A lone founder has nobody to ask whether its group exists already. It waits a little, since any
-    // other member would call it.
+    // A lone founder has nobody to ask whether its group exists already. So it waits a little: if the
+    // group does exist, another member will call it.
     if founders(member).len() == 1 {
         sleep(LISTENING).await;
     }

@@ -6,7 +6,8 @@ use crate::store::Record;
 use crate::store::format::{self, Head};
 use crate::wire::{self, Request, Response};
 
-/// Decodes `input` as it is, and again under right checksums.
+/// Runs the decoders on `input`. It is given valid checksums, so that the code behind their checks is
+/// reached.
 pub fn decode(input: &[u8]) {
     let message = [input, &xxh3_64(input).to_le_bytes()].concat();
     drop((wire::decode::<Request>(&message), wire::decode::<Response>(&message)));

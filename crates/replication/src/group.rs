@@ -26,9 +26,9 @@ pub struct Applied {
     pub reply: Bytes,
 }
 
-/// One server's end of the group. Cheap to clone; it stops when the last clone is dropped.
+/// One server's end of the group. It is cheap to clone, and stops when the last clone is dropped.
 ///
-/// Proposals, reads and changes of seats are for the leader, and none waits for ever.
+/// Only the leader accepts proposals, reads and changes of seats. None of those waits for ever.
 #[derive(Clone)]
 pub struct Group {
     member: Arc<Member>,
@@ -87,14 +87,16 @@ impl Group {
     }
 
     /// The term and index of the last entry in this server's log, or `None` if the log has only the
-    /// founding entry. Of two logs, the one with the greater pair is the more complete.
+    /// first entry, with which the group was created. Of two logs, the one with the greater pair is the
+    /// more complete.
     pub fn last_entry(&self) -> Option<(u64, LogIndex)> {
         let last = self.member.store.contents().last_log_id().filter(|last| last.index > 0)?;
         Some((last.leader_id.term, LogIndex(last.index)))
     }
 
-    /// Whether every member has started on a copy of its disk, and no command has been proposed
-    /// since. The copies may lack committed commands, so the leader's next command should say so.
+    /// Whether every member has started on a copy of its disk, and no command has been proposed since.
+    /// The copies may lack committed commands, so the leader's next command should record that they may
+    /// have been lost.
     pub fn was_put_back(&self) -> bool {
         let required_log = self.member.memory.lock().put_back_to;
         let contents = self.member.store.contents();
@@ -110,8 +112,9 @@ impl Group {
         self.member.status.subscribe()
     }
 
-    /// Sends the log to the server at `address`, without a vote. It does nothing to one that has a
-    /// seat. Like the other changes of seats, it can be repeated after any error.
+    /// Makes the server at `address` a *learner*, which receives the log but has no vote. It does
+    /// nothing to a server that has a seat. Like the other changes of seats, it can be repeated after
+    /// any error.
     pub async fn add_learner(&self, address: &str) -> Result<(), Error> {
         MembershipChange::begin(&self.member).await?.add_learner(address).await.map(drop)
     }

@@ -90,15 +90,17 @@ async fn serve(member: &Arc<Member>, envelope: Envelope, call: Call) -> Result<R
         Call::Ping => Ok(Reply::Present),
     };
     let reply = reply.map_err(|error| error.to_string())?;
-    // Read the token only after the reply has been made. If the token changes later, the state that
-    // this member then sends already reflects this reply.
+    // Every reply carries a *token*, a random number that this member changes to warn the caller that a
+    // restarted member may have forgotten its own replies (see `token`). Read it only after the reply
+    // has been made. Then, if a restarted member has it changed later, the state that this member tells
+    // that one already reflects this reply.
     let fresh = Token(member.random());
     let token = *member.memory.lock().tokens.entry(envelope.from).or_insert(fresh);
     Ok(Response::Raft { token, reply })
 }
 
 /// A restarted member may have lost entries. Until it has caught up, it votes as if it held the longest
-/// log that the others told it of.
+/// log that the others told it of, which is its *required log*.
 fn check_required_log(member: &Member, request: &VoteRequest<Types>) -> Result<(), String> {
     let memory = member.memory.lock();
     if !memory.caught_up && request.last_log_id < memory.required_log {

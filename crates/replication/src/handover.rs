@@ -2,8 +2,9 @@
 //!
 //! In Raft the leader stops proposing, and its successor starts an election as soon as it has the whole
 //! log. This module adds two things. A successor that has not caught up since its own restart declines.
-//! And the successor pings each voter first, because it skips the pre-vote from which a candidate
-//! usually learns the voters' [tokens](crate::token).
+//! And the successor pings each voter first. A vote counts only if the candidate already knew the
+//! voter's [token](crate::token), a random number that changes after a restart. A candidate usually
+//! learns it from the pre-vote, which a successor skips.
 
 use futures::future::join_all;
 use openraft::RaftNetworkFactory;

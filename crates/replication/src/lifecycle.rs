@@ -1,4 +1,4 @@
-//! What one server does in the group: it reads its disk, founds or rejoins the group, and runs Raft.
+//! What one server does in the group: it reads its disk, creates or rejoins the group, and runs Raft.
 //!
 //! When the disk fails, or a leader has lost its majority, Raft is stopped and started again within
 //! the same process. At any time a leader may *admit* a server that has no seat. The server then takes a
@@ -183,8 +183,9 @@ fn track_catch_up(member: &Member, raft: &Raft, metrics: &Metrics) {
     if !caught_up && is_seated && metrics.last_applied >= required_log.max(*seats.log_id()) {
         member.memory.lock().caught_up = true;
     }
-    // If every member runs on a copy of its disk, each must go on reporting that until a leader has
-    // been elected. Otherwise the slower ones would see too few trusted disks, and wait for a restore.
+    // If every member runs on a copy of its disk, each must go on saying that it does until a leader
+    // has been elected. Otherwise a slower member would find that most disks are copies but not all,
+    // and would wait for a restore.
     if caught_up && metrics.last_applied > put_back_to {
         let disk_id = member.store.disk_id();
         let is_copy = |identity: &&Identity| identity.disk_id != disk_id;
@@ -209,8 +210,8 @@ async fn watch_seat(member: &Member) {
     }
 }
 
-/// Whether this server may take a new member id. If it has one already, it gives that up only when a
-/// committed membership shows that the group no longer has it.
+/// Whether this server may take a new member id. If it has one already, it gives that up only when the
+/// leader's committed list of members no longer has that id.
 pub fn may_join(member: &Member, admission: &Admission) -> Result<(), String> {
     let contents = member.store.contents();
     let in_other_group = contents.charter().is_some_and(|charter| *charter != admission.charter);

@@ -44,17 +44,21 @@ pub struct Member {
 pub struct Memory {
     /// The disk has been read, so there is something to tell the others.
     pub loaded: bool,
-    /// The end of the longest log that this member may once have held. `None` until it has found out.
+    /// The end of the *required log*, which is the longest log that this member may have held before it
+    /// restarted. `None` until it has found that out from the others.
     pub required_log: Option<LogId>,
     /// Equal to `required_log` if every voter was running on a copy of its disk when this member
     /// started, and otherwise `None`.
     pub put_back_to: Option<LogId>,
-    /// Its state machine has reached the required log.
+    /// Whether its state machine has applied all of the required log.
     pub caught_up: bool,
     pub raft: Option<Raft>,
-    /// The [token](crate::token) that this member puts in its replies to each other member.
+    /// The [token](crate::token) that this member puts in its replies to each other member. It is a
+    /// random number, and a change of it warns that some member has restarted and may have forgotten
+    /// its replies.
     pub tokens: BTreeMap<MemberId, Token>,
-    /// The last token seen from each peer.
+    /// The last token seen from each peer, with this member's vote and log length when it first saw
+    /// that token.
     pub first_seen: BTreeMap<MemberId, (Token, FirstSeen<Option<Ballot>>)>,
     /// Members whose address is now answered by a server with another member id, as after a lost disk.
     pub replaced: BTreeSet<MemberId>,
@@ -110,7 +114,7 @@ impl Member {
         })
     }
 
-    /// What this server tells a starting member, if it is a member itself.
+    /// What this server tells a starting member about its own vote and log, if it is a member itself.
     pub fn state(&self) -> Option<MemberState> {
         let contents = self.store.contents();
         let identity = contents.identity.as_ref()?;

@@ -1,4 +1,8 @@
 //! Raft's calls to other members, with the checks that decide whether an answer may be counted.
+//!
+//! A member that restarts on an old disk may have forgotten a vote or an acknowledgement that it gave.
+//! So every reply carries a [*token*](crate::token), a random number that changes after a restart.
+//! Replies with a new token count only once no forgotten reply can still help to make a majority.
 
 use std::io;
 use std::sync::Arc;
@@ -52,7 +56,7 @@ fn failure(why: impl Into<String>) -> Failure {
 }
 
 impl Peer {
-    /// Returns the reply, and when its token was first seen.
+    /// Returns the reply, and this member's vote and log length when it first saw the reply's token.
     async fn call(&self, call: Call) -> Result<(Reply, FirstSeen<Option<Ballot>>), Failure> {
         let Peers { member, group, own_id } = &self.from;
         let is_heartbeat = matches!(&call, Call::Append(append) if append.entries.is_empty());
@@ -121,7 +125,8 @@ impl Peer {
             }
             match answer? {
                 (Reply::PieceTaken, _) if !is_last => {}
-                // A snapshot holds only committed entries, so its token does not matter.
+                // A snapshot holds only committed entries, so this reply decides nothing, and its token
+                // does not matter.
                 (Reply::SnapshotInstalled(vote), _) => return Ok(vote),
                 _ => break,
             }
@@ -166,7 +171,7 @@ impl RaftNetworkV2<Types> for Peer {
     }
 
     /// Asks whether a member would vote. The reply also gives the candidate that member's token, which
-    /// it must know before the real vote begins.
+    /// it must have seen before the election begins for that member's vote to count.
     async fn pre_vote(
         &mut self,
         request: VoteRequest<Types>,

@@ -13,8 +13,8 @@ pub const MAX_COMMAND_BYTES: usize = 2 << 20;
 /// No request or response is larger than this. Snapshots travel in pieces.
 pub const MAX_MESSAGE_BYTES: usize = 3 << 20;
 
-/// The place of an entry in the group's log. The group's own entries take places too, so the
-/// indexes that a [`StateMachine`] sees rise but have gaps.
+/// The position of an entry in the group's log. Raft's own entries, such as changes of members, have
+/// positions too, so the indexes that a [`StateMachine`] sees rise but have gaps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LogIndex(pub u64);
 
@@ -28,8 +28,8 @@ impl fmt::Display for LogIndex {
 /// rebuilds it at every start.
 ///
 /// It only ever sees committed commands, in order, but after a start it is behind until
-/// [`Standing::is_serving`](crate::Standing::is_serving). To read it, share its contents through a
-/// lock or a watch channel.
+/// [`Role::is_serving`](crate::Role::is_serving) is true. To read it, share its contents through a lock
+/// or a watch channel.
 pub trait StateMachine: Send + Sync + 'static {
     /// Applies one command and returns the reply for whoever proposed it. It must be a pure
     /// function of the state and the command.
@@ -38,7 +38,7 @@ pub trait StateMachine: Send + Sync + 'static {
     /// [halts](crate::Group::halt), and reports the error.
     fn apply(&mut self, index: LogIndex, command: &[u8]) -> io::Result<Bytes>;
 
-    /// The whole state as of the last command applied, in one part or more.
+    /// The whole state as of the last command applied, as one or more buffers, called its *parts*.
     ///
     /// The first part is written to disk every time. Each other part has a file of its own, which is
     /// not written again while later snapshots return the same buffer. So a large state that grows

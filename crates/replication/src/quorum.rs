@@ -1,14 +1,15 @@
 //! How many other members a starting member must hear from.
 //!
-//! A restart on an old disk looks like any other restart. So each start assumes that this member
-//! helped a majority to decide something, and has forgotten it. To find out, it must hear from another
-//! member of that majority, whichever majority it was. That is certain once the voters that it has
-//! *not* heard from, together with itself, are too few to be a majority. So it needs both of the
-//! other two, or three of the other four.
+//! A restart on an old disk looks like any other restart. So each start assumes that this member helped
+//! a majority to decide something, and has forgotten it. To find out, it must hear from another member
+//! of that majority, whichever majority it was. That is certain once the voters that it has *not* heard
+//! from, together with itself, are too few to be a majority. So in a group of three it needs both of
+//! the others, and in a group of five three of the other four.
 //!
-//! A member that is itself starting counts, or else a cold start could never finish. A member that is
-//! known to have lost its state does not count. Once every address has answered there is nobody left to
-//! wait for, and `rejoin` decides whether what was heard is enough.
+//! The answer of a member that is itself starting counts, or else a group whose members all restart
+//! together could never go on. A member that is known to have lost its state does not count. Once every
+//! address has answered there is nobody left to wait for, and `rejoin` decides whether what was heard
+//! is enough.
 
 /// What a starting member heard from another voter's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -31,7 +32,8 @@ pub fn needed_for_a_start(voters: usize) -> usize {
     (1..voters).find(is_enough).unwrap_or(voters)
 }
 
-/// Whether a starting member may go on, given what it heard from each *other* voter of one configuration.
+/// Whether a starting member may go on, given what it heard from each *other* voter in one set of
+/// voters. During a change of members there are two such sets.
 pub fn heard_enough(is_voter: bool, others: &[Heard]) -> bool {
     let own = usize::from(is_voter);
     let majority = (others.len() + own) / 2 + 1;

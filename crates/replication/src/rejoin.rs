@@ -1,8 +1,10 @@
 //! How a starting member finds out what it may have forgotten.
 //!
-//! It asks the others twice. The first round finds the newest membership, and which members answer.
-//! The second round makes those members change their [tokens](crate::token) for everyone else, and
-//! collects their votes and the ends of their logs. It counts only if none of them restarted in between.
+//! It asks the others twice. The first round finds the newest membership, and which members answer. The
+//! second round collects those members' votes and the ends of their logs. It also makes them change the
+//! [*tokens*](crate::token) in their replies to every member that did not answer. A new token warns
+//! such a member not to count on a reply that this one gave before its restart. The result is used only
+//! if none of those who answered restarted between the two rounds.
 //!
 //! The member takes the highest vote that it heard as its own, and the longest log as its *required
 //! log*. It votes for no candidate whose log is shorter than that, and does not run for election until
@@ -131,7 +133,8 @@ impl Survey {
         self.members().filter(|other| membership.voter_ids().any(|id| id == other.member))
     }
 
-    /// A learner's log does not count: what it alone holds is not committed, and it cannot lead.
+    /// The end of the longest log among the voters. A learner's log does not count: what it alone holds
+    /// is not committed, and it cannot lead.
     fn required_log(&self) -> Option<LogId> {
         let logs = self.voters().map(|voter| voter.last_log_id);
         logs.fold(Some(self.own.charter.first_entry().log_id), Option::max)
@@ -160,8 +163,8 @@ impl Survey {
             }
             let forgetful = answers.iter().filter(|answer| **answer == Heard::Forgetful).count()
                 + usize::from(self.own.is_copy && voters.contains(&own));
-            // While the group is being founded, the other founders may not know of it yet. That does
-            // not mean that they have lost their disks.
+            // While the group is being created, its other first members may not know of it yet. That
+            // does not mean that they have lost their disks.
             let has_begun = self.best().last_log_id.is_some_and(|last| last.index > 0);
             if 2 * forgetful > voters.len() && has_begun && !self.all_are_copies() {
                 return Err(Waiting::Restore);
@@ -170,7 +173,8 @@ impl Survey {
         Ok(())
     }
 
-    /// Whether every voter runs on a copy of its disk: the whole group was moved or put back.
+    /// Whether every voter runs on a copy of its disk, as when the whole group was moved or restored
+    /// from a backup.
     fn all_are_copies(&self) -> bool {
         let copies = self.voters().filter(|voter| voter.is_copy);
         copies.count() == self.best().membership.voter_ids().count()

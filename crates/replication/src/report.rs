@@ -13,7 +13,7 @@ use crate::{LogIndex, Role, Seat, Status, Waiting};
 /// A member that lacks no more entries than this is keeping up.
 const MAX_LAG_ENTRIES: u64 = 256;
 
-/// Says why this server takes no part.
+/// Publishes that this server takes no part in the group, and why.
 pub fn wait_because(member: &Member, why: Waiting) {
     let membership = member.store.contents().membership();
     let mut status = member.status.borrow().clone();
@@ -33,7 +33,7 @@ pub async fn make_durable(member: &Member) {
     }
 }
 
-/// Says that Raft is about to stop.
+/// Publishes that this server no longer leads or knows a leader, since Raft is about to stop.
 pub fn stopped_leading(member: &Member) {
     let mut status = member.status.borrow().clone();
     if status.role == Role::Leader {
@@ -43,7 +43,7 @@ pub fn stopped_leading(member: &Member) {
     publish(member, status);
 }
 
-/// Says what Raft is doing.
+/// Publishes the status that follows from Raft's metrics.
 pub fn running(member: &Member, metrics: &Metrics) {
     // Raft's first metrics are blank, and would be mistaken for this member having been removed.
     if metrics.membership_config.log_id().is_none() {
@@ -93,7 +93,8 @@ pub fn is_keeping_up(metrics: &Metrics, id: MemberId) -> bool {
     id == metrics.id || (is_answering(metrics, id) && holds_enough)
 }
 
-/// While a seat passes from a lost disk to a new one, two members share its address.
+/// Lists the seats, one for each address. While a seat passes from a lost disk to a new one, two
+/// members share its address, and they are shown as one.
 fn seats(membership: &Membership, keeping_up: impl Fn(MemberId) -> Option<bool>) -> Vec<Seat> {
     let mut seats = BTreeMap::new();
     for (id, node) in membership.nodes() {

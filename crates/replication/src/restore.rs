@@ -49,7 +49,8 @@ pub fn stand_alone(store: &Store, member: MemberId, address: &str) {
     append(store, Some(ballot), EntryPayload::Membership(alone.into()));
 }
 
-/// Appends an entry under `ballot`, or else under that of the last entry.
+/// Appends an entry under `ballot`, which is a term and its leader. Without one, it uses that of the
+/// last entry.
 fn append(
     store: &Store,
     ballot: Option<Ballot>,

@@ -2,8 +2,9 @@
 //!
 //! Two members may run in the same term, and openraft ranks them by *ballot*, which is the term and the
 //! candidate's id. If the one with the lower ballot wins, it steps down as soon as it hears of the
-//! higher. Its followers then refuse every other candidate until its lease has ended, so the group
-//! would have no leader for most of a second. They do not refuse the deposed leader itself.
+//! higher. Its followers have just heard from a leader, and for a while after that they refuse every
+//! other candidate. So the group would have no leader for most of a second. Those followers do not
+//! refuse the deposed leader itself.
 //!
 //! So that member runs again, without waiting for a timeout. It first asks the others, because it would
 //! disturb a rival that has won or still can. Safety does not depend on any of this.

@@ -1,9 +1,10 @@
-//! The leader's changes to who sits in the group.
+//! The leader's changes to the group's members.
 //!
-//! A newcomer takes a new identity, follows as a learner, and gets its vote once it has caught up.
-//! Every change of voters goes through a joint configuration, which `rejoin` relies on. Each step
-//! can be repeated, and a new leader finishes what an old one began. The leader also does this by
-//! itself for a seat whose server has lost its disk.
+//! A newcomer takes a new member id, receives the log as a *learner*, and gets its vote once it has
+//! caught up. Every change of voters goes through Raft's *joint configuration*, in which decisions need
+//! a majority of both the old and the new voters. `rejoin` relies on that. Each step can be repeated,
+//! and a new leader finishes what an old one began. If a member's server comes back without its disk,
+//! the leader adds it again as a newcomer, without being asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -52,7 +52,8 @@ impl Role {
 /// Why a server takes no part in the group. It displays as a sentence for an operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Waiting {
-    /// It has no seat, which is normal for a server that is neither a founder nor was added.
+    /// It has no seat. That is normal for a server that has not been added, and is not one of the
+    /// *founders*, the group's first members.
     #[error("this server holds no seat in the group")]
     NoSeat,
     /// The group does not exist yet, as far as this founder can tell.
@@ -81,7 +82,8 @@ pub enum Waiting {
          acknowledged writes may be lost: start every server, then run `shoal restore`"
     )]
     Restore,
-    /// Its disk was empty or unreadable, so it is a new member and only a leader can seat it.
+    /// Its disk was empty or unreadable, so it is a new member, and must wait for a leader to give it a
+    /// seat.
     #[error(
         "this server lost its disk and waits for a leader to seat it again, which needs a majority \
          of the members with their disks; if those are gone for good, run `shoal restore`"

@@ -1,8 +1,9 @@
 //! Every timeout of the protocol, kept together because they depend on each other.
 //!
 //! Safety depends on none of them. A follower runs for election 0.8 to 1 s after it last heard from its
-//! leader (a lease of `ELECTION_MAX`, then a timeout), and only if a majority has not heard from the
-//! leader either. So a busy machine can miss seven heartbeats in a row without causing an election.
+//! leader (it trusts the leader for `ELECTION_MAX`, and then waits for a random timeout), and only if a
+//! majority has not heard from the leader either. So a busy machine can miss seven heartbeats in a row
+//! without causing an election.
 
 use std::time::Duration;
 
@@ -36,11 +37,13 @@ pub fn election(write: Duration) -> Duration {
     (3 * write).min(ms(5000))
 }
 
-/// How long a leader that is stopping waits for its successor, and the successor for a silent voter.
+/// How long a leader that is stopping waits for its successor to take over. `PING` is how long the
+/// successor waits to hear from the voters before it runs for election.
 pub const HANDOVER: Duration = ms(1000);
 pub const PING: Duration = ms(50);
 
-/// How long a leader that a rival has deposed waits to hear whom the others follow.
+/// How long a leader that another candidate of the same term has deposed waits to hear whom the others
+/// follow.
 pub const CANVASS: Duration = ms(150);
 
 /// The pause between attempts at whatever a member is waiting for.
@@ -52,8 +55,8 @@ pub const SLOW_RETRY: Duration = ms(1000);
 /// A member without a leader for this long asks the others whether it has missed something.
 pub const LEADERLESS: Duration = ms(2500);
 
-/// How long a lone founder waits for a call before it creates a group. If its group exists already, the
-/// other members start an election within that time.
+/// How long a server that is configured as the only first member waits for a call before it creates a
+/// group. If its group exists already, the other members start an election within that time.
 pub const LISTENING: Duration = ms(1500);
 
 /// How long a proposal or a read may take before its outcome is called unknown.

@@ -5,11 +5,13 @@
 //! who do not have the entry yet. One of them then receives it, and the leader counts three copies
 //! where only two exist. The same can happen to a vote.
 //!
-//! So every reply carries a *token*, a random number that the replying member keeps for each caller.
-//! A member changes all its tokens when it restarts. When a starting member asks it for its state, it
-//! also changes the tokens of every caller that the starting member could not reach. A caller that sees
-//! a new token may be holding a forgotten reply. It therefore counts no reply with that token until
-//! everything that it sent before is committed, or replaced by a newer ballot.
+//! So every reply carries a *token*, a random number that the replying member keeps for each caller. A
+//! member changes all its tokens when it restarts. When a starting member asks it for its state, it
+//! also changes the tokens of every caller that the starting member could not reach.
+//!
+//! A caller that sees a new token may be holding a reply that its sender has forgotten. It therefore
+//! counts no reply with that token until the entries that it had then are committed, or it has a higher
+//! *ballot* than it knew then. A ballot is a Raft term and its candidate.
 
 /// The random number that a member keeps for one caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]

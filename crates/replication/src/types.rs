@@ -35,7 +35,7 @@ impl fmt::Display for MemberId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupId(pub u64);
 
-/// What a group was founded with. Every member keeps a copy.
+/// What a group was created with: its id and its first members. Every member keeps a copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
     pub group: GroupId,
@@ -63,14 +63,15 @@ impl fmt::Display for Command {
     }
 }
 
-/// Tokio, with election timeouts drawn from a seed.
+/// Tokio, with election timeouts drawn from a random seed, so that a simulation can be repeated.
 pub type Runtime = DeterministicRng<TokioRuntime>;
 
 openraft::declare_raft_types!(
     pub Types: D = Command, R = Bytes, NodeId = MemberId, AsyncRuntime = Runtime
 );
 
-/// A term and its candidate. Ballots are totally ordered, so votes cannot split.
+/// A Raft term and its candidate. Ballots are totally ordered, even within a term, so an election
+/// cannot end in a tie.
 pub type Ballot = alias::LeaderIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;

@@ -22,9 +22,11 @@ const VERSION: u8 = 1;
 pub enum Request {
     /// Asks whoever is at an address what it knows.
     Hello,
-    /// As `Hello`, but the receiver first changes its tokens for all callers except these members.
+    /// As `Hello`, but the receiver first changes the [tokens](crate::token) in its replies to all
+    /// callers except these members. That warns those callers that a member has restarted, and may have
+    /// forgotten its replies.
     Recover { group: GroupId, heard: BTreeSet<MemberId> },
-    /// Asks a server without a seat to take a new identity, for which the leader will make one.
+    /// Asks a server without a seat to take a new member id. The leader then gives that id a seat.
     Admit(Admission),
     /// Raft's own traffic.
     Raft { envelope: Envelope, call: Call },
@@ -33,7 +35,8 @@ pub enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Admission {
     pub charter: Charter,
-    /// Committed, so a member that is not in it never will be again.
+    /// The group's members. This list is committed, so a member id that is not in it never will be
+    /// again.
     pub membership: StoredMembership,
 }
 
@@ -69,7 +72,8 @@ pub struct SnapshotPiece {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Response {
-    /// A founder that knows of no group, and has stored this identity.
+    /// A server that is to be one of the group's first members (its *founders*). It knows of no group,
+    /// and has stored this member id.
     Founder { member: MemberId, founders: BTreeSet<String> },
     /// A member of some group.
     Member(Box<MemberState>),

@@ -38,7 +38,7 @@ pub struct Call {
     pub server: ServerId,
     pub asks: Vec<Ask>,
     pub sent: Instant,
-    /// The bytes that this call counts against the limit on replies in flight.
+    /// The bytes that this call counts against the round's limit on reply bytes in flight.
     pub window_bytes: usize,
     /// Whether the call has been hedged: other replicas have been asked for its pieces, though it may
     /// still finish first.
@@ -85,8 +85,8 @@ impl Call {
         idle - self.began
     }
 
-    /// Whether the call has not been hedged and has received all its chunks. Only the report that ends
-    /// every reply is then still to come.
+    /// Whether the call has not been hedged and has received all its chunks. All that is still to come
+    /// is then the *report* that ends every reply, in which the server says which epochs it holds.
     pub fn is_ending(&self) -> bool {
         !self.late && self.received_bytes > 0 && !self.asks.iter().any(Ask::expects_chunks)
     }

@@ -4,11 +4,12 @@
 //! only when a majority of the replicas of every partition that it touched are witnesses. Only answers
 //! to this read's own calls count, so the majority was reachable while the read ran.
 //!
-//! Every server also reports its *start epoch*: the newest epoch when it started or last opened a
-//! replica. A server that comes back may bring committed writes that the other replicas still lack, and
-//! counting it towards a majority for an older epoch would hide them. So it is a *steady* witness only
-//! for epochs from its start epoch on. If a server restarts during a read, what it said before still
-//! counts, just as it would if the read had not called it again.
+//! Every reply ends with a *report* of the epochs that the server holds. It also gives the server's
+//! *start epoch*: the newest epoch when it started or last opened a replica. A server that comes back
+//! may bring committed writes that the other replicas still lack, and counting it towards a majority
+//! for an older epoch would hide them. So it is a *steady* witness only for epochs from its start epoch
+//! on. If a server restarts during a read, what it said before still counts, just as it would if the
+//! read had not called it again.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
@@ -46,11 +47,11 @@ struct Offer {
     lag: Lag,
 }
 
-/// Which replicas may make up a majority.
+/// Which witnesses may make up a majority.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Witnesses {
     Any,
-    /// Only those that have not restarted since the epoch.
+    /// Only steady ones, which have not restarted or opened a replica since the epoch.
     Steady,
 }
 

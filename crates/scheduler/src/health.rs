@@ -3,6 +3,9 @@
 //!
 //! None of it affects a batch's contents. Every replica gives the same bytes, so a wrong estimate costs
 //! only time.
+//!
+//! A server that has failed, been silent or fallen behind is *avoided* for a while: it is asked only
+//! when no other replica will do. Each such failure is a *strike*.
 
 use std::time::{Duration, Instant};
 
@@ -44,9 +47,9 @@ const SPEED_GAIN: f32 = 1.0 / 16.0;
 /// One call can show its server to be at most this many times slower than usual.
 const MAX_SLOWNESS: f32 = 16.0;
 
-/// Each call that a server reports to be under way raises its estimated cost by this fraction. The
-/// count is old by the time that it is used. With a greater fraction, all clients would switch at once
-/// to the server that last seemed idle, and overload it.
+/// Every reply says how many other calls its server has under way. Each of them raises the server's
+/// estimated cost by this fraction. The count is old by the time that it is used. With a greater
+/// fraction, all clients would switch at once to the server that last seemed idle, and overload it.
 const CROWDING: f32 = 0.05;
 /// Batches of fewer nodes are too small to measure how fast a client is being served, and are ignored
 /// for that.
@@ -74,7 +77,7 @@ pub struct Opinion {
     /// serving would slow them further. It comes from [`Hosts::price`].
     pub host_price: f32,
     pub avoided: bool,
-    /// Its last few calls were all silent.
+    /// Its last `DOWN_AFTER` calls or more were all hedged, and it has finished no reply since.
     pub seems_down: bool,
     pub location: Location,
 }
@@ -154,7 +157,7 @@ impl Health {
         }
     }
 
-    /// How fast this client's recent large batches were delivered.
+    /// The time for each node that this client's recent large batches took.
     pub fn pace(&self) -> Option<Pace> {
         self.hosts.own_pace()
     }

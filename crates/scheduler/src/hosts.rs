@@ -1,8 +1,9 @@
 //! Which hosts' trainers are behind, so that their servers can be spared.
 //!
-//! A host's server and its trainers share its cores and its link. Every partition has two other replicas,
-//! so a slow host need serve little, and its trainers then hold up a synchronous job less. A client tells
-//! the server on its host its own pace, and that server tells everybody.
+//! A host's server and its trainers share its cores and its link. Every partition has two other
+//! replicas, so a slow host need serve little, and its trainers then hold up a synchronous job less. A
+//! client's *pace* is the time that its batches take for each of their nodes. It tells the server on
+//! its host its pace, and that server passes it on in every reply.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -25,7 +26,7 @@ pub struct Hosts {
     own_pace: Option<f32>,
     /// The logarithm of each host's pace, and when it was heard.
     log_paces: BTreeMap<ServerId, (f32, Instant)>,
-    /// The mean of those, as of the last report.
+    /// The mean of those, as of the last reply.
     mean: f32,
 }
 
@@ -40,7 +41,7 @@ impl Hosts {
         *mean += GAIN * (pace - *mean);
     }
 
-    /// Takes what a server's report says about its host.
+    /// Records the pace of a server's host, as given in that server's reply.
     pub fn observe(&mut self, server: ServerId, pace: Option<Pace>, now: Instant) {
         match pace {
             Some(Pace(pace)) => self.log_paces.insert(server, ((pace.max(1) as f32).ln(), now)),

@@ -3,12 +3,13 @@
 //! A read is a few steps: locate the seeds, sample each hop, fetch the rows. Each step asks the same
 //! thing about a *piece* of each partition (the step's nodes that the partition owns), and is carried
 //! out as one *round* of calls, with one call to each server that it needs. This crate decides which
-//! replica gets which piece, when another replica is asked as well, which epoch is read, and whether
-//! enough replicas have confirmed that epoch.
+//! replica gets which piece, when another replica is asked as well (*hedging*), which epoch is read,
+//! and whether enough replicas have confirmed that epoch.
 //!
-//! It knows how many nodes a piece has, but never which. It opens no socket and reads no clock, and
-//! its random numbers come from a seed. A *driver* tells it the time and what the servers said, and does
-//! the [`Action`]s that it returns. The client is one driver, and the simulator is another.
+//! It knows how many nodes a piece has, but never which. It opens no socket and reads no clock, and its
+//! random numbers come from a seed. Its caller, the *driver*, tells it the time and what the servers
+//! said, and does the [`Action`]s that it returns. The client is one driver, and the simulator is
+//! another.
 //!
 //! | to change | look in |
 //! | --- | --- |

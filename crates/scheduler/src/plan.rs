@@ -3,7 +3,8 @@
 //! A call has a fixed cost at both ends, so few calls are cheaper than many. But a round lasts as long
 //! as its longest call, and servers should be equally busy. The plan weighs these as a greedy set cover
 //! does: again and again, the server that would do the work at the lowest price takes a few of the
-//! pieces that it holds. So small pieces gather on few servers, and large ones spread over all.
+//! pieces that it holds. A server's price is higher if it is slow, busy or on another host. So small
+//! pieces gather on few servers, and large ones spread over all.
 //!
 //! Costs are measured in bytes of rows. Other work counts as the bytes that a server could send in the
 //! same time.
@@ -22,8 +23,8 @@ use crate::health::{Location, Opinion};
 const CALL_COST: (usize, usize) = (256 << 10, 1 << 20);
 /// Once a round has this many calls to keep servers busy, more would only add to its cost.
 const ENOUGH_CALLS: usize = 24;
-/// A call costs this many times more on a server that the read has already heard from, since calls
-/// to other servers also help to confirm the epoch.
+/// The fixed cost of a small call is this many times higher on a server that has already answered this
+/// read. A majority must confirm the epoch, and only a call to another server adds to that majority.
 const HEARD: f32 = 1.25;
 /// To shorten the longest call, a piece may move to a server that is this much slower.
 const ABOUT_AS_FAST: f32 = 1.3;
@@ -37,7 +38,7 @@ const LONGEST_CHAIN: usize = 8;
 pub struct Candidate {
     pub server: ServerId,
     pub opinion: Opinion,
-    /// Whether this read has heard from it.
+    /// Whether it has already answered a call of this read.
     pub heard: bool,
 }
 
@@ -62,7 +63,7 @@ impl Candidate {
 pub struct Piece {
     pub partition: PartitionId,
     pub cost: usize,
-    /// There is at least one.
+    /// The replicas that could take it. There is at least one.
     pub candidates: Vec<Candidate>,
 }
 
@@ -76,9 +77,10 @@ pub struct Planned {
     pub confirmations: Vec<PartitionId>,
     pub cost: usize,
     pub is_local: bool,
-    /// The price of its server's host: see [`hosts`](crate::hosts).
+    /// A factor that is above 1 if the trainers on its server's host are behind. See
+    /// [`hosts`](crate::hosts).
     pub host_price: f32,
-    /// The server was chosen although it was being avoided.
+    /// The server was chosen although the client was avoiding it after a recent failure.
     pub was_avoided: bool,
 }
 
@@ -104,7 +106,8 @@ pub struct Plan {
     places: HashMap<ServerId, usize>,
     /// The cost of what each server has yet to send for a call in flight.
     in_flight: HashMap<ServerId, usize>,
-    /// The pieces that are worth a call of their own.
+    /// The pieces that cost at least as much as a call's fixed cost. Only these are moved to even out
+    /// the calls.
     large: HashMap<PartitionId, Large>,
     random: fastrand::Rng,
 }
@@ -185,7 +188,8 @@ impl Plan {
         }
     }
 
-    /// Asks a candidate whether it holds a partition's epoch, if possible in a call that goes anyway.
+    /// Chooses one of these replicas to ask whether it holds the epoch. A server that is being called
+    /// anyway is preferred.
     pub fn ask_to_confirm(&mut self, at: PartitionId, among: &[Candidate]) -> Option<ServerId> {
         let rank = |it: &&Candidate| {
             let price = it.price() * (1.0 + self.random.f32());
@@ -206,7 +210,8 @@ impl Plan {
         let mut calls = self.calls;
         calls.retain(|call| !call.pieces.is_empty() || !call.confirmations.is_empty());
         self.random.shuffle(&mut calls);
-        // Small differences are ignored, or every client would begin with the same servers.
+        // Lengths are rounded, so that calls of about the same length stay in random order. Otherwise
+        // every client would begin with the same servers.
         let mean = calls.iter().map(|call| call.cost).sum::<usize>() / calls.len().max(1);
         let length = |call: &Planned| {
             (call.cost as f32 * call.host_price / mean.max(1) as f32).round() as usize

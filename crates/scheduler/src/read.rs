@@ -1,8 +1,9 @@
 //! One read from start to end: which epoch it reads, and when it must start again.
 //!
-//! The driver owns two parts of the work, each made of [rounds](Read::begin): *locating* the caller's
-//! ids, and *fetching* whatever the caller wants at an epoch. [`Read::advance`] says which comes next,
-//! and runs rounds of its own in between when it needs to hear from more servers.
+//! The caller of this crate (the *driver*) does two kinds of work for a read, each made of
+//! [rounds](Read::begin): *locating* the user's ids, and *fetching* whatever the user wants at an
+//! epoch. [`Read::advance`] says which comes next, and runs rounds of its own in between when it needs
+//! to hear from more servers.
 //!
 //! ```text
 //!  Locate ──> (all stale? hear a majority) ──> choose the epoch ──> Fetch ──> Finish
@@ -29,7 +30,8 @@ const REPLACEMENT_WAIT: Duration = Duration::from_millis(500);
 /// Which epoch a read is for.
 #[derive(Clone, Copy, Debug)]
 pub enum Wanted {
-    /// The newest that is widely held, and no older than this.
+    /// The newest epoch that the servers which answer all hold, leaving out any that are far behind. It
+    /// is no older than this one.
     Newest(Epoch),
     /// This one.
     Exactly(Epoch),
@@ -38,17 +40,17 @@ pub enum Wanted {
 /// What the driver is to do next. It then passes the outcome to [`Read::advance`].
 #[derive(Debug)]
 pub enum Next {
-    /// Locate the caller's ids, at [`Read::epoch`] or, if `or_newer`, at any later one.
+    /// Locate the user's ids, at [`Read::epoch`] or, if `or_newer`, at any later one.
     Locate {
         /// Whether servers may answer from a later epoch.
         or_newer: bool,
     },
-    /// Run the round that the read has begun by itself. Its calls locate no nodes.
+    /// Run a round that the read has begun by itself. Its calls ask only which epochs the servers hold.
     Ask {
         /// Whether servers may answer from a later epoch.
         or_newer: bool,
     },
-    /// Fetch all that the caller wants, at [`Read::epoch`]. Any earlier result is void.
+    /// Fetch all that the user wants, at [`Read::epoch`]. Any earlier result is void.
     Fetch,
     /// The read is over. If all is well, the last fetch's result is the answer.
     Finish(Result<(), Error>),
@@ -60,12 +62,14 @@ enum Phase {
     Locating,
     /// There was nothing to locate, so any one server is asked about the epoch.
     Probing,
-    /// All who answered may be cut off from the catalog, so a majority is asked.
+    /// Every server that answered has a large lag, and may be cut off from the catalog. So a majority
+    /// of each partition's replicas is asked for a newer epoch.
     Refreshing,
     Fetching,
     /// One replica said that a node is unknown. That is an answer too, and needs a majority.
     ConfirmingUnknown(Error),
-    /// This answer's majority needs a server that has restarted, so the other replicas are asked.
+    /// The majority that confirmed this answer includes a server that has restarted since the epoch, so
+    /// the other replicas are asked to confirm it instead.
     ReplacingWitnesses(Result<(), Error>),
 }
 
@@ -77,7 +81,7 @@ pub struct Read {
 }
 
 impl Read {
-    /// A read of a graph that has this many partitions. `seed` fixes its random choices.
+    /// A read of a graph that has this many partitions. `seed` fixes its random choices of replicas.
     pub fn new(partitions: usize, wanted: Wanted, limits: Limits, seed: u64, now: Instant) -> Self {
         let (Wanted::Newest(epoch) | Wanted::Exactly(epoch)) = wanted;
         let terms = Terms {
@@ -201,7 +205,8 @@ impl Read {
         }
         let next =
             self.ask(Phase::ReplacingWitnesses(answer), Goal::Majority(Witnesses::Steady), cx.now);
-        // A silent replica must not take the time that starting again needs.
+        // Wait only briefly. If a replica is silent the read must start again, and it needs time left
+        // for that.
         let left = self.round.time_left(cx.now);
         self.round.end_by(cx.now + REPLACEMENT_WAIT.min(left / 4));
         next

@@ -20,7 +20,7 @@ impl Step {
     /// The cost of drawing one neighbor, for [`Step::node_cost`].
     pub const NEIGHBOR_COST: usize = 128;
 
-    /// A step with no nodes, whose calls ask only for the servers' reports.
+    /// A step with no nodes, whose calls ask only which epochs the servers hold.
     pub(crate) fn empty(partitions: usize) -> Self {
         Self {
             sizes: vec![0; partitions],

@@ -14,7 +14,7 @@ pub const WINDOW_BYTES: usize = 3 << 20;
 /// A claim lapses unless it is renewed this often, so that a frozen thread cannot hold up the rest.
 const CLAIM_LASTS: Duration = Duration::from_millis(250);
 
-/// A read's place in line: its deadline, and a random number that breaks ties.
+/// A read's place in line: its deadline, and a random number that breaks ties. The least goes first.
 pub type Rank = (Instant, u64);
 
 /// The claims of a process's rounds.

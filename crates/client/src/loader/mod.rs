@@ -4,11 +4,12 @@
 //! until it is taken. So a loader holds no more batches than were requested, and each deadline starts
 //! at the request. The caller decides which seeds make a batch.
 //!
-//! Overlapping calls [agree](choices) on epochs that are in order. But a fault can still push one back,
-//! and a batch grows stale while it waits. So when a batch is taken, it is fetched again if its lag is
-//! over `max_lag`, or if it is older than the one before it. In the second case it is fetched at
-//! exactly the epoch of the one before. At the newest epoch it would be newer than the batches that
-//! wait behind it, and each of those would have to be fetched again too.
+//! Batches that are in flight together [choose](choices) their epochs so that a later batch never has
+//! an earlier one. But a fault can still make a read fall back to an older epoch, and a batch grows
+//! stale while it waits. So when a batch is taken, it is fetched again if its lag is over `max_lag`, or
+//! if it is older than the one before it. In the second case it is fetched at exactly the epoch of the
+//! one before. At the newest epoch it would be newer than the batches that wait behind it, and each of
+//! those would have to be fetched again too.
 
 mod choices;
 
@@ -69,12 +70,12 @@ pub struct Loader {
     /// The client that the loader was made from.
     origin: Client,
     shared: Arc<Shared>,
-    /// In the order of asking.
+    /// The workers whose batches have not been taken, in the order in which those were asked for.
     busy: VecDeque<Worker>,
     idle: Vec<Worker>,
     /// How many batches have been asked for.
     asked: u64,
-    /// No batch handed over from now on is older.
+    /// No batch that is returned from now on has an older epoch than this.
     min_epoch: Epoch,
     pid: Pid,
 }
@@ -133,7 +134,8 @@ impl Loader {
         }
     }
 
-    /// Whether any batch so far had 8-bit values at their limit, to which larger ones are clamped.
+    /// Whether any batch so far had an 8-bit feature at the limit of that type's range. Larger values
+    /// are clamped to the limit, so they may have been lost.
     pub fn has_reached_limit(&self) -> bool {
         self.shared.reached_limit.load(Ordering::Relaxed)
     }
@@ -210,7 +212,8 @@ impl Loader {
 impl Drop for Loader {
     fn drop(&mut self) {
         self.shared.stopped.store(true, Ordering::Relaxed);
-        // After a fork, a thread that no longer exists may hold a channel's lock.
+        // After a fork, the workers are leaked and not dropped, since a thread that no longer exists
+        // may hold a channel's lock.
         if self.pid != Pid::current() {
             self.busy.drain(..).chain(self.idle.drain(..)).for_each(std::mem::forget);
         }

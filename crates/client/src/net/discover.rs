@@ -1,4 +1,5 @@
-//! The first contact with a cluster: asking the user's addresses for a map.
+//! The first contact with a cluster: asking the user's addresses for the *map*, which has the graph's
+//! schema, the servers and the placement of replicas.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -16,7 +17,8 @@ use crate::options::{Deadline, Options};
 
 /// How long to wait for the addresses already asked before asking one more.
 const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(50);
-/// How long a map that may come from a reused address waits for a better one.
+/// If a map may be that of another cluster, which has reused an address, how long to wait for a better
+/// one.
 const SECOND_OPINION: Duration = Duration::from_secs(1);
 
 /// Asks one address after another, without waiting long for any, until one has a graph.
@@ -45,7 +47,8 @@ pub fn discover(
                 }
                 name => format!("has no graph named {name:?}: `shoal graphs` lists them"),
             };
-            // A copy of another client follows that client's graph, whatever its name is by now.
+            // A client that was given another client's `mark` looks for the graph by the history in it,
+            // since the graph may have been renamed.
             (graph, options.mark.map(|mark| mark.history), problem)
         }
     };

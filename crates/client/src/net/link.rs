@@ -1,4 +1,7 @@
-//! One connection to one server. Nothing here blocks but [`wait`].
+//! One connection to one server, called a *link*. Nothing here blocks but [`wait`].
+//!
+//! A link opens with a *greeting*, which has the client's token and the format versions that it
+//! supports.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
@@ -31,7 +34,7 @@ pub struct Link {
     local: bool,
     /// The format version that the greeting demanded of the server, or 0.
     needs: u8,
-    /// A file to send beside the next bytes.
+    /// A file descriptor to send with the next bytes.
     file: Option<OwnedFd>,
     outbox: Vec<u8>,
     /// How much of `outbox` the socket has taken.
@@ -208,11 +211,12 @@ impl Write for Unsignalled {
     }
 }
 
-/// A server that may still be writing rows into an array.
+/// The connection of a cancelled call, whose server may still be writing rows into the client's array.
 pub struct Straggler(Arc<Socket>);
 
 impl Straggler {
-    /// A server closes its end only after it has stopped writing, or by dying.
+    /// Whether the server has closed its end, which it does only after it has stopped writing, or by
+    /// dying.
     pub fn has_finished(&mut self) -> bool {
         loop {
             match if_ready((&*self.0).read(&mut [0; 1 << 16])) {

@@ -1,11 +1,12 @@
 //! One process's connections to the servers, shared by all of its reads.
 //!
-//! A connection carries one call at a time. A read *leases* one for each call, and reads the answer on
-//! its own thread, straight into its own arrays. A server gets only a few connections, however many
-//! batches are in flight: a call that finds them all in use waits, while its round sends others.
+//! A connection (a *link*) carries one call at a time. A read *leases* one for each call, and reads the
+//! answer on its own thread, straight into its own arrays. A server gets only a few connections,
+//! however many batches are in flight: a call that finds them all in use waits, while its round sends
+//! others.
 //!
-//! Every report names the server's Unix socket. If that opens, the server is on this host, and all its
-//! later connections go there.
+//! Every reply ends with a *report*, which names the server's Unix socket. If that opens, the server is
+//! on this host, and all its later connections go there.
 
 use std::io::{self, ErrorKind};
 use std::sync::{Condvar, Mutex, PoisonError};
@@ -31,7 +32,8 @@ pub struct Connections {
     state: Mutex<State>,
     freed: Condvar,
     names: Names,
-    /// Half of the files that the process may open. The rest are left to the user's program.
+    /// The most idle connections, which is half of the files that the process may open. The rest are
+    /// left to the user's program.
     max_idle: usize,
 }
 

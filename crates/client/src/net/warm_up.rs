@@ -19,10 +19,11 @@ use crate::options::Deadline;
 const QUIET: Duration = Duration::from_millis(500);
 /// Once most servers have answered, the rest get as long again as those took, and at least this.
 const LEAST_GRACE: Duration = Duration::from_millis(30);
-/// How often names that are still being looked up are asked for again.
+/// How often to check on host names that are still being looked up.
 const LOOK_UP_TICK: Duration = Duration::from_millis(2);
 
-/// Sends `request`, a read of nothing, to every server, and passes each report to `answered`.
+/// Sends `request`, a read of no nodes, to every server. Each replies with just a report about itself,
+/// which is passed to `answered`.
 pub fn warm_up(
     connections: &Connections,
     (map, dialer): (&ClusterMap, &Dialer),

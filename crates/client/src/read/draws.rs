@@ -20,7 +20,7 @@ struct Drawn {
 }
 
 impl Draws {
-    /// Has the owners sample neighbors for a batch that has `earlier` edges so far.
+    /// Has the servers sample one hop's neighbors, for a batch that has `earlier` edges so far.
     pub fn fetch(
         &mut self,
         session: &mut Session,
@@ -76,7 +76,8 @@ pub struct Merged<'a> {
 }
 
 impl Merged<'_> {
-    /// Appends the draws of the next `nodes`: how many each made, and their neighbors.
+    /// Appends what was sampled for the next `nodes`: the number of neighbors of each, and those
+    /// neighbors.
     pub fn take(&mut self, nodes: &[Handle], counts: &mut Vec<u32>, neighbors: &mut Vec<Handle>) {
         for node in fetched_ahead(nodes) {
             let (counts_left, left) = &mut self.left[self.owners.of(node).index()];

@@ -1,7 +1,8 @@
 //! Collecting the times, attributes and ids of a batch's edges, and putting them in its order.
 //!
-//! Nodes are expanded once each, in the order of their labels, hop after hop. So each partition's values
-//! arrive in the order in which they are wanted, and one pass at the end interleaves them.
+//! Each node's neighbors are sampled once, in the order of the nodes' labels, hop after hop. So each
+//! partition's values arrive in the order in which they are wanted, and one pass at the end interleaves
+//! them.
 
 use std::sync::Arc;
 
@@ -15,10 +16,11 @@ use zerocopy::IntoBytes;
 use crate::batch::EdgeValues;
 use crate::buffer::{Buffer, Element, Pool, Writers};
 
-/// The values of most nodes' edges take no more than this in one column.
+/// For most nodes, one column of their sampled edges' values takes no more bytes than this.
 const FEW_BYTES: usize = 64;
 
-/// For each partition, the three columns of the edges drawn from it so far.
+/// For each partition, the three columns (times, attributes and ids) of the edges sampled from it so
+/// far.
 #[derive(Default)]
 pub struct EdgeCollector(Vec<[Vec<u8>; 3]>);
 
@@ -34,7 +36,8 @@ impl EdgeCollector {
         MAX_BATCH_ROW_BYTES / edge_data::widths(schema).iter().sum::<usize>().max(1)
     }
 
-    /// Takes the values of this many edges from the end of a chunk's body.
+    /// Takes the values of this many edges from the end of `body`, which is one chunk of a server's
+    /// reply.
     pub fn take(
         &mut self,
         schema: &Schema,
@@ -85,7 +88,7 @@ impl EdgeCollector {
             let (from, bytes) = (&mut left[owners.of(node).index()], count as usize * width);
             fetch_ahead(from, 0);
             fetch_ahead(room, 0);
-            // A copy of a fixed size needs no call and no branch. Later nodes overwrite the excess.
+            // Copy a fixed size, which needs no call to `memcpy`. Later nodes overwrite the excess.
             match room.first_chunk_mut::<FEW_BYTES>().zip(from.first_chunk()) {
                 Some((to, values)) if bytes <= FEW_BYTES => *to = *values,
                 _ => room[..bytes].copy_from_slice(&from[..bytes]),

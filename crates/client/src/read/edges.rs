@@ -11,8 +11,9 @@ use crate::buffer::{Pool, Writers};
 /// The number of values of `edge_index` in one cache line.
 const LINE: usize = 8;
 
-/// A batch's edges. Nodes are expanded once each, in the order of their positions in the batch (their
-/// *labels*). So it is enough to keep the sampled neighbors, and how many of them each node has.
+/// A batch's edges. Each node's neighbors are sampled once, in the order of the nodes' positions in the
+/// batch (their *labels*). So it is enough to keep the sampled neighbors, and how many of them each
+/// node has.
 #[derive(Default)]
 pub struct Edges {
     /// The label of each neighbor drawn.

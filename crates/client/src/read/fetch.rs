@@ -2,6 +2,8 @@
 //!
 //! A row comes by the cheapest of three ways. If a server on this host holds its partition, that server
 //! writes it in place. Otherwise the cache may have it. Failing that, it comes over the network.
+//!
+//! A node's *place* is its position in those arrays.
 
 use std::os::fd::BorrowedFd;
 
@@ -22,7 +24,7 @@ use super::task::{Chunk, Task};
 use crate::buffer::{Buffer, Writers};
 use crate::process::lock;
 
-/// How many nodes ahead the place of an id is prefetched.
+/// While ids are being stored, the place of the one this many nodes ahead is prefetched.
 const AHEAD: usize = 32;
 
 /// The id of each node, and the matrix of their rows.
@@ -170,8 +172,8 @@ impl Filling<'_, '_> {
     }
 }
 
-/// Fetches the invalidations that the cache still lacks, with calls that do as little else as
-/// possible.
+/// Learns which rows have changed, for each partition whose changes the cache still lacks. Only a call
+/// with nodes asks for changes, so each call looks up one placeholder node.
 fn catch_up(invalidations: &Invalidations, session: &mut Session) -> Result<(), Stop> {
     let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
     for &partition in invalidations.partitions {
@@ -186,7 +188,7 @@ fn catch_up(invalidations: &Invalidations, session: &mut Session) -> Result<(), 
     session.round(task, &mut |_| Ok(()))
 }
 
-/// Puts a chunk's ids, and its rows if it carries any, in their places.
+/// Puts the ids from one chunk of a server's reply in their places, and the rows too if it carries any.
 fn scatter(
     chunk: &Chunk,
     places: &[u32],

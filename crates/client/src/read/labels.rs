@@ -46,10 +46,10 @@ pub struct Labels {
     /// How many of them have had their neighbors sampled.
     expanded: usize,
     table: Option<Buffer<Bucket>>,
-    /// The labels of handles that are too wide for the table. Those are placeholders for seeds that
-    /// were not found.
+    /// The labels of handles that are too wide for the table. Those are placeholders for seed nodes
+    /// that the look-up did not find.
     others: HashMap<Handle, u32>,
-    /// The room that this batch has asked for, and that the last one did.
+    /// The most nodes that this batch has reserved room for, and the same for the batch before it.
     reserved: usize,
     last_reserved: usize,
 }
@@ -99,7 +99,8 @@ impl Labels {
         if self.table.as_ref().is_some_and(|table| room <= MAX_LOAD * table.len()) {
             return Ok(());
         }
-        // Growing means putting every node in again.
+        // Growing means inserting every node again, so go straight to the last batch's size if this one
+        // looks like it.
         if LIKE_THE_LAST * room >= self.last_reserved {
             room = room.max(self.last_reserved + self.last_reserved / 16);
         }

@@ -12,7 +12,7 @@ use super::session::{Session, Stop};
 use super::task::Chunk;
 use crate::buffer::Buffer;
 
-/// Some entries of each of a run of lists.
+/// Some entries from each of several neighbor lists. `counts` says how many from each.
 #[derive(Default)]
 pub struct Entries {
     pub counts: Vec<u32>,
@@ -21,7 +21,7 @@ pub struct Entries {
     pub columns: [Vec<u8>; 3],
 }
 
-/// Some versions of each of a run of rows.
+/// Some versions of the row of each of several nodes. `counts` says how many of each.
 #[derive(Default)]
 pub struct Versions {
     pub counts: Vec<u32>,

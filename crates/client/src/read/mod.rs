@@ -1,8 +1,8 @@
 //! The steps of a batch. The client coordinates them, and the servers that own the nodes do the
 //! work.
 //!
-//! **Locate** looks up the seeds in the directory. The answers also say which epoch most replicas
-//! hold.
+//! **Locate** looks up the seeds in the directory. The answers also say which epochs the servers hold,
+//! and one is chosen.
 //!
 //! **Sample** runs once for each hop. The owners sample neighbors for the nodes first reached in
 //! the previous hop.

@@ -1,10 +1,10 @@
 //! Fetches rows as of a time, so that each distinct version crosses the network at most once.
 //!
-//! A popular node is in many of a batch's subgraphs, at different times, and only its owner knows
-//! which of those share a version of its row. So the owners are first asked when each row's version
-//! starts, which takes eight bytes. Each version is then taken from the cache or fetched once, and
-//! copied to its other places. None of this is needed for a server on this host, which writes every
-//! row in place.
+//! A popular node is in many of a batch's subgraphs, at different times, and only its owner knows which
+//! of those share a version of its row. So the owners are first asked when each row's version starts,
+//! which takes eight bytes. Each version is then taken from the cache or fetched once, and copied to
+//! its other *places*, which are the positions in the batch that want it. None of this is needed for a
+//! server on this host, which writes every row in place.
 
 use std::collections::hash_map::Entry;
 
@@ -48,9 +48,9 @@ struct Distinct {
     uses: u32,
 }
 
-/// A seed of a link loader may be read as of a time before it was created, and then gets its first row.
-/// That row is identified by this start time, since a later version may have the same real time as the
-/// first.
+/// Stands for the start of a node's first row, when that row is read as of a time before the node was
+/// created. That can happen to a seed node of a `LinkNeighborLoader`. The real start would not identify
+/// the row, since the second version may start at the same time as the first.
 const BEFORE_CREATION: Time = Time::MAX;
 
 impl PastRows {
@@ -101,7 +101,8 @@ impl PastRows {
             places.clear();
             times.clear();
             for (at, &row) in distinct.iter().enumerate() {
-                // A version that starts at the clock or later may yet be replaced by a write.
+                // A version that starts at the graph's clock or later may yet be replaced by a write,
+                // so it is not cached.
                 if let Some(cache) = cache.filter(|_| row.version.start < clock) {
                     distinct.get(at + AHEAD).inspect(|later| cache.prefetch(later.version));
                     if let Some(id) = cache.get(row.version, row.uses, x, row.place as usize) {
@@ -116,8 +117,8 @@ impl PastRows {
                 times.push(row.time);
             }
         }
-        // A cache hit that was found to be torn may have left bytes in `x`. Flush them now, so that
-        // they cannot overwrite the right row later.
+        // A read of the cache that raced with a write to it counts as a miss, but may have left bytes
+        // on their way to `x`. Flush them now, so that they cannot overwrite the right row later.
         x.publish();
         Ok(())
     }
@@ -139,8 +140,9 @@ impl PastRows {
     }
 }
 
-/// Runs a task of [`Work::RowStarts`] as of `times`. Leaves each node's answer in `starts`, and returns
-/// the epoch's clock, or [`Time::MIN`] if there are no nodes to ask about.
+/// Asks when the version of each node's row that is valid at its time began. Leaves the answers in
+/// `starts`, and returns the graph's clock at this epoch, or [`Time::MIN`] if there are no nodes to ask
+/// about.
 pub fn row_starts(
     session: &mut Session,
     task: Task,

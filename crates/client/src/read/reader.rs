@@ -19,7 +19,7 @@ use crate::cluster::{Cluster, Process};
 use crate::options::Deadline;
 use crate::process::{PerProcess, lock};
 
-/// The most idle workspaces that a client keeps.
+/// The most idle *workspaces* that a client keeps. A workspace is the working memory of one read.
 const MAX_IDLE_WORKSPACES: usize = 64;
 /// A workspace is given back to the system after a hop whose answers were larger than this.
 const MAX_KEPT_DRAW_BYTES: usize = 32 << 20;

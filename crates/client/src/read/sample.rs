@@ -23,7 +23,7 @@ struct Disjoint {
 }
 
 impl Steps<'_> {
-    /// Samples a batch around the given nodes, which are the seeds of `sample`.
+    /// Samples a batch around the seed nodes of `sample`, whose handles have been looked up already.
     pub fn sample(&mut self, sample: &Sample, fanouts: &[Fanout]) -> Result<Batch, Stop> {
         let disjoint = self.begin(sample)?;
         let (disjoint, seed) = (disjoint.as_ref(), sample.seed);
@@ -104,7 +104,8 @@ impl Steps<'_> {
         if disjoint.is_some() { self.scratch.forest.nodes() } else { self.scratch.labels.nodes() }
     }
 
-    /// Has the owners sample neighbors for the nodes from label `first` on, and labels those neighbors.
+    /// Has the servers sample neighbors for the nodes from label `first` on, and labels those
+    /// neighbors.
     fn hop(
         &mut self,
         first: usize,

@@ -1,7 +1,10 @@
 //! One read's dealings with the servers: the I/O around the scheduler's state machine.
 //!
-//! The scheduler says which calls to send and cancel, and how long to wait. This file does that on
-//! leased connections, and tells the scheduler what comes back. It decides nothing itself.
+//! The scheduler says which calls to send and cancel, and how long to wait. This file does that, and
+//! tells the scheduler what comes back. It decides nothing itself.
+//!
+//! Each call *leases* a connection (a *link*) from the process's pool, and has it to itself. Its reply
+//! comes in chunks, and ends with a *report* of the epochs that the server holds.
 
 use std::collections::VecDeque;
 use std::io;
@@ -25,7 +28,8 @@ use crate::net::{self, Lease, Straggler};
 use crate::options::Deadline;
 use crate::process::lock;
 
-/// The most consecutive reads from one link, which reuse its inbox while that is in the CPU cache.
+/// The most reads from one link before the next link has its turn. Reading again at once reuses the
+/// link's buffer while that is in the CPU cache.
 const READS_A_TURN: usize = 64;
 /// A round that is waiting both for replies and for a free connection looks for the latter this often.
 const LEASE_TICK: Duration = Duration::from_millis(1);
@@ -40,7 +44,8 @@ pub struct Session<'a> {
     /// The epoch being read.
     pub epoch: Epoch,
     pub stats: Stats,
-    /// Calls that were cancelled while they were writing to the read's array.
+    /// Calls that failed or were cancelled while their servers were writing rows into the read's array.
+    /// Those servers may not have stopped yet.
     pub stragglers: Vec<Straggler>,
     /// The most bytes that any one round has received, apart from rows.
     pub most_drawn_bytes: usize,
@@ -266,7 +271,7 @@ impl<'a> Session<'a> {
     ) -> io::Result<Option<Report>> {
         let (server, work) = (call.lease.server, call.work);
         let link = call.lease.link.as_mut().expect("a call in flight has a link");
-        // A step of a handshake is a sign of life too.
+        // A step of a TLS handshake delivers no bytes of the reply, but shows that the server is alive.
         self.read.round().heard(server, 0);
         link.flush()?;
         for _ in 0..READS_A_TURN {
@@ -334,14 +339,16 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// A server that was writing into the array may not stop at once.
+    /// Gives up on a call. If its server was writing into the read's array, it may not stop at once, so
+    /// the call is kept among the `stragglers`.
     fn abandon(&mut self, call: &mut Call) {
         let writing = call.lease.link.take().filter(|_| call.work == Work::RowsInPlace);
         self.stragglers.extend(writing.map(net::Link::abandon));
     }
 
-    /// Ends a round once all its answers together exceed the limits of a batch. The size of a
-    /// sample near a hub is not known in advance, and each server can only limit its own answer.
+    /// Ends a round once all its answers together exceed the limits of a batch. The size of a sample
+    /// that reaches nodes of high degree is not known in advance, and each server can only limit its
+    /// own answer.
     fn check_size(&mut self, task: &Task, received_bytes: usize) {
         if task.is_for_rows() {
             return;

@@ -22,12 +22,14 @@ use crate::batch::Rows;
 pub struct Scratch {
     /// The handles of the ids that the caller gave.
     pub given: Vec<Handle>,
-    /// The place and id of each of those that can be located only once the epoch has been chosen.
+    /// The ids that must be looked up again once the epoch has been chosen, each with its position in
+    /// `given`.
     unlocated: Vec<(u32, NodeId)>,
     pub pieces: Pieces,
     pub fetcher: Fetcher,
     pub draws: Draws,
-    /// The seed and the time of each node in a hop's pieces, if each seed node has a subgraph of its own.
+    /// If each seed node has a subgraph of its own: for each node in a hop's pieces, the random seed of
+    /// its subgraph, and the time as of which that subgraph is read.
     pub seeds: Vec<Vec<u64>>,
     pub times: Vec<Vec<Time>>,
     pub labels: Labels,
@@ -68,8 +70,9 @@ impl Steps<'_> {
 
     pub fn handles(&mut self) -> Result<(Epoch, Vec<Handle>), Stop> {
         let Scratch { given, fetcher, .. } = &mut *self.scratch;
-        // Only a node's owner can confirm that it exists at this epoch, so the owners are asked for the
-        // ids.
+        // The handles are known, but the partitions that own the nodes have yet to confirm that they
+        // exist at this epoch. A fetch without rows does that. It returns only the nodes' ids, which
+        // are not needed.
         fetcher.fetch(&mut self.session, given, false)?;
         Ok((self.session.epoch, given.clone()))
     }
@@ -97,7 +100,7 @@ impl Steps<'_> {
 
     /// Looks up again, at the epoch that has now been chosen, the ids whose existence depends on the
     /// epoch. Those are nodes that were written recently, and all nodes in a graph that drops idle
-    /// ones. The next step reports any that is still not found.
+    /// ones. An id that is still not found keeps a placeholder handle, and makes the next step fail.
     pub fn locate_at_epoch(&mut self) -> Result<(), Stop> {
         if self.scratch.unlocated.is_empty() {
             return Ok(());

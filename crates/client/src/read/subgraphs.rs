@@ -1,8 +1,9 @@
 //! Numbers the nodes of a batch in which each seed has a subgraph of its own.
 //!
-//! A node of the graph may be in many of the subgraphs, and is a node of the batch once for each. Nodes
-//! are expanded in the order of their labels, so those that one subgraph gains in a hop are next to each
-//! other. Each subgraph is therefore labelled by itself, with a table that fits in the core's cache.
+//! A node of the graph may be in many of the subgraphs, and is a node of the batch once for each.
+//! Neighbors are sampled in the order of the nodes' labels, so the nodes that one subgraph gains in a
+//! hop are next to each other. Each subgraph is therefore labelled by itself, with a table that fits in
+//! the core's cache.
 
 use std::ops::Range;
 
@@ -72,7 +73,7 @@ impl Forest {
 /// the generation empties the table at no cost.
 #[derive(Default)]
 struct Table {
-    /// A node, its label, and the generation that put it there.
+    /// A hash table slot: a node, its label, and the generation that put it there.
     slots: Vec<(Handle, u32, u32)>,
     /// Only the first `1 << bits` slots are in use.
     bits: u32,

@@ -20,9 +20,11 @@ pub struct Task<'a> {
     pub pieces: &'a [Vec<Handle>],
     /// Whether the round also waits until a majority of every touched partition holds the epoch.
     pub confirm: bool,
-    /// The array that a server on this host may write rows into, and the pieces' places in it.
+    /// The shared memory of the array that a server on this host may write rows into, and the position
+    /// in that array of each node of the pieces.
     pub in_place: Option<(BorrowedFd<'a>, &'a [Vec<u32>])>,
-    /// Receives the invalidations of each partition that has a piece.
+    /// If set, the calls also ask which rows have changed in each partition that has a piece, and the
+    /// answers go to this cache.
     pub invalidations: Option<&'a Invalidations<'a>>,
     /// If each seed has its own subgraph: the random seed for sampling each node, and the time as of
     /// which it is read. They are grouped by partition as the nodes are.
@@ -55,7 +57,8 @@ impl<'a> Task<'a> {
         PerNode { seeds: self.seeds.is_some(), times: self.times.is_some(), window, last }
     }
 
-    /// Rows go straight into an array whose size has been checked. Other answers take memory as they come.
+    /// Whether the size of the answer was checked before the round, as it is for rows, which go
+    /// straight into their array. Other answers take memory as they come, and must be checked then.
     pub fn is_for_rows(&self) -> bool {
         self.confirm && !matches!(self.work, Work::Scan { .. } | Work::Lists { .. })
     }
@@ -91,7 +94,7 @@ impl<'a> Task<'a> {
         }
     }
 
-    /// Appends the body of a call that asks for `work` on these stretches of the pieces.
+    /// Appends the body of a call that asks for `work` on the nodes in `asks`.
     pub fn put_body(&self, schema: &Schema, work: Work, asks: &[Ask], body: &mut Vec<u8>) {
         for ask in asks {
             let (partition, nodes) = (ask.partition.index(), ask.nodes.clone());

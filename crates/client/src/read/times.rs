@@ -12,7 +12,8 @@ use super::steps::{Scratch, Steps};
 use super::task::{Chunk, Task};
 use crate::batch::{Rows, TimeRules};
 
-/// The rules for a read of rows alone. It needs no edges, so its time window has no length.
+/// The rules for a read of rows alone. It needs no edges, so it reaches no further back than each
+/// node's own time.
 pub const ROWS_ALONE: TimeRules = TimeRules { window: Some(0), last: false, just_before: false };
 
 /// Refuses a request about the past that no epoch of this graph could answer.
@@ -52,8 +53,8 @@ pub fn require_times(schema: &Schema) -> Result<Timed, Error> {
 }
 
 impl Steps<'_> {
-    /// Makes sure that each of the given nodes existed at its time, and that the epoch reaches far enough
-    /// back. Returns the time as of which each is to be read.
+    /// Makes sure that each of the given nodes existed at its time, and that the graph's window still
+    /// has all the edges that the request needs. Returns the time as of which each is to be read.
     pub fn check_times(
         &mut self,
         ids: &[i64],

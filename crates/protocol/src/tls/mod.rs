@@ -93,7 +93,8 @@ impl<S: Read + Write> TlsStream<S> {
         &self.socket
     }
 
-    /// Whether a read can return bytes that have already left the socket, and so wake no `poll`.
+    /// Whether a read can return bytes that have already been taken from the socket. `poll` would not
+    /// report those.
     pub fn has_more(&self) -> bool {
         let is_open = matches!(self.state, State::Open(_));
         !self.unread.is_empty()

@@ -12,7 +12,8 @@ use crate::types::{Charter, Entry, LogId, MemberId, SnapshotMeta, StoredMembersh
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identity {
     pub member: MemberId,
-    /// `None` for a founder that has not seen the group yet.
+    /// The group's id and its first members. `None` if this is to be one of those, and the group does
+    /// not exist yet as far as it knows.
     pub charter: Option<Charter>,
     /// The [`Disk::disk_id`](crate::Disk::disk_id) on which this member last caught up.
     pub disk_id: u64,

@@ -27,7 +27,8 @@ const HEADER_BYTES: usize = 24;
 pub struct Head {
     pub meta: SnapshotMeta,
     pub first: Bytes,
-    /// The file number and the checksum of each other part.
+    /// The state machine's snapshot is a list of buffers, its *parts*. The first is in `first`, and
+    /// each other is in a file of its own. This has the number and the checksum of each of those files.
     pub others: Vec<(u32, u64)>,
 }
 
@@ -121,7 +122,9 @@ pub fn parse(
     Ok((contents, other_parts))
 }
 
-/// The snapshot is written first, so the log may be behind it, but never the other way round.
+/// Checks that the log continues from the snapshot, and drops the entries that the snapshot holds or
+/// replaces. The snapshot is written first, so the log may end before it. But a log that starts after
+/// it is damaged.
 fn join_log_to_snapshot(contents: &mut Contents) -> Result<(), Unreadable> {
     if contents.purged > contents.snapshot_end() {
         return Err(Unreadable::Damaged("a snapshot older than the start of the log"));

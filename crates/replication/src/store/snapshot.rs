@@ -1,8 +1,9 @@
 //! The files of the snapshot.
 //!
-//! The file `snapshot` holds the state machine's first part, and names the files `part-N` that hold
-//! the others. A part is written before the `snapshot` that names it, and its file is emptied for
-//! reuse only after a `snapshot` that does not name it is durable. So a crash leaves either snapshot whole.
+//! The state machine gives its snapshot as a list of buffers, its *parts*. The file `snapshot` holds
+//! the first part, and names the files `part-N` that hold the others. A part is written before the
+//! `snapshot` that names it, and its file is emptied for reuse only after a `snapshot` that does not
+//! name it is durable. So a crash leaves either snapshot whole.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -27,7 +28,7 @@ pub struct SnapshotFiles {
     head: Option<u64>,
     /// The parts that the `snapshot` file on disk may refer to, by their file numbers.
     parts: BTreeMap<u32, Part>,
-    /// How many parts have been scrubbed.
+    /// How many times a part has been read back to check it, which decides whose turn is next.
     scrubbed: usize,
 }
 
@@ -36,7 +37,7 @@ fn name(number: u32) -> String {
 }
 
 impl SnapshotFiles {
-    /// Reads the parts that a head names. `None` if one of them is missing or damaged.
+    /// Reads the parts that the file `snapshot` names. `None` if one of them is missing or damaged.
     pub async fn read(
         &mut self,
         disk: &dyn Disk,

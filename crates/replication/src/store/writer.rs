@@ -117,7 +117,8 @@ impl Writer {
     }
 }
 
-/// The snapshot may be large, so writes to the log do not wait for this.
+/// Checks the snapshot's files for damage now and then. They may be large, so writes to the log do not
+/// wait for this.
 async fn scrub_snapshot(store: &Store) {
     loop {
         sleep(SCRUB).await;

@@ -1,4 +1,8 @@
-//! What a round sends, and when.
+//! Decides which calls a round sends, and when.
+//!
+//! A round limits the bytes of replies that may be in flight to it. That budget is the
+//! [*window*](crate::window), and a process's large reads share it. A call is *late* once it has been
+//! so slow that the round no longer counts on it.
 
 use std::time::Duration;
 
@@ -12,10 +16,11 @@ use crate::health::Location;
 use crate::plan::{Candidate, Piece, Plan, Planned};
 use crate::window::WINDOW_BYTES;
 
-/// How often a round that is stuck asks some other server whether the map has changed.
+/// How often a round that is stuck asks some other server whether the replicas have moved.
 pub const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
-/// The bounds on how much of the [window](crate::window) one call is counted as using. A server's send
-/// buffer seldom lets more of one answer be in flight.
+/// A call is counted as using as much of the window as its reply has bytes, within these bounds. The
+/// lower one limits the number of small calls in flight. The upper one is about the most that a
+/// server's send buffer lets one reply have in flight.
 const CALL_BYTES: (usize, usize) = (32 << 10, 512 << 10);
 /// A round is taken to be limited by CPU if it has been busy for this much longer than it has waited.
 const SENDING_TIME: Duration = Duration::from_millis(5);
@@ -55,8 +60,8 @@ impl Round {
     }
 
     /// Reserves the part of the [window](crate::window) that this round wants, so that younger reads
-    /// leave it free. A round that is limited by its own CPU reserves none, since the link then has
-    /// room for others.
+    /// leave it free. A round that is limited by its own CPU reserves none, since it cannot keep the
+    /// network link busy by itself.
     pub(super) fn claim_window(&self, cx: &mut Context) {
         if !self.is_large {
             return;
@@ -116,7 +121,9 @@ impl Round {
         enough
     }
 
-    /// Asks one replica of any partition, unless one is being asked already or has just failed.
+    /// Asks one replica of a random partition which epochs it holds. A read that has no ids to look up
+    /// learns of an epoch in this way. Nothing is planned if such a call is under way or has just
+    /// failed.
     fn plan_probe(&mut self, cx: &Context) {
         let just_failed = self.setbacks.values().any(|it| cx.now < it.until - it.pause / 2);
         if just_failed || self.calls.iter().any(|call| !call.late) {
@@ -128,7 +135,8 @@ impl Round {
         self.planned = plan.into_calls().into();
     }
 
-    /// If nobody is answering, the replicas may have moved, and any server can say so.
+    /// If no server is answering, the replicas may have moved. So this calls some other server, whose
+    /// reply brings the new placement if there is one.
     fn plan_map_check(&mut self, cx: &Context) {
         let is_stuck = self.planned.is_empty() && self.calls.iter().all(|call| call.late);
         if is_stuck && cx.now >= self.next_map_check {
@@ -147,8 +155,11 @@ impl Round {
         Plan::new(self.planned.drain(..), in_flight, self.terms.random.fork())
     }
 
-    /// The replicas that can be asked now. Avoided ones count only if there is no other, and of
-    /// those, the ones that seem to be down come last.
+    /// The replicas that can be asked now.
+    ///
+    /// A server is *avoided* for a while after it has failed, been slow or fallen behind, and is a
+    /// candidate only if all the others are avoided too. Even then, one whose last few calls were all
+    /// silent *seems down*, and is a candidate only if all the others seem down too.
     fn candidates(
         &self,
         partition: PartitionId,
@@ -170,8 +181,9 @@ impl Round {
         } else if candidates.iter().any(|it| !it.opinion.seems_down) {
             candidates.retain(|it| !it.opinion.seems_down);
         }
-        // A server is found to be on this host only by asking it. So in a small round, a server of
-        // unknown location is treated like one that is known to be local.
+        // The client learns that a server is on this host only by calling it. So in a round that
+        // `explores`, a server of unknown location is treated as local. Otherwise it would always lose
+        // to one that is known to be.
         if self.explores && candidates.iter().any(|it| it.opinion.location == Location::Local) {
             for it in candidates.iter_mut().filter(|it| it.opinion.location == Location::Unknown) {
                 it.opinion.location = Location::Local;
@@ -190,8 +202,9 @@ impl Round {
         self.is_yielding = false;
         while let Some(planned) = self.planned.get(at) {
             let (server, call) = (planned.server, self.call(planned.server));
-            // Local calls come first in a plan, and take none of the window. Older reads never hold
-            // back a round's only call, nor one that asks just for a report.
+            // Calls to this host come first in a plan, and take none of the window. Older reads may
+            // have claimed all of it, but `max(1)` still lets a round send a call when it has none in
+            // flight. A call without pieces has a tiny reply, so their claims do not apply to it.
             let room = if planned.pieces.is_empty() { WINDOW_BYTES } else { room.max(1) };
             if window_bytes >= room && !planned.is_local {
                 self.is_yielding = room < WINDOW_BYTES;
@@ -214,7 +227,8 @@ impl Round {
         }
     }
 
-    /// Says how much of the window the call takes.
+    /// Has the caller of [`Round::poll`] send a planned call. Returns how much of the window the call
+    /// takes.
     fn send(&mut self, planned: &Planned, cx: &Context) -> usize {
         // An earlier, slow call may have finished a piece meanwhile. The request for it is then empty,
         // which is harmless.

@@ -1,14 +1,20 @@
 //! One round: the same work on a piece of each partition, from whichever replicas answer first.
 //!
-//! With no faults, a round is one call to each server that it needs. Every unfinished piece is in exactly
-//! one of three places: *unassigned*, in a *planned* call that waits for room in the window or for a
-//! connection, or in a call in flight that is not late. When a call fails, is refused or becomes late,
-//! what is left of its pieces is unassigned again, and so goes to other replicas. That one rule is both
-//! retrying and hedging. Chunks are taken in order from whoever has the next one, and a call that has
-//! been overtaken is cancelled.
+//! With no faults, a round is one call to each server that it needs. A reply comes in *chunks* of a
+//! fixed number of nodes, and ends with a *report* of the epochs that the server holds. A call is
+//! *late* once it has been so slow that the round no longer counts on it. The *window* is the budget of
+//! reply bytes that may be in flight.
 //!
-//! This file has the round's state and its main loop. `dispatch` decides what to send, `replies` takes
-//! what comes back, and `timeout` explains a round that ran out of time.
+//! Every unfinished piece is in exactly one of three places: *unassigned*, in a *planned* call that
+//! waits for room in the window or for a connection, or in a call in flight that is not late. When a
+//! call fails, is refused or becomes late, what is left of its pieces is unassigned again, and so goes
+//! to other replicas. That one rule covers both retrying and *hedging*, which is asking a second
+//! replica while the first may still answer. A piece's chunks are taken in order from whichever call
+//! delivers the next one, and a call that others have overtaken is cancelled.
+//!
+//! The round does no I/O: its caller, the *driver*, does. This file has the round's state and its main
+//! loop. `dispatch` decides what to send, `replies` takes what comes back, and `timeout` explains a
+//! round that ran out of time.
 
 mod dispatch;
 mod replies;
@@ -30,11 +36,13 @@ use crate::plan::Planned;
 use crate::step::Step;
 use crate::window::{Rank, WINDOW_BYTES};
 
-/// A replica that failed or refused is asked again after the first of these, doubling up to the second.
+/// The shortest and the longest pause before a replica that failed or refused is asked again. The pause
+/// doubles each time.
 const RETRY_AFTER: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(320));
 /// When most calls have ended, one that has done less than this share of its work is late.
 const CRAWLING: f32 = 0.5;
-/// A call for which no better replica is left may be silent this many times longer, but not beyond this.
+/// If no better replica is left, a call may be silent this many times longer than otherwise before it
+/// is late. That never extends the wait beyond the duration given here.
 const LAST_RESORT: (u32, Duration) = (16, Duration::from_secs(1));
 /// A round that is waiting for room in the window looks for it this often.
 const YIELDING_TICK: Duration = Duration::from_millis(3);
@@ -43,7 +51,7 @@ const YIELDING_TICK: Duration = Duration::from_millis(3);
 pub struct Context<'a> {
     /// The time.
     pub now: Instant,
-    /// The newest map that the client has.
+    /// The client's newest map of which servers hold each partition.
     pub map: &'a ClusterMap,
     /// What all of the client's reads have learnt about the servers.
     pub health: &'a mut Health,
@@ -99,7 +107,8 @@ impl From<Error> for Stop {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Goal {
     Answers,
-    /// A majority of every partition that the read has touched.
+    /// Confirmation of the epoch by a majority of the replicas of every partition that the read has
+    /// touched.
     Majority(Witnesses),
     /// An answer from any one replica of any partition.
     AnyReplica,
@@ -108,7 +117,7 @@ pub enum Goal {
 /// What the rounds of one read have in common.
 pub struct Terms {
     pub epoch: Epoch,
-    /// The oldest epoch that the read may settle for.
+    /// The oldest epoch that the read may fall back to.
     pub min_epoch: Epoch,
     pub limits: Limits,
     pub rank: Rank,
@@ -119,7 +128,7 @@ pub struct Terms {
     pub waited: Duration,
 }
 
-/// Why a replica is being left alone for a while.
+/// Why this round is not asking a replica for a while, and until when.
 struct Setback {
     why: Cause,
     pause: Duration,
@@ -140,7 +149,8 @@ pub struct Round {
     /// Whether the round is small enough to try servers whose location is unknown, in order to find
     /// those on this host.
     explores: bool,
-    /// Whether it has so many bytes to fetch that it shares the window with other reads.
+    /// Whether it shares the window with other reads. A read's last step does, if it has more to fetch
+    /// than the window holds.
     is_large: bool,
     /// Whether it has calls that are waiting for an older read to make room.
     is_yielding: bool,
@@ -317,10 +327,11 @@ impl Round {
         self.unconfirmed = unconfirmed;
     }
 
-    /// How many more replicas must confirm the epoch, for a partition that the read has touched.
+    /// How many more replicas must confirm the epoch (be its *witnesses*), for a partition that the
+    /// read has touched.
     fn witnesses_missing(&self, partition: PartitionId, map: &ClusterMap) -> usize {
         match self.goal {
-            // With an unknown node there will be no result to confirm.
+            // If a node is unknown, the read will fail, and so has no result to confirm.
             Goal::Majority(which) if self.unknown.is_empty() => {
                 self.terms.evidence.witnesses_missing(map, partition, self.terms.epoch, which)
             }
@@ -354,7 +365,8 @@ impl Round {
                 let asks = call.asks.iter().filter(|ask| ask.expects_chunks());
                 self.unassigned.extend(asks.map(|ask| ask.partition));
                 self.next_plan = cx.now;
-                // A server that is down says nothing about how long the others take.
+                // The silence of a server that seems to be down says nothing about how long the others
+                // take.
                 if !cx.health.opinion(call.server, cx.now).seems_down {
                     cx.health.observe_silence(call.longest_silence(idle));
                 }

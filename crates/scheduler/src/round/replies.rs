@@ -1,7 +1,8 @@
 //! What a round does with the servers' replies.
 //!
-//! Each method is about the call in flight on `server`. If one returns an error, the server has broken
-//! the protocol, and the driver must close the connection and call [`Round::failed`].
+//! A reply comes in *chunks* of a fixed number of nodes, and ends with a *report* of the epochs that
+//! the server holds. Each method is about the call in flight on `server`. If one returns an error, the
+//! server has broken the protocol, and the caller must close the connection and call [`Round::failed`].
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,8 +15,8 @@ use shoal_types::PartitionId;
 use super::{Cause, Context, Goal, Round, Stop};
 use crate::call::{Ask, Call};
 
-/// If a replica that is behind holds a round up for this long, the round settles for that replica's
-/// epoch.
+/// If a replica that lacks the chosen epoch holds a round up for this long, the read falls back to that
+/// replica's epoch.
 const SETTLE_AFTER: Duration = Duration::from_millis(600);
 /// An answer this long says something about its server's speed.
 const LARGE_ANSWER_BYTES: usize = 256 << 10;
@@ -79,7 +80,9 @@ impl Round {
         match why {
             Refusal::Expired => self.fail(Error::expired(self.terms.epoch)),
             Refusal::TooLarge => self.fail(Error::too_large()),
-            // An imported node is in every epoch, so a replica that lacks one is at fault.
+            // An id that the look-up did not find is the user's mistake, and fails the read. But if a
+            // replica lacks a node whose handle was found, the replica is at fault, and the next arm
+            // asks another.
             Refusal::Unknown(nodes)
                 if nodes.first().is_some_and(|n| n.unlocated_id().is_some()) =>
             {
@@ -95,8 +98,9 @@ impl Round {
                     cx.health.strike(server, cx.now);
                 }
                 self.set_back(partition, server, Cause::Refused(why), cx.now);
-                // One server that says so may just be another cluster's, at a reused address. It is
-                // believed only if a majority of the replicas say so.
+                // A single server that lacks the graph may belong to another cluster, which has reused
+                // its address. So the graph is taken to be gone only if a majority of the replicas say
+                // so.
                 let replicas = cx.map.replicas(partition);
                 let foreign = replicas.iter().filter(|&&replica| {
                     let setback = self.setbacks.get(&(partition, replica));
@@ -153,7 +157,7 @@ impl Round {
     /// The call's connection has failed, or could not be made. `blame` says why, unless the failure
     /// may mean only that the connection had been idle for too long.
     pub fn failed(&mut self, server: ServerId, blame: Option<&str>, cx: &mut Context) {
-        // It may have been cancelled already, by an action that the driver has yet to take.
+        // The call may have been cancelled already, by an action that the caller has yet to carry out.
         let Some(at) = self.calls.iter().position(|call| call.server == server) else { return };
         let call = self.calls.remove(at);
         self.next_plan = cx.now;
@@ -176,8 +180,9 @@ impl Round {
         let held = self.terms.evidence.held(partition, server);
         let held = held.filter(|held| (self.terms.min_epoch..self.terms.epoch).contains(held));
         let replicas = cx.map.replicas(partition);
-        // A late call is no reason to give up on a server that is busy but answering, or that has
-        // already done its part.
+        // A call that is late, so that other replicas have been asked too, does not rule its server
+        // out. It does only if the server has long been silent, and the round still needs something
+        // from it.
         let is_lost = |call: &Call| {
             let has_done_its_part =
                 self.is_witness(partition, call.server) && self.left(partition).is_empty();

@@ -68,7 +68,8 @@ impl Round {
         (0..self.done.len() as u32).map(PartitionId).filter(is_lacking).collect()
     }
 
-    /// Whether a replica has failed or refused, or is silent now. One that is sending is only slow.
+    /// Whether a replica has failed or refused, or is silent now. One that is still sending is only
+    /// slow, and is not at fault.
     fn is_at_fault(&self, partition: PartitionId, server: ServerId) -> bool {
         let has_setback = self.setbacks.contains_key(&(partition, server));
         let Some(call) = self.call(server) else { return has_setback };

@@ -1,9 +1,9 @@
 //! Limits on the memory and the file descriptors that readers may use.
 //!
 //! A call reserves the bytes that it will need before its body is read. When none are left it waits in
-//! line, for as long as its client is willing to. The size of a sample near a hub cannot be known in
-//! advance. So a chunk that turns out to be large reserves more, from a second budget, and is sampled
-//! again.
+//! line, for as long as its client is willing to. A reply is made in *chunks* of a fixed number of
+//! nodes, and the size of a chunk's sample depends on their degrees, so it cannot be known in advance.
+//! A chunk that turns out to be large reserves more, from a second budget, and is sampled again.
 //!
 //! A client that stops in the middle of a call keeps its reservation only while nobody else needs it.
 
@@ -19,9 +19,9 @@ use shoal_protocol::reads::{Read, Refusal, Work};
 use shoal_types::{Handle, Schema};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
-/// What any call may have waiting to be sent, apart from drawn neighbors.
+/// The bytes that any call may have waiting to be sent, apart from sampled neighbors.
 const REPLY_BYTES: usize = 192 << 10;
-/// A drawn neighbor as it is encoded, at worst.
+/// The most bytes that a sampled neighbor takes when it is encoded.
 const ENCODED_EDGE_BYTES: usize = 12;
 /// The memory that a sampled neighbor takes in all: its handle and its encoded form, each in a vector
 /// that may be twice as long as it needs to be.
@@ -31,15 +31,14 @@ const SMALL_DRAW_EDGES: usize = 1 << 17;
 
 /// The budgets are computed from at least this much memory, so that a tiny server can still answer.
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
-/// All calls together may hold the server's memory divided by the first of these, but no more than the
-/// second.
+/// All calls together may hold the server's memory divided by this, but no more than `MAX_CALLS_BYTES`.
 const CALLS_SHARE: u64 = 16;
 const MAX_CALLS_BYTES: u64 = 1 << 30;
 /// One request may need at most the server's memory divided by this. So may all large samples together.
 const LARGE_SHARE: u64 = 4;
 const MAX_LARGE_BYTES: u64 = 4 << 30;
 
-/// How often a transfer that is waiting for its client looks at whether it may go on waiting.
+/// How often a transfer that is waiting for its client checks whether it may go on waiting.
 const STALL: Duration = Duration::from_millis(500);
 /// The least bytes a second that a transfer must move: first while other calls wait for memory, and
 /// second at other times.
@@ -135,7 +134,8 @@ impl Admission {
         }
     }
 
-    /// Readers get half of the descriptors, so that files and writers always find some.
+    /// Whether readers have used up their half of the descriptors. The other half is left for files and
+    /// writers.
     pub fn is_crowded(&self) -> bool {
         u64::from(self.connections.count()) >= max_descriptors() / 2
     }

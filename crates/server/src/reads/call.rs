@@ -1,4 +1,5 @@
-//! One call: it is admitted, its request is read, and each piece is answered in chunks. A report ends it.
+//! One call: it waits for memory, its request is read, and each piece is answered in *chunks* of a
+//! fixed number of nodes. The reply ends with a *report* of the epochs that this server holds.
 
 use std::io;
 use std::sync::Arc;
@@ -23,7 +24,8 @@ use crate::monitoring::METERS;
 /// A call waits this long for a replica to reach its epoch. After that it says that the replica is
 /// behind, and the client tries another.
 const EPOCH_WAIT: Duration = Duration::from_millis(250);
-/// Chunks are gathered until there is this much to write: any one chunk of rows, or many of their ids.
+/// Chunks are gathered until there is this much to write. One chunk of rows is enough. If the rows go
+/// straight into the client's array, a chunk has only their ids, and the second size applies.
 const FLUSH_BYTES: usize = 28 << 10;
 const FLUSH_IN_PLACE_BYTES: usize = 128 << 10;
 /// After working for this long, a call lets others have its thread.
@@ -42,7 +44,7 @@ pub struct Call<'a> {
     began: Instant,
     /// When the call last gave up its thread of its own accord.
     slice_began: Instant,
-    /// Its place on the link, if it sends many rows over the network.
+    /// Its share of the server's network link, if it sends many rows over the network.
     share: Option<Share<'a>>,
 }
 
@@ -131,8 +133,9 @@ impl<'a> Call<'a> {
             }
         }
         let report = self.report(graph.as_ref().ok().map(|graph| &*graph.0), counted.others);
-        // If the report names an epoch from a leader that the client's map does not know, a newer map
-        // is sent first.
+        // The report may name an epoch that a new leader of the catalog committed during this call. The
+        // client must know of that leader to tell which history the epoch is in, so it is sent the
+        // newer cluster map first.
         if let Some((newer, map)) = newest_map().zip(map)
             && newer.lineage.last() != map.lineage.last()
         {
@@ -197,8 +200,8 @@ impl<'a> Call<'a> {
         if holdings.map().lineage.mark(epoch).branch != self.read.claim.branch {
             return Ok(Err(Refusal::Behind));
         }
-        // A correct client checks its times against the window first, so only a faulty one is refused
-        // here.
+        // A correct client checks its times against the graph's window first, so only a faulty one is
+        // refused here.
         if work != Work::RowStarts && times.iter().any(|&time| time < view.horizon()) {
             return Ok(Err(Refusal::Expired));
         }

@@ -1,4 +1,5 @@
-//! Reading the answer for one chunk of nodes from a view, and encoding it. Nothing here waits.
+//! Reads and encodes the answer for one *chunk*, which is a fixed number of a piece's nodes. It reads
+//! from a *view*, which is one replica at one epoch. Nothing here waits.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -28,7 +29,7 @@ pub struct Answer {
     handles: Vec<Handle>,
     edges: EdgeData,
     changes: Vec<(Handle, Epoch)>,
-    /// One row, converted, on its way to a client's array.
+    /// One row, converted to the type that the client wants, on its way to the client's array.
     converted: Vec<u8>,
 }
 
@@ -37,7 +38,7 @@ pub struct Chunk<'a, 'p> {
     pub nodes: &'a [Handle],
     /// The rows of the whole piece. Those of these nodes come next.
     pub rows: &'a mut Rows<'p>,
-    /// For [`Work::RowsInPlace`], where each node's row goes.
+    /// For [`Work::RowsInPlace`], the position of each node's row in the client's array.
     pub places: &'a [u32],
     /// The client's array, and the width of its rows.
     pub array: Option<(&'a Destination, usize)>,
@@ -45,7 +46,8 @@ pub struct Chunk<'a, 'p> {
     pub dtype: Dtype,
     /// An answer with more neighbors than this fails with [`ReadError::TooLarge`].
     pub max_edges: usize,
-    /// The seed and the time of each node. Either column is empty if the call does not have it.
+    /// The random seed of each node's subgraph, and the time as of which it is read. Either column is
+    /// empty if the call does not have it.
     pub subgraphs: Subgraphs<'a>,
     pub schema: &'a Schema,
     /// The epoch that the call asked for, which for a look-up may be earlier than the view's.

@@ -1,4 +1,5 @@
-//! One reader's connection: the greeting, then one call after another.
+//! One reader's connection. It opens with a *greeting*, which has the client's format versions and its
+//! token, and then carries one call after another.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -88,7 +89,8 @@ async fn greet(shared: &Shared, mut stream: Stream) -> io::Result<Stream> {
         ))
     };
     send(&mut stream, &refusal, until).await?;
-    // Closing with the client's request unread would reset the connection, and lose the reason.
+    // Closing with the client's request unread would reset the connection, and the client would never
+    // see why it was refused.
     let (mut discarded, mut ignored) = (0, vec![0; 4096]);
     while discarded < MAX_DISCARDED_BYTES {
         discarded += stream.read(&mut ignored, until).await?;

@@ -22,8 +22,8 @@ pub enum At {
 pub trait Graphs: Send + Sync + 'static {
     /// This server.
     fn server(&self) -> ServerId;
-    /// The newest map of the graph with this history, or else of the one of this name. It has no
-    /// schema if there is no such graph.
+    /// The newest map (schema, servers and placement) of the graph with this history, or else of the
+    /// one of this name. It has no schema if there is no such graph.
     fn find_map(&self, name: &str, history: Option<HistoryId>) -> Arc<ClusterMap>;
     /// What the server holds of a graph, or why it cannot answer for it.
     fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal>;
@@ -38,10 +38,11 @@ pub trait Holdings: Send + Sync + 'static {
     fn held(&self) -> Vec<(PartitionId, Epoch)>;
     /// The newest epoch when this server started, or last opened a replica.
     fn start_epoch(&self) -> Epoch;
-    /// A view of a serving replica, waiting no later than `until` for it to reach the epoch.
+    /// A serving replica as it is at an epoch. Waits no later than `until` for the replica to reach
+    /// that epoch.
     async fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal>;
     /// An instant such that no write acknowledged before it is missing from `epoch`.
     fn confirmed(&self, epoch: Epoch) -> Option<Instant>;
-    /// A read met bytes that fail their checksum.
+    /// Reports that a read met bytes that fail their checksum.
     fn damaged(&self, partition: PartitionId, damage: &str);
 }

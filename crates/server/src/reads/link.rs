@@ -1,9 +1,10 @@
-//! How the calls for rows divide the server's link.
+//! How the calls for rows divide the server's network link.
 //!
 //! Their bytes queue in the network, where the server cannot reorder them. But each connection gets
 //! bandwidth in proportion to its bytes in flight, and its send buffer limits those. So each call has a
-//! [weight](Urgency::weight), and sets its buffer from its share of all the weights. No call waits for
-//! another, so a client that has stopped reading blocks nobody.
+//! [weight](Urgency::weight), which is greater the further behind its trainer is, and sets its buffer
+//! from its share of all the weights. No call waits for another, so a client that has stopped reading
+//! blocks nobody.
 
 use std::time::{Duration, Instant};
 
@@ -36,7 +37,7 @@ impl Link {
 }
 
 impl Share<'_> {
-    /// The call's send buffer, if it is time to set that again.
+    /// The size for the call's send buffer, if it is time to set that again.
     pub fn review(&mut self, now: Instant) -> Option<usize> {
         if now < self.next_review {
             return None;

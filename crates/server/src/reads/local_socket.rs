@@ -1,8 +1,9 @@
 //! The Unix socket for clients on this host, through which rows go straight into their arrays.
 //!
-//! A client sends its batch's array beside each request for rows, and the server copies the rows into
-//! it. That is one copy in all, as if the graph were in the client's own memory. The client maps nothing
-//! of the server's, so it cannot see what it has no right to, or hold anything back by freezing.
+//! A client sends the file descriptor of its batch's array with each request for rows, and the server
+//! copies the rows into it. That is one copy in all, as if the graph were in the client's own memory.
+//! The client maps nothing of the server's, so it cannot see what it has no right to, and a frozen
+//! client cannot keep the server from freeing memory.
 
 use std::collections::HashMap;
 use std::io;

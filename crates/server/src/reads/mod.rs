@@ -1,10 +1,11 @@
 //! Answers the calls that make batches.
 //!
 //! Each connection is a task on a small [`pool`] of threads, which have a lower priority than those
-//! that handle writes and heartbeats. The task reads a request and waits for [`admission`]. It then
-//! samples or gathers one [`chunk`] after another, and sends each while its bytes are still in the
-//! CPU cache. When it has to wait, it gives up its thread unless the pool can spare one, so a slow
-//! or paused client holds up nobody else. The oldest batches get most of the [`link`].
+//! that handle writes and heartbeats. The task reads a request and waits until there is memory for it
+//! ([`admission`]). It then samples or gathers one [`chunk`] of nodes after another, and sends each
+//! while its bytes are still in the CPU cache. When it has to wait, it gives up its thread unless the
+//! pool can spare one, so a slow or paused client holds up nobody else. The oldest batches get most of
+//! the network [`link`].
 //!
 //! Reads change nothing and take no part in replication. They reach the rest of the server only
 //! through [`Holdings`].
@@ -53,9 +54,11 @@ impl Reads {
     /// Starts to serve these graphs, in a server that has this much memory in all. Clients on this host
     /// can connect from now on.
     pub fn start(graphs: Arc<dyn Graphs>, keys: Keys, memory_bytes: u64) -> io::Result<Self> {
-        // The server's own runtime ends before the process does, and its timers with it.
+        // The pool gets its timers from a runtime of its own. It lasts as long as the process, and the
+        // server's runtime ends sooner.
         let timers = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        // Dropping a runtime inside another one panics, and an error below would do that.
+        // The runtime is leaked. An error below would otherwise drop it inside another runtime, which
+        // panics.
         let timers: &_ = Box::leak(Box::new(timers));
         let _entered = timers.enter();
         let opened = local_socket::open()

@@ -34,10 +34,12 @@ use crate::priority;
 
 /// The pool starts with this many threads. While all are busy it adds up to one more for each core.
 const FIRST_THREADS: usize = 2;
-/// Connections are few if there are at most this many for each core, and this many in all.
+/// The server has *few* connections if there are at most this many for each core, and at most
+/// `FEW_AT_MOST` in all.
 const FEW_PER_CORE: usize = 4;
 const FEW_AT_MOST: usize = 64;
-/// A thread waits this long for its own socket. Then it leaves the socket to the `epoll`.
+/// A thread that stays with one connection waits this long for its socket. Then it leaves the socket to
+/// the `epoll`.
 const LONGEST_STAY: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 /// A bulk task yields to other tasks that became ready up to this much later. The bound keeps it
 /// from starving.
@@ -232,7 +234,7 @@ impl Pool {
     }
 }
 
-/// A task's socket, and its place in the pool.
+/// A task's socket, and what the pool knows about the task.
 pub struct Watch {
     pool: Arc<Pool>,
     socket: Arc<OwnedFd>,
@@ -289,7 +291,8 @@ impl Watch {
         let mut is_armed = false;
         std::future::poll_fn(|context| {
             if std::mem::replace(&mut is_armed, true) {
-                // The event takes the waker. If it is still there, something else woke the task.
+                // The socket's event removes the waker. If it is still there, something else woke the
+                // task.
                 let has_come = self.pool.waiting.lock()[self.key].is_none();
                 return if has_come { Poll::Ready(Ok(())) } else { Poll::Pending };
             }

@@ -36,10 +36,11 @@ pub struct Shared {
 pub struct Buffers {
     /// The request's body, followed by whatever an earlier call left there.
     pub body: Vec<u8>,
-    /// The nodes of the current piece, and their places in the client's array.
+    /// The nodes of the current piece, and their positions in the client's array.
     pub nodes: Vec<Handle>,
     pub places: Vec<u32>,
-    /// The seed and the time of each of those nodes, if the call has them.
+    /// The random seed of each of those nodes' subgraphs, and the time as of which it is read, if the
+    /// call has them.
     pub seeds: Vec<u64>,
     pub times: Vec<i64>,
     /// Frames that have not been sent yet.

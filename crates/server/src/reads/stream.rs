@@ -1,6 +1,7 @@
-//! A reader's bytes: over TCP, under TLS, or over a Unix socket that also carries files.
+//! A reader's bytes: over TCP, under TLS, or over a Unix socket that also carries file descriptors.
 //!
-//! The socket never blocks: all waiting is left to the pool. Each wait for the client has a deadline.
+//! The socket never blocks: all waiting is left to the thread pool. Each wait for the client has a
+//! deadline.
 
 use std::io::{self, BufReader, ErrorKind, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
@@ -63,7 +64,7 @@ impl Stream {
         Ok(Self { transport, ..self })
     }
 
-    /// The file that came beside the last request, if one did.
+    /// The file descriptor that came with the last request, if one did.
     pub fn take_file(&mut self) -> Option<OwnedFd> {
         match &mut self.transport {
             Transport::Plain(socket) => socket.0.get_mut().file.take(),
