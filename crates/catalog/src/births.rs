@@ -3,9 +3,10 @@
 //! A gateway chooses a partition for each node that its write creates, and the catalog assigns that
 //! partition's next row numbers when it commits the write. Which nodes are new is decided in `races`.
 //!
-//! In the older format version 8, a commit lists its new nodes as [`Births`], and is refused if any of
-//! them has been created since its gateway found them missing. Apart from the row numbers, this module
-//! exists only for clusters that still use that version.
+//! In the older format version 8, a commit lists its new nodes as [`Births`], and is refused if another
+//! write has created any of them since its gateway found them missing. To detect that, the catalog
+//! remembers the ids that were created lately. Apart from the row numbers, this module exists only for
+//! clusters that still use that version.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,8 @@ use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema};
 
 use crate::{Refusal, Time, WriteId};
 
-/// How long created ids are remembered. This is well over the lag of any replica that is serving.
+/// How long created ids are remembered. A gateway may look up its nodes at a replica that is behind,
+/// and this is much longer than a serving replica is ever expected to be behind.
 pub(crate) const MEMORY: Duration = Duration::from_secs(10);
 /// The most ids that are remembered. A write that looked up its nodes before a forgotten id was created
 /// must look them up again.
@@ -24,8 +26,8 @@ pub(crate) const MOST_IDS: usize = 1 << 22;
 /// The nodes that one write creates.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Births {
-    /// Their ids, ascending. Those that were [announced](crate::Command::Announce) come first, and are
-    /// left out here.
+    /// Their ids, ascending. A large write [announces](crate::Command::Announce) its smallest ids in
+    /// earlier commands, and those are left out here.
     pub ids: Arc<Vec<NodeId>>,
     /// How many of them go to each partition that gets any, by ascending partition.
     pub counts: Vec<(PartitionId, u32)>,
@@ -48,11 +50,12 @@ struct Created {
 /// What the catalog records in order to create nodes.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Register {
-    /// For each partition, how many rows have been given out.
+    /// For each partition, how many row numbers have been given out.
     rows: Vec<u64>,
-    /// The pieces of the ids of large writes that have not been committed yet.
+    /// The ids that large writes have announced ahead of their commits, by write and by the number of
+    /// the announcement.
     announced: imbl::OrdMap<(WriteId, u32), Arc<Vec<NodeId>>>,
-    /// Oldest first.
+    /// The ids that recent commits created, oldest first.
     recent: imbl::Vector<Created>,
     recent_ids: usize,
     /// The last epoch whose ids have been forgotten.
@@ -96,7 +99,7 @@ impl Register {
         if is_stale { Err(Refusal::NodesChanged) } else { Ok(()) }
     }
 
-    /// Whether each partition can give out so many more rows.
+    /// Checks that each partition has enough row numbers left for its new nodes.
     pub fn check_room(
         &self,
         counts: &[(PartitionId, u32)],
@@ -112,7 +115,8 @@ impl Register {
         Ok(())
     }
 
-    /// Creates nodes that have passed the check, and returns the first new row of each of their partitions.
+    /// Creates nodes that have passed the check, and returns the first new row number in each of their
+    /// partitions.
     pub fn add(&mut self, births: &Births, epoch: Epoch, now: Time) -> Vec<(PartitionId, u64)> {
         if !births.ids.is_empty() {
             self.recent.push_back(Created { epoch, at: now, ids: births.ids.clone() });
@@ -131,8 +135,8 @@ impl Register {
         counts.iter().map(give).collect()
     }
 
-    /// Forgets old ids, and the announcements of writes that began before `fence` and so can never
-    /// commit.
+    /// Forgets old ids, and the announcements of writes that can no longer commit. Those are the writes
+    /// that began before the catalog time `fence`.
     pub fn expire(&mut self, now: Time, fence: Time) {
         while self.announced.get_min().is_some_and(|((write, _), _)| write.begun < fence) {
             self.announced = self.announced.without_min().1;
@@ -147,7 +151,7 @@ impl Register {
     }
 }
 
-/// The most rows that a partition can give out.
+/// The most row numbers that a partition can give out.
 fn most_rows(schema: &Schema) -> u64 {
     let of_handles = Handle::MAX.0 / u64::from(schema.partitions);
     if schema.drops_idle() {

@@ -1,8 +1,8 @@
-//! Bookmarks record how far a pipeline has read its input. One changes atomically with a write.
+//! A bookmark records how far a pipeline has read its input, and changes atomically with a write.
 //!
-//! A key makes one write safe to send again, for an hour. A bookmark lets a pipeline resume after
-//! any time, from any machine. A write is accepted only if the bookmark has the value that its writer
-//! expects, so no input is written twice and none is skipped.
+//! A write's key makes that one write safe to send again, but only for an hour. A bookmark lets a
+//! pipeline resume after any time, from any machine. A write is accepted only if the bookmark has the
+//! value that its writer expects, so no input is written twice and none is skipped.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use crate::Refusal;
 
 const MAX_BOOKMARKS: usize = 10_000;
 
-/// A condition on a write, and what the write changes besides the graph.
+/// A change of a bookmark that goes with a write. If it cannot be made, the write is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BookmarkMove {
     /// The bookmark's name.

@@ -1,8 +1,8 @@
 //! A graph's clock: the latest time that any committed edge or row has.
 //!
-//! Whatever a write holds that is earlier than the clock is given the clock as its time. So commit
-//! order is time order, and nothing before the clock ever changes. These times are the user's own, and
-//! have nothing to do with [catalog time](crate::Time).
+//! An edge or row whose time is earlier than the clock gets the clock's time instead. So commit order
+//! is time order, and nothing before the clock ever changes. These times are the user's own, and have
+//! nothing to do with [catalog time](crate::Time).
 
 use serde::{Deserialize, Serialize};
 use shoal_types::{Time, Timed, format_span, format_time};
@@ -17,8 +17,9 @@ pub struct WriteTimes {
     /// The latest time that the writer gave.
     pub latest: Time,
     /// Set if the write creates a node and gives it an edge that is earlier than its first row. It is
-    /// the latest time of such a row. The write is valid only if the clock has passed that time, since
-    /// the row and the edge then both get the clock's time.
+    /// the latest time of such a row. A node must not have an edge before it has a row, so the write is
+    /// valid only if the clock has reached that time. The row and the edge then both get the clock's
+    /// time.
     pub first_row_after_edge: Option<Time>,
 }
 

@@ -23,10 +23,11 @@ use crate::{
 pub struct Entry<C = Command> {
     /// The time that the leader measured since its previous entry, or zero for its first.
     pub elapsed: Duration,
-    /// How long a replaced epoch stays readable: the leader's setting.
+    /// The retention time, as the leader is configured: how long an epoch stays readable after a newer
+    /// one has replaced it.
     pub retention: Duration,
-    /// A random number that the leader drew for its term. It tells this term from any other, even
-    /// from one with the same Raft term after the disks were rolled back.
+    /// A random number that the leader drew for its term. It tells this term from any other, even from
+    /// one with the same Raft term number after the members' disks were restored from older copies.
     pub leader: u64,
     /// The commands. Each is accepted or refused independently of the others.
     pub commands: Vec<C>,
@@ -39,18 +40,18 @@ pub enum Command {
     Found {
         /// The new cluster's identity.
         cluster: ClusterId,
-        /// The founding list.
+        /// The addresses of the first servers.
         addresses: Vec<String>,
     },
     /// Starts a new history, because epochs may have been lost.
     Restore {
         /// Chosen at random by the sender, and the same in every copy of the command.
         nonce: u64,
-        /// The cluster's new identity, if the catalog's Raft group was founded again.
+        /// The cluster's new identity, if the restore had to start a new Raft group.
         cluster: Option<ClusterId>,
     },
-    /// Puts an address on the roster, or lets a drained or removed one serve again. Gives
-    /// [`Outcome::Added`].
+    /// Puts an address on the roster, or lets a server that is being drained or was removed serve
+    /// again. Gives [`Outcome::Added`].
     Add {
         /// Where the server is reached.
         address: String,
@@ -62,7 +63,7 @@ pub enum Command {
         /// The server's previous incarnation. The command is refused if that is out of date, so a late
         /// request from a dead process changes nothing.
         after: Incarnation,
-        /// The zone that the process was started in.
+        /// The server's zone: the rack or other group of machines that may fail together with it.
         zone: Option<String>,
         /// The format versions that its program supports. They must include the one in use.
         versions: Versions,
@@ -76,31 +77,32 @@ pub enum Command {
         /// Whether it is silent.
         silent: bool,
     },
-    /// A server says whether its disk has room for another replica.
+    /// A server says whether it has the disk and memory for another replica.
     SetShortOfSpace {
         /// The server that reports this.
         by: Receipt,
-        /// True if it has none.
+        /// True if it lacks them.
         short: bool,
     },
     /// Marks a server as lost, as giving up its replicas (draining), or as removed.
     SetStanding {
         /// The server.
         server: ServerId,
-        /// Its new standing.
+        /// Its new status.
         standing: Standing,
     },
     /// Places the partitions of a graph that is about to be uploaded. Gives [`Outcome::Placed`].
     ///
-    /// Sent again with the same fingerprint and shape, it gives the same graph, under its first id.
-    /// With others, it replaces an import that was never committed.
+    /// If it is sent again with the same fingerprint and schema, the import is resumed, and the graph
+    /// keeps the id that it got first. If either differs, it replaces an import that was never
+    /// committed.
     BeginImport {
-        /// The graph's shape, with a new id.
+        /// The graph's schema, with a new id.
         schema: Schema,
         /// A hash of the input and of the options that shape the files.
         fingerprint: u64,
     },
-    /// Makes the uploaded graph epoch one.
+    /// Commits an import, so that the uploaded graph becomes epoch 1.
     CommitImport {
         /// The import that was begun.
         graph: GraphId,
@@ -113,18 +115,18 @@ pub enum Command {
     AbortImport(GraphId),
     /// Makes a stored write part of the next epoch. Gives [`Outcome::Committed`].
     Commit(Commit),
-    /// Sends some of the ids that a write creates ahead of its commit, when they do not all fit in
-    /// one command.
+    /// Sends some of the ids that a write creates ahead of its commit, when they do not all fit in one
+    /// command. Only format version 8 uses it.
     Announce {
         /// As [`Commit::write`].
         write: WriteId,
-        /// Which piece of the ids this is, from zero.
+        /// The number of this command among the write's announcements, from zero.
         piece: u32,
         /// At most [`Births::COMMAND_IDS`](crate::Births::COMMAND_IDS).
         ids: Arc<Vec<shoal_types::NodeId>>,
     },
-    /// Looks up a write's key and changes nothing. If the key has been used, the answer is what a
-    /// commit would get. Otherwise it is [`Outcome::Done`].
+    /// Looks up a write's key and changes nothing. If a write with that key has been committed, the
+    /// answer is the one that committing it again would get. Otherwise it is [`Outcome::Done`].
     Recall {
         /// As in [`Commit`].
         key: Digest,
@@ -142,14 +144,14 @@ pub enum Command {
         name: String,
         /// An epoch that is still readable.
         epoch: Epoch,
-        /// Chosen at random for the call, and the same in every copy of it.
+        /// Chosen at random for the call and kept in its retries, so that it takes effect only once.
         nonce: u64,
     },
     /// Forgets a pin, if it exists.
     Unpin {
         /// The pin's name.
         name: String,
-        /// Chosen at random for the call, and the same in every copy of it.
+        /// Chosen at random for the call and kept in its retries, so that it takes effect only once.
         nonce: u64,
     },
     /// Reports the epochs that a server's replicas have saved to disk, so that the log before them can
@@ -160,7 +162,7 @@ pub enum Command {
         /// For each replica, the epoch of its durable checkpoint.
         checkpoints: Vec<(PartitionId, Epoch)>,
     },
-    /// Starts to build another replica of a partition.
+    /// Begins a *move*, which builds another replica of a partition on a server called its target.
     BeginMove {
         /// The partition.
         partition: PartitionId,
@@ -182,30 +184,33 @@ pub enum Command {
         by: Receipt,
         /// The partition.
         partition: PartitionId,
-        /// Every write up to this epoch is on the target's disk, in segments or as synced parts. At
-        /// least [`Move::since`].
+        /// The target has every write up to this epoch on its disk. It must be at least
+        /// [`Move::since`], the newest epoch when the move began.
         durable: Epoch,
     },
-    /// As [`Command::Commit`], for a write with nodes that may or may not exist. From format version 9.
+    /// As [`Command::Commit`], for a write with nodes that may or may not exist by now, because another
+    /// write may have created them or they may have been dropped as idle. The [`Listing`] names those
+    /// nodes, and the catalog decides which of them exist. From format version 9.
     Settle(Commit, Listing),
-    /// Sends some of a write's [`Listing`] ahead of its commit, when that does not fit in one command.
+    /// Sends some of the nodes of a [`Command::Settle`] ahead of it, when they do not all fit in one
+    /// command.
     List {
         /// As [`Commit::write`].
         write: WriteId,
-        /// Which piece of the nodes this is, from zero.
+        /// The number of this command among those that the write sends ahead, from zero.
         piece: u32,
         /// At most [`Listing::COMMAND_NODES`].
         nodes: Arc<Vec<Unsettled>>,
     },
-    /// Asks that any write that creates one of these nodes puts it in the given partition. This holds
-    /// until the write with this key is committed, or for some seconds. Gives [`Outcome::Homes`]. From
-    /// format version 9.
+    /// Asks that any write that creates one of these nodes puts it in the given partition, its *home*.
+    /// This holds until the write with this key is committed, or for ten seconds at most. Gives
+    /// [`Outcome::Homes`]. From format version 9.
     Claim {
         /// As [`Commit::key`].
         key: Digest,
-        /// At most [`Listing::COMMAND_NODES`].
+        /// Each node with its partition. There are at most [`Listing::COMMAND_NODES`].
         homes: Arc<Homes>,
-        /// As [`Listing::looked`].
+        /// The gateway looked up each of these nodes at this epoch or a later one.
         looked: Epoch,
     },
     /// Changes nothing. Gives [`Outcome::Bookmarks`]. From format version 9.
@@ -227,7 +232,8 @@ impl Command {
 pub struct Commit {
     /// The name under which the parts are stored.
     pub write: WriteId,
-    /// The digest of the writer's key.
+    /// The digest of the key that the writer gave the write, so that it is applied once however often
+    /// it is sent.
     pub key: Digest,
     /// The digest of what the writer sent.
     pub contents: Digest,
@@ -235,15 +241,15 @@ pub struct Commit {
     pub partitions: PartitionSet,
     /// The servers that have synced *all* of this write's parts for the partitions that they hold.
     pub receipts: Vec<Receipt>,
-    /// The [`Layout::version`](crate::Layout::version) that the parts were sent out under. If one
-    /// of the partitions has moved since, the commit is refused for good and the parts must be
-    /// stored again.
+    /// The [version](crate::Layout::version) of the replicas' placement by which the gateway sent out
+    /// the parts. If the placement of one of these partitions has changed since, this commit can never
+    /// be accepted, and the parts must be stored again.
     pub layout: u64,
     /// The nodes that it creates, in format version 8.
     pub births: crate::Births,
     /// Every node that the write names has had a row or an edge at this time or later, apart from its
-    /// new nodes and those in its [`Listing`]. This tells the catalog that none of them has been
-    /// dropped as idle.
+    /// new nodes and those that a [`Command::Settle`] lists. While this time is in the window, the
+    /// catalog knows that none of them has been dropped as idle.
     pub active_since: shoal_types::Time,
     /// The edges in it.
     pub edges: u64,
@@ -273,10 +279,10 @@ pub struct Ack {
     pub epoch: Epoch,
     /// Its place in the order of all writes.
     pub position: Position,
-    /// Which history the epoch belongs to.
+    /// Identifies the history that the epoch belongs to, since a restore can use its number again.
     pub mark: Mark,
-    /// The graph's clock just before this write, if it has one. Any earlier time in the write was
-    /// replaced by this one.
+    /// The graph's clock just before this write, if the graph has times. Any earlier time in the write
+    /// was replaced by this one.
     pub clock: Option<shoal_types::Time>,
 }
 
@@ -294,7 +300,7 @@ pub enum Outcome {
     Started {
         /// The number that its receipts must carry.
         incarnation: Incarnation,
-        /// The newest epoch. The server's replicas answer nothing until they have applied it.
+        /// The newest epoch when the start was recorded.
         epoch: Epoch,
     },
     /// Where each partition is to be uploaded.
@@ -305,7 +311,8 @@ pub enum Outcome {
     Clock(shoal_types::Time),
     /// What the bookmark holds, which is nothing if it does not exist.
     Bookmark(Vec<u8>),
-    /// The claim is accepted, except that these nodes must go to other partitions than it asked for.
+    /// The [`Command::Claim`] is accepted, except that these nodes must go to the partitions given
+    /// here, because another write chose first.
     Homes(Homes),
     /// Every bookmark, as the writes up to this epoch left it.
     Bookmarks(Epoch, BTreeMap<String, Vec<u8>>),

@@ -1,8 +1,9 @@
 //! How each server keeps its read-only copy of the catalog, its *mirror*, up to date.
 //!
 //! The mirror sends a [`Cursor`] that says what it has, and any member replies with an [`Update`] that
-//! holds the difference. Updates carry state rather than commands. So a mirror needs no write keys, can
-//! switch to another member at any time, and catches up in the same way however far behind it is.
+//! holds the difference. Updates carry state rather than commands. So a mirror decides nothing itself,
+//! and does not need the large table of recent writes' keys. It can switch to another member at any
+//! time, and catches up in the same way however far behind it is.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +15,8 @@ use crate::{EpochRecord, Layout, State, Time};
 
 /// No further epoch is added to an update that already has this many writes.
 const MAX_WRITES: usize = 5_000;
-/// In measuring the size of an update, this many nodes in a write's record count as much as one write.
+/// A write's record in the log also lists the nodes that it expected to create but that existed. In
+/// measuring the size of an update, this many of those nodes count as one write.
 const NODES_A_WRITE: usize = 16;
 
 /// What a mirror has.
@@ -22,7 +24,7 @@ const NODES_A_WRITE: usize = 16;
 pub struct Cursor {
     /// Its [`State::revision`].
     pub revision: u64,
-    /// The [`Layout::leader`] tag of the leader that made that revision.
+    /// The [random tag](Layout::leader) of the leader that made that revision.
     pub leader: u64,
     /// The end of its log.
     pub newest: Epoch,
@@ -98,7 +100,8 @@ impl State {
 
     /// Applies the update that answered this state's cursor, and returns whether the state is complete.
     ///
-    /// An incomplete state lacks the end of its log, so nothing may use it. Ask for another update first.
+    /// A mirror that is far behind gets the log in several updates. Until the last of them, its state
+    /// is incomplete and nothing may use it.
     #[must_use]
     pub fn absorb(&mut self, update: Update) -> bool {
         let Update {

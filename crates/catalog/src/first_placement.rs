@@ -1,13 +1,15 @@
-//! Placing a new graph.
+//! Chooses the servers for each partition of a new graph.
 //!
-//! A *copyset* is three servers that hold the same partition. There are no more copysets than servers,
-//! however many partitions there are, which bounds the pairs of servers whose joint loss stops reads.
-//! Consecutive partitions share a copyset, so that a host keeps a contiguous part of the graph.
+//! A *copyset* is three servers that hold the same partition. Losing two servers stops reads only if
+//! they share a copyset, so there are few copysets: no more than servers, however many partitions there
+//! are. Consecutive partitions share a copyset, so that a host keeps a contiguous part of the graph.
 //!
-//! The copysets begin as a ring, which gives every server the same number. Servers are then swapped
-//! between copysets at random, until zones are respected and a busy server's load can reach any other
-//! in a few steps. The first server of each copyset is never swapped: with as many partitions as
-//! servers, server `p` holds partition `p`.
+//! The copysets are first taken from a ring of the servers, which puts every server in the same number
+//! of them. Servers are then swapped between copysets at random, with two aims. A copyset's servers
+//! should be in different *zones*, which are groups of machines that may fail together. And any two
+//! servers should be linked by a short chain of shared partitions, so that clients can shift a busy
+//! server's load to the whole cluster. The first server of each copyset is never swapped: with as many
+//! partitions as servers, server `p` holds partition `p`.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +21,8 @@ use crate::placement::REPLICAS;
 use crate::spread::{Spread, pair};
 use crate::{Layout, Placement, Standing};
 
-/// On a ring of up to this many servers, each already shares a partition with almost all the others.
+/// On a ring of up to this many servers, each already shares a partition with almost all the others, so
+/// a swap is kept only if it lowers the penalty.
 const SMALL_RING: usize = 8;
 
 /// The number of swaps that are tried for each copyset.
@@ -47,7 +50,8 @@ pub(crate) fn place(layout: &Layout, partitions: u32, servers: &[ServerId]) -> V
         moving: None,
         placed: layout.version,
     };
-    // Copysets and zones of unequal size leave a little to correct, one partition at a time.
+    // If the copysets have unequal numbers of partitions, or the zones differ in size, the result is
+    // still a little uneven. Correct that by moving single replicas.
     let mut spread = Spread::new(layout, (0..partitions).map(placement).collect());
     while let Some(step) = spread.improve(servers) {
         spread.make(step);
@@ -55,9 +59,9 @@ pub(crate) fn place(layout: &Layout, partitions: u32, servers: &[ServerId]) -> V
     spread.into_placements()
 }
 
-/// In an unfinished import, moves each partition that has no majority of its servers up to other
-/// servers. Returns whether any moved. The others stay, since what has been uploaded to them is still
-/// of use.
+/// In an unfinished import, replaces the servers that are down in each partition that has no majority
+/// up. Returns whether anything changed. The other partitions stay as they are, since what has been
+/// uploaded for them is still of use.
 pub(crate) fn replace_stranded(layout: &Layout, placements: &mut Vec<Placement>) -> bool {
     let up: Vec<ServerId> = servers(layout).into_iter().filter(|&id| is_up(layout, id)).collect();
     let mut spread = Spread::new(layout, placements.clone());
@@ -87,7 +91,8 @@ struct Copysets<'a> {
 
 impl<'a> Copysets<'a> {
     /// Puts the servers on a ring, and makes each copyset of the servers at offsets 0, 1 and 3 from one
-    /// place. Those offsets are all different distances apart, so no two servers share two copysets.
+    /// place. Those offsets are all different distances apart, so on a ring of seven or more no two
+    /// servers share two copysets.
     fn ring(layout: &'a Layout, count: usize, servers: &[ServerId]) -> Self {
         let length = servers.len();
         let steps = if length > REPLICAS { &[0, 1, 3] } else { &[0, 1, 2][..length] };
@@ -98,8 +103,8 @@ impl<'a> Copysets<'a> {
         copysets
     }
 
-    /// Tries random swaps and keeps those that lower the penalty. With `freely`, it also keeps
-    /// those that leave it unchanged.
+    /// Tries random swaps and keeps those that lower the [penalty](Self::faults). With `freely`, it
+    /// also keeps those that leave it unchanged.
     fn shuffle(&mut self, freely: bool) {
         let (count, width) = (self.sets.len(), self.sets[0].len());
         if width < REPLICAS {

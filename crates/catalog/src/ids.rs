@@ -23,9 +23,10 @@ impl fmt::Display for ClusterId {
 )]
 pub struct Incarnation(pub u64);
 
-/// Catalog time, in microseconds: the sum of durations that leaders measured while they led.
+/// Catalog time, in microseconds. Each leader measures how long it has led, and this is the sum.
 ///
-/// It stands still while there is no leader, so whatever is kept for a time is kept at least that long.
+/// It stands still while there is no leader, and so never runs ahead of real time. Whatever is kept for
+/// some catalog time is kept at least that long.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -58,15 +59,15 @@ fn micros(duration: Duration) -> u64 {
 /// partition's part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WriteId {
-    /// The catalog time that the gateway knew when it began. The attempt can commit only until
-    /// [`State::fence`](crate::State::fence) passes this time.
+    /// The catalog time that the gateway knew when it began the attempt. The attempt must commit within
+    /// a minute of this: see [`State::fence`](crate::State::fence).
     pub begun: Time,
-    /// Made from the gateway's server id, its incarnation, a counter and the leader's random number, so
-    /// that no two attempts share it.
+    /// Made from the gateway's server id, its incarnation, a counter and the random number that the
+    /// catalog's leader drew for its term, so that no two attempts share it.
     pub nonce: u64,
 }
 
-/// A 128-bit hash, which stands for a key, a write's contents or a manifest.
+/// A 128-bit hash, which stands for a write's key, a write's contents or a manifest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);
 

@@ -1,9 +1,11 @@
-//! The keys of recent writes, which make a write that is sent again apply once.
+//! The keys of recent writes. A writer gives each write a key, and a write whose key is here is not
+//! applied again.
 //!
-//! At 20,000 writes a second the table holds 78 million keys, so it is built like a small log-structured
-//! store. New keys are appended to an open segment, which has its own hash index. A snapshot seals
-//! that segment, and a sealed segment never changes: its bytes are written to disk once, and it is
-//! dropped whole when its last key has expired. No step takes time in proportion to the whole table.
+//! At 20,000 writes a second the table holds 78 million keys, so it is built like a small
+//! log-structured store. New keys are appended to an open segment, which has its own hash index. A Raft
+//! snapshot seals that segment, and a sealed segment never changes: its bytes are written to disk once,
+//! and it is dropped whole when its last key has expired. No step takes time in proportion to the whole
+//! table.
 //!
 //! Members take snapshots at different moments, so their segments differ. No answer depends on that.
 
@@ -16,17 +18,18 @@ use shoal_types::{Epoch, Position};
 
 use crate::{Digest, Refusal, Time};
 
-/// How long a key is kept: the promised hour, plus some slack.
+/// How long a key is kept: the hour that writers are promised, and five minutes more.
 const LIFETIME: Duration = Duration::from_secs(65 * 60);
 
-/// The number of bytes of a key's digest that are kept. At the full rate, two live keys collide
-/// once in 10^9 years.
+/// The number of bytes of a key's digest that are kept. At 20,000 writes a second, two keys in the
+/// table collide about once in 10^9 years.
 const KEY_BYTES: usize = 12;
 /// The number of bytes of a write's content digest that are kept. They only detect a key reused for
 /// a different write.
 const CONTENTS_BYTES: usize = 4;
 
-/// A slot of the index is a `u32`: the record's number plus one in these low bits, and a tag above.
+/// Each slot of a segment's hash table is a `u32`. This many low bits hold a record's number plus one,
+/// and the others hold a *tag*, which is a few bits of the key's hash.
 const NUMBER_BITS: u32 = 21;
 /// A segment is sealed when it has this many keys, even if no snapshot has been taken.
 const MAX_SEGMENT_KEYS: usize = 3 << (NUMBER_BITS - 2);
@@ -40,7 +43,8 @@ pub(crate) struct Remembered {
     pub clock: Option<shoal_types::Time>,
 }
 
-/// The keys of writes with consecutive positions. `B` is `Vec<u8>` while it is open, and then `Bytes`.
+/// The keys of writes that were committed one after another, and so have consecutive *positions* in the
+/// order of all writes. `B` is `Vec<u8>` while the segment is open, and `Bytes` once it is sealed.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "B: Default")]
 struct Segment<B> {
@@ -48,7 +52,7 @@ struct Segment<B> {
     first: Position,
     /// Whether each record ends with the graph's clock.
     has_clocks: bool,
-    /// For each write, its shortened key and contents.
+    /// A record for each write, with the shortened digests of its key and its contents.
     #[serde(skip)]
     records: B,
     /// A hash table with linear probing, whose size is a power of two.
@@ -71,14 +75,16 @@ pub(crate) struct Keys {
 }
 
 impl Keys {
-    /// What became of the write with this key, if there was one within the last hour or so.
+    /// Where the write with this key was committed, if there was one within [`LIFETIME`]. It fails if
+    /// that write had other contents.
     pub fn recall(
         &self,
         key: Digest,
         contents: Digest,
         now: Time,
     ) -> Result<Option<Remembered>, Refusal> {
-        // Each segment costs a cache miss. Touching them all first lets those misses overlap.
+        // Searching a segment begins with a CPU cache miss. Touching them all first lets those misses
+        // overlap.
         let touch = |segment: &Segment<Bytes>| segment.slot(hash(&key.0).0);
         std::hint::black_box(self.sealed.iter().map(touch).fold(0, |all, slot| all | slot));
 

@@ -10,23 +10,27 @@ use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 
 use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Standing, Time};
 
-/// The part of the catalog that changes seldom.
+/// The part of the catalog that changes seldom: the servers, the placement of replicas and the pins.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     /// A counter that rises with every change to the layout.
     pub version: u64,
     /// None until the cluster is founded.
     pub cluster: Option<ClusterId>,
-    /// The version of the formats in use, from when the first server starts. It only rises.
+    /// The format version that the cluster uses for its files and messages. It is set when the first
+    /// server starts, and only rises.
     pub format: Option<u8>,
     /// The identities that the cluster had before each restore, oldest first.
     pub predecessors: Vec<ClusterId>,
-    /// The latest terms of leadership, oldest first. Each has the number of its first Raft entry, and
+    /// The latest terms of leadership, oldest first. Each has the revision of its first Raft entry, and
     /// the random tag that its leader drew ([`Entry::leader`](crate::Entry::leader)).
     pub leaders: Vec<(u64, u64)>,
-    /// Which history the graph's epochs belong to.
+    /// The graph's history, and which leader committed each run of its epochs. This tells an epoch from
+    /// one that had the same number before a restore.
     pub lineage: Lineage,
-    /// The cluster's graphs by name. Only the root catalog has them: see [`Catalogs`](crate::Catalogs).
+    /// The cluster's graphs by name. Each graph has a catalog of its own, in which this is empty. It is
+    /// filled only in the one catalog that is for the cluster as a whole: see
+    /// [`Catalogs`](crate::Catalogs).
     pub names: BTreeMap<String, GraphId>,
     /// Every server that has ever joined. Removed ones are kept, so no id is ever used for two addresses.
     pub servers: BTreeMap<ServerId, Server>,
@@ -47,18 +51,19 @@ pub struct Server {
     pub incarnation: Incarnation,
     /// The format versions that the server's program supported when it last started.
     pub versions: Option<Versions>,
-    /// Whether it is serving, lost, draining or removed.
+    /// Whether it is serving, lost (silent for so long that its replicas are rebuilt elsewhere),
+    /// draining (giving up its replicas) or removed.
     pub standing: Standing,
     /// When the leader stopped hearing from it, if it has.
     pub silent_since: Option<Time>,
-    /// Whether its disk has no room for another replica.
+    /// Whether it lacks the disk or the memory for another replica.
     pub short_of_space: bool,
 }
 
 /// The graph that a catalog holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Graph {
-    /// Its shape.
+    /// Its schema.
     pub schema: Schema,
     /// A hash of the import's input and options, by which a resumed import is recognized.
     pub fingerprint: u64,

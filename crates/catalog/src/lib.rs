@@ -4,11 +4,13 @@
 //! gives, and answers each [`Command`] in it with an [`Outcome`] or a [`Refusal`]. It reads no clock
 //! and draws no random number, so every member computes the same thing and a test can drive any race.
 //!
-//! A [`Catalog`] holds one graph. A cluster runs [`Catalogs`], which has one for each of its graphs.
+//! A [`Catalog`] holds one graph. A cluster runs [`Catalogs`], which has one for each of its graphs,
+//! and one more, the *root*, for the roster and the graphs' names.
 //!
-//! The part that every server needs is [`State`], which is cheap to clone and travels as an
-//! [`Update`]. Write keys and checkpoints stay with the members. [`repair`] decides what should move
-//! next; it only suggests commands, and the state machine checks them like any other.
+//! The part that every server needs is [`State`], which is cheap to clone and is sent to mirrors as an
+//! [`Update`]. The rest, such as the keys of recent writes, stays with the members. [`repair`] decides
+//! which replicas should move next; it only suggests commands, and the state machine checks them like
+//! any other.
 
 mod births;
 mod bookmarks;

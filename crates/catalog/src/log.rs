@@ -3,7 +3,7 @@
 //! A replica's contents depend only on this log and on the stored parts that it names. Old records are
 //! removed (*cut*) once the replicas have them in their checkpoints. For each partition the log
 //! remembers the last removed epoch that changed it. So a replica whose partition gets no writes can
-//! restart from an old checkpoint, and never has to write a new one.
+//! tell that it has missed nothing, however old its checkpoint is, and never has to write a new one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -49,9 +49,11 @@ pub struct WriteRecord {
     pub position: Position,
     /// The partitions that have a part.
     pub partitions: PartitionSet,
-    /// As [`Ack::clock`](crate::Ack::clock).
+    /// The graph's clock just before this write, if the graph has times. Any earlier time in the write
+    /// is replaced by this one.
     pub clock: Option<shoal_types::Time>,
-    /// How the commit resolved the nodes that the write might have had to create.
+    /// The row numbers of the write's new nodes, and the handles of those that it was ready to create
+    /// but that existed already.
     pub nodes: Settlement,
 }
 
@@ -77,12 +79,14 @@ impl EpochRecord {
             .map(|write| write.write)
     }
 
-    /// Whether a replica of this partition must apply the epoch. Every replica keeps the clock.
+    /// Whether a replica of this partition must apply the epoch. An epoch that moves the graph's clock
+    /// changes all partitions, since every replica keeps the clock.
     pub fn changes(&self, partition: PartitionId) -> bool {
         self.new_clock.is_some() || self.writes_to(partition).next().is_some()
     }
 
-    /// The partitions that this epoch changes, out of `of`. Some may be given more than once.
+    /// The partitions that this epoch changes, in a graph with `of` partitions. Some may be given more
+    /// than once.
     pub(crate) fn partitions(&self, of: u32) -> impl Iterator<Item = PartitionId> + '_ {
         let all = (0..if self.new_clock.is_some() { of } else { 0 }).map(PartitionId);
         all.chain(self.writes.iter().flat_map(|write| write.partitions.iter()))
@@ -94,7 +98,7 @@ impl EpochRecord {
 pub struct Log {
     pub(crate) base: Epoch,
     pub(crate) records: imbl::Vector<Arc<EpochRecord>>,
-    /// For each partition, the last epoch up to `base` in which a write touched it.
+    /// For each partition, the last epoch up to `base` that changed it.
     pub(crate) last_cut: Arc<BTreeMap<PartitionId, Epoch>>,
 }
 
@@ -128,7 +132,8 @@ impl Log {
         self.records.get(epoch.0.checked_sub(self.base.0 + 1)? as usize).map(Arc::as_ref)
     }
 
-    /// The graph's clock before the first write at or after `at`, among those that the log holds.
+    /// The graph's clock just before the first write in the log that was committed at the catalog time
+    /// `at` or later.
     pub fn clock_since(&self, at: Time) -> Option<shoal_types::Time> {
         let first =
             self.records.binary_search_by(|record| record.at.cmp(&at)).unwrap_or_else(|it| it);

@@ -19,7 +19,8 @@ pub struct Placement {
     pub replicas: Vec<ServerId>,
     /// A replica that is being built.
     pub moving: Option<Move>,
-    /// The version of the layout in which this last changed.
+    /// The [version of the catalog's layout](crate::Layout::version) in which this placement last
+    /// changed.
     pub(crate) placed: u64,
 }
 

@@ -39,10 +39,12 @@ pub struct Unsettled {
     /// Its id.
     pub id: NodeId,
     /// If the write is able to create the node, its parts refer to it by a [placeholder
-    /// handle](Handle::unborn), and this is that handle's partition and index. Otherwise they use the
-    /// handle in `found`.
+    /// handle](Handle::unborn), since its row number is not known yet. The placeholder consists of
+    /// these two: the node's home, and its index among the write's new nodes there. Otherwise the parts
+    /// use the handle in `found`.
     pub unborn: Option<(PartitionId, u32)>,
-    /// Its handle and the exact time of its latest row or edge, unless it was missing.
+    /// What the gateway's look-up found, unless the node was missing: its handle, and the exact time of
+    /// its latest row or edge.
     pub found: Option<(Handle, shoal_types::Time)>,
     /// Whether the write gives it a row or an edge even if it exists already.
     pub is_refreshed: bool,
@@ -51,8 +53,8 @@ pub struct Unsettled {
 /// The nodes of one write that are [`Unsettled`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
-    /// The nodes, by ascending id. Those that were [sent ahead](crate::Command::List) come first, and are
-    /// left out here.
+    /// The nodes, by ascending id. A large write [sends its smallest ids ahead](crate::Command::List),
+    /// and those are left out here.
     pub nodes: Arc<Vec<Unsettled>>,
     /// How many there are, with those that were sent ahead.
     pub count: u64,
@@ -80,7 +82,7 @@ struct Recent {
     nodes: Arc<Vec<(NodeId, Handle)>>,
     /// The graph's clock before it. Each of `nodes` got a row or an edge at this time or later.
     clock: shoal_types::Time,
-    /// Every node that it named but did not list had been active at this time or later.
+    /// Every node that the write named but did not list had a row or an edge at this time or later.
     active_since: shoal_types::Time,
 }
 
@@ -96,28 +98,30 @@ struct Claim {
 pub(crate) struct Ruling {
     /// How many nodes it creates in each partition that gets any, by ascending partition.
     pub counts: Vec<(PartitionId, u32)>,
-    /// As [`Settlement::existing`].
+    /// The nodes that the write was ready to create but that exist. Each has its real handle, and the
+    /// index in its placeholder.
     pub existing: Vec<(Handle, u32)>,
     /// Whether a node that the gateway found missing exists.
     pub was_overtaken: bool,
-    /// The nodes that it creates or refreshes, each with its handle in the write's parts.
+    /// The listed nodes that get a row or an edge from it, each with its handle in the write's parts.
     active: Vec<(NodeId, Handle)>,
 }
 
 /// What the catalog remembers in order to settle races, from format version 9 on.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Arbiter {
-    /// The pieces of the listings of large writes that have not been committed yet.
+    /// The listed nodes that large writes have sent ahead of their commits, by write and by the number
+    /// of the command.
     pieces: imbl::OrdMap<(WriteId, u32), Arc<Vec<Unsettled>>>,
     /// The attempts that were refused here. A late copy of one must be refused too, even if the claim
     /// that it conflicted with has expired.
     refused: imbl::OrdSet<WriteId>,
-    /// Oldest first.
+    /// The recent commits, oldest first.
     recent: VecDeque<Recent>,
     recent_nodes: usize,
     /// The last epoch whose commits have been forgotten.
     forgotten: Epoch,
-    /// Oldest first. No two have different homes for one id.
+    /// The claims that are in force, oldest first. No two have different homes for one id.
     claims: VecDeque<Claim>,
 }
 
@@ -174,8 +178,8 @@ impl Arbiter {
         }
     }
 
-    /// Decides which of a write's nodes exist in a window that begins at `horizon`. `None` means that the
-    /// write must look again.
+    /// Decides which of a write's nodes exist in a window that begins at `horizon`. `None` means that
+    /// the gateway must look them up again.
     pub fn rule(
         &self,
         write: WriteId,
@@ -234,7 +238,9 @@ impl Arbiter {
         self.refused.insert(write);
     }
 
-    /// Carries out a ruling, whose new nodes were given `first_rows`. `clock` is the graph's before the write.
+    /// Carries out a ruling, and remembers the commit for later ones. `first_rows` has the first row
+    /// number that the new nodes get in each partition, and `clock` is the graph's clock before the
+    /// write.
     pub fn settle(
         &mut self,
         Ruling { existing, mut active, .. }: Ruling,
@@ -254,7 +260,8 @@ impl Arbiter {
         settlement
     }
 
-    /// Forgets old commits and claims, and the attempts that began before `fence` and so can never commit.
+    /// Forgets old commits and claims, and the attempts that can no longer commit. Those are the ones
+    /// that began before the catalog time `fence`.
     pub fn expire(&mut self, now: Time, fence: Time) {
         while self.pieces.get_min().is_some_and(|((write, _), _)| write.begun < fence) {
             self.pieces = self.pieces.without_min().1;
@@ -283,8 +290,8 @@ impl Arbiter {
         self.recent.iter().rev().take_while(move |it| it.epoch > epoch)
     }
 
-    /// For each of `nodes` that a commit after `looked` created or refreshed: its handle in the last such
-    /// commit, and a time at which it was active.
+    /// For each of `nodes` that a commit after `looked` listed and gave a row or an edge: its handle in
+    /// the last such commit, and a time no later than that row or edge.
     fn last_listed<T>(
         &self,
         nodes: &[T],
@@ -319,8 +326,9 @@ fn fate(
     if let Some((handle, _)) = sightings.find(|&(_, active)| is_alive(active, horizon)) {
         return Some(Fate::Exists(handle));
     }
-    // Another write may have kept the node alive without listing it. If so, the first such write has an
-    // `active_since` that is no later than the activity known here.
+    // The node seems idle, but another write may have kept it alive without listing it. The first such
+    // write saw the same latest row or edge as this gateway did, so its `active_since` is no later than
+    // that. If no commit has such an `active_since`, the node is gone.
     let may_be_refreshed = |(_, active)| unlisted_since.is_some_and(|since| since <= active);
     (listed.is_none() && !node.found.is_some_and(may_be_refreshed)).then_some(Fate::Missing)
 }

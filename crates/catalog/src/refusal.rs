@@ -15,18 +15,20 @@ pub enum Refusal {
     /// deleted.
     #[error("the write took too long between storing and committing; store it again")]
     Fenced,
-    /// A node has been created or dropped since the look-up, in a way that the write's parts do not allow for.
+    /// A node has been created or dropped since the gateway looked up the write's nodes, in a way that
+    /// the write's parts do not allow for.
     #[error("the write's nodes have changed since they were looked up; look again")]
     NodesChanged,
-    /// The partition has given out all its rows.
+    /// The partition has given out all its row numbers.
     #[error(
         "partition {0} can take no more nodes; export the graph and import it into more partitions"
     )]
     NoMoreRows(u32),
-    /// The key is taken by a different write.
+    /// A write with other contents has been committed under the same key.
     #[error("this key was already used for a write with other contents; use a new key")]
     KeyReused,
-    /// The write's bookmark cannot be moved as it asks.
+    /// The write's bookmark, which records how far its writer has read its input, does not have the
+    /// expected value or would be one too many.
     #[error("{0}")]
     Bookmark(String),
     /// The write's times do not fit the graph's clock.
@@ -40,7 +42,7 @@ pub enum Refusal {
         "the cluster already holds a graph of this name; drop it, or give another with --graph"
     )]
     AlreadyImported,
-    /// The epoch is past retention and not pinned.
+    /// The epoch is older than the retention time allows, and is not pinned.
     #[error("epoch {0} is past retention and not pinned; use a newer one")]
     Expired(Epoch),
     /// The sending server has restarted since, and this is its present incarnation.

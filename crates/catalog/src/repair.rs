@@ -1,9 +1,10 @@
 //! Decides which replicas should move next.
 //!
-//! The leader calls this every second or so. It keeps no state between calls, so a new leader
-//! carries on where the last one stopped. First come the partitions that lack a replica or have one
-//! on a lost or draining server. Then replicas that share a zone are separated. Last the load is
-//! evened out, which is how an added server gets its share.
+//! The leader calls this every second or so. It keeps no state between calls, so a new leader carries
+//! on where the last one stopped. First come the partitions that lack a replica, or have one on a
+//! server that is *lost* (silent for too long) or *draining* (told by an operator to give up its
+//! replicas). Then replicas are separated that share a *zone*, which is a group of machines that may
+//! fail together. Last the load is evened out, which is how an added server gets its share.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -20,8 +21,8 @@ pub const SEATS: usize = 5;
 /// A server builds at most this many replicas at once to replace lost ones.
 const MAX_RESTORING: usize = 2;
 
-/// A move that only improves the placement waits until its target builds nothing else. So a cluster
-/// that grows copies at most one replica to each new server at a time.
+/// A move that only improves the placement goes only to a server that is building no other replica. So
+/// a cluster that grows copies at most one replica to each new server at a time.
 const MAX_IMPROVING: usize = 1;
 
 /// The most moves that one plan begins.
@@ -102,8 +103,8 @@ pub fn seats(layout: &Layout, members: &BTreeSet<ServerId>) -> BTreeSet<ServerId
     seats
 }
 
-/// Declares lost the servers that have been silent too long. It does nothing if half are silent,
-/// since that suggests a network partition, and the rest would have no room for their replicas.
+/// Declares lost the servers that have been silent too long. It does nothing if half or more are
+/// silent, since that suggests a split network, and the rest would have no room for their replicas.
 fn give_up(state: &State, replace_after: Duration) -> Vec<Command> {
     let serving =
         || state.layout.roster().filter(|(_, server)| server.standing == Standing::Serving);

@@ -13,8 +13,8 @@ use crate::{State, Time};
 /// The ages of epochs are tracked this coarsely, so one can expire up to this much late.
 const GRAIN: Duration = Duration::from_millis(500);
 
-/// How long the log keeps epochs for a replica that has fallen behind a majority. After that, the
-/// replica copies a peer's files instead.
+/// How long the log keeps an epoch that a majority of the replicas has saved, for a replica that has
+/// not. After that, the slow replica must copy a peer's files instead.
 const PATIENCE: Duration = Duration::from_secs(20 * 60);
 
 /// One entry removes at most this many log records, so that applying it stays quick.
@@ -28,9 +28,9 @@ pub(crate) struct Ages {
 }
 
 impl Ages {
-    /// Expires the epochs that were replaced more than `retention` ago. Call it before applying an
-    /// entry's commits. Those may become visible long after the entry's time, so the epoch that they
-    /// replace must not be dated by it.
+    /// Expires the epochs that were replaced by a newer one more than `retention` ago. Call it before
+    /// applying an entry's commits. An entry may be applied long after the time that it carries, so
+    /// dating its epoch by that time would expire the previous epoch too early.
     pub(crate) fn advance(&mut self, state: &mut State, retention: Duration) {
         let (now, newest) = (state.now, state.newest());
         if self
@@ -49,8 +49,8 @@ impl Ages {
     }
 }
 
-/// The epoch from which each replica would restart. Only reports made since its server last started are
-/// kept.
+/// The epoch of each replica's checkpoint, as its server has reported it. Only reports made since that
+/// server last started are kept.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Checkpoints(BTreeMap<(PartitionId, ServerId), Epoch>);
 

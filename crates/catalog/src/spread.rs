@@ -1,8 +1,10 @@
-//! Choosing the next replica to move, so that replicas end up evenly spread over servers and zones.
+//! Chooses the next replica to move, so that replicas end up evenly spread over servers and *zones*. A
+//! zone is a group of machines that may fail together, such as a rack.
 //!
 //! Three aims compete, in this order. A partition has three replicas on serving servers. They are in
-//! different zones. Every server holds the same number. The second aim gives way where it would
-//! load a server with more than twice the mean, as a zone of one server beside two large ones would.
+//! different zones. Every server holds the same number, which is called its *load*. The second aim
+//! gives way where it would give a server more than twice the mean load. That would happen to a server
+//! that is alone in its zone, beside two large zones, since it would get a replica of every partition.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,7 +49,8 @@ impl<'a> Spread<'a> {
         self.placements
     }
 
-    /// The available servers that have disk to spare, and are building fewer replicas than `limit`.
+    /// The available servers that have disk and memory to spare, and are building fewer replicas than
+    /// `limit`.
     pub fn with_room(&self, limit: usize) -> Vec<ServerId> {
         let mut building = BTreeMap::<ServerId, usize>::new();
         for moving in self.placements.iter().filter_map(|placement| placement.moving) {
@@ -74,7 +77,8 @@ impl<'a> Spread<'a> {
         placement.moving = None;
     }
 
-    /// A move for a partition that lacks a replica, or has one on a lost or draining server.
+    /// A move for a partition that lacks a replica, or has one on a server that has been given up as
+    /// lost or is being drained.
     pub fn restore(&self, targets: &[ServerId]) -> Option<Step> {
         let server = |id: &ServerId| &self.layout.servers[id];
         self.at_rest().find_map(|(partition, replicas)| {
@@ -100,7 +104,8 @@ impl<'a> Spread<'a> {
         targets: &[ServerId],
     ) -> Option<Step> {
         let replicas = &self.placements[partition.index()].replicas;
-        // Break ties towards the last server, since the first ones also run the catalog.
+        // Break ties towards the last server, since the first ones are usually the catalog's members
+        // too.
         let targets = targets.iter().rev().copied().filter(|to| !replicas.contains(to));
         let to = targets.min_by_key(|&to| {
             let (is_full, load) = (self.load(to) >= self.ceiling, self.load(to));
@@ -139,8 +144,9 @@ impl<'a> Spread<'a> {
             let crowding = |server| self.in_zone_of(server, replicas, Some(from));
             self.load(from) >= self.load(to) + 2 && crowding(to) <= crowding(from)
         });
-        // Choose the partition whose servers are busiest. Prefer not to move its first replica, because
-        // trainers on that host may be taking their seeds from it.
+        // Take a replica from the most loaded server, of the partition whose other servers are the most
+        // loaded too. Prefer not to move a partition's first replica, because trainers on that host may
+        // be taking their seeds from it.
         let (partition, _, from) = allowed.min_by_key(|&(_, replicas, from)| {
             let idlest = replicas.iter().map(|&id| self.load(id)).min();
             let shared = self.shared(to, replicas);

@@ -8,7 +8,7 @@ use shoal_types::{Epoch, PartitionId, Schema, mix};
 
 use crate::{Layout, Log, Placement, Time};
 
-/// The catalog as of one entry. All its fields are from the same moment, and a clone is cheap.
+/// The catalog as of one Raft entry. All its fields are from the same moment, and a clone is cheap.
 ///
 /// A stored part of a write may be deleted when the write began before `fence` and is not in `log`.
 /// Such a write either can never commit, or is already in the checkpoints of a majority of replicas.
@@ -18,13 +18,15 @@ pub struct State {
     pub revision: u64,
     /// Catalog time.
     pub now: Time,
-    /// No write that began before this can commit any more.
+    /// The catalog time of a minute ago. A write that began before this can no longer commit.
     pub fence: Time,
-    /// The oldest epoch that is readable without a pin.
+    /// The oldest retained epoch: earlier ones can be read only if they are pinned. It has nothing to
+    /// do with the horizon of a graph's window.
     pub horizon: Epoch,
     /// Nodes imported and written, counting those that were dropped as idle since.
     pub nodes: u64,
-    /// Edges imported and written, counting those that were merged away since.
+    /// Edges imported and written, counting those that have since left the window or been merged with a
+    /// repeat of the same edge.
     pub edges: u64,
     /// The roster, placement and pins, which change seldom.
     pub layout: Arc<Layout>,
@@ -38,13 +40,15 @@ impl State {
         self.log.newest()
     }
 
-    /// Identifies the history that the newest epoch belongs to.
+    /// The newest epoch, with what identifies its history. That tells it from an epoch that had the
+    /// same number before a restore.
     pub fn mark(&self) -> Mark {
         self.layout.lineage.mark(self.newest())
     }
 
-    /// Whether this state has passed `revision`, and that entry was made by a leader other than
-    /// `leader`. If so, the two come from different histories.
+    /// Whether this state has reached `revision`, and that entry was made by another leader than the
+    /// one whose random tag is `leader`. If so, whoever gave the two numbers follows a different
+    /// history.
     pub fn has_diverged(&self, revision: u64, leader: u64) -> bool {
         let own = self.layout.leaders.iter().rfind(|&&(first, _)| first <= revision);
         revision <= self.revision && own.is_some_and(|&(_, own)| own != leader)
@@ -72,7 +76,7 @@ impl State {
         self.layout.placements().get(partition.index())
     }
 
-    /// Whether an epoch is past retention and not pinned.
+    /// Whether an epoch is older than the retention time allows, and is not pinned.
     pub fn is_expired(&self, epoch: Epoch) -> bool {
         epoch < self.horizon && !self.layout.pins.values().any(|&pinned| pinned == epoch)
     }

@@ -1,4 +1,5 @@
-//! The states of all of a cluster's catalogs, which a mirror follows in one stream.
+//! The states of all of a cluster's catalogs, which a mirror follows in one stream. Each graph has a
+//! catalog of its own, and one more, the *root*, has the roster and the graphs' names.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,11 +20,12 @@ pub struct PerCatalog<T> {
 
 /// What every server mirrors.
 pub type States = PerCatalog<Arc<State>>;
-/// What a mirror has.
+/// How far a mirror has got in each catalog.
 pub type Cursors = PerCatalog<Cursor>;
-/// The difference between a mirror's states and a member's. A graph that it lacks has been dropped.
+/// The difference between a mirror's states and a member's. A graph that has no update here has been
+/// dropped.
 pub type Updates = PerCatalog<Update>;
-/// The [fingerprint](State::fingerprint) of each state.
+/// A [hash](State::fingerprint) of each state.
 pub type Fingerprints = PerCatalog<u64>;
 
 impl Cursors {
@@ -59,14 +61,14 @@ impl States {
             || self.graphs.iter().any(|(&id, state)| state.newest() > cursors.of(id).newest)
     }
 
-    /// See [`State::update_for`].
+    /// The updates for a mirror at `cursors`. See [`State::update_for`].
     pub fn updates_for(&self, cursors: &Cursors) -> Option<Updates> {
         let root = self.root.update_for(cursors.root)?;
         let update = |(&id, state): (_, &Arc<State>)| Some((id, state.update_for(cursors.of(id))?));
         Some(Updates { root, graphs: self.graphs.iter().map(update).collect::<Option<_>>()? })
     }
 
-    /// See [`State::absorb`].
+    /// Applies the updates, and returns whether every state is complete. See [`State::absorb`].
     #[must_use]
     pub fn absorb(&mut self, updates: Updates) -> bool {
         self.graphs.retain(|id, _| updates.graphs.contains_key(id));

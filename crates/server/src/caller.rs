@@ -15,7 +15,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Sleep;
 use tonic::transport::server::Connected;
 
-/// A connection's slot among the unauthorized ones, and the deadline for giving it up.
+/// A connection's place among the limited number of unauthorized ones, and the deadline for giving it
+/// up.
 pub(crate) struct Probation {
     pub ends: Pin<Box<Sleep>>,
     pub _place: OwnedSemaphorePermit,

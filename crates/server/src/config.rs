@@ -18,7 +18,8 @@ pub struct Config {
     pub data: PathBuf,
     /// The rack or other group of machines that may fail together with this one.
     pub zone: Option<String>,
-    /// The founding list. A server that is not in it joins the cluster of those that are.
+    /// The addresses of the servers that found the cluster. A server that is not among them joins their
+    /// cluster.
     pub cluster: Vec<String>,
     /// If not empty, a new server joins only a cluster whose servers have the same name.
     pub cluster_name: String,
@@ -42,7 +43,7 @@ impl Config {
         }
     }
 
-    /// Checks the addresses, and gives the one by which this server is known.
+    /// Checks the addresses, and returns the one by which others know this server.
     pub(crate) fn address(&self) -> Result<String, StartError> {
         if self.cluster.is_empty() {
             return Err(StartError::Config(
@@ -71,8 +72,8 @@ impl Config {
         }
     }
 
-    /// The entry of the list that leads to `listen` under another name, so that the same command
-    /// serves on every machine.
+    /// Finds the address in `cluster` that leads to `listen` under another name, such as this machine's
+    /// host name. So the same command line can be used on every machine.
     fn find_in_list(&self) -> Result<String, StartError> {
         let own = resolve(&self.listen);
         let everywhere = own.iter().any(|own| own.ip().is_unspecified());

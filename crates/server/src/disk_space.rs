@@ -19,7 +19,8 @@ impl Space {
     /// The space on the file system that holds `path`.
     #[allow(clippy::useless_conversion, reason = "the widths differ between platforms")]
     pub(crate) fn of(path: &Path) -> io::Result<Self> {
-        // This goes through the C library, unlike `rustix`, so that the fault tests can imitate a full disk.
+        // This uses `nix`, which calls the C library, and not `rustix`, which does not. The fault tests
+        // imitate a full disk by intercepting that call.
         let disk = nix::sys::statvfs::statvfs(path)?;
         let bytes = |blocks: u64| blocks.saturating_mul(disk.fragment_size().into());
         Ok(Self {

@@ -1,10 +1,11 @@
 //! The data folder, which holds one server's whole state and is used by one process at a time.
 //!
 //! The file `identity` says which server and cluster the folder belongs to. It is written when the
-//! server learns that, and at a restore. It only guards against an operator's mistake, so a damaged
-//! one is treated as missing and made again. The file `version` has the format version that the
-//! cluster uses, so that a program which does not support it refuses the folder. The file `roster`
-//! lists the servers to ask for the catalog, in case the founding servers have been replaced.
+//! server learns that, and at a restore. It only guards against an operator giving a server the wrong
+//! folder, so a damaged one is treated as missing and made again. The file `version` has the format
+//! version that the cluster uses, so that a program which does not support it refuses the folder. The
+//! file `roster` lists the servers to ask for the catalog, in case those on the command line have all
+//! been replaced.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
@@ -32,7 +33,7 @@ const DISK_RETRY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ClusterIdentity {
     pub cluster: ClusterId,
-    /// The founding list.
+    /// The addresses of the servers that founded the cluster.
     pub founders: Vec<String>,
     /// The identities that the cluster had before each restore.
     pub predecessors: Vec<ClusterId>,
@@ -111,7 +112,7 @@ impl DataFolder {
             let contents = fs::read(self.path.join(name)).ok()?;
             serde_json::from_str(unseal(&contents)?).ok().map(|Versioned { version }| version)
         };
-        // Builds from before versions were negotiated kept the number in `identity`.
+        // Older builds kept the number in `identity`.
         match read(VERSION).or_else(|| read(IDENTITY)) {
             Some(found) if !Versions::own().contains(found) => Err(StartError::FolderVersion {
                 path: self.path.clone(),
@@ -126,7 +127,8 @@ impl DataFolder {
         self.write(VERSION, json!({ "version": version }))
     }
 
-    /// The cluster that the folder belongs to, if it says, and if it is that of the server at `address`.
+    /// The cluster that the folder belongs to, if the folder says. It fails if the folder belongs to
+    /// another server than the one at `address`.
     pub fn charter(&self, address: &str) -> Result<Option<ClusterIdentity>, StartError> {
         let path = self.path.clone();
         let contents = match fs::read(path.join(IDENTITY)) {
@@ -147,7 +149,7 @@ impl DataFolder {
         }
     }
 
-    /// Records on disk that this folder belongs to the server at `address`.
+    /// Records on disk that this folder belongs to the server at `address`, in the cluster `charter`.
     pub fn claim(
         &self,
         address: &str,

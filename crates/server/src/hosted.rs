@@ -44,7 +44,8 @@ pub(crate) struct Hosted {
 pub(crate) struct Graphs {
     me: Receipt,
     folder: PathBuf,
-    /// The root catalog's mirror, which already shows this run of the server.
+    /// The mirror of the root catalog, which has the roster and the graphs' names. It already shows
+    /// this process's incarnation.
     mirror: Mirror,
     proposer: Proposer,
     peers: Arc<dyn Peers>,
@@ -181,7 +182,8 @@ impl reads::Graphs for Graphs {
     }
 
     fn find_map(&self, name: &str, history: Option<HistoryId>) -> Arc<ClusterMap> {
-        // All names are taken from one list, so that a swap cannot come between two look-ups.
+        // Both look-ups use one copy of the list of graphs, so that two graphs cannot swap names
+        // between them.
         let graphs = self.mirror.graphs();
         let named = |name: &str| graphs.iter().find(|graph| graph.0 == name);
         let found = graphs.iter().find(|graph| Some(graph.2.map().lineage.history()) == history);
@@ -203,8 +205,8 @@ impl reads::Graphs for Graphs {
 
 impl Hosted {
     pub async fn write(&self, write: WriteRequest, deadline: Instant) -> Result<WriteReply, Error> {
-        // A write that is sent again has the same times and gets the same clock, so its count of late
-        // times is the same too.
+        // The reply counts the times that were earlier than the graph's clock. A write that is sent
+        // again has the same times and is told the same clock, so it gets the same count.
         let times = [&write.time[..], &write.row_time].concat();
         let ack = self.gateway.write(write, deadline).await?;
         let (history, mark) = (ack.mark.history.to_string(), ack.mark.to_string());
@@ -218,7 +220,8 @@ impl Hosted {
         })
     }
 
-    /// Where writers should send their small writes, unless this server is too busy to advise that.
+    /// Where writers should send their next small writes. It is `None` while this server is busy, so
+    /// that writers spread out.
     pub fn next_gateway(&self) -> Option<ServerId> {
         let (leader, state) = (self.mirror.seats().borrow().leader.clone(), self.mirror.state());
         let leader = state.layout.roster().find(|(_, it)| Some(&it.address) == leader.as_ref());

@@ -27,8 +27,9 @@ const ATTEMPT: Duration = Duration::from_secs(5);
 /// Asks the listed servers which cluster they belong to. If the data folder belongs to no cluster yet,
 /// it adopts theirs. If it belongs to another, the server refuses to start.
 ///
-/// It refuses only if some running server of a cluster disagrees with the folder and none agrees. So a
-/// server with the wrong folder stops, and the servers that it contacts do not.
+/// It refuses only if some server that has started disagrees with the folder, and none agrees. Servers
+/// that are themselves starting are ignored. So a server with the wrong folder stops, and cannot make
+/// the others stop.
 pub(crate) async fn greet(
     peers: &Peers,
     folder: &DataFolder,

@@ -29,7 +29,8 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let peers = Peers::new(keys.dialer(), config.cluster_name.clone());
     peers.require_version(folder.version()?.unwrap_or_default());
     if let Some(charter) = folder.charter(&address)? {
-        // On a full disk, the steps of starting may need the ballast's space.
+        // The ballast is a file that reserves disk space. If the disk is full, this deletes it, since
+        // the steps of starting need to write.
         crate::ballast::adjust(folder.path()).ok();
         let restored = || restore::complete(&folder, &address, &charter, config.retention);
         once_disk_works(folder.path(), restored).await?;
@@ -93,7 +94,8 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
 }
 
 impl Server {
-    /// Starts this server's part in the catalog, as `tasks` that never end. The caller runs the feeder.
+    /// Starts this server's part in the catalog, as `tasks` that never end. The caller must run the
+    /// returned [`Feeder`], which keeps the mirror up to date.
     fn start(
         config: &Config,
         address: String,
@@ -104,7 +106,8 @@ impl Server {
         tasks: &mut JoinSet<()>,
     ) -> (Arc<Self>, Feeder) {
         let seats: Vec<String> = founders.iter().take(SEATS).cloned().collect();
-        // After a restore the founders must never found a group again.
+        // After a restore, the Raft group begins from the one server that was chosen for it. The
+        // cluster's first servers must not start a second, empty group.
         let restored = peers.charter().is_some_and(|charter| !charter.predecessors.is_empty());
         let first_members = if restored { Vec::new() } else { seats.clone() };
         let group = shoal_replication::Config::new(&address, first_members);

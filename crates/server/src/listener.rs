@@ -1,9 +1,10 @@
 //! A server's one port.
 //!
-//! The first byte of a connection tells a reader of batches from everyone else. A reader is passed to
-//! the read threads, which also make its TLS handshake. The rest speak HTTP, which carries gRPC and the
-//! pages for monitoring. A server with keys still answers without TLS, but only to say
-//! whether it is healthy, or why it refuses.
+//! The first byte of a connection tells a *reader*, which is a client that reads batches, from everyone
+//! else. A reader is passed to the read threads, which also make its TLS handshake. The rest speak
+//! HTTP, which carries gRPC and the pages for monitoring. A server that is configured for TLS still
+//! answers without it, but only to say whether it is healthy, to serve the status page's static files,
+//! or to say why it refuses.
 
 use std::io;
 use std::sync::Arc;
@@ -54,7 +55,8 @@ pub(crate) async fn serve(listener: TcpListener, server: Arc<Server>, keys: Keys
         .initial_stream_window_size(8 << 20)
         .initial_connection_window_size(32 << 20)
         .max_concurrent_streams(4_096)
-        // A caller that gives up resets its stream, and many do at once when a server was paused.
+        // A caller that gives up resets its HTTP/2 stream. A server that was paused finds many such
+        // resets at once, and must not take them for an attack.
         .http2_max_pending_accept_reset_streams(Some(4_096))
         .http2_keepalive_interval(Some(Duration::from_secs(30)))
         .add_routes(crate::routes::of(&server, keys.clone()))

@@ -9,12 +9,14 @@
 /// How much nicer than the async runtime the read threads are.
 pub(crate) const READS: i32 = 5;
 
-/// How much nicer than the async runtime compaction, scrubbing and copying are.
+/// How much nicer than the async runtime the threads are that compact, verify checksums and copy
+/// replicas.
 pub(crate) const UPKEEP: i32 = 11;
 
 /// Makes the calling thread nicer, for the rest of its life.
 pub(crate) fn lower(by: i32) {
-    // On Linux this is about the thread alone. If it fails, the shares are merely equal.
+    // On Linux, `nice` affects only the calling thread. If it fails, the thread just keeps its
+    // priority.
     rustix::process::nice(by).ok();
 }
 

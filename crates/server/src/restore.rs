@@ -1,12 +1,12 @@
-//! Restoring a cluster whose catalog has lost a majority of its disks, and following such a restore.
+//! Restores a cluster whose catalog has lost a majority of its disks, and has the other servers follow.
 //!
 //! A restore makes the server with the longest log the only member of a new Raft group, under a new
-//! cluster identity, so that no server of the old history can talk to it. Every other server learns
-//! of the new identity from a greeting, deletes its own copy of the catalog, and joins. The leader
-//! then adds members again.
+//! cluster identity, so that no server of the old history can talk to it. Every other server learns of
+//! the new identity when it *greets* a peer, which means asking it which cluster it belongs to. It then
+//! deletes its own copy of the catalog, and joins. The leader then adds members again.
 //!
-//! A server changes history by noting in its folder what has to be done, and then starting again as
-//! a new process. Nothing of the old history stays in memory, and a crash on the way does no harm.
+//! A server changes history by noting in its folder what has to be done, and then starting again as a
+//! new process. Nothing of the old history stays in memory, and a crash on the way does no harm.
 //! Replicas that hold lost epochs are dealt with in `replicas::lineage`.
 
 use std::collections::BTreeSet;
@@ -32,7 +32,8 @@ const LOOKOUT: Duration = Duration::from_secs(1);
 /// The delay before the process is replaced, so that the answer to `shoal restore` can be sent.
 const FAREWELL: Duration = Duration::from_millis(200);
 
-/// Completes the change of history that the last run of this server began, if it began one.
+/// Completes the change of history that this server's previous process began, if it began one.
+/// `charter` is the cluster's identity.
 pub(crate) async fn complete(
     folder: &DataFolder,
     address: &str,
@@ -85,8 +86,9 @@ impl Server {
         })?;
         let silent = ends.iter().filter(|(end, _)| end.is_none()).map(|(_, it)| it.clone());
         let silent: Vec<_> = silent.collect();
-        // A silent server may hold the lost history's log, with a later term. If the Raft group
-        // stayed the same, it would win an election on its return and undo the restore.
+        // Keep the present Raft group only if every server answers. A silent one may hold the lost
+        // history's log, with a later term. In the same group, it would win an election on its return
+        // and undo the restore.
         let majority = newest.is_ok() && silent.is_empty();
         Ok(PlanRestoreReply { server: server.clone(), majority, silent })
     }
@@ -138,7 +140,7 @@ impl Server {
     }
 
     /// While no majority of the catalog answers, greets the other servers to learn whether there has
-    /// been a restore. At other times the leader's own greetings would say so.
+    /// been a restore. While one does answer, this server's history is still in use.
     async fn look_out(&self) -> std::convert::Infallible {
         loop {
             sleep(LOOKOUT).await;

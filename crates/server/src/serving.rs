@@ -20,9 +20,9 @@ use crate::replicas::line::{Answering, Lines};
 /// What those parts are given.
 #[derive(Clone)]
 pub(crate) struct Context {
-    /// This server and this run of it.
+    /// This server and its incarnation.
     pub me: Receipt,
-    /// The data folder. The names `identity`, `roster` and `catalog/` in it are already in use.
+    /// The data folder. The graphs are kept in its subfolder `graphs/`.
     pub data: PathBuf,
     /// The server's copy of the catalog, which already shows this start of the server.
     pub mirror: Mirror,

@@ -1,4 +1,5 @@
-//! Commits a write: checks that it is durable and still valid, settles its nodes, and adds it to the epoch.
+//! Commits a write: checks that it is durable and still valid, decides which of its nodes are new, and
+//! adds it to the epoch.
 
 use shoal_protocol::version::SETTLED_RACES;
 use shoal_types::{Epoch, Owners, Schema, Settlement, Time, is_alive};
@@ -9,8 +10,9 @@ use crate::races::{Arbiter, Ruling};
 use crate::{Ack, Births, Commit, EpochRecord, Listing, Refusal, Unsettled, WriteRecord};
 
 impl Catalog {
-    /// Commits one write. `listing` is empty unless the command was
-    /// [`Command::Settle`](crate::Command::Settle).
+    /// Commits one write. `listing` names its nodes that may or may not exist by now, because another
+    /// write may have created them or they may have been dropped as idle. It is empty unless the
+    /// command was [`Command::Settle`](crate::Command::Settle).
     pub(super) fn commit(
         &mut self,
         commit: &Commit,
@@ -63,8 +65,8 @@ impl Catalog {
         Ok(ack)
     }
 
-    /// The part of the catalog that settles races between writes. It exists only from format version 9
-    /// on.
+    /// The part of the catalog that decides which of a write's listed nodes exist. There is none before
+    /// format version 9.
     pub(super) fn arbiter(&mut self) -> Option<&mut Arbiter> {
         let (is_in_use, newest) = (self.state.layout.uses(SETTLED_RACES), self.state.newest());
         is_in_use.then(|| self.arbiter.get_or_insert_with(|| Arbiter::after(newest)))
@@ -82,21 +84,23 @@ impl Catalog {
     ) -> Option<Ruling> {
         let clock = self.clock.unwrap_or(Time::MIN);
         let horizon = if schema.drops_idle() { schema.horizon(clock) } else { Time::MIN };
-        // A large listing arrives in pieces. They are missing if an earlier copy of this commit used
-        // them up and was refused.
+        // A large write sends most of its listed nodes in earlier commands, and a commit consumes
+        // those. So they are missing here if this is a second copy of a commit that was refused.
         let is_whole =
             nodes.len() as u64 == listing.count && nodes.is_sorted_by(|a, b| a.id < b.id);
         if !is_whole || !is_alive(commit.active_since, horizon) {
             return None;
         }
         let Some(arbiter) = &self.arbiter else { return Some(Ruling::default()) };
-        // This gateway had not heard of the upgrade yet.
+        // The commit gives its new nodes in the form of format version 8, because its gateway had not
+        // yet heard of the upgrade to 9.
         if !births.ids.is_empty() {
             return None;
         }
         let ruling = arbiter.rule(commit.write, nodes, listing.looked, horizon, schema.owners())?;
-        // A row whose time is later than the node's first edge is an error only if the node is new. The
-        // catalog does not know which node has that row, so the gateway must look again.
+        // A row whose time is later than its node's first edge is an error only if the node is new. If
+        // some node that the gateway took for new exists after all, the catalog cannot tell whether it
+        // is the one with that row. The gateway must then look up the nodes again.
         let has_late_row = commit.times.is_some_and(|it| it.first_row_after_edge > Some(clock));
         let earlier = || record.writes.iter().map(|it| it.nodes.existing.len()).sum::<usize>();
         let fits = ruling.existing.is_empty()

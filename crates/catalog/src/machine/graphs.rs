@@ -1,8 +1,9 @@
 //! Several named graphs in one cluster.
 //!
-//! Each graph has a whole [`Catalog`] of its own, with its own history, epochs, keys, pins and clock,
-//! and none knows of the others. One more catalog, the *root*, holds no graph. It decides the roster
-//! and the names, and every change to its roster is copied into the others within the same entry.
+//! Each graph has a whole [`Catalog`] of its own, with its own history, epochs, write keys, pins and
+//! clock, and none knows of the others. One more catalog, the *root*, holds no graph. It decides the
+//! roster and the graphs' names, and every change to its roster is copied into the others within the
+//! same Raft entry.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,13 +23,13 @@ use crate::{Command, Entry, Outcome, Refusal, States, Verdict};
 /// One request to a cluster's catalogs. Like a [`Command`], it is safe to repeat.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
-    /// A command for one graph. A command about the roster needs none.
+    /// A command, and the graph that it is for. A command about the whole cluster needs no graph.
     Command(Option<GraphId>, Box<Command>),
     /// [`Command::BeginImport`] for the graph of this name, which is created if need be.
     BeginImport {
         /// The graph's name.
         name: String,
-        /// The graph's shape, with a new id.
+        /// The graph's schema, with a new id.
         schema: Box<Schema>,
         /// A hash of the input and of the options that shape the files.
         fingerprint: u64,
@@ -37,14 +38,16 @@ pub enum Order {
     Drop {
         /// The graph's name.
         name: String,
-        /// Chosen at random by the sender, and the same in every copy of the order.
+        /// Chosen at random by the sender and kept in its retries, so that the order takes effect only
+        /// once.
         nonce: u64,
     },
     /// Exchanges the names of two graphs.
     Swap {
         /// Their names.
         names: [String; 2],
-        /// Chosen at random by the sender, and the same in every copy of the order.
+        /// Chosen at random by the sender and kept in its retries, so that the order takes effect only
+        /// once.
         nonce: u64,
     },
 }
@@ -79,8 +82,9 @@ impl Catalogs {
         States { root: state(&self.root), graphs: graphs.collect() }
     }
 
-    /// All the catalogs as bytes. The first buffer has everything but the write keys. Each of the
-    /// others is a segment of keys, and later snapshots return that same buffer until its keys expire.
+    /// All the catalogs as bytes. The first buffer has everything but the keys of recent writes. The
+    /// others hold those keys, in segments that never change, so later snapshots return the same
+    /// buffers until their keys expire.
     pub fn snapshot(&mut self) -> Vec<Bytes> {
         let keys = Vec::from_iter(self.graphs.values_mut().flat_map(|graph| graph.keys.seal()));
         let mut rest = postcard::to_stdvec(self).expect("the catalog is plain data");
@@ -199,7 +203,8 @@ impl Catalogs {
             graph
         });
         let verdict = graph.begin_import(schema, fingerprint);
-        // An import that replaces an unfinished one has another id.
+        // The graph is filed again under its present id, which is a new one if this import replaced an
+        // unfinished one.
         if let Some(id) = graph.state.schema().map(|schema| schema.graph) {
             self.graphs.insert(id, graph);
             if known != Some(id) {

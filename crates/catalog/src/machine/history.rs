@@ -6,12 +6,14 @@ use shoal_types::{Epoch, GraphId, mix};
 use super::Catalog;
 use crate::{ClusterId, Outcome, Verdict};
 
-/// The catalog remembers this many leaders. It cannot tell whether a mirror that has missed more
-/// elections follows another history.
+/// The catalog remembers this many of its latest leaders. A mirror is known to follow another history
+/// if it disagrees about which leader made an entry, so that cannot be told of a mirror that has missed
+/// more elections than this.
 const MAX_LEADERS: usize = 64;
 
 impl Catalog {
-    /// Notes who made the entry that is being applied.
+    /// Notes which leader made the Raft entry that is being applied. `leader` is the random number that
+    /// it drew for its term.
     pub(super) fn note_leader(&mut self, leader: u64) {
         if self.state.layout.leader() != leader {
             let revision = self.state.revision;

@@ -31,7 +31,8 @@ impl Catalog {
         Ok(Outcome::Placed(graph))
     }
 
-    /// Gives an unfinished import other servers for the partitions that could not be committed.
+    /// Resumes an import. If it is unfinished, each partition that has no majority of its servers up
+    /// gets other servers, since the import could not be committed otherwise.
     fn resume_import(&mut self, mut graph: Graph) -> Outcome {
         if graph.manifests.is_none()
             && first_placement::replace_stranded(&self.state.layout, &mut graph.placements)

@@ -1,8 +1,10 @@
 //! Applies Raft entries to the catalog.
 //!
-//! An entry first advances catalog time, which expires old epochs, write keys and uncommitted writes.
-//! Then its commands run, with the commits last, so that they are checked against any restart or move
-//! in the same entry. The accepted commits form the next epoch. An entry without any makes no epoch.
+//! An entry first advances catalog time, which expires old epochs, the keys of old writes, and writes
+//! that have taken too long to commit. Then its commands run, with the commits last, so that they are
+//! checked against any restart of a server or move of a replica in the same entry. The accepted commits
+//! form the next epoch. An entry that neither commits a write nor moves the graph's clock makes no
+//! epoch.
 
 mod commits;
 pub(crate) mod graphs;
@@ -33,14 +35,15 @@ use crate::{
 /// How long a write may take from its first stored part to its commit.
 const COMMIT_WINDOW: Duration = Duration::from_secs(60);
 
-/// The most that one entry advances time, so that a leader's pause expires nothing.
+/// The most that one entry advances catalog time, so that a leader that was paused for long does not
+/// expire everything at once when it resumes.
 const MAX_STEP: Duration = Duration::from_secs(2);
 
 /// The catalog of one graph, as a member holds it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Catalog {
     state: State,
-    /// The position of the last write that was committed.
+    /// The place of the last committed write in the order of all writes.
     position: Position,
     /// The graph's clock, once a graph with times has been imported.
     clock: Option<shoal_types::Time>,
@@ -50,7 +53,8 @@ pub struct Catalog {
     ages: Ages,
     checkpoints: Checkpoints,
     decided: pins::Decided,
-    /// Format version 8 has none, so a snapshot keeps it apart from the other fields.
+    /// Settles the races over which of a write's nodes exist. Snapshots of format version 8 have no
+    /// such field, so it is saved after the others, and only if there is one.
     #[serde(skip)]
     arbiter: Option<Arbiter>,
 }
@@ -175,7 +179,8 @@ impl Catalog {
         }
     }
 
-    /// The first acknowledgement of a write that has been committed before, in the present history.
+    /// If a write with this key has been committed, returns its acknowledgement. That has the epoch of
+    /// the first commit, but names the present history, which a restore may have changed since.
     fn recall(&self, key: Digest, contents: Digest) -> Result<Option<Ack>, Refusal> {
         Ok(self.keys.recall(key, contents, self.state.now)?.map(|write| self.acknowledge(write)))
     }
@@ -184,14 +189,15 @@ impl Catalog {
         Ack { epoch, position, clock, mark: self.state.layout.lineage.mark(epoch) }
     }
 
-    /// Gives the layout for changing, and raises its version. Call it only for a command that is accepted.
+    /// Gives the layout (the roster, the placement and the pins) for changing, and raises its version.
+    /// Call it only for a command that is accepted.
     fn edit(&mut self) -> &mut Layout {
         let layout = Arc::make_mut(&mut self.state.layout);
         layout.version += 1;
         layout
     }
 
-    /// The servers whose receipts still count.
+    /// The servers whose receipts still count, because they have not restarted since.
     fn current(&self, receipts: &[Receipt]) -> BTreeSet<ServerId> {
         receipts
             .iter()

@@ -15,17 +15,17 @@ use crate::{Outcome, Refusal, Verdict};
 const MAX_PINS: usize = 1_000;
 const CALLS_REMEMBERED: usize = 4_096;
 
-/// The latest calls' nonces and verdicts, oldest first.
+/// The nonces of the latest calls, each with the catalog's answer, oldest first.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Decided(VecDeque<(u64, Verdict)>);
 
 impl Decided {
-    /// The verdict that the call with this nonce was given, if it has been decided.
+    /// The answer that the call with this nonce got, if it has been decided.
     pub(super) fn get(&self, nonce: u64) -> Option<Verdict> {
         self.0.iter().find(|(known, _)| *known == nonce).map(|(_, verdict)| verdict.clone())
     }
 
-    /// Remembers a verdict, and returns it.
+    /// Remembers an answer, and returns it.
     pub(super) fn note(&mut self, nonce: u64, verdict: Verdict) -> Verdict {
         if self.0.len() == CALLS_REMEMBERED {
             self.0.pop_front();

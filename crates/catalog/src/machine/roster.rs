@@ -38,7 +38,8 @@ impl Catalog {
             ));
         }
         let server = ServerId(layout.servers.len() as _);
-        // Silent until it starts, so that nothing is moved to a mistyped address.
+        // The server counts as silent until it starts, so that no replica is moved to a mistyped
+        // address.
         let silent_since = Some(self.state.now);
         self.edit().servers.insert(server, Server { silent_since, ..newcomer(address) });
         Ok(Outcome::Added(server))
@@ -76,14 +77,14 @@ impl Catalog {
             server.zone = zone.map(str::to_owned);
             hear(server);
         });
-        // A server that starts may have an old or empty disk, so what it reported as saved no longer
-        // counts.
+        // A server that starts may have an old or empty disk, so the checkpoints that it has reported
+        // no longer count.
         self.state.layout.held_by(id).for_each(|partition| self.checkpoints.forget(partition, id));
         Ok(Outcome::Started { incarnation, epoch: self.state.newest() })
     }
 
-    /// Raises the format version. A server that has never started does not block this, and is
-    /// checked when it starts.
+    /// Raises the format version to the newest that all servers support. A server that has never
+    /// started does not block this, and is checked when it starts.
     pub(super) fn upgrade(&mut self) -> Verdict {
         let newest =
             self.state.layout.roster().filter_map(|(_, it)| Some(it.versions?.newest)).min();
@@ -118,8 +119,9 @@ impl Catalog {
         Ok(Outcome::Done)
     }
 
-    /// Refuses to drain or remove a server that this graph cannot do without. Returns `false` if the
-    /// server already has that standing.
+    /// Checks whether a server's status may be changed to serving, lost, draining or removed. It
+    /// refuses to declare lost a server that still answers, and to drain or remove one that this graph
+    /// cannot do without. `false` means that there is nothing to change.
     pub(super) fn allows_standing(
         &self,
         id: ServerId,
@@ -161,7 +163,8 @@ impl Catalog {
         Ok(true)
     }
 
-    /// Takes over the roster and the format version of the cluster's root catalog.
+    /// Copies the roster and the format version into this graph's catalog. Each graph has a catalog of
+    /// its own, but those two are decided in one further catalog for the whole cluster, the `root`.
     pub(super) fn follow_roster(&mut self, root: &Layout) {
         if self.state.layout.format != root.format {
             self.edit().format = root.format;
@@ -169,7 +172,8 @@ impl Catalog {
         for (&id, server) in &root.servers {
             let own = self.state.layout.servers.get(&id);
             let same_run = own.filter(|own| own.incarnation == server.incarnation);
-            // Each graph needs its own amount of free disk, so this flag is not copied from the root.
+            // Servers report this flag to each graph's catalog directly, so it is not copied from the
+            // root. A restart clears it.
             let short_of_space = same_run.is_some_and(|own| own.short_of_space);
             let server = Server { short_of_space, ..server.clone() };
             if own == Some(&server) {

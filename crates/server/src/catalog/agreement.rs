@@ -1,12 +1,12 @@
 //! Checks that all members of the catalog have computed the same state from the same log.
 //!
 //! Only a bug or corrupted memory can make them differ. Raft would never notice, since it compares logs
-//! and not states. So each member remembers the [fingerprints](State::fingerprint) of its recent
-//! states, and compares its newest with the others' once a second. A member that a majority contradicts
-//! halts.
+//! and not states. So each member remembers a hash, or [fingerprint](State::fingerprint), of each of
+//! its recent states, and compares its newest with the others' once a second. A member that a majority
+//! contradicts halts.
 //!
-//! Before it halts, it may have sent its wrong state to some mirrors. So a server also asks the members
-//! before it deletes a replica because its mirror says to.
+//! Before it halts, it may have sent its wrong state to some mirrors. So when a server's mirror says to
+//! delete a replica, the server first asks the members whether they agree with that state.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,8 +32,8 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 /// How many states are remembered. Under the heaviest load they cover eight seconds.
 const REMEMBERED: usize = 1024;
 
-/// The number of an entry, and the random tag of the leader that made it. Together they identify the
-/// whole log up to that entry, even across restores.
+/// The revision of a Raft entry, and the random number that its leader drew for its term. Together they
+/// identify the whole log up to that entry, even across restores.
 pub(super) type LogEnd = (u64, u64);
 
 fn log_end(state: &State) -> LogEnd {
@@ -58,7 +58,8 @@ impl Recent {
     }
 }
 
-/// Whether a majority of `members` have had this state of a graph's catalog, or of the root catalog.
+/// Whether a majority of `members` have had this state. It is a state of the catalog of `graph`, or for
+/// `None` of the root catalog, which holds the roster and the graphs' names.
 pub(super) async fn is_agreed(
     peers: &Peers,
     members: &[String],

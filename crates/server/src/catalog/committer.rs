@@ -1,8 +1,8 @@
-//! Group commit: the leader gathers the commands that are waiting into one entry.
+//! Group commit: the leader gathers the commands that are waiting into one Raft entry.
 //!
-//! One entry is in flight at a time. A command that finds the leader idle goes almost at once. Under load,
-//! entries are spaced out, because every server pays for each epoch whatever it holds. With no
-//! commands at all an empty entry goes now and then, to carry catalog time forward.
+//! One entry is in flight at a time. A command that finds the leader idle goes almost at once. Under
+//! load, entries are spaced out, because each epoch costs every server some work, however few writes it
+//! holds. With no commands at all an empty entry goes now and then, to carry catalog time forward.
 
 use std::time::Duration;
 
@@ -13,16 +13,17 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::wire::{self, Led, Undecided};
 
-/// The least time from one entry to the next: 40 epochs a second at most.
+/// The least time from one entry to the next, unless a write is urgent: 40 epochs a second.
 const SPACING: Duration = Duration::from_millis(25);
-/// The least time between entries while writers are waiting for an acknowledgement before they send
-/// more.
+/// The least time after an entry with an urgent write, which means that writers are waiting for an
+/// acknowledgement before they send more.
 const URGENT_SPACING: Duration = Duration::from_millis(8);
-/// Each command delays the next entry by this much. That holds all writers together to 40,000 writes
-/// a second, which bounds the table of keys. They wait in one queue, so none can shut out the others.
+/// The next entry also waits at least this long for each command in the last. That holds all writers
+/// together to 40,000 writes a second, which bounds the catalog's table of recent writes' keys. They
+/// wait in one queue, so none can shut out the others.
 const SPACING_PER_COMMAND: Duration = Duration::from_micros(25);
-/// How long to wait for more commands. The commits of one round at a gateway arrive within about
-/// this time, and should share an epoch.
+/// How long an idle leader waits for more commands after the first. Writes that a gateway has stored
+/// together send their commits within about this time, and should share an epoch.
 const STRAGGLERS: Duration = Duration::from_millis(1);
 /// The most time from one entry to the next.
 const TICK: Duration = Duration::from_millis(500);
@@ -107,7 +108,8 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
     }
 }
 
-/// The commands for the next entry, of which there may be none. None once the server stops.
+/// The commands for the next entry. The list is empty if none came within a [`TICK`]. Returns `None`
+/// once the server stops.
 async fn gather(queue: &mut mpsc::Receiver<Waiting>) -> Option<Vec<Waiting>> {
     let was_idle = queue.is_empty();
     let Ok(first) = timeout(TICK, queue.recv()).await else { return Some(Vec::new()) };

@@ -1,9 +1,9 @@
 //! Keeps the mirror up to date.
 //!
 //! A mirror streams updates from one member, for as long as they come on time and that member has
-//! recently heard from a majority. Otherwise it asks the other members, a moment apart, and stays
-//! with whichever answers first. So a paused member delays its mirrors by a tenth of a second or
-//! two, and no timeout has to tell a slow member from a dead one.
+//! recently heard from a majority. Otherwise it asks the other members, a moment apart, and stays with
+//! whichever answers first. So a paused member delays its mirrors by only 0.1 to 0.2 seconds, and no
+//! timeout has to tell a slow member from a dead one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

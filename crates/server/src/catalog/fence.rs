@@ -1,12 +1,13 @@
 //! Keeps the members of two histories from running Raft together.
 //!
-//! When most members' disks are put back from images, they go on from an earlier log and commit other
-//! entries under the same numbers. A member whose disk was not put back still has the lost entries. Raft
-//! assumes that this cannot happen, so it would let that member win an election and overwrite acknowledged
-//! writes, or would mix the two logs.
+//! When most members' disks are restored from older images, they go on from an earlier log and commit
+//! other entries under the same numbers. A member whose disk was not restored still has the lost
+//! entries. Raft assumes that this cannot happen, so it would let that member win an election and
+//! overwrite acknowledged writes, or would mix the two logs.
 //!
-//! So every Raft message says which leaders made the entries that its sender has applied. A message that
-//! disagrees with the receiver's own entries is dropped. The side without a majority then gives up its log.
+//! So each leader draws a random number for its term, and every Raft message says which leaders made
+//! the entries that its sender has applied. A message that disagrees with the receiver's own entries is
+//! dropped. The side without a majority then deletes its log and restarts.
 
 use std::io;
 use std::sync::Arc;
@@ -35,13 +36,15 @@ pub(crate) struct Past {
 }
 
 impl Past {
-    /// Encodes the history of a sender whose root catalog has this state.
+    /// Encodes this sender's history. `root` is the state of the catalog that is for the whole cluster,
+    /// rather than for one graph.
     pub fn encode(root: &State, has_majority: bool) -> Bytes {
         let leaders = root.layout.leaders.clone();
         wire::encode(&Self { revision: root.revision, leaders, has_majority })
     }
 
-    /// Returns the sender's history from a message, if that differs from the history of `root`.
+    /// Returns the sender's history from a message, if that differs from the receiver's, whose state is
+    /// `root`.
     pub fn if_foreign(envelope: &Envelope, root: &State) -> Option<Self> {
         let past: Self = wire::decode(&envelope.past).ok()?;
         let shared = past.revision.min(root.revision);
@@ -55,12 +58,13 @@ impl Past {
     }
 }
 
-/// The way by which all of a member's Raft messages leave and arrive. Clones share it.
+/// The Raft transport, which adds this member's history to each message that leaves, and checks that of
+/// each one that arrives. Clones share it.
 #[derive(Clone)]
 pub(crate) struct Fence {
     pub(super) peers: Peers,
     pub(super) state: watch::Receiver<Arc<States>>,
-    /// The last confirmation by a majority, and when it was asked for.
+    /// The last time that a majority confirmed the leader: what it confirmed, and when it was asked.
     pub(super) round: watch::Sender<Option<(Newest, Instant)>>,
     /// Set once this member is known to have applied entries that the majority has lost.
     pub(super) diverged: watch::Sender<bool>,

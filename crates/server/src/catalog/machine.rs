@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use super::agreement::Recent;
 use super::wire;
 
-/// Applies entries, and shows each new state to the rest of the member.
+/// Applies Raft entries, and publishes each new state to this member's other tasks.
 pub(super) struct Machine {
     catalog: Catalogs,
     shown: watch::Sender<Arc<States>>,

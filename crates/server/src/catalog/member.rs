@@ -1,8 +1,9 @@
-//! This server's end of the Raft group, and what it answers for mirrors and proposers.
+//! This server's end of the Raft group. It sends updates to mirrors, and as the leader takes commands.
 //!
-//! Ten times a second the leader has a majority confirm the newest epoch, and remembers when it
-//! *asked*. However long the answer took, and whoever has been deposed since, no write acknowledged
-//! before that moment is missing from that epoch. The other members get each round's result from the
+//! It also tells mirrors how fresh they are. Ten times a second, in a *round*, the leader has a
+//! majority confirm that it still leads, and notes the newest epoch and the moment when it *asked*.
+//! That epoch holds every write that was acknowledged before that moment, however long the answer took
+//! and even if the leader has been deposed since. The other members get each round's result from the
 //! leader, and mirrors get it from them.
 
 use std::sync::Arc;
@@ -27,11 +28,11 @@ const ROUND: Duration = Duration::from_millis(100);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 /// A mirror is sent a message this often even if nothing has changed.
 pub(super) const BEAT: Duration = Duration::from_millis(100);
-/// The longest that a stream lasts. This bounds what queues up for a paused mirror, and how far its
-/// clock drifts from this one.
+/// The longest that a mirror's stream of updates lasts. This bounds what queues up for a paused mirror.
+/// It also bounds the error from clock drift, since a stream's times are measured from its start.
 const STREAM_LIFE: Duration = Duration::from_secs(5);
 
-/// Cheap to clone.
+/// This server's part in the Raft group. It is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Member {
     group: Group,
@@ -83,7 +84,8 @@ impl Member {
         self.state.borrow().clone()
     }
 
-    /// The fingerprints of this member's states at a point of the log, which it may be about to reach.
+    /// The hashes of this member's states at a point of the Raft log, which members compare with each
+    /// other. It waits a moment if it has not reached that point yet.
     pub async fn fingerprints(&self, at: LogEnd) -> Option<Fingerprints> {
         let mut states = self.state.clone();
         drop(timeout(agreement::PATIENCE, states.wait_for(|it| it.root.revision >= at.0)).await);

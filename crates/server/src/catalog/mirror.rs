@@ -1,10 +1,10 @@
 //! This server's copy of the catalog, and how fresh it is known to be.
 //!
-//! The server's own mirror copies the root catalog, and holds a further mirror for each graph.
+//! Each graph has a catalog of its own, and one more, the *root*, has the roster and the graphs' names.
+//! The server's main mirror copies the root, and holds a further mirror for each graph.
 //!
-//! A mirror only moves forward, and shows only complete states. It may be out of date by any
-//! amount, so a decision made from it must be safe with an old state, or be checked again by the
-//! catalog.
+//! A mirror only moves forward, and shows only complete states. It may be out of date by any amount, so
+//! a decision made from it must be safe with an old state, or be checked again by the catalog.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -18,26 +18,26 @@ use tokio::sync::watch;
 
 use super::wire::{Newest, Seats};
 
-/// The most confirmations that are kept, which is a quarter of an hour's under load.
+/// The most entries in [`Shared::confirmations`]. Under load they cover a quarter of an hour.
 const MAX_CONFIRMATIONS: usize = 10_000;
 
-/// Cheap to clone, and usable from any thread.
+/// A copy of one catalog. It is cheap to clone, and usable from any thread.
 #[derive(Clone)]
 pub(crate) struct Mirror(Arc<Shared>);
 
 struct Shared {
     state: watch::Sender<Arc<State>>,
     map: RwLock<Arc<ClusterMap>>,
-    /// The same channel in all of a server's mirrors.
+    /// Who the members and the leader are thought to be. All of a server's mirrors share this channel.
     seats: watch::Sender<Seats>,
-    /// Empty, unless this mirrors the root catalog.
+    /// The mirror of each graph. It is empty unless this mirrors the root catalog.
     graphs: RwLock<BTreeMap<GraphId, Mirror>>,
     /// The mirrors of graphs that the latest state lacks, for as long as anything uses them. A faulty
     /// member may leave out a graph that still exists. When the graph reappears, its users must still
     /// get updates through the mirror that they have.
     absent: Mutex<BTreeMap<GraphId, Weak<Shared>>>,
-    /// Pairs of an epoch and an instant, both ascending. The epoch was still the newest at that
-    /// instant or later.
+    /// What majorities of the members have confirmed, as pairs of an epoch and an instant, both
+    /// ascending. The epoch holds every write that was acknowledged before that instant.
     confirmations: RwLock<VecDeque<(Epoch, Instant)>>,
 }
 
@@ -52,8 +52,8 @@ impl Mirror {
         Self(Arc::new(Shared { state, map, seats, graphs, absent, confirmations }))
     }
 
-    /// The mirror of a graph's catalog. It stops changing once the graph has been dropped, and is the
-    /// same one for as long as it is held.
+    /// The mirror of a graph's catalog. It stops changing once the graph has been dropped. While anyone
+    /// holds it, no second mirror is made for that graph.
     pub fn graph(&self, id: GraphId) -> Option<Self> {
         self.0.graphs.read().get(&id).cloned()
     }
@@ -162,9 +162,9 @@ impl Mirror {
         }
     }
 
-    /// Updates the list of members, if `seats` has a later term or comes from a member that has lately
-    /// heard from a majority (`fresh`). The second case is needed because the known term may be that of
-    /// a candidate which died before anyone else heard of it.
+    /// Updates the list of members, unless `seats` has an earlier Raft term than the known one. Even
+    /// then it is believed if it comes from a member that has lately heard from a majority (`fresh`),
+    /// because the known term may be that of a candidate which died before anyone else heard of it.
     pub(super) fn hear_of(&self, mut seats: Seats, fresh: bool) {
         self.0.seats.send_if_modified(|known| {
             if seats.term == known.term {

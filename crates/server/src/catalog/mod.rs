@@ -2,12 +2,13 @@
 //!
 //! Every server runs a [`Member`], but it is idle except on the five servers that are in the Raft
 //! group. The leader gathers commands into entries (`committer`), and monitors the other servers
-//! (`steward`). The members check that their states are the same (`agreement`).
+//! (`steward`). The members check that their states are the same (`agreement`), and refuse Raft
+//! messages from another history (`fence`).
 //!
-//! The rest of a server never touches its member. It reads the catalog through its [`Mirror`],
-//! which any member feeds, and changes it through its [`Proposer`], which finds the leader. So a
-//! server works the same whether or not it is in the group, and goes on working when its own member
-//! cannot.
+//! The gateway and the replicas never use the server's own member directly. They read the catalog
+//! through a [`Mirror`], which any member keeps up to date, and change it through a [`Proposer`], which
+//! finds the leader. So a server works the same whether or not it is in the group, and goes on working
+//! when its own member cannot.
 
 mod agreement;
 mod committer;

@@ -26,16 +26,18 @@ use crate::folder::ClusterIdentity;
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Connections to other servers, apart from those that carry graph data. Clones share them.
+/// This server's connections to others for calls about the catalog. Graph data travels on separate
+/// ones. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Peers {
     dialer: Dialer,
-    /// The `--cluster-name`, or nothing.
+    /// The `--cluster-name`, which is empty if none was given.
     name: String,
     /// The format version that the cluster is known to use, or zero.
     version_in_use: Arc<AtomicU8>,
     charter: Arc<OnceLock<ClusterIdentity>>,
-    /// The cluster that has replaced this one by a restore, once one of its servers has been met.
+    /// A restore may give the cluster a new identity. This is set to it when a server that has the new
+    /// one answers this server's greeting.
     successor: watch::Sender<Option<ClusterIdentity>>,
     channels: Arc<Mutex<HashMap<String, Channel>>>,
 }
@@ -48,7 +50,8 @@ pub(crate) struct Unanswered {
     cause: String,
     /// False only if the request surely never left.
     pub maybe_sent: bool,
-    /// The other server has another version or cluster name.
+    /// Whether the call was refused because the two servers differ in their cluster or their format
+    /// versions.
     is_refusal: bool,
 }
 
@@ -63,7 +66,7 @@ impl Peers {
         Self { channels: Arc::default(), ..self.clone() }
     }
 
-    /// This server's cluster, once it knows.
+    /// The identity of this server's cluster, once the server knows it.
     pub fn charter(&self) -> Option<&ClusterIdentity> {
         self.charter.get()
     }
@@ -73,7 +76,8 @@ impl Peers {
         self.charter.get_or_init(|| charter)
     }
 
-    /// Asks a server who it is. `None` if it does not answer in a second.
+    /// Asks a server which cluster it belongs to, and whether it has started. `None` if it does not
+    /// answer in a second.
     pub async fn greet(&self, address: &str) -> Option<Greeting> {
         let greeting = timeout(GREETING_TIMEOUT, self.ask::<Greeting>(address, &Request::Hello));
         let greeting = greeting.await.ok()?.inspect_err(|error| {
@@ -98,7 +102,8 @@ impl Peers {
         successor.expect("the sender is part of `self`")
     }
 
-    /// Makes one call, for as long as the caller will wait. `T` is the answer that [`Request`] names.
+    /// Makes one call, with no timeout of its own. `T` must be the type of answer that is documented
+    /// for this [`Request`].
     pub async fn ask<T: DeserializeOwned>(
         &self,
         address: &str,
@@ -107,7 +112,8 @@ impl Peers {
         self.ask_within(Bytes::new(), address, request).await
     }
 
-    /// As [`Peers::ask`], but a server refuses if its history differs from this encoded `past`.
+    /// As [`Peers::ask`], but the other server refuses if it follows another history than `past`, which
+    /// is an encoded [`Past`](super::Past).
     pub async fn ask_within<T: DeserializeOwned>(
         &self,
         past: Bytes,
@@ -148,7 +154,8 @@ impl Peers {
         Ok(messages.scan((), move |(), message| ready(open(message))).boxed())
     }
 
-    /// From now on, talks only to servers that support this version, which the cluster uses.
+    /// From now on, talks only to servers that support this format version, which the cluster uses, or
+    /// a later one.
     pub fn require_version(&self, version: u8) {
         self.version_in_use.fetch_max(version, Ordering::Relaxed);
     }
@@ -170,8 +177,8 @@ impl Peers {
         }
     }
 
-    /// Opens an envelope. It fails if the sender shares no format version with this server, or is
-    /// from another cluster and the message is not a `greeting`.
+    /// Takes a message out of its envelope, which says who sent it. It fails if the sender shares no
+    /// format version with this server, or is from another cluster and the message is not a `greeting`.
     pub fn unseal(&self, envelope: Envelope, greeting: bool) -> Result<Bytes, Status> {
         let Envelope { oldest_version, newest_version, cluster, body, name, .. } = envelope;
         let [oldest, newest] =

@@ -1,7 +1,8 @@
-//! Getting a command or a question to whoever leads the catalog.
+//! Sends a command or a question to whoever leads the catalog.
 //!
-//! A request goes to the leader that the mirror knows, and goes again the moment that the mirror hears
-//! of another, so a paused leader costs one election and no timeout. Every command is safe to repeat.
+//! A request goes to the leader that the mirror knows, and is sent again as soon as the mirror hears of
+//! another. So a paused leader delays it only until the next election, and not until a timeout. That is
+//! safe because every command may be repeated.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,10 +23,11 @@ const LONGEST_RETRY: Duration = Duration::from_millis(300);
 /// learns that nothing was written, which is more useful than an unknown outcome.
 const LEADERLESS: Duration = Duration::from_secs(3);
 
-/// Cheap to clone.
+/// Sends requests to the catalog's leader. It is cheap to clone.
 #[derive(Clone)]
 pub(crate) struct Proposer {
-    /// The mirror of the root catalog.
+    /// The mirror of the root catalog, which is the one for the whole cluster. It leads to the mirrors
+    /// of the graphs' own catalogs.
     mirror: Mirror,
     /// The graph that its commands and questions are about, if any.
     graph: Option<GraphId>,
@@ -87,12 +89,13 @@ impl Proposer {
         self.order(Order::Command(self.graph, Box::new(command)), deadline).await
     }
 
-    /// As [`Proposer::propose`], for any order.
+    /// As [`Proposer::propose`], but for an [`Order`], which may also create, drop or swap graphs.
     pub async fn order(&self, order: Order, deadline: Instant) -> Result<Outcome, ProposeError> {
         let mut doubt = false;
         match self.ask_leader::<Verdict>(&Request::Propose(order), deadline, &mut doubt).await {
-            // An earlier copy of the commit, still on its way, might not get this refusal, so the
-            // outcome is in doubt.
+            // The write's bookmark (its writer's position in its input) had the wrong value. But that
+            // value can change, so an earlier copy of the commit that is still on its way might be
+            // accepted.
             Ok(Err(refusal @ Refusal::Bookmark(_))) if doubt => {
                 Err(ProposeError::InDoubt(refusal.to_string()))
             }
@@ -121,7 +124,8 @@ impl Proposer {
         self.mirror.graph(graph).map(|mirror| mirror.state()).ok_or_else(Error::other_history)
     }
 
-    /// Whether a majority of the members say that they have had this state, which the mirror has just shown.
+    /// Whether a majority of the members say that they have had this state. They remember only their
+    /// recent states, so it must be one that the mirror has just shown.
     pub async fn is_agreed(&self, state: &State) -> bool {
         let members = self.mirror.seats().borrow().members.clone();
         super::agreement::is_agreed(&self.peers, &members, self.graph, state).await

@@ -27,7 +27,7 @@ const MISSES: u32 = 3;
 pub(crate) struct Steward {
     pub member: Member,
     pub peers: Peers,
-    /// The founding list, in case the cluster is not founded yet.
+    /// The addresses of the cluster's first servers, in case it is not founded yet.
     pub founders: Vec<String>,
     pub replace_after: Duration,
 }

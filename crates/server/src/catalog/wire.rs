@@ -29,7 +29,8 @@ pub(crate) enum Request {
     Propose(Order),
     /// The leader answers with `Led<Newest>`.
     Confirm,
-    /// The leader answers with `Option<Confirmed>`, after its next regular round.
+    /// The leader answers with `Option<Confirmed>`, after a majority next confirms it. It asks for that
+    /// ten times a second.
     NextRound,
     /// Any server answers with a [`Report`](crate::admin::Report), after waiting a moment for its
     /// replicas to reach the epoch.
@@ -40,7 +41,8 @@ pub(crate) enum Request {
     LogEnd,
     /// As `Report`, but the answer is `(Report, u64)`, with the report's `memory_bytes`.
     ReportWithMemory(Option<(GraphId, Epoch)>),
-    /// A member answers with `Option<Fingerprints>`, for its states at this revision and leader.
+    /// A member answers with `Option<Fingerprints>`: the hashes of its states at this revision, if the
+    /// leader with this random tag made it.
     Fingerprints((u64, u64)),
 }
 
@@ -66,7 +68,8 @@ pub(crate) struct Seats {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Feed {
     pub seats: Seats,
-    /// None from a server that is no member, or has less than the mirror. The stream then ends.
+    /// `None` if the sender is not a member, is behind the mirror, or follows another history. The
+    /// stream then ends.
     pub update: Option<Updates>,
     /// The mirror has seen entries that are not in this member's history.
     pub diverged: bool,
@@ -104,11 +107,11 @@ impl Confirmed {
     }
 }
 
-/// The catalog at some moment after a request arrived, as a majority confirmed.
+/// How far the catalog had got at a moment when a majority confirmed its leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Newest {
     pub revision: u64,
-    /// The [`Entry::leader`](shoal_catalog::Entry::leader) that made that revision.
+    /// The [random tag](shoal_catalog::Entry::leader) of the leader that made that revision.
     pub leader: u64,
     /// The newest epoch of each graph.
     pub epochs: Vec<(GraphId, Epoch)>,

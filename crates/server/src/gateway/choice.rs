@@ -1,8 +1,9 @@
-//! Which servers should take the small writes.
+//! Chooses which servers should be the gateways for small writes.
 //!
 //! Writes that meet at one gateway share their calls, so there should be as few gateways as can carry
-//! the load. The first is the catalog's leader, which commits without a trip over the network. Others
-//! join as the rate of writes rises. Every server works out the same list from its mirror of the catalog.
+//! the load. The first is the catalog's leader, since its commits need no call to another server to
+//! reach the leader. Others join as the rate of writes rises. Every server works out the same list from
+//! its mirror of the catalog.
 
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ pub(crate) fn advise(state: &State, leader: ServerId, random: u32) -> ServerId {
 
 fn gateways(layout: &Layout, leader: ServerId, writes_a_second: f64) -> Vec<ServerId> {
     let count = 1 + (writes_a_second / WRITES_A_GATEWAY) as usize;
-    // Prefer the last servers, since the first ones are the catalog's members.
+    // Prefer the last servers, since the first ones are usually the catalog's members.
     let others = layout.servers.iter().rev();
     let others = others.filter(|&(&id, server)| id != leader && server.is_available());
     [leader].into_iter().chain(others.map(|(&id, _)| id)).take(count).collect()

@@ -2,9 +2,10 @@
 //! row and edge have left the window. A fading node existed when it was looked up, but may be dropped
 //! before the write is committed.
 //!
-//! The commit lists these nodes, and the catalog decides for each whether it still exists. If the write
-//! is able to create such a node, its parts carry a row for it in case it has gone. The margins here
-//! affect only how often a write has to be stored again, and never its result.
+//! A node counts as fading if its latest row or edge is within a *margin* of the window's start. The
+//! commit lists these nodes, and the catalog decides for each whether it still exists. If the write is
+//! able to create such a node, its parts carry a spare row for it in case it has gone. The margin
+//! affects only how often a write has to be stored again, and never its result.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,8 +15,8 @@ use shoal_types::{Handle, NodeId, Schema, Time};
 
 use super::locate::Answer;
 
-/// A node is fading if it would be dropped within this time, at the speed at which the graph's clock
-/// has lately moved.
+/// The margin is the amount by which the graph's clock has moved in the last ten seconds. It thus
+/// covers the nodes that would be dropped in the next ten, if the clock kept its speed.
 const FORESIGHT: Duration = Duration::from_secs(10);
 /// However the clock has moved, the margin is at least the window's length divided by the first of
 /// these, and at most that divided by the second.
@@ -33,7 +34,7 @@ pub(super) struct Fading {
     pub handle: Handle,
     /// The time of its latest row or edge.
     pub active: Time,
-    /// Whether it is worth preparing the write to create it anew.
+    /// Whether it is so close to being dropped that the write should carry a spare row for it.
     pub is_at_risk: bool,
 }
 

@@ -1,6 +1,7 @@
-//! Tells the catalog about the nodes that a write may create, and those that may be idle at its commit.
+//! Tells the catalog about a write's *unsettled* nodes: those that it may create, and those that may
+//! have been dropped as idle by the time of its commit. The catalog decides which of them exist.
 //!
-//! A command has room for some thousands of nodes, so a large write sends them in pieces.
+//! A command has room for some thousands of nodes, so a large write sends them in several.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -43,8 +44,8 @@ impl Gateway {
         Ok(())
     }
 
-    /// Builds the command that commits a write. If the write lists more nodes than fit in one command,
-    /// the others are sent to the catalog first.
+    /// Builds the command that commits a write. If the write has more unsettled nodes than fit in one
+    /// command, the others are sent to the catalog first.
     pub(super) async fn list(
         &self,
         commit: Commit,
@@ -65,7 +66,8 @@ impl Gateway {
         Ok(Command::Settle(commit, Listing { nodes, count, looked: *looked }))
     }
 
-    /// As [`Gateway::list`], in format version 8, where every unsettled node must be new.
+    /// As [`Gateway::list`], for the older format version 8. There the catalog refuses the write unless
+    /// all its unsettled nodes are new.
     pub(super) async fn announce(
         &self,
         commit: Commit,

@@ -1,8 +1,9 @@
 //! Asks the directory where a write's nodes live.
 //!
-//! Any one replica of a shard can answer, so about two in five servers are enough to cover all
-//! shards. If some stay silent for twice the usual latency, their shards are also asked of other
-//! replicas, and those servers are avoided for a while.
+//! Each partition holds one *shard* of the directory, and any one of its replicas can answer for it. So
+//! about two in five servers are enough to cover all shards. If some stay silent for twice the usual
+//! latency, the gateway *hedges*: it also asks other replicas of their shards, and avoids the silent
+//! servers for a while.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -29,10 +30,10 @@ use crate::replicas::messages::{Activity, Locate, LocateActive, Located};
 const HEDGE_FACTOR: u32 = 2;
 const MIN_HEDGE: Duration = Duration::from_millis(15);
 const MAX_HEDGE: Duration = Duration::from_millis(500);
-/// The hedge is delayed by this much for each id, so that a very large write is not looked up three
-/// times.
+/// The hedge is delayed by this much for each id. A very large write takes long everywhere, and would
+/// otherwise be looked up at all three replicas.
 const ID_TIME: Duration = Duration::from_nanos(250);
-/// How long a server that failed or was hedged past is asked only if no other can be.
+/// After a server has failed or been too slow, for this long it is asked only if no other can be.
 const SHUNNED: Duration = Duration::from_secs(1);
 
 /// What the directory says of one id.
@@ -43,7 +44,8 @@ pub(super) type Answer = Result<Found, Missing>;
 pub(super) struct Missing {
     /// An epoch that does not hold it.
     pub epoch: Epoch,
-    /// If another write has created it since, then at this time or later.
+    /// The graph's clock at that epoch, or [`Time::MIN`] if the answer did not say. If another write
+    /// has created the node since, its first row is no earlier than this.
     pub clock: Time,
 }
 
@@ -53,7 +55,8 @@ pub(super) struct Found {
     pub handle: Handle,
     /// It has had a row or an edge at this time or later.
     pub active: Time,
-    /// An epoch up to which it has had none later, if that is known.
+    /// If `active` is known to be the exact time of its latest row or edge, the epoch at which that was
+    /// so.
     pub exact_at: Option<Epoch>,
 }
 
@@ -61,16 +64,17 @@ pub(super) struct Found {
 pub(super) struct Directory {
     replicas: Arc<Replicas>,
     rounds: Arc<Rounds<Locate>>,
-    /// The rounds for a graph that drops idle nodes.
+    /// Combines concurrent writes' look-ups as `rounds` does, for a graph that drops idle nodes. These
+    /// look-ups also ask for the time of each node's latest row or edge.
     active_rounds: Arc<Rounds<LocateActive>>,
-    /// The latest clock that any answer in those has had.
+    /// The latest value of the graph's clock in any answer to those look-ups.
     clock: AtomicI64,
     pub sizes: Mutex<Sizes>,
     usual_wait: Mutex<Duration>,
     shunned_until: Mutex<BTreeMap<ServerId, Instant>>,
 }
 
-/// A shard that has not answered yet.
+/// A shard whose answer is still missing.
 #[derive(Default)]
 struct Open {
     /// Where its ids are in the request.
@@ -207,10 +211,12 @@ impl Directory {
         })
     }
 
-    /// Chooses a further server for each of the `due` shards that has one left.
+    /// Chooses one more server to ask for each of the `due` shards, unless all its replicas have been
+    /// asked.
     ///
-    /// It takes the shards in order, and for each that is still uncovered, the replica that covers the
-    /// most. Each gateway begins at another shard, which spreads the calls.
+    /// It takes the shards in order, and for each that has no server yet, picks the replica whose
+    /// server can answer for the most shards. Each gateway begins at another shard, which spreads the
+    /// calls.
     fn cover(
         &self,
         open: &mut BTreeMap<PartitionId, Open>,

@@ -2,23 +2,25 @@
 //!
 //! First [`request`] validates the write. Then [`resolve`] asks the directory where its nodes live,
 //! [`placing`] chooses partitions for those that it creates, and [`split`] makes a part for each
-//! partition. [`store`] sends the parts out, until a majority of each partition's replicas has
-//! synced them.
+//! partition. [`store`] sends the parts out, until a majority of each partition's replicas has synced
+//! them.
 //!
-//! Last, the catalog commits the write. That is the only step that decides anything. If a replica
-//! has restarted or moved since it gave its receipt, the catalog refuses, and the parts are stored
-//! again under a new name.
+//! Last, the catalog commits the write. That is the only step that decides anything. If a replica has
+//! restarted or moved since it gave its receipt, the catalog refuses, and the parts are stored again
+//! under a new name.
 //!
-//! Meanwhile another write may have created one of its new nodes, or one that was [`fading`] may have gone
-//! idle. The parts allow for both, and the commit has a [`listing`] of those nodes, from which the catalog
-//! settles what became of each. In the rare case that it cannot, the gateway starts again from the look-up.
+//! Between the look-up and the commit, another write may create one of the new nodes, or a node that
+//! was close to being idle ([`fading`]) may be dropped. The parts are made to be right either way. The
+//! commit lists those nodes ([`listing`]), and the catalog decides which of them exist. In the rare
+//! case that it cannot, the write has *lost a race*, and the gateway starts again from the look-up.
 //!
-//! Concurrent writes share their look-ups and stores in [`rounds`], and [`choice`] tells writers
+//! Concurrent writes share their calls to other servers ([`rounds`]), and [`choice`] tells writers
 //! which gateways to use.
 //!
-//! A gateway keeps only hints, so losing one loses no data. Its errors are exact: `Unavailable`
-//! means that no commit of this call can ever be accepted, and `WriteInDoubt` that one was sent and
-//! not answered. The write's key makes sending it again safe.
+//! A gateway keeps nothing that correctness depends on, so losing one loses no data. Its errors are
+//! exact: `Unavailable` means that no commit of this call can ever be accepted, and `WriteInDoubt` that
+//! one was sent and not answered. Sending the write again is safe, because the catalog commits only one
+//! write with the key that the writer gave it.
 
 pub(crate) mod choice;
 mod fading;
@@ -62,15 +64,16 @@ use crate::catalog::ProposeError;
 use crate::replicas::messages::Store;
 use crate::replicas::{Ports, Replicas};
 
-/// The writes in flight may add up to this, with each counted as at least [`SMALLEST_BYTES`].
+/// The most bytes of writes that may be in flight, with each write counted as at least
+/// [`SMALLEST_BYTES`].
 const IN_FLIGHT_BYTES: usize = MAX_WRITE_BYTES;
 const SMALLEST_BYTES: usize = 64 << 10;
 /// With more than this in flight, writers are told to use other gateways too.
 const BUSY_BYTES: usize = IN_FLIGHT_BYTES / 2;
 /// How long a write may wait for room.
 const ADMISSION: Duration = Duration::from_millis(250);
-/// Writes up to this size are processed on the async thread. A larger one would hold up its other
-/// tasks.
+/// Writes up to this size are processed on the async runtime's thread. A larger one would hold up that
+/// thread's other tasks.
 const INLINE_BYTES: usize = 256 << 10;
 /// The longest deadline that a write may have. It is well within the time that the catalog allows
 /// for a commit.
@@ -94,7 +97,7 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// A gateway that reaches the cluster through this server's replicas and their ports.
+    /// A gateway that reaches the catalog and the other servers by way of this server's `replicas`.
     pub fn new(replicas: Arc<Replicas>) -> Self {
         let traffic = Arc::default();
         Self {
@@ -128,7 +131,7 @@ impl Gateway {
         outcome.map_err(|error| losses.explain(error, deadline))
     }
 
-    /// Looks up, splits, stores and commits a write, again and again while it loses races.
+    /// Looks up, splits, stores and commits a write, and starts again whenever it loses a race.
     async fn carry(
         &self,
         schema: Schema,
@@ -155,8 +158,9 @@ impl Gateway {
             }
             let zeros = resolved.zero_rows.saturating_mul(schema.row_bytes());
             let _room_for_zeros = match self.admit_zeros(bytes, zeros, deadline).await {
-                // The look-up may have been answered by a replica that is behind, so nodes that exist
-                // may have seemed missing.
+                // The write's new nodes need too many rows of zeros. But the look-up may have been
+                // answered by a replica that is behind, so that nodes which exist seemed missing. Look
+                // again before refusing.
                 Err(Error::InvalidArgument(_)) if !is_retry => {
                     is_retry = true;
                     continue;
@@ -188,8 +192,8 @@ impl Gateway {
             match self.commit(schema.graph, &split, settles, name, deadline).await {
                 Ok(Some(ack)) => return Ok(ack),
                 Ok(None) => {}
-                // If this key has been committed before, the write is acknowledged again even though
-                // memory is full.
+                // Memory is full. But if this write is a repeat of one that was committed, it needs
+                // none, and is acknowledged again.
                 Err(full @ Error::Unavailable { .. })
                     if full.to_string().contains(MEMORY_FULL) && Instant::now() < deadline =>
                 {
@@ -216,7 +220,8 @@ impl Gateway {
         })
     }
 
-    /// Makes room for the rows of zeros that a write of `bytes` has turned out to need.
+    /// Makes room for the rows of zeros that a write of `bytes` has turned out to need. Those go to the
+    /// new nodes for which the writer gave no row.
     async fn admit_zeros(
         &self,
         bytes: usize,
@@ -254,8 +259,9 @@ impl Gateway {
         schema.copied().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
     }
 
-    /// Answers a write of `bytes` that does not fit the graph as it is now. If it was committed before,
-    /// when its nodes had not gone idle yet, it gets its first acknowledgement in place of `error`.
+    /// Refuses a write of `bytes` with `error`, unless it is a repeat of a write that was committed. A
+    /// repeat gets its first acknowledgement, even if the graph could not take it now, as when its
+    /// nodes have since been dropped as idle.
     async fn refuse(
         &self,
         write: Write,
@@ -271,7 +277,8 @@ impl Gateway {
         }
     }
 
-    /// Stores and commits, again and again if refused. `None` means that the nodes must be looked up again.
+    /// Stores the parts and commits them. If the catalog refuses because they are too old or no longer
+    /// durable, it stores them again. `None` means that the nodes must be looked up again.
     async fn commit(
         &self,
         graph: GraphId,
@@ -346,8 +353,8 @@ impl Gateway {
         let me = self.ports().me;
         let run = u64::from(me.server.0) << 20 | me.incarnation.0 & 0xf_ffff;
         let attempt = self.attempts.fetch_add(1, Ordering::Relaxed);
-        // After a restore, incarnations and catalog times can repeat. The leader's random tag cannot,
-        // so it goes into the name.
+        // After a restore, incarnations and catalog times can repeat. The random number that the
+        // catalog's leader drew for its term cannot, so it goes into the name.
         WriteId {
             begun: state.now,
             nonce: (run << 32 | u64::from(attempt)) ^ state.layout.leader(),

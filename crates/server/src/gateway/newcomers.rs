@@ -12,13 +12,15 @@ use shoal_types::{Handle, NodeId, Time};
 
 use super::locate::Found;
 
-/// The table has two generations, and forgets the older when the newer reaches this many nodes. That is
-/// half a minute of the benchmark's writes, while replicas are at most two seconds behind.
+/// There are two tables. When the newer reaches this many nodes, it replaces the older. That takes half
+/// a minute of the benchmark's writes, which is ample, since a replica that keeps up is at most two
+/// seconds behind.
 const GENERATION: usize = 1 << 15;
 
 #[derive(Clone, Copy)]
 struct Newcomer {
-    /// The placeholder handle that the node had in the write that created it.
+    /// The placeholder that stood for the node in the write's parts, before the commit gave it a
+    /// handle.
     unborn: Handle,
     write: WriteId,
     ack: Ack,
@@ -31,11 +33,12 @@ pub(super) struct Newcomers {
 }
 
 impl Newcomers {
-    /// Returns the handle of a recently created node, and a time at which it was active. It works only
-    /// if the log in `state` has the write that created it.
+    /// Returns the handle of a recently created node, and a time no later than its latest row or edge.
+    /// It works only if the log in `state` has the write that created it.
     pub fn get(&self, id: NodeId, state: &State) -> Option<Found> {
         let Newcomer { unborn, write, ack } = self.young.get(&id).or_else(|| self.old.get(&id))?;
-        // A write whose key had been used before was acknowledged, but is not in the log.
+        // If the write was a repeat of one that had been committed, it was acknowledged but is not in
+        // the log under this name.
         let record = state.log.record(ack.epoch)?.writes.iter().find(|it| it.write == *write)?;
         let handle = record.nodes.handle(*unborn, state.schema()?.owners());
         let drops_idle = state.schema()?.drops_idle();
@@ -43,7 +46,8 @@ impl Newcomers {
         Some(Found { handle, active, exact_at: None })
     }
 
-    /// Notes the nodes that an acknowledged write has created or refreshed.
+    /// Notes the nodes that an acknowledged write was ready to create, and that it gave a row or an
+    /// edge.
     pub fn welcome(&mut self, nodes: &[Unsettled], write: WriteId, ack: Ack) {
         if self.young.len() >= GENERATION {
             self.old = std::mem::take(&mut self.young);

@@ -1,11 +1,14 @@
-//! Choosing the partition of each node that a write creates.
+//! Chooses the partition, or *home*, of each node that a write creates.
 //!
-//! A node goes where the writer's hint says, or else where most of its first edges lead, so that draws
-//! from it mostly stay in one partition. One that has neither goes where its id hashes. A partition that
-//! has far more nodes than the others takes no new ones, so that no hub can make it grow without bound.
+//! The writer may give a *hint*, which names an existing node whose partition the new one should share.
+//! Without one, a node goes where most of its first edges lead, so that sampling from it mostly stays
+//! in one partition. One that has neither goes where its id hashes. A partition that has far more nodes
+//! than the others takes no new ones, so that a node with very many new neighbors cannot make it grow
+//! without bound.
 //!
-//! Writes that create the same node can all be committed only if they chose the same partition for it. So a
-//! node that may still exist stays where it is, and a gateway's writes follow each other's [`Choices`].
+//! Writes that create the same node can all be committed only if they chose the same partition for it.
+//! So a node that is created again only in case it has been dropped as idle keeps its partition, and a
+//! gateway's writes follow each other's [`Choices`].
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -23,8 +26,8 @@ const SLACK_SHARE: u64 = 5;
 /// The extra nodes that any partition may have, so that a small graph is not forced to be even.
 const SLACK_NODES: u64 = 64;
 
-/// [`Choices`] keeps two tables. It drops the older after this time, or sooner if the newer reaches
-/// this size.
+/// [`Choices`] keeps two tables. The newer replaces the older after this time, or sooner if it reaches
+/// [`GENERATION_NODES`].
 const GENERATION_TIME: Duration = Duration::from_secs(2);
 const GENERATION_NODES: usize = 1 << 17;
 

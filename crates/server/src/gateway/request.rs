@@ -24,10 +24,12 @@ pub(crate) struct Write {
     pub row_order: RowOrder,
     pub x: Bytes,
     pub times: Times,
-    /// Whether an end of an edge that does not exist is created, with a row of zeros.
+    /// Whether a node that an edge names, and that neither exists nor has a row here, is created with a
+    /// row of zeros.
     pub creates_missing: bool,
-    /// The writer's placement hints for the edges' `src`, for their `dst` and for the rows. Each list is
-    /// empty, or names for each of those a node whose partition it should share if it is new.
+    /// The writer's placement hints. A hint names a node whose partition another node should share if
+    /// it is new. The three lists are for the edges' `src`, for their `dst` and for the rows, and each
+    /// is either empty or has one hint for each of those.
     near: [Vec<i64>; 3],
     /// Whether nodes that exist already keep their rows, so that the write's rows are used only for new
     /// nodes.
@@ -35,8 +37,8 @@ pub(crate) struct Write {
     pub ids_have_names: bool,
 }
 
-/// The digests of a write's key and contents, by which the catalog recognizes a write that is sent
-/// again.
+/// What the catalog is told of a write. It recognizes a write that is sent again by the key that the
+/// writer gave it, and by the digest of its contents.
 pub(crate) struct Name {
     pub key: String,
     pub contents: Digest,
@@ -160,14 +162,14 @@ impl Write {
         self.row_order.first_of(id).is_some()
     }
 
-    /// Whether the row at this place is the one that would create its node.
+    /// Whether the row at this index in [`Write::ids`] is the one that would create its node.
     pub fn is_first_row(&self, place: usize) -> bool {
         self.row_order.first_of(self.ids[place]) == Some(place - self.rows().start)
     }
 
     /// A *sequence* is a write that stands for several records, and must have the same effect as
-    /// writing them one by one. This refuses a sequence during which one of its nodes might be dropped
-    /// as idle, since a single write would keep that node.
+    /// writing them one by one. This refuses a sequence if, written one by one, one of its nodes might
+    /// be dropped as idle between two records. The single write would keep that node.
     ///
     /// `active` has a time for each of the write's nodes. If the node exists at the commit, it has had
     /// a row or an edge at that time or later.

@@ -1,8 +1,8 @@
-//! Finding the nodes that a write names, and which of them it creates.
+//! Finds the nodes that a write names, and which of them it creates.
 //!
-//! The first look is at whichever replicas of the directory answer, however far behind. That is safe,
-//! because the commit tells the catalog what was seen and when, and the catalog knows what has changed since.
-//! If it refuses the write, the gateway looks again, at the newest epoch.
+//! The first look-up goes to whichever replicas of the directory answer, however far behind they are.
+//! That is safe, because the commit tells the catalog what was seen and at which epoch, and the catalog
+//! knows what has changed since. If it refuses the write, the gateway looks again, at the newest epoch.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,8 @@ use super::resolved::Resolved;
 use super::split::Split;
 use super::{Gateway, INLINE_BYTES, store};
 
-/// Looking up a write's hints may take the time until its deadline, divided by this.
+/// Looking up a write's [placement hints](Gateway::follow_hints) may take the time until its deadline,
+/// divided by this.
 const HINT_SHARE: u32 = 4;
 
 impl Gateway {
@@ -70,7 +71,8 @@ impl Gateway {
 
         let active = |answer: &Answer| answer.map_or_else(|it| it.clock, |node| node.active);
         if let Err(refusal) = write.check_none_goes_idle(schema, answers.iter().map(active)) {
-            // A replica that is behind makes the nodes seem to have been idle for longer than they have.
+            // A replica that is behind makes the nodes seem closer to being idle than they are, so look
+            // again at the newest epoch before refusing.
             if is_retry {
                 return Err(refusal);
             }
@@ -130,7 +132,7 @@ impl Gateway {
     /// The error for ids that the newest epoch does not hold.
     async fn unknown(&self, schema: &Schema, mut ids: Vec<NodeId>, deadline: Instant) -> Error {
         // Like any other answer, this error is given only if the partitions that were asked have a
-        // majority of their replicas up.
+        // majority of their replicas up. Storing an empty write checks that.
         let asked = Split::touching(ids.iter().map(|&id| schema.shard_of(id)));
         let state = self.ports().state();
         let name = self.name(&state);
@@ -146,8 +148,9 @@ impl Gateway {
     }
 }
 
-/// Chooses the fading nodes that the write will create again if they have been dropped, in ascending
-/// order. At most `zero_rows` of them may lack a row in the write, and so need one of zeros.
+/// `fading` has the nodes that exist now, but may be dropped as idle before the commit. This chooses
+/// those that the write will create again in that case, in ascending order. At most `zero_rows` of them
+/// may lack a row in the write, and so need one of zeros.
 fn renewable(
     schema: &Schema,
     write: &Write,

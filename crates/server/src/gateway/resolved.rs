@@ -10,17 +10,20 @@ use super::fading::Fading;
 pub(super) struct Resolved {
     /// For each of the write's ids, its handle, unless the write may create it.
     pub found: Vec<Option<Handle>>,
-    /// The nodes that the write creates unless they exist at its commit: first those that it gives a row, in its order, and then
-    /// those that get zeros, ascending.
+    /// The nodes that the write creates unless they exist at its commit. First come those for which the
+    /// writer gave a row, in the order of the rows, and then those that get a row of zeros, by
+    /// ascending id.
     pub created: Vec<NodeId>,
-    /// How many of those get zeros.
+    /// How many of those get a row of zeros.
     pub zero_rows: usize,
-    /// The nodes that were found, and may be idle at the commit. Some of them may be among `created`.
+    /// The nodes that were found, but may be dropped as idle before the commit. Those that the write
+    /// would then create again are also in `created`.
     pub fading: BTreeMap<NodeId, Fading>,
     /// Each node in `created` or `fading` was looked up at this epoch or a later one.
     pub looked: Epoch,
     /// Every other node has had a row or an edge at this time or later.
     pub active_since: Time,
-    /// The partition that the writer's hint names, for each node in `created` that has one.
+    /// The writer may name a node whose partition a new node should share. This has that partition, for
+    /// each node in `created` that has such a hint.
     pub hints: BTreeMap<NodeId, PartitionId>,
 }

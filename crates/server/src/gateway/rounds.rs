@@ -33,7 +33,7 @@ const RELAXED: Gap =
     (Duration::from_millis(60), Duration::from_micros(150), Duration::from_millis(100));
 const URGENT: Gap =
     (Duration::from_millis(2), Duration::from_micros(100), Duration::from_millis(30));
-/// Rounds stay close together for this long after an urgent write has arrived.
+/// Rounds stay close together for this long after such an *urgent* write has arrived.
 const URGENCY: Duration = Duration::from_millis(200);
 /// Writes that were woken by the same answer are ready for their next step within about this time
 /// of each other.
@@ -45,7 +45,7 @@ const FULL_BYTES: usize = 4 << 20;
 
 /// A question that can be merged with others of its kind into one call.
 pub(super) trait Shared: Question + Send + Sized + 'static {
-    /// How many rounds of this kind may be sent in the time of one [`Gap`].
+    /// How many rounds of this kind of question may be sent in the time of one [`Gap`].
     const ROUNDS_A_GAP: u32;
     /// Roughly how large it is.
     fn bytes(&self) -> usize;
@@ -91,7 +91,8 @@ impl Shared for LocateActive {
 }
 
 impl Shared for Store {
-    // Stores may run twice as often as look-ups, so that they can catch up after a slow one.
+    // Storing parts may have rounds twice as often as looking up nodes, so that it can catch up after a
+    // slow round.
     const ROUNDS_A_GAP: u32 = 2;
 
     fn bytes(&self) -> usize {

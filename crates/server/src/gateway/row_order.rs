@@ -1,7 +1,8 @@
 //! The order of a write's rows, among themselves and among its edges.
 //!
 //! A write may hold several rows of one node. Usually their times put them in order, and all rows take
-//! effect before the edges. A write that stands for a sequence of records gives the order itself.
+//! effect before the edges. But a write may be a *sequence*, which stands for several records written
+//! one by one. It then says itself how its rows and edges are interleaved.
 
 use std::collections::HashSet;
 
@@ -10,7 +11,8 @@ use shoal_protocol::proto::{Sequence, WriteRequest};
 use shoal_types::{NodeId, Time};
 
 pub(crate) struct RowOrder {
-    /// Each row's node and its place among the write's rows. A node's rows are together, oldest first.
+    /// Each row's node, and its *place*: its index among the write's rows. A node's rows are together,
+    /// oldest first.
     sorted: Vec<(NodeId, usize)>,
     /// For each row, how many edges come before it, if the write is a sequence.
     pub edges_before: Option<Vec<u32>>,
@@ -61,8 +63,8 @@ impl RowOrder {
         self.sorted.iter().map(|&(_, place)| place)
     }
 
-    /// Whether a node that did not exist before the write still does not when the row at `place` is
-    /// applied. In a sequence, an earlier record may have created it.
+    /// For a node that did not exist before the write: whether it is still missing when the row at
+    /// `place` is applied. In a sequence, an earlier record may have created it.
     pub fn finds_no_node(&self, id: NodeId, place: usize) -> bool {
         self.edges_before.is_none() || self.first_of(id) == Some(place)
     }

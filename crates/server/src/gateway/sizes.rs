@@ -2,7 +2,7 @@
 
 use shoal_types::PartitionId;
 
-/// How many nodes each partition has, as this gateway last heard or has made it since.
+/// How many nodes each partition has, as the directory's latest answers to this gateway said.
 #[derive(Default)]
 pub(super) struct Sizes(Vec<Option<u64>>);
 

@@ -19,20 +19,22 @@ use crate::replicas::SealedPart;
 #[derive(Default)]
 pub(super) struct Split {
     pub parts: BTreeMap<PartitionId, SealedPart>,
-    /// The partitions that must have a majority: those that own its nodes, or were asked about them.
+    /// The partitions that must have a majority of replicas up: those that own the write's nodes, or
+    /// hold their entries in the directory.
     pub touched: BTreeSet<PartitionId>,
     pub edges: u64,
-    /// The nodes that it may create, and those that may be idle at its commit, by ascending id.
+    /// The nodes that it may create, and those that may be dropped as idle before its commit, by
+    /// ascending id. The catalog decides which of them exist.
     pub unsettled: Vec<Unsettled>,
-    /// As [`Resolved::looked`].
+    /// Each unsettled node was looked up at this epoch or a later one.
     pub looked: Epoch,
-    /// As [`Resolved::active_since`].
+    /// Every other node has had a row or an edge at this time or later.
     pub active_since: Time,
 }
 
 impl Split {
     /// `homes` has the partition of each node that the write may create. `settles` is false in the
-    /// older format version, whose parts are right only if all those nodes are new.
+    /// older format version 8, whose parts are right only if all those nodes are new.
     pub fn new(
         schema: &Schema,
         write: &Write,
@@ -116,7 +118,7 @@ impl Split {
         }
     }
 
-    /// A write of nothing, which still needs these partitions to have a majority.
+    /// An empty write. Storing it only checks that these partitions have a majority of replicas up.
     pub fn touching(partitions: impl Iterator<Item = PartitionId>) -> Self {
         Self { touched: partitions.collect(), ..Self::default() }
     }
@@ -125,9 +127,9 @@ impl Split {
 /// Adds the rows that the writer gave.
 ///
 /// If the graph drops idle nodes, the partition that has a node's directory entry is also told the time
-/// of its row. That partition and the node's owner each decide by themselves when the node is idle, so
-/// they must see exactly the same times. Otherwise the directory would go on giving out the handle of a
-/// node that its owner has dropped.
+/// of its row. That partition and the one that owns the node each decide by themselves when the node is
+/// idle, so they must see exactly the same times. Otherwise the directory would go on giving out the
+/// handle of a node that its owner has dropped.
 fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], settles: bool, parts: &mut [Part]) {
     let (owners, width) = (schema.owners(), schema.row_bytes());
     let last_edge = last_of(&write.times.edges.times);
@@ -160,9 +162,10 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], settles: bool, p
     }
 }
 
-/// Tells the partition that has each node's directory entry the times of the node's edges. The node's
-/// owner sees those times in the edges that it stores. But it stores no edge for the source of a
-/// directed edge, so it is told of those here.
+/// Tells the partition that has each node's directory entry the times of the node's edges, so that it
+/// knows when the node is idle. The partition that owns the node sees those times in its neighbor
+/// lists. But a directed edge is not in the list of its source, so the source's owner is told its time
+/// here too.
 fn note_edges(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
     let (owners, edge_times) = (schema.owners(), &write.times.edges.times);
     for (&id, &time) in write.ids().iter().zip(edge_times.iter().chain(edge_times)) {

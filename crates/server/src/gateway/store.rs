@@ -1,13 +1,13 @@
 //! Makes a write's parts durable, with one call to each server and without waiting for the slowest.
 //!
-//! A partition is ready when a majority of its replicas has synced its part, and a majority is
-//! keeping up with the log. The second condition is the backpressure on writers. It also applies to
-//! partitions that the write touches without changing. A server is called again only while a
-//! partition that is not ready needs it.
+//! A partition is ready when a majority of its replicas has synced its part, and a majority is keeping
+//! up with the log. The second condition is the backpressure on writers. It also applies to a partition
+//! that gets no part, if it owns one of the write's nodes or has its directory entry. A server is
+//! called again only while a partition that is not ready needs it.
 //!
 //! The parts of a write that fails stay on disk for a minute, so a writer that keeps trying would fill
-//! the servers that still have room. A write that needs a server whose disk was full therefore goes to
-//! the full servers first, and to the others only once enough of those have taken it.
+//! the servers that still have room. A write that needs a server whose disk or memory was full
+//! therefore goes to the full servers first, and to the others only once enough of those have taken it.
 //!
 //! If a part cannot become durable because servers stay short of memory, the write is refused without
 //! waiting for its deadline.
@@ -126,7 +126,8 @@ pub(super) async fn store(
             if !starved.is_empty() {
                 return Err(no_majority(starved, holders[&server].problem.clone()));
             }
-            // If a server that was full is silent now, only the others can show that the write is hopeless.
+            // A server that was full may be silent now. The servers that were held back are then asked
+            // too, since only their answers can show that the write cannot become durable.
             asks_all |= full.iter().filter_map(|it| holders.get(it)).any(Holder::is_silent);
         }
         if asks_all {

@@ -16,7 +16,8 @@ use super::row_order::RowOrder;
 /// The columns of a write that only some graphs have.
 pub(crate) struct Times {
     pub edges: EdgeData,
-    /// One for each row if the graph has times. [`Time::MIN`] stands for the clock.
+    /// The time of each row, if the graph has times. [`Time::MIN`] will be replaced by the graph's
+    /// clock at the commit.
     pub rows: Vec<Time>,
     /// Whether the writer chose `rows`.
     rows_are_given: bool,
@@ -64,10 +65,11 @@ impl Times {
         Ok(Self { edges, rows: row_times, rows_are_given, first_row_after_edge: None })
     }
 
-    /// Makes sure that no edge is earlier than the first row of a node that the write creates. If
-    /// the writer chose the row's time, the catalog checks it against the clock. Otherwise the row
-    /// is moved back to the node's first edge. `ids` holds the edges' `src`, then their `dst`, then
-    /// the ids of the rows.
+    /// Makes sure that no edge is earlier than the first row of a node that the write creates. If the
+    /// writer gave no time for the row, it is moved back to the node's first edge. Otherwise its time
+    /// is noted for the catalog, which accepts the write only if the graph's clock has reached that
+    /// time, so that the row and the edge both get the clock's. `ids` holds the edges' `src`, then
+    /// their `dst`, then the ids of the rows.
     pub(super) fn set_created(&mut self, ids: &[NodeId], created: &[NodeId], order: &RowOrder) {
         // Start afresh, since an earlier attempt at this write may have found other nodes to be new.
         self.first_row_after_edge = None;
@@ -122,7 +124,8 @@ impl Times {
         Some(WriteTimes { earliest, latest, first_row_after_edge: self.first_row_after_edge })
     }
 
-    /// The earliest and the latest of the times that the writer gave, leaving out the last record's.
+    /// The earliest and the latest of the times that the writer gave, leaving out the single latest
+    /// one.
     pub fn span_before_last(&self) -> Option<(Time, Time)> {
         let mut given = Vec::from_iter(self.edges.times.iter().chain(self.given_rows()).copied());
         given.sort_unstable();
@@ -143,8 +146,8 @@ impl Times {
     }
 }
 
-/// The time of a row that was given none. It may reflect any edge of its write, so it must not be seen
-/// before the last.
+/// The time for a row that was given none, which is that of the write's latest edge. The row's features
+/// may have been computed from any of those edges, so a batch as of an earlier time must not see it.
 pub(super) fn last_of(edge_times: &[Time]) -> Time {
     edge_times.iter().copied().max().unwrap_or(Time::MIN)
 }

@@ -1,8 +1,8 @@
 //! Makes a cluster's certificates and tokens.
 //!
-//! The authority signs one certificate and its key is then discarded, so no other server
-//! certificate can ever be made. Neither certificate expires, since an expiry date would only add a
-//! way to fail. If a key is stolen, make new ones.
+//! A new certificate authority signs the one certificate that all servers share. Its key is then
+//! discarded, so no other server certificate can ever be made. Neither certificate expires, since an
+//! expiry date would only add a way to fail. If a key is stolen, make new ones.
 
 use std::fs::{DirBuilder, OpenOptions};
 use std::io::{self, Write};

@@ -42,10 +42,11 @@ struct Loaded {
     rights: HashMap<String, Right>,
 }
 
-/// What a caller has shown.
+/// The credentials that a caller has presented.
 #[derive(Clone, Copy)]
 pub(crate) enum Shown<'a> {
-    /// It came over the network without TLS, so whatever it sent is not a secret.
+    /// The call came over the network without TLS, so any token in it is not a secret and does not
+    /// count.
     InTheClear,
     /// The caller's token, which is empty if it gave none.
     Token(&'a [u8]),
@@ -75,7 +76,7 @@ impl Keys {
 
         let chain =
             CertificateDer::pem_slice_iter(read(CERTIFICATE)?.as_bytes()).flatten().collect();
-        // The parser's own message may quote the file.
+        // The parser's own error is discarded, since it may quote the private key.
         let key = PrivateKeyDer::from_pem_slice(read(KEY)?.as_bytes());
         let key = key.map_err(|_| unusable(KEY, &"it holds no private key"))?;
         let mut tls = ServerConfig::builder_with_provider(ciphers())
@@ -99,7 +100,8 @@ impl Keys {
         self.0.as_ref().map(|keys| keys.dialer.clone()).unwrap_or_default()
     }
 
-    /// TLS for readers, who encrypt their own records.
+    /// TLS for the connections that read batches. The read threads take the session keys after the
+    /// handshake, and encrypt the TLS records themselves.
     pub(crate) fn reads_tls(&self) -> Option<Arc<ServerConfig>> {
         Some(self.0.as_ref()?.reads_tls.clone())
     }

@@ -10,8 +10,8 @@ use std::time::Duration;
 pub(super) const EVERY: Duration = Duration::from_secs(60);
 /// A day of samples is kept, so that busy and quiet hours even out.
 const MOST_SAMPLES: usize = 24 * 60;
-/// The fewest samples that give a forecast. With fewer, the parts and old epochs that a server
-/// gathers in its first minutes would look like growth.
+/// The fewest samples that give a forecast. In its first minutes a server fills up with stored parts
+/// and retained epochs, and with fewer samples that would look like lasting growth.
 const LEAST_SAMPLES: usize = 45;
 const SAMPLES_A_DAY: f64 = 86_400.0 / EVERY.as_secs() as f64;
 

@@ -21,7 +21,7 @@ const EVERY: Duration = Duration::from_secs(2);
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Server {
-    /// Keeps the vitals up to date, for ever.
+    /// Keeps the server's measurements of itself, its *vitals*, up to date for ever.
     pub(crate) async fn take_vitals(self: Arc<Self>) {
         tokio::join!(self.measure_load(), self.try_disk(), self.forecast());
     }
@@ -61,7 +61,8 @@ impl Server {
             sleep(EVERY).await;
             let server = self.clone();
             let mut trial = spawn_blocking(move || {
-                // If the file system cannot reserve space, go on without a ballast.
+                // The ballast is a file that reserves disk space for the catalog. If the file system
+                // cannot reserve space, go on without one.
                 crate::ballast::adjust(server.folder.path()).ok();
                 server.folder.try_write()
             });

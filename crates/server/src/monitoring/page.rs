@@ -77,7 +77,7 @@ impl Server {
         ]
     }
 
-    /// Only the replicas that count: not those still being built.
+    /// Adds the metrics of each replica, leaving out those that are still being moved to this server.
     fn register_replicas(&self, state: &State, replicas: &[ReplicaReport], page: &mut Registry) {
         let (graphs, me) = (self.mirror.graphs(), state.layout.server_at(&self.address));
         let graph = |of: &ReplicaReport| graphs.iter().find(|graph| graph.1 == of.graph);

@@ -1,4 +1,4 @@
-//! Asking other servers about their replicas, and answering them about ours.
+//! Asks other servers about their replicas, and answers their questions about this server's.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -55,7 +55,8 @@ impl Replicas {
         }
     }
 
-    /// Whether a server whose newest epoch has this mark is known to follow another history.
+    /// Whether another server is known to follow another history. `mark` is its newest epoch, with what
+    /// identifies the history that the epoch belongs to.
     fn is_foreign(&self, mark: Mark) -> bool {
         let state = self.ports.state();
         let (lineage, newest) = (&state.layout.lineage, state.newest());
@@ -63,7 +64,7 @@ impl Replicas {
             && (lineage.contradicts(mark) || lineage.has_passed_by(mark, newest))
     }
 
-    /// Encodes an answer. It includes a mark of this server's history, so that a server from another
+    /// Encodes an answer. It also says which history this server follows, so that a server from another
     /// history can reject it.
     fn reply(&self, answer: &impl Serialize) -> Bytes {
         encode(&(self.ports.state().mark(), answer))
@@ -185,7 +186,7 @@ impl Replicas {
         let mut uploads = Vec::new();
         for (partition, manifest) in self.ports.disk.run(job).await {
             // Committing the import makes this server load the partition, and its memory may have
-            // filled up since the upload.
+            // filled up since the upload. So report only the uploads that still fit.
             if self.claim_for_upload(&manifest, 0).is_ok() {
                 let ((nodes, edge_ends), manifest) =
                     (manifest.base_size(), Digest::of(&manifest.encode()));
@@ -196,8 +197,8 @@ impl Replicas {
     }
 }
 
-/// Refuses a part with rows if its partition holds as many versions as it may. The write then gets no
-/// receipt, and so cannot be committed.
+/// Refuses a part with rows if its partition holds as many versions of rows as it may. The write then
+/// gets no receipt, and so cannot be committed.
 fn admit_rows(versions: u64, partition: PartitionId, part: &SealedPart) -> Result<(), String> {
     let has_rows = || Part::decode(part.bytes()).is_ok_and(|part| !part.nodes.is_empty());
     if versions >= Replica::MAX_ROW_VERSIONS && has_rows() {

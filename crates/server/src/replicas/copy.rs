@@ -1,9 +1,9 @@
 //! Gets a replica for a partition: from this server's disk if that is usable, or else by copying a
 //! peer's checkpoint.
 //!
-//! An empty disk, an old one, a damaged file, a truncated log and a new placement are all handled
-//! here, in the same way. Whatever is copied is checked against its manifest, so it does not matter
-//! which peer sent it, or whether that peer is itself behind.
+//! An empty disk, an old one, a damaged file, a replica that is too far behind to follow the log, and
+//! one that is newly placed here are all handled in the same way. Whatever is copied is checked against
+//! its manifest, so it does not matter which peer sent it, or whether that peer is itself behind.
 
 use std::cmp::Reverse;
 use std::path::PathBuf;
@@ -28,7 +28,7 @@ use super::slot::Slot;
 use super::staging::Staging;
 use super::transfer::{Source, Transfer};
 
-/// How long peers have to offer a checkpoint, and how much longer once one has.
+/// How long peers have to offer a checkpoint. Once one has, the others get only [`LEND_GRACE`] more.
 const LEND_TIMEOUT: Duration = Duration::from_secs(3);
 const LEND_GRACE: Duration = Duration::from_millis(200);
 const RETRY: Duration = Duration::from_millis(250);
@@ -36,7 +36,8 @@ const RETRY: Duration = Duration::from_millis(250);
 /// attempts.
 const ATTEMPTS_PER_RECHECK: u32 = 40;
 
-/// Keeps a slot filled with a replica that follows the log, for as long as it is polled.
+/// Keeps a replica that follows the log in `slot`, which is this server's holder for one partition's
+/// replica. It runs for as long as it is polled.
 pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
     let mut copier = Copier { replicas: &replicas, slot: &slot, failed: Vec::new() };
     let home = slot.home.clone();
@@ -80,7 +81,7 @@ struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    /// Puts the replica in `dir` into the slot, and deletes those before it.
+    /// Opens the replica in `dir`, puts it into service, and deletes the partition's earlier folders.
     async fn open(&self, dir: PathBuf) -> Result<(), StoreError> {
         let (slot, ports) = (self.slot.clone(), &self.replicas.ports);
         let state = ports.state();
@@ -103,7 +104,8 @@ impl Copier<'_> {
             // already would fill it with their rows.
             let _claim = headroom.claim_to_open(manifest.fixed_bytes());
             drop(earlier_claim);
-            // A peer's checkpoint may hold epochs that have expired since.
+            // A peer's checkpoint may hold epochs that have expired since, so tell the replica which to
+            // keep.
             let replica = Replica::open(&dir)?;
             replica.retain(horizon, &pinned);
             Ok((Arc::new(replica), dir))
@@ -159,7 +161,8 @@ impl Copier<'_> {
         self.install(self.stage(manifest).await.ok()?).await.ok()
     }
 
-    /// The peers that lend a checkpoint of at least this epoch, the best first.
+    /// The peers that offer a checkpoint of at least this epoch. Those that have not failed come first,
+    /// and among them the one with the newest checkpoint.
     async fn offers(&self, at_least: Epoch) -> Vec<Source> {
         let (graph, partition) = (self.slot.graph, self.slot.partition);
         let state = self.replicas.ports.state();
@@ -194,12 +197,13 @@ impl Copier<'_> {
         staging.map(Arc::new).map_err(|error| error.to_string())
     }
 
-    /// Reserves disk and memory for the copy. A replica that belongs here already may use half of the
-    /// server's reserves, since it usually replaces an old copy. One that is being moved here must
-    /// leave room to spare, or the catalog moves it elsewhere.
+    /// Reserves disk and memory for the copy. The server normally keeps a reserve of each free. A
+    /// replica that belongs here already may use half of that, since it usually replaces an old copy.
+    /// One that is being moved here must leave twice the reserve free, or the catalog moves it
+    /// elsewhere.
     async fn claim_room(&self, staging: &Arc<Staging>) -> Result<Arc<Claim>, String> {
         self.replicas.upload_claims.lock().remove(&self.slot.partition);
-        // An old copy that is open gives its memory back.
+        // If an old copy is open, its memory will be freed for the new one.
         let freed = self.slot.replica().map_or(0, |old| old.fixed_bytes());
         let memory = staging.manifest.fixed_bytes().saturating_sub(freed);
         let (Replicas { ports, headroom, .. }, staging) = (self.replicas, staging.clone());

@@ -24,7 +24,7 @@ use super::parts::{PartName, PartStore, SealedPart};
 use super::slot::Slot;
 use super::{Replicas, halt};
 
-/// No further epoch joins a step of this many parts.
+/// Epochs are applied several at a time, in a *step*. No further epoch joins a step of this many parts.
 const STEP_PARTS: usize = 1024;
 /// How long to wait for a missing part before fetching it. A commit needs two replicas, so the
 /// third's part is often about to arrive.
@@ -34,20 +34,23 @@ const FETCH_HEDGE: Duration = Duration::from_millis(100);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(100);
 
-/// The next epochs that change a partition, and then the epoch to stop at.
+/// The next epochs that change a partition, each with its writes. The last is the epoch to stop at,
+/// which may have none.
 type Step = Vec<(Epoch, Vec<WriteId>)>;
 
 pub(super) struct Follower<'a> {
     replicas: &'a Replicas,
     slot: &'a Arc<Slot>,
     replica: Arc<Replica>,
-    /// Parts that the store would not take. Reads go on even when the disk is full.
+    /// Fetched parts that could not be saved. They are applied from memory, so that reads stay fresh
+    /// even when the disk is full.
     unsaved: BTreeMap<WriteId, SealedPart>,
     /// The bytes fetched since the disk or the memory became critically full.
     overdraft: u64,
     /// The peer that last had what was missing.
     helper: Option<ServerId>,
-    /// Whether the slot reports a problem that applying the next epoch would clear.
+    /// Whether a problem may have been noted for `shoal status` that applying the next epoch would
+    /// clear.
     was_stuck: bool,
 }
 
@@ -78,8 +81,8 @@ impl<'a> Follower<'a> {
             if !state.log.covers(self.slot.partition, applied) {
                 return applied.next();
             }
-            // Take the horizon and the pins from one state. An epoch that is about to be pinned is
-            // then still above the horizon.
+            // Take the oldest retained epoch (`state.horizon`) and the pins from the same state. The
+            // catalog pins only retained epochs, so one that is pinned after this state is kept too.
             let retention = Some((state.horizon, state.layout.version));
             if retained != retention {
                 retained = retention;
@@ -93,7 +96,8 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Applies what it can of the next step, or else finds what that needs.
+    /// Applies what it can of the next step, or else fetches the parts that it lacks. If only a copy of
+    /// a peer's checkpoint can help, returns the epoch that the copy must reach.
     async fn advance(&mut self, state: &State) -> Option<Epoch> {
         if let Err(problem) = self.replicas.lineage.record(state, &*self.replicas.ports.disk).await
         {
@@ -159,8 +163,9 @@ impl<'a> Follower<'a> {
         step
     }
 
-    /// Whether the replica must stop growing. It may go on a little, so that reads see the last writes
-    /// from before the servers filled.
+    /// Whether the replica must stop fetching parts, because the disk or the memory is critically full.
+    /// It may first fetch a little more, so that reads see the last writes from before the servers
+    /// filled.
     fn is_overdrawn(&mut self) -> bool {
         let limit = self.replicas.headroom.overdraft_limit();
         if limit.is_none() {
@@ -180,7 +185,8 @@ impl<'a> Follower<'a> {
         timeout(THIRD_STORE, all_here).await.is_ok()
     }
 
-    /// Fetches parts of the step. If no peer has the first, returns their newest checkpoint.
+    /// Fetches the step's missing parts. If no peer has the first of them, returns the epoch of the
+    /// peers' newest checkpoint.
     async fn fetch(&mut self, state: &State, step: &Step) -> Option<Epoch> {
         let (replicas, graph, partition) = (self.replicas, self.slot.graph, self.slot.partition);
         let writes = step.iter().flat_map(|(_, writes)| writes).copied();
@@ -208,7 +214,8 @@ impl<'a> Follower<'a> {
                 self.keep(answer.parts).await;
                 return None;
             }
-            // This peer may have the part in a moment, so a silent one is not waited out.
+            // This peer lacks the part, but may have it in a moment. So wait only a little longer for a
+            // silent peer, and then ask again.
             deadline = deadline.min(Instant::now() + FETCH_HEDGE * 10);
             checkpoint = checkpoint.max(answer.checkpoint);
         }
@@ -236,8 +243,9 @@ impl<'a> Follower<'a> {
 
 /// Applies a step, up to the first epoch that lacks a part. Blocks.
 ///
-/// Applying is much quicker than the paced compaction in the background. So once a replica holds `room`
-/// bytes that are only in memory, it writes a checkpoint here first. That bounds the memory of catching up.
+/// Applying is much quicker than the background task that writes checkpoints at a limited rate. So once
+/// a replica holds `room` bytes that are only in memory, it writes a checkpoint here first. That bounds
+/// the memory of catching up.
 fn apply(
     slot: &Slot,
     replica: &Replica,
@@ -258,7 +266,8 @@ fn apply(
         for &WriteRecord { write, clock, ref nodes, .. } in records {
             let stored = || store.get(PartName { write, partition: slot.partition });
             let Some(part) = unsaved.get(&write).cloned().or_else(stored) else { return Ok(()) };
-            // The part has passed its checksum, so these are the bytes that the gateway made.
+            // The part has passed its checksum, so these are the bytes that the gateway made. If they
+            // cannot be decoded, that is a bug and not damage.
             let mut part = Part::decode(part.bytes())
                 .map_err(|error| BrokenInvariant { epoch: *epoch, problem: error.to_string() })?;
             part.place(nodes, slot.partition, replica.schema());

@@ -1,13 +1,14 @@
 //! What a replica does with a committed epoch that it cannot apply.
 //!
 //! Only a bug leads here, and the partition's other replicas will most likely meet the same one. So
-//! unlike a damaged replica, a *halted* one is not thrown away, and its process does not end. It keeps its
-//! files as they are, answers for the epochs before, and counts towards no write's majority. It pins the
-//! last of those epochs, so that every partition keeps one at which the whole graph can be exported.
+//! unlike a damaged replica, a *halted* one is not thrown away, and its process does not end. It keeps
+//! its files as they are, answers for the epochs before, and counts towards no write's majority. It
+//! pins the last of those epochs, so that the other partitions keep it too, and the whole graph can
+//! still be exported at that epoch.
 //!
-//! If a peer does get past the epoch, the fault was this server's own. The replica is then replaced by a
-//! copy of that peer's, as if it had fallen behind the log. The pin stays until an operator removes it,
-//! since another partition may need it.
+//! If a peer does get past the epoch, the fault was this server's own. The replica is then replaced by
+//! a copy of that peer's, as if it had fallen behind the log. The pin stays until an operator removes
+//! it, since another partition may need it.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -56,7 +57,8 @@ impl Replicas {
         let (state, epoch) = (self.ports.state(), broken.last_sound_epoch());
         let name = halt_pin(epoch);
         if !state.is_expired(epoch) && !state.layout.pins.contains_key(&name) {
-            // Replicas that act on the same state send the same call, which then takes effect once.
+            // The nonce is not random, so replicas that act on the same state send the same one, and
+            // the catalog takes their calls as one.
             let pin = Command::Pin { name, epoch, nonce: mix(state.revision ^ mix(epoch.0)) };
             let _ = self.ports.catalog.propose(pin, Instant::now() + PIN_TIMEOUT).await;
         }

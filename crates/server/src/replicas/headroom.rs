@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use shoal_protocol::limits::NEARLY_FULL;
 use tokio::time::Instant;
 
-/// After a copy did not fit, the server is given no new replica for this long.
+/// After a replica that was being moved here did not fit, the server is given no new one for this long.
 const AFTER_MISFIT: Duration = Duration::from_secs(300);
 /// While a part is decoded and applied, it takes up to this many times its size in memory.
 const PART_EXPANSION: u64 = 4;
@@ -35,7 +35,7 @@ const DISK: &str = "the disk";
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Gauge {
     pub free: u64,
-    /// How much of that is kept free.
+    /// How much of that must stay free.
     pub reserve: u64,
 }
 
@@ -48,12 +48,13 @@ pub(super) struct Need {
     pub memory: u64,
 }
 
-/// The room that is promised to a replica while it arrives. Dropping this withdraws the promise.
+/// The disk and memory that are promised to a replica while it is uploaded, copied or opened. Dropping
+/// this withdraws the promise.
 ///
 /// It keeps replicas that arrive together from counting on the same room. Writes ignore it, since a
 /// graph that is in service comes first.
 pub(super) struct Claim {
-    /// For the bytes that have yet to arrive.
+    /// The disk for the bytes that have yet to arrive.
     disk: AtomicU64,
     memory: u64,
 }
@@ -66,7 +67,7 @@ struct Estimate {
     disk: Gauge,
     memory: Gauge,
     claims: Vec<Weak<Claim>>,
-    /// When a copy last did not fit.
+    /// When a replica that was being moved here last did not fit.
     misfit: Option<Instant>,
 }
 
@@ -191,7 +192,8 @@ impl Estimate {
         claim
     }
 
-    /// Parts count twice, because a checkpoint must hold them too before they can be deleted.
+    /// A part's bytes count twice, because they must also be written to a checkpoint before the part
+    /// can be deleted.
     fn spend_disk(&mut self, bytes: u64) -> Result<(), String> {
         self.disk.require(DISK, bytes + self.disk.reserve)?;
         self.disk.free = self.disk.free.saturating_sub(2 * bytes);
@@ -206,7 +208,8 @@ impl Gauge {
 
     fn admit(self, name: &str, bytes: u64, margin: Margin) -> Result<(), String> {
         let kept = match margin {
-            // The reserve includes an eighth of all replicas' sizes, so the new replica raises it.
+            // The disk's reserve includes an eighth of all replicas' sizes, so the new replica raises
+            // it.
             Margin::Wide => 2 * (self.reserve + bytes / 8),
             Margin::Narrow => self.reserve / 2,
         };

@@ -1,8 +1,10 @@
 //! The servers' side of an import, which stores first and commits afterwards just as a write does.
 //!
-//! Uploads land in folders that no slot looks at until the catalog has made the graph epoch one. The
-//! commit names each partition's manifest by its digest, and counts only replicas that say, in their
-//! current incarnation, that they have installed it. A replica that missed its upload copies a peer's.
+//! The importer *offers* each partition's manifest to its servers, and uploads the files. A server
+//! *installs* an upload by checking and syncing it, but does not open it until the catalog has
+//! committed the import as epoch 1. The commit names each partition's manifest by its digest, and
+//! counts only servers that say, in their current incarnation, that they have installed it. A replica
+//! that missed its upload copies a peer's.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -28,14 +30,15 @@ use super::staging::{PIECE_BYTES, Staging};
 
 /// How long to wait to learn of an import that was begun through another server.
 pub(crate) const HEARING: Duration = Duration::from_secs(3);
-/// How long a survey waits for a silent server.
+/// How long to wait for a silent server, when asking all of them what they have installed.
 const SURVEY: Duration = Duration::from_secs(3);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What each server said that it has installed, by partition.
 type Uploads = BTreeMap<PartitionId, Vec<(Receipt, Upload)>>;
 
-/// Chunks that follow one another, gathered up to the next multiple of [`PIECE_BYTES`].
+/// Consecutive chunks of one file, which are gathered up to the next multiple of [`PIECE_BYTES`] and
+/// written together.
 #[derive(Default)]
 struct Piece {
     first: Option<UploadChunk>,
@@ -195,7 +198,7 @@ impl Replicas {
         self.staged(graph, partition, |staging, home| staging.install(&home.uploaded())).await
     }
 
-    /// Makes the graph epoch one, if a majority of each partition's replicas has installed it.
+    /// Commits the import, if a majority of each partition's replicas has installed it.
     pub async fn commit_import(&self, id: GraphId, deadline: Instant) -> Result<(), Error> {
         let graph = self.graph(id).await?;
         if graph.manifests.is_some() {
@@ -260,7 +263,8 @@ impl Replicas {
         partition: PartitionId,
         job: impl FnOnce(Staging, Home) -> io::Result<()> + Send + 'static,
     ) -> Result<(), Error> {
-        // Once it is committed, a replica that lacks the partition is copying it from a peer.
+        // Once the import is committed, uploads are ignored, since a server that lacks the partition is
+        // then copying it from a peer.
         if self.graph(graph).await?.manifests.is_some() {
             return Ok(());
         }

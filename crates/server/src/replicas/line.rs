@@ -26,10 +26,10 @@ use super::messages::Addressed;
 use super::{Lane, Peers, Replicas};
 use crate::catalog::Mirror;
 
-/// The most unsent questions. Further callers wait, so little memory is held for a paused server
-/// once they give up.
+/// The most unsent questions on a line. Further callers wait, and take their questions with them if
+/// they give up. So little memory is held for a server that is paused.
 const MAX_UNSENT: usize = 16;
-/// Beyond this, a server reads no further question from a line.
+/// A server reads no further question from a line while this many are unanswered.
 const MAX_UNANSWERED: usize = 2048;
 
 /// An idle line is closed after this long, which is less than the interval between keep-alive
@@ -38,7 +38,8 @@ const IDLE: Duration = Duration::from_millis(800);
 
 type Answer = Result<Bytes, String>;
 
-/// The open lines: one for each other server and each [`Lane`], opened on first use.
+/// The open lines, each opened on first use. There are two to each other server, one for writes and one
+/// for repairs: see [`Lane`].
 pub(crate) struct Lines {
     mirror: Mirror,
     dialer: Dialer,
@@ -177,7 +178,8 @@ impl Line {
                 let _ = caller.send(failure.map_or(Ok(body), Err));
             }
         }
-        // End the stream cleanly from both sides, since a server treats many resets as an attack.
+        // End the stream cleanly from both sides. Dropping it would send an HTTP/2 reset, and a server
+        // treats many of those as an attack.
         drop(open);
         while answers.message().await?.is_some() {}
         Ok(())

@@ -1,11 +1,11 @@
 //! Keeps replicas of a lost history from being used after a restore.
 //!
 //! A replica's files say which epoch they hold, but not which history that epoch came from. The catalog
-//! knows the graph's *lineage*: which leader committed each run of epochs, or *branch*. The server
-//! records the lineage in a file *before* it applies or copies an epoch of a new branch. At the next
-//! start it compares that record with the catalog's lineage, and sets aside each replica whose
-//! checkpoint holds an epoch that the catalog has lost. Such a replica is copied again from a peer, and
-//! its files are deleted only after that has succeeded.
+//! knows that. It calls the run of epochs that one leader committed a *branch*, and the list of a
+//! graph's branches its *lineage*. The server records the lineage in a file before it applies or copies
+//! any epoch of a new branch. At the next start it compares that record with the catalog's lineage, and
+//! sets aside each replica whose checkpoint holds an epoch that the catalog has lost. Such a replica is
+//! copied again from a peer, and its files are deleted only after that has succeeded.
 
 use std::fs::{self};
 use std::io::{self};

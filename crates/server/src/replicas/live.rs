@@ -1,4 +1,5 @@
-//! The catalog and the disk of a real server, as [`ports`](super::ports).
+//! The catalog and the disk of a real server. They implement the traits in [`ports`](super::ports),
+//! which the tests also implement with simulated ones.
 
 use std::fs::File;
 use std::io;
@@ -85,7 +86,8 @@ impl Disk for Threads {
 
     async fn space(&self, path: &Path) -> Space {
         let path = path.to_owned();
-        // If the size cannot be told, a full disk shows when a write fails.
+        // If the space cannot be measured, assume that there is plenty. A full disk then shows when a
+        // write fails.
         spawn_blocking(move || Space::of(&path).ok()).await.ok().flatten().unwrap_or(Space::AMPLE)
     }
 
@@ -94,7 +96,8 @@ impl Disk for Threads {
     }
 }
 
-/// Runs `work` on a new thread, whose priority it may lower. Under a limit on threads it waits until it gets one.
+/// Runs `work` on a new thread, whose priority it may lower. If the system allows no more threads, it
+/// tries again until it gets one.
 async fn spawn_upkeep(work: impl FnOnce() + Send + 'static) {
     loop {
         // A thread that cannot start drops its closure, so the work is sent only to one that has.
@@ -121,9 +124,9 @@ impl Pace {
     /// Shorter sleeps would cost more than they save.
     const GRAIN: Duration = Duration::from_millis(5);
 
-    /// Only a job of at least this size runs at a lower priority than reads. On a busy machine such a
-    /// thread waits a large part of a second for a core, and a repair has dozens of small jobs in a
-    /// row.
+    /// A job's priority drops below that of reads only once it has handled this many bytes. On a busy
+    /// machine such a thread waits a large part of a second for a core, which would add up over the
+    /// dozens of small jobs in a repair.
     const SMALL_BYTES: u64 = 256 << 10;
 
     fn spend(&mut self, bytes: u64) {

@@ -1,9 +1,9 @@
-//! Sharing this server's memory among the feature rows of its replicas.
+//! Shares this server's memory among the feature rows of its replicas.
 //!
-//! Rows may take what is available, less a reserve for everything else. That is worked out again twice a
-//! second, so when the neighbor lists grow, or another program does, rows give way and are read from disk.
-//! Neighbor lists and the tables of node ids must stay in memory. What is left for them is reported to
-//! [`Headroom`], which refuses writes before it runs out.
+//! Rows may take what is available, less a reserve for everything else. That is worked out again twice
+//! a second, so when the neighbor lists grow, or another program does, rows give way and are read from
+//! disk. Neighbor lists and the tables of node ids must stay in memory. The memory that they can still
+//! grow into is reported to [`Headroom`], which refuses writes before it runs out.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
@@ -22,19 +22,20 @@ use super::headroom::{Gauge, Headroom};
 use crate::allocator;
 
 const TICK: Duration = Duration::from_millis(500);
-/// How long a replaced epoch's rows stay in memory. Few reads are of an older epoch, unless it is
-/// pinned.
+/// How long an old version of a row stays in memory after a newer epoch has replaced it. Few reads are
+/// of an older epoch, unless it is pinned.
 const IN_USE: Duration = Duration::from_secs(2);
 /// A replica that is being opened waits at most this long for its rows to be loaded. After that it
 /// answers reads while it loads the rest.
 pub(super) const WARM_UP: Duration = Duration::from_secs(11);
-/// Loading takes up to this many threads. Each reads this much before memory is looked at again.
+/// Loading rows from disk, or *warming*, takes up to this many threads. Each reads [`WARMING_BYTES`]
+/// before the free memory is measured again.
 const WARMING_THREADS: u64 = 8;
 const WARMING_BYTES: u64 = 128 << 20;
 /// The bounds on [`Budget::unsaved_bytes`], which is otherwise a share of the reserve.
 const UNSAVED_BYTES: Range<u64> = 4 << 20..256 << 20;
-/// Writes are never refused while the neighbor lists and the tables of ids are smaller than this. If
-/// memory is full even then, something else has filled it.
+/// Writes are not refused for lack of memory while the neighbor lists and the tables of ids are smaller
+/// than this. If memory is full even then, something else has filled it.
 const GRANTED_BYTES: u64 = 16 << 20;
 const SCRUB_BYTES_PER_S: u64 = 128 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -148,11 +149,13 @@ impl Replicas {
         }
     }
 
-    /// Works out the limits again, and gives back what is over them or no longer read. Blocks.
+    /// Works out each replica's share of memory again, and frees the rows that exceed it and the old
+    /// versions that are no longer read. Blocks.
     fn evict(&self) {
         let state = self.ports.state();
         let in_use = oldest_in_use(&state);
-        // The budget has the replicas of other graphs too, whose epochs are their own.
+        // The budget also has the replicas of other graphs. Skip those, since `in_use` is an epoch of
+        // this graph.
         for replica in self.budget.divide(self.ports.disk.memory()) {
             if state.schema().is_some_and(|own| own.graph == replica.schema().graph) {
                 replica.evict(in_use);
@@ -160,7 +163,7 @@ impl Replicas {
         }
     }
 
-    /// Loads a replica's rows until it is warm, its share of memory is full, or the time is up.
+    /// Loads a replica's rows until all are in memory, its share of memory is full, or the time is up.
     pub(super) async fn warm(&self, replica: &Arc<Replica>, until: Instant) -> Result<(), Damage> {
         while replica.is_cold() && Instant::now() < until {
             self.budget.divide(self.ports.disk.memory());
@@ -175,7 +178,7 @@ impl Replicas {
         Ok(())
     }
 
-    /// Looks for rows that have changed in memory, and has their replicas repaired.
+    /// Looks for rows that have been corrupted in memory, and has their replicas repaired.
     pub(super) async fn scrub_memory(self: Arc<Self>) {
         loop {
             sleep(SCRUB_REST).await;

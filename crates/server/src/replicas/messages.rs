@@ -51,8 +51,8 @@ questions! {
     LocateActive on Writes gives Vec<Option<(Located, Activity)>>;
 }
 
-/// Asks for the handles of these ids. A shard that the server does not serve is answered with
-/// `None`.
+/// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
+/// partition's share of the directory. A shard that the server does not serve is answered with `None`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Locate {
     pub shards: Vec<(PartitionId, Vec<NodeId>)>,
@@ -61,7 +61,8 @@ pub(crate) struct Locate {
 /// One directory shard's answer.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Located {
-    /// A node that was not found may have been written after this.
+    /// The epoch at which the ids were looked up. A node that was not found may have been created
+    /// since.
     pub epoch: Epoch,
     pub handles: Vec<Option<Handle>>,
     /// Every node that was found has had a row or an edge at this time or later.
@@ -119,7 +120,7 @@ pub(crate) struct Lend {
     pub partition: PartitionId,
 }
 
-/// Asks for the next piece of a checkpoint's file.
+/// Asks for the bytes of a checkpoint's file from `offset` on, up to a limit on the answer's size.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadFile {
     pub partition: PartitionId,
@@ -127,7 +128,8 @@ pub(crate) struct ReadFile {
     pub offset: u64,
 }
 
-/// Asks which partitions of the import the server has installed.
+/// Asks which partitions of the import the server has installed, which means received, checked and
+/// synced.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Survey;
 

@@ -1,18 +1,18 @@
-//! This server's replicas. Each is the import, plus the parts that the log of epochs names, in
-//! order.
+//! This server's replicas. Each is the import, plus the parts that the log of epochs names, in order.
 //!
-//! Partitions have no leader. Replicas ask each other only for bytes, and the catalog alone says
-//! which writes count. Gateways put parts in the [`parts`] store, where readers cannot see them.
-//! For each partition that the catalog places here there is a [`slot`] and one task, which opens or
-//! [`copy`]s a replica and has it [`follow`] the log. A restart, an old disk, an empty disk and
-//! damage are therefore all handled as being behind. A replica answers nothing until it holds the
-//! epoch that was newest when it was opened, unless a bug has made it [`halt`] before that.
+//! Partitions have no leader. Replicas ask each other only for bytes, and the catalog alone says which
+//! writes count. Gateways put parts in the [`parts`] store, where readers cannot see them. For each
+//! partition that the catalog places here, one task opens a replica or makes a [`copy`] of a peer's,
+//! and has it [`follow`] the log. A [`slot`] here is the holder of a partition's current replica,
+//! through which others reach it. A restart, an old disk, an empty disk and damage all just leave a
+//! replica behind, and it catches up in the same way. It answers nothing until it holds the epoch that
+//! was newest when it was opened, unless a bug has made it [`halt`] before that.
 //!
-//! [`upkeep`] compacts and scrubs, [`space`] frees the disk, [`memory`] decides how many rows are
-//! in memory, and [`headroom`] refuses what would fill either.
-//! [`answer`] serves other servers' [`messages`], [`holdings`] serves
-//! reads, and [`import`] takes uploads. Only [`line`](mod@line) and [`live`] know of sockets and
-//! threads: the rest goes through [`ports`].
+//! [`upkeep`] compacts the files and verifies their checksums, [`space`] frees the disk, [`memory`]
+//! decides how many rows are in memory, and [`headroom`] refuses what would fill the disk or the
+//! memory. [`answer`] serves other servers' [`messages`], [`holdings`] serves reads, and [`import`]
+//! takes uploads. Only [`line`](mod@line) and [`live`] know of sockets and threads. The rest reach
+//! those through the traits in [`ports`], so that tests can simulate them.
 
 mod answer;
 mod copy;
@@ -64,7 +64,7 @@ pub use crate::catalog::ProposeError;
 /// All that this process holds of one graph.
 pub struct Replicas {
     ports: Ports,
-    /// The newest epoch when this run began.
+    /// The newest epoch when this process opened the graph.
     start_epoch: Epoch,
     root: PathBuf,
     lineage: LineageFile,
@@ -84,9 +84,10 @@ impl Replicas {
     /// Opens the replicas in the folder `data`. They do no work unless the returned future, which never
     /// ends, is polled.
     ///
-    /// The mirror must already show this start of the server. `start_epoch` must be the newest epoch at
-    /// the moment when the catalog recorded that start. No later commit relies on what this server
-    /// stored before it, and may since have lost.
+    /// The mirror must already show this process's incarnation, and `start_epoch` must be at least the
+    /// epoch that was newest when the catalog gave it. Commits up to that epoch may rely on parts that
+    /// an earlier process stored here and that are now lost, so the replicas must reach it before they
+    /// answer.
     pub async fn open(
         data: &Path,
         start_epoch: Epoch,
@@ -149,7 +150,8 @@ impl Replicas {
         Home::new(&self.root, graph, partition)
     }
 
-    /// The partition's other holders, with those that are known to be silent at the end.
+    /// The other servers that have or are building a replica of the partition. Those that are known to
+    /// be silent come last.
     fn peers_of(&self, state: &State, partition: PartitionId) -> Vec<ServerId> {
         let holders = state.placement(partition).into_iter().flat_map(|placed| placed.holders());
         let mut peers: Vec<_> = holders.filter(|&peer| peer != self.ports.me.server).collect();

@@ -1,7 +1,8 @@
 //! The interfaces through which the write path reaches the catalog, other servers and the disk.
 //!
 //! The gateway and the replicas use nothing else, and tell time only by tokio's clock. So the
-//! simulation in `tests/simulation` runs the same code on one thread, from a seed.
+//! simulation in `tests/simulation` can replace these interfaces, and run the same code on one thread,
+//! repeatably from a random seed.
 
 use std::fs::File;
 use std::io;
@@ -20,10 +21,10 @@ use tonic::async_trait;
 use crate::Space;
 use crate::catalog::ProposeError;
 
-/// One run of one server, with its interfaces to the catalog, its peers and its disk.
+/// One server process, with its interfaces to the catalog, its peers and its disk.
 #[derive(Clone)]
 pub struct Ports {
-    /// The server, and the incarnation that the catalog gave to this run.
+    /// The server, and the incarnation that the catalog gave to this process.
     pub me: Receipt,
     /// The way to the catalog.
     pub catalog: Arc<dyn CatalogLink>,
@@ -64,7 +65,7 @@ pub trait CatalogLink: Send + Sync {
     async fn is_agreed(&self, state: &State) -> bool;
 }
 
-/// Which connection a message takes, so that no write queues behind a copy.
+/// Which of two connections a message takes, so that no write queues behind the copying of a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     /// A writer is waiting.
@@ -102,7 +103,7 @@ pub trait Disk: Send + Sync {
     ) -> io::Result<()>;
     /// The size of the file system that holds `path`, and what is left of it.
     async fn space(&self, path: &Path) -> Space;
-    /// The memory that caches the disk, and how much of it could be put to another use.
+    /// How much memory this process may use in all, and how much of that is available now.
     fn memory(&self) -> Memory;
 }
 

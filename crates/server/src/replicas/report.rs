@@ -23,6 +23,6 @@ pub(crate) struct ReplicaReport {
     pub edge_ends: u64,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
-    /// The bytes that it keeps only for each pinned epoch.
+    /// For each pinned epoch, the bytes that the replica keeps only because of that pin.
     pub held_by_pins: Vec<(Epoch, u64)>,
 }

@@ -1,5 +1,5 @@
-//! One partition's slot on this server, which holds the current replica and knows whether it may
-//! answer.
+//! A [`Slot`] holds this server's current replica of one partition, and knows whether it may answer. It
+//! stays while replicas are replaced, and has nothing to do with a node's slot inside a replica.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,8 @@ use super::folder::Home;
 use super::report::ReplicaReport;
 use crate::monitoring::METERS;
 
-/// A checkpoint's files are kept this long after a peer last asked for them.
+/// A checkpoint that a peer copies is *lent*: its files are kept this long after the peer last asked
+/// for them.
 const LOAN: Duration = Duration::from_secs(30);
 const MAX_LOANS: usize = 4;
 
@@ -125,15 +126,15 @@ impl Slot {
         self.advanced.notify_waiters();
     }
 
-    /// Lets go of a replica that has moved away. Its files are about to be deleted, and a compaction
-    /// or scrub that then misses them must not report damage.
+    /// Lets go of a replica that has moved away. Its files are about to be deleted, and a background
+    /// task that then finds them missing must not report damage.
     pub fn close(&self) {
         let former = self.tenant.lock().take();
         self.wake_readers();
         drop(former);
     }
 
-    /// Stops using a replica at once, unless it has been replaced already.
+    /// Stops using a damaged replica at once and has it repaired, unless it has been replaced already.
     pub fn condemn(&self, replica: &Arc<Replica>, problem: &dyn std::fmt::Display) {
         if self.tenant.lock().take_if(|tenant| Arc::ptr_eq(&tenant.replica, replica)).is_some() {
             tracing::error!(partition = %self.partition, %problem, "repairing a damaged replica");
@@ -176,8 +177,8 @@ impl Slot {
         Some(checkpoint)
     }
 
-    /// Finds a checkpoint that is kept for a peer and has this file. Every such checkpoint is then kept
-    /// for longer.
+    /// Finds a lent checkpoint that has this file, and extends the loan of every checkpoint that has
+    /// it.
     pub fn lent(&self, file: &FileEntry) -> Option<Arc<Checkpoint>> {
         let mut found = None;
         for (checkpoint, until) in self.loans.lock().iter_mut() {
@@ -189,7 +190,8 @@ impl Slot {
         found
     }
 
-    /// Takes back the checkpoints that no peer is asking for. Dropping them may delete files.
+    /// Ends the loans that have run out, and returns their checkpoints. Dropping those may delete
+    /// files.
     pub fn end_loans(&self) -> Vec<Arc<Checkpoint>> {
         let now = Instant::now();
         let mut loans = self.loans.lock();

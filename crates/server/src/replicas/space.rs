@@ -1,6 +1,7 @@
-//! Measuring the disk, and deleting the stored parts that are no longer needed.
+//! Measures the disk, and deletes the stored parts that are no longer needed.
 //!
-//! When the disk is [short](super::headroom), that includes the parts that only a lagging peer needs.
+//! When the disk is [short of space](super::headroom), that includes the parts that only a lagging peer
+//! needs.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -14,10 +15,12 @@ use super::headroom::Gauge;
 use super::{PartName, Replicas};
 use crate::Space;
 
-/// The reserve is this much, plus an eighth of the replicas, but at most a quarter of the disk.
+/// The server keeps a *reserve* of disk free. It is this much plus an eighth of the replicas' size, but
+/// at most a quarter of the disk.
 const LEAST_RESERVE: u64 = 64 << 20;
 const TICK: Duration = Duration::from_millis(500);
-/// Parts are swept this often while there is room, and at every tick otherwise.
+/// Parts that are no longer needed are deleted this often while there is room, and at every tick
+/// otherwise.
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 
 fn reserve(space: Space, replica_bytes: u64) -> u64 {
@@ -42,7 +45,8 @@ impl Replicas {
         }
     }
 
-    /// Tells the headroom what is free, and what the replicas of all graphs need kept free.
+    /// Measures the free disk and the reserve for the replicas of all graphs. Whether a write or a new
+    /// replica fits is decided from these.
     pub(super) async fn measure_disk(&self) {
         let (mut replica_bytes, mut unsaved_bytes) = (0, 0);
         // Read the replicas' sizes before the free space, so that a checkpoint that is written
@@ -56,11 +60,11 @@ impl Replicas {
         self.headroom.measure_disk(Gauge { free, reserve: reserve(space, replica_bytes) });
     }
 
-    /// Drops the parts that were abandoned, or whose epochs the catalog has cut from the log. It cuts an
-    /// epoch only once the replicas have it in their checkpoints.
+    /// Deletes the parts of writes that can no longer commit, and of epochs that the catalog has
+    /// removed from its log. It removes an epoch only once the replicas have it in their checkpoints.
     ///
-    /// With `early`, it also drops those that this server has in a checkpoint. They were being kept for
-    /// a peer that is behind, which will now copy the checkpoint instead.
+    /// With `early`, it also deletes those that this server has in a checkpoint. They were being kept
+    /// for a peer that is behind, which will now copy the checkpoint instead.
     async fn sweep_parts(
         &self,
         state: Arc<State>,
@@ -90,8 +94,9 @@ impl Replicas {
     }
 }
 
-/// The epochs of about the last minute, even if the log has dropped them. Without them, the parts of
-/// their writes would look like those of writes that may yet commit, and be kept.
+/// The epochs of about the last minute, even if the log has dropped them. A write has a minute to
+/// commit. So without these, the parts of a write that was committed lately would look like those of
+/// one that may yet commit, and be kept.
 #[derive(Default)]
 struct Commits(VecDeque<Arc<EpochRecord>>);
 

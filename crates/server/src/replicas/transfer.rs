@@ -1,9 +1,10 @@
-//! Fetching a checkpoint's files from every peer that has them, with the bandwidth that is spare.
+//! Fetches a checkpoint's files from every peer that has them, with the bandwidth that is spare.
 //!
-//! Replicas of a partition have their largest files in common, so the pieces of a file are asked of the
-//! peers in turn. There is no fixed rate. The quickest piece so far shows what a peer takes when nothing
-//! is in the way. A piece that takes longer has waited for a link, a disk or a core that others want,
-//! and is followed by a pause. So a copy is fast on an idle cluster, and backs off on a busy one.
+//! A file is fetched in *pieces* of 2 MiB. Replicas of a partition have their largest files in common,
+//! so the pieces are asked of the peers in turn. There is no fixed rate. The quickest piece so far
+//! shows how long a peer takes when nothing is in the way. A piece that takes longer has waited for a
+//! link, a disk or a core that others want, and is followed by a pause. So a copy is fast on an idle
+//! cluster, and backs off on a busy one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +32,7 @@ const YIELD: u32 = 2;
 /// allows 40 MiB/s from each.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 
-/// A peer that has lent its checkpoint.
+/// A peer that has offered its checkpoint, and keeps its files while they are being copied.
 pub(super) struct Source {
     pub server: ServerId,
     pub manifest: Manifest,
@@ -51,7 +52,7 @@ impl Source {
     }
 }
 
-/// One replica's copy.
+/// The copying of one replica.
 pub(super) struct Transfer<'a> {
     pub replicas: &'a Replicas,
     pub slot: &'a Slot,
@@ -62,7 +63,7 @@ pub(super) struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
-    /// Fetches whatever the staging folder lacks.
+    /// Fetches whatever the folder of the new copy still lacks.
     pub async fn run(&self) -> Result<(), String> {
         for file in &self.staging.manifest.files {
             let (staging, entry) = (self.staging.clone(), file.clone());

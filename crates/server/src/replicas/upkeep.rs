@@ -37,7 +37,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 type Step = fn(&Replica, &mut dyn FnMut(u64)) -> Result<(), StoreError>;
 
 impl Replicas {
-    /// Makes checkpoints, and tidies the files of rows.
+    /// Writes checkpoints, and compacts the files of rows.
     pub(super) async fn compact(self: Arc<Self>) {
         let is_due = |slot: &Slot, replica: &Replica| {
             self.needs_compaction(&self.ports.state(), slot, replica)
@@ -45,7 +45,8 @@ impl Replicas {
         self.take_steps(is_due, Replica::compact).await;
     }
 
-    /// Merges new entries into the lists. It is a loop of its own so that no checkpoint waits for it.
+    /// Merges the tails of the neighbor lists into new stripes. It is a loop of its own so that no
+    /// checkpoint waits for it.
     pub(super) async fn merge(self: Arc<Self>) {
         let is_due = |_: &Slot, replica: &Replica| {
             replica.applied() > Epoch::IMPORT && replica.wants_merge()
@@ -87,7 +88,8 @@ impl Replicas {
             for slot in self.slots() {
                 let state = self.ports.state();
                 let retained = (state.horizon, state.pinned());
-                // A read or a copy may have kept old files in use, so the compaction is repeated, at
+                // A read or a peer's copying may have kept old files in use, so that they could not be
+                // deleted. The compaction is therefore repeated even if nothing more has expired, at
                 // growing intervals.
                 let last: Option<&(_, Instant, Duration)> = reclaimed.get(&slot.partition);
                 let last = last.filter(|(before, ..)| *before == retained);
@@ -124,7 +126,8 @@ impl Replicas {
             .log
             .after(checkpointed)
             .take_while(|r| r.epoch <= applied && is_old(r.epoch, r.at));
-        // The catalog knows the imported manifest by its digest, so that one is never rewritten.
+        // A replica that is still at the import's epoch is never compacted. Its manifest is checked
+        // against the digest that the catalog has, and so must not change.
         applied > Epoch::IMPORT
             && (replica.wants_compaction()
                 || old.any(|record| record.changes(slot.partition))
@@ -139,7 +142,8 @@ impl Replicas {
         (moving.to == self.ports.me.server).then_some(moving.since)
     }
 
-    /// Finds damage that no read has come upon, before a second replica has some too.
+    /// Reads the files and checks their checksums. That finds damage which no read has come upon, so
+    /// that it is repaired before a second replica is damaged too.
     pub(super) async fn scrub(self: Arc<Self>) {
         loop {
             sleep(SCRUB_REST).await;
@@ -181,7 +185,8 @@ impl Replicas {
             if state.layout.servers.get(&by.server).is_some_and(|me| me.short_of_space != short) {
                 let _ = propose(Command::SetShortOfSpace { by, short }).await;
             }
-            // The catalog forgets a report when a replica moves away, and it may have moved back.
+            // Report again whenever the placement may have changed. The catalog forgets a report when a
+            // replica moves away, and the replica may have moved back.
             let report = Some((state.layout.version, checkpoints.clone()));
             if report != reported
                 && !checkpoints.is_empty()

@@ -1,4 +1,5 @@
-//! The public calls: writes, which go to the gateway, and pins and bookmarks, which go to the catalog.
+//! The public calls. Writes go to the gateway. Pins go to the catalog, and so do calls about bookmarks,
+//! which record how far a writer has read its input.
 
 use std::time::Duration;
 
@@ -130,7 +131,8 @@ impl Graph for Server {
         let state = self.proposer.for_graph(graph).newest_state(deadline(&request)).await?;
         let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
         let schema = schema.ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))?;
-        // The catalog counts what was written. Only the replicas know what was merged or has expired.
+        // The catalog counts all that was written. Only the replicas know how many repeated edges were
+        // merged, and what has left the window.
         let has_window = schema.timed.is_some_and(|timed| timed.window.is_some());
         let (nodes, edges) = match schema.repeats {
             Repeats::Keep if !has_window => (state.nodes, state.edges),

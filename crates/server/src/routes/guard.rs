@@ -1,4 +1,5 @@
-//! The right that each HTTP call needs. It is checked before any of the call's body is read.
+//! Checks that the caller's token has the right (read, write, admin or server) that an HTTP call needs,
+//! before any of the call's body is read.
 
 use axum::extract::{Request, State};
 use axum::http::StatusCode;

@@ -46,7 +46,8 @@ impl Import for Server {
         let BeginImportRequest { name, schema, fingerprint } = request.into_inner();
         let schema: Schema = postcard::from_bytes(&schema)
             .map_err(|error| Error::InvalidArgument(format!("the schema is malformed: {error}")))?;
-        // This must not reach the catalog's log, where an older server could not decode it.
+        // A schema with such a type must not reach the catalog's log, where a server of an older
+        // release could not decode it.
         if !schema.dtype.can_be_stored() {
             let problem = format!("rows can be read as {}, but not stored so", schema.dtype);
             return Err(Error::InvalidArgument(problem).into());

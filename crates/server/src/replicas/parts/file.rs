@@ -91,9 +91,9 @@ impl Place {
 pub(super) struct PartFile {
     pub path: PathBuf,
     pub file: Arc<File>,
-    /// Up to the end of the last whole record.
+    /// The file's length, up to the end of the last whole record.
     pub bytes: u64,
-    /// The name and the size of each.
+    /// The name and the size of each part in the file.
     pub parts: Vec<(PartName, u64)>,
 }
 
@@ -110,7 +110,8 @@ impl PartFile {
         Ok(Self { path, file: Arc::new(file), bytes: Checked::<Header>::BYTES, parts: Vec::new() })
     }
 
-    /// Opens an earlier run's file, and gives `found` each record up to the first torn one.
+    /// Opens a file that an earlier process wrote, and gives `found` each record up to the first that
+    /// is incomplete or damaged.
     pub fn open(path: PathBuf, mut found: impl FnMut(PartName, Place)) -> io::Result<Self> {
         let file = Arc::new(File::open(&path)?);
         let length = file.metadata()?.len();
@@ -168,7 +169,8 @@ impl PartFile {
         }
     }
 
-    /// Steps over the next record.
+    /// Adds the record at the end of the file to this file's list, and returns its part's name and
+    /// place.
     fn admit(&mut self, record: &Record) -> (PartName, Place) {
         let write = WriteId { begun: Time(record.begun.get()), nonce: record.nonce.get() };
         let name = PartName { write, partition: PartitionId(record.partition.get()) };

@@ -35,7 +35,7 @@ use super::ports::Disk;
 /// A file is closed at this size or age, so that it can be deleted in its turn.
 const FILE_BYTES: u64 = 64 << 20;
 const FILE_AGE: Duration = Duration::from_secs(30);
-/// The most that may wait for the disk, with each call counted as at least [`CALL_BYTES`].
+/// The most bytes that may wait for the disk, with each call counted as at least [`CALL_BYTES`].
 const QUEUE_BYTES: usize = MAX_MESSAGE_BYTES;
 const CALL_BYTES: usize = 32 << 10;
 /// No further call joins a sync of this size.
@@ -47,7 +47,7 @@ const SPARSE: u64 = 4;
 /// The name of a stored part, which is what one write changes in one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PartName {
-    /// The attempt that it belongs to.
+    /// The attempt to store a write that the part belongs to.
     pub write: WriteId,
     /// The partition that it changes.
     pub partition: PartitionId,
@@ -61,7 +61,7 @@ pub struct SealedPart {
 }
 
 impl SealedPart {
-    /// Seals what [`Part::encode`](shoal_graph::Part::encode) gave.
+    /// Adds the checksum to the bytes that [`Part::encode`](shoal_graph::Part::encode) gave.
     pub fn new(bytes: Vec<u8>) -> Self {
         Self { checksum: xxh3_64(&bytes), bytes: bytes.into() }
     }
@@ -114,14 +114,15 @@ pub struct Appender {
 }
 
 impl PartStore {
-    /// Finds what earlier runs left in `dir`. Blocks.
+    /// Opens the store, with the parts that earlier processes left in `dir`. Blocks.
     pub fn open(dir: PathBuf) -> io::Result<(Arc<Self>, Appender)> {
         folder::create(&dir)?;
         let numbers = folder::numbered(&dir)?;
         let mut index = HashMap::new();
         let open = |number: &u64| {
             PartFile::open(dir.join(number.to_string()), |name, place| {
-                // A second copy of a part may have been torn before it was synced.
+                // A part may be stored twice. The later copy is used only if it is intact, since a
+                // crash may have come before it was synced.
                 if !index.contains_key(&name) || place.read().is_some() {
                     index.insert(name, place);
                 }
@@ -216,9 +217,10 @@ impl PartStore {
     /// Copies the parts that are still needed out of a sparse file, and deletes the file once the
     /// copies are synced. If that fails, the file stays.
     ///
-    /// A writer that has waited too long sends its write a second time, and only one of the two is
-    /// committed. The parts of the other must be kept for a minute. On a busy cluster nearly every file
-    /// has a few of those, and could not be deleted until then.
+    /// Sparse files are common. A writer that has waited too long sends its write a second time, and
+    /// only one of the two is committed. The parts of the other must be kept for a minute, until it can
+    /// no longer commit. On a busy cluster nearly every file has a few of those, and could otherwise
+    /// not be deleted until then.
     pub async fn vacate(
         self: &Arc<Self>,
         SparseFile { path, needed }: SparseFile,
