@@ -72,3 +72,45 @@ such as `Gateway` or `Replicas`. Moving that type to a sibling would leave the s
 
 To find needless `pub`, we made all 509 exported methods and constants private, and restored those that the compiler then missed in another crate or a test. That left 25. We kept four in the client's
 interface and one in the scheduler's, deleted two, and made the rest private. Every setting is read, and every flag of the command is used by a document, a test or a script.
+
+## Lines before and after
+
+The table counts Rust and Python outside `tests/`, `benches/` and `examples/`. The tidying began at `57c07d5`. The last two columns leave out blank lines and Rust's comments.
+The figures after it also include the features that were added meanwhile, such as [favoring the slowest trainer](slowest-trainer.md). Comments grew because they now explain their terms.
+
+| | lines at `2c36274` | at `57c07d5` | at `fbdd062` | code at `57c07d5` | at `fbdd062` |
+| --- | --- | --- | --- | --- | --- |
+| balance | 0 | 236 | 247 | 145 | 151 |
+| cache | 984 | 999 | 1,021 | 686 | 685 |
+| capacity | 400 | 435 | 456 | 281 | 283 |
+| catalog | 3,188 | 3,775 | 3,913 | 2,764 | 2,772 |
+| cli | 3,271 | 4,031 | 4,150 | 3,239 | 3,290 |
+| client | 6,024 | 6,570 | 6,802 | 5,064 | 5,155 |
+| digest | 220 | 220 | 221 | 158 | 158 |
+| graph | 8,841 | 10,163 | 10,733 | 7,683 | 7,857 |
+| import | 606 | 623 | 627 | 495 | 495 |
+| local | 756 | 764 | 814 | 570 | 599 |
+| memory | 910 | 1,052 | 1,073 | 706 | 712 |
+| partition | 5,161 | 5,485 | 5,448 | 4,330 | 4,191 |
+| protocol | 2,595 | 2,657 | 3,092 | 1,881 | 2,149 |
+| replication | 3,404 | 3,517 | 3,618 | 2,674 | 2,688 |
+| scheduler | 2,136 | 2,157 | 2,409 | 1,596 | 1,713 |
+| server | 11,988 | 13,728 | 14,255 | 10,833 | 11,023 |
+| types | 617 | 924 | 980 | 634 | 667 |
+| python | 4,171 | 5,317 | 5,609 | 4,429 | 4,654 |
+| tools | 16,269 | 17,288 | 18,625 | 13,989 | 14,797 |
+| **in all** | 71,541 | 79,941 | 84,093 | 62,157 | 64,039 |
+
+## What new readers could follow
+
+Each of three readers who had not seen the project got the README, ARCHITECTURE.md, docs/time.md, docs/python.md and twenty source files chosen at random, with other files for each.
+They marked every sentence and comment that they could not follow. The aim was that the second should mark fewer than one in twenty. **For comments that took a third reader.**
+
+| reader | sentences of the documents | comments | what we did next |
+| --- | --- | --- | --- |
+| first | 18 of 488 (3.7%) | 16 of 231 (6.9%) | We reworded pronouns without a referent, compressed grammar and missing steps, in all crates. |
+| second | 8 of 554 (1.4%) | 15 of 244 (**6.1%**) | We had each file explain the project's words that it uses. |
+| third | 4 of 554 (0.7%) | 10 of 299 (3.3%) | We mended what was marked. |
+
+The first pass hardly helped the comments. Much of it was made from a list of the comments alone, and it took a word as known if another file of the same crate explained it. A reader who opens one file does not have that.
+The second pass read each file with its code, and also found about twenty comments that were false, some of them from the first pass. The samples are small, so a difference of two points may be chance.

@@ -36,7 +36,7 @@ pub struct Answer {
 /// What one chunk is about.
 pub struct Chunk<'a, 'p> {
     pub nodes: &'a [Handle],
-    /// The rows of the whole piece. Those of these nodes come next.
+    /// A cursor over the rows of the whole piece. It stands at this chunk's first node.
     pub rows: &'a mut Rows<'p>,
     /// For [`Work::RowsInPlace`], the position of each node's row in the client's array.
     pub places: &'a [u32],
