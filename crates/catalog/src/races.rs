@@ -13,10 +13,9 @@
 //! commits listed. Every write lists the nodes that it creates, so a node that was missing and has not
 //! been listed since is still missing. Every write also lists the nodes that are close to going idle,
 //! and says in [`Commit::active_since`](crate::Commit::active_since) how recently all its other nodes
-//! were active. A node that looked safe to
-//! an earlier write is not in that write's list. From `active_since`, the arbiter knows
-//! whether any write can have kept such a node alive without
-//! listing it.
+//! were active. A node that looked safe to an earlier write is not in that write's list. From
+//! `active_since`, the arbiter knows whether any write can have kept such a node alive without listing
+//! it.
 //!
 //! A new node's edges are stored in the partition that the gateway chose for it, its *home*. So two
 //! writes can both create a node only if they chose the same home. Writes at one gateway agree among

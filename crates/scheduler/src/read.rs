@@ -22,9 +22,9 @@ use crate::lag::Lag;
 use crate::round::{Context, Goal, Limits, Round, Stop, Terms};
 use crate::step::Step;
 
-/// A *witness* is a replica that has said that it holds the epoch. A partition needs two. If one of them has restarted since that epoch, the read looks
-/// for another for at most this long, and then starts again
-/// at a newer epoch.
+/// A *witness* is a replica that has said that it holds the epoch. A partition needs two. If one of
+/// them has restarted since that epoch, the read looks for another for at most this long, and then
+/// starts again at a newer epoch.
 const REPLACEMENT_WAIT: Duration = Duration::from_millis(500);
 
 /// Which epoch a read is for.

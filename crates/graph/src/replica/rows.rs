@@ -26,11 +26,10 @@ impl Replica {
         self.rows.limit(bytes);
     }
 
-    /// Frees memory. It evicts the rows that were already out of date at the epoch `in_use`.
-    /// Few reads should be of an older epoch than that.
-    /// If memory is short, it also evicts the least read rows. And
-    /// it gradually returns to the kernel what was needed only at a past peak. Call it about twice a
-    /// second.
+    /// Frees memory. It evicts the rows that were already out of date at the epoch `in_use`. Few reads
+    /// should be of an older epoch than that. If memory is short, it also evicts the least read rows.
+    /// And it gradually returns to the kernel what was needed only at a past peak. Call it about twice
+    /// a second.
     pub fn evict(&self, in_use: Epoch) {
         let wanted = self.wanted.load();
         self.rows.expire(&wanted);

@@ -22,9 +22,9 @@ use crate::{Epoch, NodeId};
 const HEAD_EPOCHS: u64 = (1 << (64 - Frame::BITS)) - 1;
 
 /// A word describes an array of versions: this many bits hold its length, and the rest hold its start.
-/// The start can then address eight times as many records as the 2^30 versions
-/// that a partition may hold. That is
-/// enough, since arrays that grow by doubling waste at most three records for each one in use.
+/// The start can then address eight times as many records as the 2^30 versions that a partition may
+/// hold. That is enough, since arrays that grow by doubling waste at most three records for each one in
+/// use.
 const LENGTH_BITS: u32 = 31;
 
 const NO_LOCATION: u32 = u32::MAX;
@@ -176,11 +176,10 @@ impl<'a> History<'a> {
     }
 }
 
-/// A binary search among the times of one node's versions, for a caller that interleaves
-/// many searches.
+/// A binary search among the times of one node's versions, for a caller that interleaves many searches.
 ///
-/// While many versions are left, each step needs a cache line of its own. The last few steps share two lines,
-/// and are taken together.
+/// While many versions are left, each step needs a cache line of its own. The last few steps share two
+/// lines, and are taken together.
 #[derive(Clone, Copy)]
 pub(super) struct TimeSearch<'a> {
     times: &'a [AtomicU64],

@@ -98,9 +98,8 @@ fn payloads(file: &[u8]) -> Result<Vec<&[u8]>, Unreadable> {
     Ok(payloads)
 }
 
-/// Reads both files. Either may be missing. The result holds only the snapshot's first part,
-/// and the file
-/// numbers and checksums of the others are returned beside the contents.
+/// Reads both files. Either may be missing. The result holds only the snapshot's first part, and the
+/// file numbers and checksums of the others are returned beside the contents.
 pub fn parse(
     log: Option<&[u8]>,
     snapshot: Option<&[u8]>,
