@@ -103,6 +103,20 @@ Prefetching spines had [gained nothing](#a-window-that-costs-little-to-read) in 
 
 Together that is about 2% of a batch. What is left of reading entries waits for the cache and the TLB, in a loop that does nothing else.
 
+We then alternated the two versions on M, on a quiet machine with a real disk ([aged.csv](../benchmarks/lasting/window/aged.csv)). The aged graph's median rose from 30.5 to 32.8 million nodes a second,
+and the young graph's went from 41.7 to 42.3. That is more than the profiles predicted, so some of it may be the machine's drift. **It is still only 78%, and the servers' extra work does not explain most of that.**
+
+| percent of the 16 cores, medians | young | aged, before | aged, after |
+| --- | --- | --- | --- |
+| reading entries, and prefetching | 10.2 | 13.3 | 13.1 |
+| the servers' runtimes, which apply writes | 7.5 | 10.7 | 9.4 |
+| compaction and scrubbing | 0.4 | 2.0 | 1.6 |
+| the trainers | 28.4 | 24.9 | 27.0 |
+
+The trainers do about the same work for a node in both cases, and their share fell by only a twentieth. But a node cost them 125 to 136 ns of CPU on the aged graph, against 96 and 107 in the two fast young runs and 148 in the slow one.
+So most of the loss is that all code runs more slowly, even in other processes. We do not know why. The servers' larger data may crowd the shared cache, or the burst may leave the machine's memory fragmented, or its host slower.
+A young run made just after an aged cluster's burst, with that cluster idle, would tell the first from the others.
+
 ## Checked once, and the price
 
 A line used to carry its own checksum, because the kernel might read a mapped page again at any time. In the server's own memory, an entry takes 4 bytes in place of 4.6, and a draw checks nothing. The handler for lost pages and the
