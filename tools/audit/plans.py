@@ -322,8 +322,21 @@ RACES = {
         "faults": "undeclared undeclared:3 undeclared:1 undeclared undeclared:3 undeclared",
     },
 }
-SCENARIOS.update(LATER | LAST | RACES)
+CONSUMERS = {
+    "consumers": {
+        "kind": "consumers",
+        "corrupt": True,
+        "partitions": 5,
+        "cluster": {"routed": True},
+        "cast": [("hasty0", "hasty", "bare"), ("hasty1", "hasty", "local"), *CAST[2:4]],
+        # The losses of a majority come first, so that a refused write has a minute to appear.
+        "faults": "two_gone:pause two_gone:kill pause_catalog no_catalog two_gone:cut split "
+        "restart_all kill:leader crash_consumers pause:leader kill pause crash_consumers "
+        "kill:leader pause:leader",
+    },
+}
+SCENARIOS.update(LATER | LAST | RACES | CONSUMERS)
 
 
 def shift_of(name):
-    return (name in LATER) + 2 * (name in LAST) + 3 * (name in RACES)
+    return (name in LATER) + 2 * (name in LAST) + 3 * (name in RACES) + 4 * (name in CONSUMERS)

@@ -19,6 +19,7 @@ import warnings
 from collections import Counter
 from pathlib import Path
 
+import consumers
 import histories
 import races
 import timed
@@ -45,6 +46,7 @@ KINDS = {
     "timed": (TimedScenario, timed.TimedChecker, timed.corruptions),
     "races": (races.Races, races.RaceChecker, races.corruptions),
     "histories": (histories.Histories, histories.HistoryChecker, histories.corruptions),
+    "consumers": (consumers.Consumers, consumers.ConsumerChecker, consumers.corruptions),
 }
 
 
@@ -114,8 +116,8 @@ def report(name, verdict):
 
 
 def verdicts(root, options):
-    """Runs the scenarios in four groups, each group's at the same time, and yields the verdicts."""
-    for shift in range(4):
+    """Runs the scenarios in five groups, each group's at the same time, and yields the verdicts."""
+    for shift in range(5):
         names = [name for name in options.only.split(",") if shift_of(name) == shift]
         began, running = time.monotonic(), {name: launch(root / name, options) for name in names}
         for name, process in running.items():
