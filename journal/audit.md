@@ -1,21 +1,89 @@
-# Five independent audits
+# Six independent audits
 
 Each was made by someone who wrote none of Shoal, from the documents and the public interface alone: the `shoal` command,
 the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [tools/audit](../tools/audit).
 Each later one reviewed and extended them. Since the fifth, the faults are caused by [the same injector](checker.md#one-injector) as those of `shoal check`.
 
-The fifth checked 280,799 answers through 328 faults at `96ad28d`. **No answer was wrong, and no acknowledged write was lost. It saw one server panic and
-three other limits missed, which are findings 12 to 15.** Findings 12 and 13 were then fixed. [A repeat](#the-repeat-after-the-fixes) at `7e5e3a8` checked 270,292 answers
-through 269 faults, and none was wrong. Finding 14 has since been fixed. Finding 15 is open, and the fault `squeeze` still counts as missed ([what followed](#after-the-repeat)).
+The sixth checked 542,252 answers through 437 faults at `fbdaf6d`. **No answer was wrong, and no acknowledged write was lost. In the fault `squeeze`, ten reads failed at their deadline
+and two had a lag of over 5 s, which is finding 16.** That finding is open, so `make audit` can end with status 2. Finding 15 of the fifth audit was not seen again, but no change was aimed at it.
 
 ```sh
 make audit                                                              # everything, with seed 1
 .venv/bin/python tools/audit/run.py --only traps --faults trap:wipe     # one fault
 ```
 
-Everything takes about fifteen minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
+Everything takes about twenty minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
+
+## The sixth audit
+
+It ran all 33 earlier scenarios unchanged, and added one. The release build of `fbdaf6d` ran on four separate virtual machines with 8 cores each, which did nothing else. Each scenario had all its
+servers on one machine, and up to five ran at once. Their folders were on the machine's disk, except in one run. Every run is in this table, and [the raw verdicts](../benchmarks/faults/audit-fbdaf6d.json) are kept.
+
+| seed | scenarios | faults | answers checked | result |
+| --- | --- | --- | --- | --- |
+| 1 | all 33, with `churn` and `churn-three` side by side on a machine of their own | 269 | 243,722 | nothing wrong; 5 reads failed in `squeeze`; no other miss |
+| 71 and 72 | those two, side by side | 46 | 94,988 | nothing wrong; 5 reads failed in `squeeze`, and 2 had a lag of over 5 s |
+| 1, 71 and 72 | those two, each alone on a machine | 69 | 149,548 | nothing wrong, no limit missed |
+| 1 | those two, side by side, with their folders in memory | 23 | 51,328 | nothing wrong, no limit missed |
+| 1 and 71 | `consumers`, which is new | 30 | 2,666 | nothing wrong, no limit missed |
+| 1 | those two, side by side, with the servers and package of `7e5e3a8`; not in the totals | 23 | 47,317 | nothing wrong; 3 reads failed, and 28 writes waited over 3 s |
+
+The runs alone, in memory and at `7e5e3a8` were made after the first misses, to find their cause. They do not cancel those misses.
+
+All ten promises were checked [as before](#what-is-promised-and-how-it-was-checked), and kept. The full run had 129,006 acknowledged writes, looked for 13,831 refused ones, and went through 36 histories.
+The checker noticed all 58 corrupted records. Findings 12 to 15 did not show, and `churn-cuts` saw its merge. The writes in `squeeze` met their limits in every run of `fbdaf6d`.
+
+### Finding 16
+
+**When every server is short of memory, a read of 10 to 20 MB can fail at its deadline of 5 s. Open.** [memory.md](../docs/memory.md#when-it-is-full) says that reads go on, and the audit allows no failed read in `squeeze`.
+It does not take an overloaded machine: it showed in all six scenarios that ran side by side with nothing else. `--seed 1 --only churn,churn-three` plays it.
+
+Each read that failed was the audit's own read of every row, 40,000 or 20,000 of them. It raised `Unavailable` after 4.9 s, so it kept promise 5. The other clients' reads took at most 2.04 s.
+With seed 71, two reads by new clients were also answered with a `lag` of 6.2 and 8.4 s. Those lags were true.
+
+| `churn` and `churn-three` | reads of every row during a shortage | failed | the others took |
+| --- | --- | --- | --- |
+| side by side, on one disk | 24 | 10 | 0.65 to 4.33 s |
+| the same at `7e5e3a8`, on the same machine | 8 | 3 | 1.06 to 3.88 s |
+| each alone | 24 | 0 | 0.82 to 3.55 s |
+| side by side, with the folders in memory | 8 | 0 | 0.04 to 0.06 s |
+
+The disk seems to be the limit. The servers drop their rows from memory, and during the squeeze of seed 71 the disk made 72,000 to 97,000 reads a second, of about 1 KB each.
+The host also took up to a quarter of that machine's time in those seconds. A read of every row takes about 0.1 s or less once the memory is back. The code of `7e5e3a8` fails in the same way, so the cause is not a change since then,
+although the fifth audit did not see it. All the runs side by side on a disk used one machine, and the others used the other three, so a slower machine may be part of the difference.
+
+Several of the errors say that "no majority" answered and that servers were silent, while every server was running. None of them mentions memory or the disk.
+
+### Bookmarks, and short timeouts without a majority
+
+The new scenario, `consumers`, has 15 faults. Two replicas are paused, killed and cut off, three of the catalog's five members are paused, the network splits, and all servers are killed.
+Then single servers and the leader are killed and paused, and consumers are frozen, replaced and killed. The counts are those of both seeds.
+
+| the promise | what the record must show | checked | verdict |
+| --- | --- | --- | --- |
+| A Python consumer with `bookmark=` loses and doubles nothing | Five consumers write three streams, so some are rivals. The final graph has each record below the bookmark once and in order, and every read on the way has a prefix of its stream | 58,931 records; 7,485 acknowledged writes; 679 in doubt, of which 128 were applied; 2,863 reads | kept |
+| A refused write with a bookmark writes nothing | The node that only it creates does not exist at the end. An `InvalidArgument` needs another write that moved the bookmark from the same value | 2,347 `InvalidArgument`; 249 `Unavailable` | kept |
+| An `Unavailable` write never appears later | Writers use timeouts of 3 ms to 3 s, and never send a refused write again. The node that only it creates is unknown at the end | 2,025 refused writes looked for; 1,564 `Unavailable` during faults of several servers | kept |
+
+The checker of this scenario noticed each of eight corrupted records, such as a lost write, a doubled record and a refused write that appears.
+
+### What the sixth did not check
+
+The auditor listed the promises of [promises.md](../docs/promises.md), [faults.md](../docs/faults.md) and the changelog. The audit covers the ten promises and the main rows of both tables of faults, but not these:
+
+- Any change to the code after `fbdaf6d`.
+- Power loss, clock jumps, delay, and a cluster that is spread over several machines. `shoal check` has those.
+- A replica or a member of the catalog that halts, and a partition that is full of versions. The public interface cannot cause a halt.
+- The thresholds of the reserves of disk and memory, the `ballast` file, and memory that is really short. A paused server while all the others are full.
+- That no server is replaced while half are silent, most of the mistakes that a server refuses at its start, and upgrades.
+- `shoal.torch`, and so `balance=True`, ranks and `edge_label_time`. Node and edge types, timestamps, `edges_before=`, `near=`, and renewal with bookmarks.
+- A `shoal drop` during an import with string ids. The wording of the status and of errors, and the changelog's claims about speed.
+- That a key lasts an hour, and the largest sizes in the table of limits.
 
 ## The fifth audit
+
+It checked 280,799 answers through 328 faults at `96ad28d`. No answer was wrong, and no acknowledged write was lost. It saw one server panic and three other limits missed, which are findings 12 to 15.
+Findings 12 to 14 have been fixed, and finding 15 is open. [A repeat](#the-repeat-after-the-fixes) at `7e5e3a8` checked 270,292 answers through 269 faults, and none was wrong.
 
 It ran every earlier scenario, and added five for what had changed since `2c36274`. The release build of `96ad28d` ran on four separate machines with 8 cores each. Each scenario
 had all its servers on one machine, with their folders on its disk, and up to five scenarios ran at once. [The raw verdicts](../tools/audit/results/96ad28d.json) are kept.

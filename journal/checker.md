@@ -78,7 +78,7 @@ Besides, each shows something that the other cannot.
 Only the preloaded library can lose power, because only it knows what was synced. The audit does not use that library, so that its servers run on real fsyncs.
 
 After the change, `make audit` played all 269 faults and checked 237,767 answers, on 32 cores with load averages of 60 to 130. No answer was wrong, and **two reads missed their deadline, both in the fault `squeeze`.**
-The injector is not the cause. The two scenarios with that fault then ran side by side on the same binaries: 9 reads missed with the audit's earlier code, and 8 with the injector. Whether they also miss on an idle machine is not known.
+The injector is not the cause. The two scenarios with that fault then ran side by side on the same binaries: 9 reads missed with the audit's earlier code, and 8 with the injector. They [also miss on a machine that does nothing else](audit.md#finding-16), when they share its disk.
 
 ## What it found
 
