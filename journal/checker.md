@@ -249,3 +249,8 @@ In the simulation, slow links alone showed this in 2 of 300 elections among five
 | **It runs again if the rival is of its own term and cannot win** | Followers accept their own leader despite the lease. It asks the others first, and waits 150 ms at most for their answers. |
 
 In the test's first run, nothing was acknowledged for 730 ms. Now no gap in its 40 runs is over 250 ms. The change only starts an election sooner, which Raft allows at any time.
+
+## A failure on an overloaded machine
+
+`processes_and_links_fail` failed once, while several builds and test runs shared the machine. After the leader was killed, the next one needed about 2.8 s to be elected and commit, where it usually needs one.
+A read of a pinned epoch gave up just before that. The test's `--slack` widens the limits that a record is judged by, but not the timeouts of its calls, so it does not cover this. We found no cause in the service, and changed neither it nor the test.

@@ -4,7 +4,7 @@
 files that imported each other in circles, and a partitioner that depended on the benchmark's generators. It expected that merging would remove about 3,000 lines.
 
 **The decision.** Code is merged where two places follow the same rule, and a type that two files both need moves below both. Places that only look alike stay apart.
-No format, message or delay changed, and nothing here was timed.
+No format, message or delay changed, and [alternating runs](../benchmarks/one-machine) show no change in speed.
 
 **The result.** Hedging has one module, the row store is made of parts, and no library depends on `tools/`. **The code did not shrink.** These changes added about 400 lines,
 which are mostly the headers and imports of new files. A search for runs of four or more repeated lines found little but signatures, and only three functions had no caller.
