@@ -8,9 +8,10 @@ use std::process::Output;
 use std::time::{Duration, Instant};
 
 use common::*;
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use rustix::process::Resource;
 use shoal_check::MemoryLimit;
 use shoal_client::{Call, Client, Options, Source, Write};
+use shoal_injector::set_limit;
 use shoal_local::{Cluster, Plan};
 use shoal_protocol::Error;
 use shoal_protocol::limits::MEMORY_FULL;
@@ -104,10 +105,9 @@ impl SmallServers {
     /// Tells every server of a limit that it is far beyond. Filling memory stops once two of them are full.
     fn take_all_room(&mut self) {
         self.limits.drain(..).for_each(|limit| assert!(limit.lift() <= LIMIT_BYTES));
-        let limit = Rlimit { current: Some(LIMIT_BYTES / 8), ..getrlimit(Resource::Rss) };
         for server in 0..3 {
-            let process = Pid::from_raw(self.cluster.pid(server).unwrap() as i32);
-            prlimit(process, Resource::Rss, limit).unwrap();
+            let pid = self.cluster.pid(server).unwrap();
+            set_limit(pid, Resource::Rss, Some(LIMIT_BYTES / 8)).unwrap();
         }
         eventually("every server has noticed", || {
             let problems = self.status().map(|it| it.problems).unwrap_or_default();

@@ -3,11 +3,12 @@
 mod common;
 
 use common::*;
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use rustix::process::Resource;
 use shoal_check::MemoryLimit;
 use shoal_client::admin::Admin;
 use shoal_client::{Client, Options, Write};
 use shoal_import::source::Memory;
+use shoal_injector::set_limit;
 use shoal_local::{Cluster, Plan};
 use shoal_types::Dtype;
 
@@ -78,8 +79,7 @@ fn status_counts_the_whole_process_and_the_rows_that_do_not_fit() {
         resident > 96 << 20 && reported().abs_diff(resident) < resident / 50
     });
 
-    let (process, limit) = (Pid::from_raw(pid as i32), getrlimit(Resource::Rss));
-    prlimit(process, Resource::Rss, Rlimit { current: Some(64 << 20), ..limit }).unwrap();
+    set_limit(pid, Resource::Rss, Some(64 << 20)).unwrap();
     eventually("the rows have left memory, and still count", || {
         reported() > resident() + (64 << 20)
     });
