@@ -12,7 +12,7 @@ OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit planted soak lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-known-bugs test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit planted soak lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -24,7 +24,7 @@ demo: build ## Start five servers, stream writes, feed Python trainers, and chec
 	$(BIN)/shoal bench --size S --label demo --python $(BIN)/python --phases throughput,waits --duration 10s
 	@echo; echo "The servers and their data are gone. To train on a graph of your own: docs/guide.md"
 
-test: test-rust test-python ## Run every test
+test: test-rust test-python test-known-bugs ## Run every test
 
 test-rust: ## With cargo-nextest, which is faster, if it is installed
 	if cargo nextest --version >/dev/null 2>&1; \
@@ -43,6 +43,9 @@ simulate-reads: ## Simulate reads under faults: 10,000 small runs, and planted b
 
 test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch
 	$(BIN)/pytest --numprocesses $(CORES) --maxprocesses 8 --maxschedchunk 1
+
+test-known-bugs: build .venv/.test .venv/.torch ## Show each open bug, as a test that is expected to fail. Skipped without root
+	$(BIN)/pytest python/tests/known_bugs -rXs --numprocesses $$((($(CORES) + 2) / 3)) --maxschedchunk 1
 
 test-alerts: ## Raise the alerts in a real Prometheus, which must be installed
 	promtool test rules deploy/alerts.test.yml

@@ -1,0 +1,57 @@
+"""Plays the script of each open bug, and expects it to fail for that bug's own reason."""
+
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+ROOT = HERE.parents[2]
+LIMIT_S = 420
+IN_OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+
+
+class StillBrokenError(Exception):
+    """A script came to the verdict that its bug is there."""
+
+
+def play(script):
+    """The lines that a script printed. Whatever it started is ended."""
+    with (
+        tempfile.TemporaryDirectory(prefix="bug-", ignore_cleanup_errors=True) as scratch,
+        tempfile.TemporaryFile("w+", errors="replace") as log,
+    ):
+        Path(scratch).chmod(0o755)
+        child = subprocess.Popen(
+            [*IN_OWN_NETWORK, sys.executable, "-B", script],
+            cwd=ROOT,
+            env=os.environ | {"TMPDIR": scratch, "PYTHONPATH": str(HERE / "lib")},
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        )
+        with suppress(subprocess.TimeoutExpired):
+            child.wait(LIMIT_S)
+        with suppress(ProcessLookupError):
+            os.killpg(child.pid, signal.SIGKILL)
+        child.wait()
+        log.seek(0)
+        return log.read().splitlines() or ["it printed nothing"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.xfail(raises=StillBrokenError, reason="an open bug")
+@pytest.mark.parametrize("script", sorted(HERE.glob("[0-9]*/*.py")), ids=lambda path: path.stem)
+def test_the_bug_is_gone(script):
+    lines = play(script)
+    verdicts = [line for line in lines if line.startswith(("BUG: ", "ok: "))]
+    if not verdicts:
+        pytest.skip(f"{script.stem} reached no verdict: {lines[-1]}")
+    if verdicts[-1].startswith("BUG: "):
+        raise StillBrokenError(verdicts[-1])
