@@ -253,6 +253,10 @@ pub struct Commit {
     pub active_since: shoal_types::Time,
     /// The edges in it.
     pub edges: u64,
+    /// The rows that the writer gave. Only the leader needs this, to limit the rows of one epoch, so it
+    /// is not part of the log's entry.
+    #[serde(skip)]
+    pub rows: u64,
     /// Whether writers are waiting to send more, so that the leader should make epochs more often.
     pub urgent: bool,
     /// The bookmark that it moves, if any.

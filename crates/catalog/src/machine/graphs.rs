@@ -65,6 +65,11 @@ impl Order {
             _ => None,
         }
     }
+
+    /// The [rows](crate::Commit::rows) of the write that it commits, if any.
+    pub fn rows(&self) -> u64 {
+        self.command().and_then(Command::commit).map_or(0, |commit| commit.rows)
+    }
 }
 
 /// The catalogs of a cluster, as a member holds them.

@@ -180,6 +180,7 @@ impl StoreThenCommit {
             births: Default::default(),
             active_since: i64::MAX,
             edges: 1,
+            rows: 0,
             urgent: false,
             bookmark: None,
             times: None,

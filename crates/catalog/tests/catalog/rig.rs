@@ -112,6 +112,7 @@ impl Rig {
             births: Default::default(),
             active_since: i64::MAX,
             edges: 2,
+            rows: 0,
             urgent: false,
             bookmark: None,
             times: None,

@@ -2,6 +2,7 @@
 
 use super::Replica;
 use super::compact::{Pacer, Saver};
+use crate::rows::RowStore;
 use crate::{Damage, Epoch, Manifest, RowMemory, StoreError, Time};
 
 impl Replica {
@@ -9,6 +10,9 @@ impl Replica {
     /// committed are still applied. Versions on disk are numbered in 32 bits, which leaves room for
     /// those writes, and for as many expired versions as live ones.
     pub const MAX_ROW_VERSIONS: u64 = 1 << 30;
+
+    /// One epoch must give a node fewer rows than this, or it cannot be applied.
+    pub const MAX_ROWS_IN_EPOCH: u64 = RowStore::MAX_ROWS_IN_EPOCH;
 
     /// How many versions of rows it holds. Each node has at least one.
     pub fn row_versions(&self) -> u64 {

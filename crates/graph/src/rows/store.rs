@@ -60,6 +60,9 @@ pub(crate) struct RowStore {
 }
 
 impl RowStore {
+    /// See [`RowStore::can_number`].
+    pub const MAX_ROWS_IN_EPOCH: u64 = Stamp::MAX_PLACE as u64;
+
     /// Opens the rows of a replica that has this many nodes. It reads only which versions each file
     /// holds, and no row.
     pub fn open(folder: &Folder, manifest: &Manifest, nodes: u32) -> Result<Self, StoreError> {
@@ -156,7 +159,7 @@ impl RowStore {
     /// Whether each of an epoch's rows can get a [`Stamp`] of its own, which must hold both the epoch
     /// and the row's order among its node's rows in that epoch.
     pub fn can_number(epoch: Epoch, rows: &[NewRow]) -> bool {
-        let most = Stamp::MAX_PLACE as usize;
+        let most = Self::MAX_ROWS_IN_EPOCH as usize;
         let most_for_one_node = || {
             let mut slots = Vec::from_iter(rows.iter().map(|row| row.slot));
             slots.sort_unstable();

@@ -7,6 +7,8 @@
 use std::time::Duration;
 
 use shoal_catalog::{Command, Entry, Order, Refusal, Verdict};
+use shoal_graph::Replica;
+use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_replication::{Group, MAX_COMMAND_BYTES, Role};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -31,6 +33,11 @@ const MAX_WAITING: usize = 8_192;
 /// An entry takes commands until it has this many bytes, and no single command is larger. So an
 /// entry is at most twice this, which fits in the log.
 const FULL_BYTES: usize = MAX_COMMAND_BYTES / 4;
+/// An entry also takes no further command once its writes have this many rows. They may all be for one
+/// node, and a replica can number only so many of those in an epoch.
+const FULL_ROWS: u64 = 1 << 22;
+const MOST_ROWS_OF_A_WRITE: u64 = (MAX_WRITE_BYTES / size_of::<i64>()) as u64;
+const _: () = assert!(FULL_ROWS + MOST_ROWS_OF_A_WRITE < Replica::MAX_ROWS_IN_EPOCH);
 
 struct Waiting {
     command: Order,
@@ -116,13 +123,70 @@ async fn gather(queue: &mut mpsc::Receiver<Waiting>) -> Option<Vec<Waiting>> {
     if was_idle {
         sleep(STRAGGLERS).await;
     }
-    let (mut batch, mut bytes, mut next) = (Vec::new(), 0, Some(first?));
+    let (mut batch, mut bytes, mut rows, mut next) = (Vec::new(), 0, 0, Some(first?));
     while let Some(waiting) = next {
         if !waiting.answer.is_closed() {
             bytes += waiting.bytes;
+            rows += waiting.command.rows();
             batch.push(waiting);
         }
-        next = (bytes < FULL_BYTES).then(|| queue.try_recv().ok()).flatten();
+        next = (bytes < FULL_BYTES && rows < FULL_ROWS).then(|| queue.try_recv().ok()).flatten();
     }
     Some(batch)
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_catalog::{Commit, Digest, Time, WriteId};
+
+    use super::super::wire::Request;
+    use super::*;
+
+    fn write_of(rows: u64) -> Order {
+        Order::for_cluster(Command::Commit(Commit {
+            write: WriteId { begun: Time(0), nonce: 0 },
+            key: Digest::of(b"key"),
+            contents: Digest::of(b"contents"),
+            partitions: Default::default(),
+            receipts: Vec::new(),
+            layout: 0,
+            births: Default::default(),
+            active_since: 0,
+            edges: 0,
+            rows,
+            urgent: false,
+            bookmark: None,
+            times: None,
+        }))
+    }
+
+    fn received(message: &[u8]) -> Order {
+        let Request::Propose(order) = wire::decode(message).unwrap() else { panic!() };
+        order
+    }
+
+    #[tokio::test]
+    async fn writes_from_other_servers_never_give_an_epoch_more_rows_than_it_can_number() {
+        let (queue, mut waiting) = mpsc::channel(MAX_WAITING);
+        let mut callers = Vec::new();
+        for rows in [1, 1, 5_592_405, 5_592_405, 5_592_405, 1, 1] {
+            let command = received(&wire::encode(&Request::Propose(write_of(rows))));
+            let (answer, caller) = oneshot::channel();
+            callers.push(caller);
+            assert!(queue.try_send(Waiting { command, bytes: 100, answer }).is_ok());
+        }
+        drop(queue);
+        let mut epochs = Vec::new();
+        while let Some(batch) = gather(&mut waiting).await {
+            epochs.push(batch.iter().map(|it| it.command.rows()).sum::<u64>());
+        }
+        assert_eq!(epochs, [5_592_407, 5_592_405, 5_592_405, 2]);
+    }
+
+    #[test]
+    fn a_proposal_is_understood_by_and_from_a_release_that_counts_no_rows() {
+        let old = wire::encode(&(1_u8, write_of(7)));
+        assert_eq!(received(&old).command(), write_of(0).command());
+        assert!(wire::encode(&Request::Propose(write_of(7))).starts_with(&old));
+    }
 }

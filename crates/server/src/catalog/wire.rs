@@ -26,7 +26,7 @@ pub(crate) enum Request {
     /// Any server answers with a [`Greeting`], also one of another cluster.
     Hello,
     /// The leader answers with `Led<Verdict>`.
-    Propose(Order),
+    Propose(#[serde(with = "with_rows")] Order),
     /// The leader answers with `Led<Newest>`.
     Confirm,
     /// The leader answers with `Option<Confirmed>`, after a majority next confirms it. It asks for that
@@ -44,6 +44,34 @@ pub(crate) enum Request {
     /// A member answers with `Option<Fingerprints>`: the hashes of its states at this revision, if the
     /// leader with this random tag made it.
     Fingerprints((u64, u64)),
+}
+
+/// Sends an order with the number of its [rows](Order::rows) after it. That needs no format version: a
+/// leader of an earlier release does not read so far, and a number that is missing counts as zero.
+mod with_rows {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use shoal_catalog::{Command, Order};
+
+    #[derive(Deserialize)]
+    struct Received(Order, #[serde(deserialize_with = "or_zero")] u64);
+
+    fn or_zero<'a, D: Deserializer<'a>>(from: D) -> Result<u64, D::Error> {
+        Ok(u64::deserialize(from).unwrap_or(0))
+    }
+
+    pub fn serialize<S: Serializer>(order: &Order, to: S) -> Result<S::Ok, S::Error> {
+        (order, order.rows()).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Order, D::Error> {
+        let Received(mut order, rows) = Received::deserialize(from)?;
+        if let Order::Command(_, command) = &mut order
+            && let Command::Commit(commit) | Command::Settle(commit, _) = &mut **command
+        {
+            commit.rows = rows;
+        }
+        Ok(order)
+    }
 }
 
 /// Who a server is.

@@ -303,6 +303,7 @@ impl Gateway {
                 births: Births::default(),
                 active_since: split.active_since,
                 edges: split.edges,
+                rows: split.rows,
                 urgent: self.traffic.is_urgent(),
                 bookmark: name.bookmark.clone(),
                 times: name.times,

@@ -23,6 +23,8 @@ pub(super) struct Split {
     /// hold their entries in the directory.
     pub touched: BTreeSet<PartitionId>,
     pub edges: u64,
+    /// The rows that the writer gave.
+    pub rows: u64,
     /// The nodes that it may create, and those that may be dropped as idle before its commit, by
     /// ascending id. The catalog decides which of them exist.
     pub unsettled: Vec<Unsettled>,
@@ -112,6 +114,7 @@ impl Split {
             parts: changed.map(|(at, part)| (at, SealedPart::new(part.encode()))).collect(),
             touched: partitions().zip(is_touched).filter_map(|(at, is)| is.then_some(at)).collect(),
             edges: write.src().len() as u64,
+            rows: write.rows().len() as u64,
             unsettled,
             looked,
             active_since,
