@@ -14,7 +14,7 @@ use crate::types::{Command, Runtime};
 use crate::wire::{self, Response};
 use crate::{
     Config, Disk, Error, LogIndex, MAX_COMMAND_BYTES, Role, StateMachine, Status, Transport,
-    Waiting, handler, handover, lifecycle,
+    Waiting, founding, handler, handover, lifecycle,
 };
 
 /// A command that was committed and applied.
@@ -132,6 +132,19 @@ impl Group {
     /// Moves a seat: adds `new`, waits for it to catch up, and swaps the two.
     pub async fn replace(&self, old: &str, new: &str) -> Result<(), Error> {
         MembershipChange::begin(&self.member).await?.replace(old, new).await
+    }
+
+    /// Tells a server which is in no group that its group exists, so that it takes part in no founding
+    /// and waits to be admitted. Returns false, and does nothing, if it is in a group already or has
+    /// not read its disk yet.
+    pub fn forgo_founding(&self) -> bool {
+        founding::forgo(&self.member)
+    }
+
+    /// Whether this server is a founder whose disk held no group when this process began, and which
+    /// has since founded one or learned of one.
+    pub fn is_new_founder(&self) -> bool {
+        self.member.memory.lock().is_new_founder
     }
 
     /// If this server leads, asks another member to take over, and waits at most a second for that.

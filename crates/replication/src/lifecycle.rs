@@ -216,7 +216,7 @@ pub fn may_join(member: &Member, admission: &Admission) -> Result<(), String> {
     let contents = member.store.contents();
     let in_other_group = contents.charter().is_some_and(|charter| *charter != admission.charter);
     if in_other_group && contents.last_log_id().is_some_and(|last| last.index > 0) {
-        return Err("it belongs to another group: empty its data folder".into());
+        return Err("its disk holds the log of another group".into());
     }
     let seated = contents.member().is_some_and(|id| admission.membership.get_node(&id).is_some());
     if (seated && !in_other_group) || contents.membership().log_id() > admission.membership.log_id()

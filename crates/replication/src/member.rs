@@ -30,6 +30,8 @@ pub struct Member {
     pub status: watch::Sender<Status>,
     /// Set to the reason once this member must take no further part.
     pub halt: watch::Sender<Option<String>>,
+    /// Set once this server knows that its group exists, and so must not found one.
+    pub forgoes_founding: watch::Sender<bool>,
     pub admissions: mpsc::Sender<AdmissionRequest>,
     /// Held during a change of seats.
     pub changing_seats: tokio::sync::Mutex<()>,
@@ -44,6 +46,8 @@ pub struct Member {
 pub struct Memory {
     /// The disk has been read, so there is something to tell the others.
     pub loaded: bool,
+    /// This process began as a founder without a charter, and has since written or learned one.
+    pub is_new_founder: bool,
     /// The end of the *required log*, which is the longest log that this member may have held before it
     /// restarted. `None` until it has found that out from the others.
     pub required_log: Option<LogId>,
@@ -92,6 +96,7 @@ impl Member {
             machine: Arc::new(machine.into()),
             status: watch::Sender::new(status),
             halt: watch::Sender::default(),
+            forgoes_founding: watch::Sender::default(),
             admissions,
             changing_seats: tokio::sync::Mutex::default(),
             memory: Mutex::default(),

@@ -23,13 +23,14 @@ pub enum StartError {
     FolderVersion { path: PathBuf, found: u8, known: shoal_protocol::version::Versions },
     #[error(
         "the data folder {} belongs to another server, the one at {owner} in cluster {cluster}; \
-         give this server its own folder, or an empty one",
+         keep it as it is, and give this server its own folder, or a new one",
         path.display()
     )]
     FolderOfAnotherServer { path: PathBuf, owner: String, cluster: ClusterId },
     #[error(
         "the data folder {} belongs to another cluster ({own}) than {peer} does ({other}); \
-         give this server its own folder, or an empty one",
+         keep it as it is, since it may hold the only copy of a graph, and give this server the \
+         folder that it had in {other}, or a new one",
         path.display()
     )]
     FolderOfAnotherCluster { path: PathBuf, own: ClusterId, peer: String, other: ClusterId },

@@ -44,6 +44,11 @@ impl ClusterIdentity {
     pub fn succeeds(&self, other: &Self) -> bool {
         self.predecessors.contains(&other.cluster)
     }
+
+    /// Whether the two are the same cluster, before or after restores.
+    pub fn is_related_to(&self, other: &Self) -> bool {
+        self.cluster == other.cluster || self.succeeds(other) || other.succeeds(self)
+    }
 }
 
 /// What the next start must do to the files of the catalog, to complete a restore.

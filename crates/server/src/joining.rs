@@ -5,14 +5,16 @@
 //! roster or adds it, and takes the next incarnation. That cancels every receipt of the previous
 //! process, whose disk may have been replaced.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use shoal_catalog::repair::SEATS;
 use shoal_catalog::{Command, Outcome, Receipt, Refusal, Standing};
 use shoal_protocol::version::Versions;
-use shoal_replication::Waiting;
+use shoal_replication::{Role, Waiting};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
@@ -23,38 +25,68 @@ use crate::folder::{ClusterIdentity, DataFolder, once_disk_works};
 use crate::server::Server;
 
 const ATTEMPT: Duration = Duration::from_secs(5);
+/// A server that waits to start greets all the others again, but more seldom in a larger cluster, so
+/// that the greetings do not keep the catalog's members from their work.
+const GREETING_PAUSE_PER_SERVER: Duration = Duration::from_millis(200);
 
-/// Asks the listed servers which cluster they belong to. If the data folder belongs to no cluster yet,
-/// it adopts theirs. If it belongs to another, the server refuses to start.
+/// Asks the servers on the `list` and on the folder's saved roster which cluster they belong to. If the
+/// data folder belongs to no cluster yet, it adopts that of a server which has started.
 ///
-/// It refuses only if some server that has started disagrees with the folder, and none agrees. Servers
-/// that are themselves starting are ignored. So a server with the wrong folder stops, and cannot make
-/// the others stop.
+/// If some server has started in the folder's cluster, all is well. Servers of another cluster prove
+/// little, since they may have been founded by mistake or at addresses that this cluster has given up.
+/// So the server refuses to start only if [`is_wrong_folder`]. Otherwise it goes on, and waits for its
+/// own cluster.
 pub(crate) async fn greet(
     peers: &Peers,
     folder: &DataFolder,
     own: &str,
     list: &[String],
 ) -> Result<(), StartError> {
-    let greet = async |peer| (peer, peers.greet(peer).await);
-    let others = list.iter().map(String::as_str).filter(|&peer| peer != own);
-    let mut greetings: FuturesUnordered<_> = others.map(greet).collect();
-    let mut verdict = Ok(());
-    while let Some((peer, greeting)) = greetings.next().await {
+    let roster = folder.roster();
+    let others = BTreeSet::from_iter(list.iter().chain(&roster).filter(|&peer| peer != own));
+    let greet = async |peer: String| (peers.greet(&peer).await, peer);
+    let mut greetings: FuturesUnordered<_> = others.into_iter().cloned().map(greet).collect();
+    let mut strangers = BTreeMap::new();
+    while let Some((greeting, peer)) = greetings.next().await {
         let Some(Greeting { charter: Some(other), started: true }) = greeting else { continue };
-        let own = peers.adopt(other.clone());
-        if own.cluster == other.cluster || own.succeeds(&other) || other.succeeds(own) {
+        if peers.adopt(other.clone()).is_related_to(&other) {
             return Ok(());
         }
-        let (own, other) = (own.cluster, other.cluster);
-        verdict = Err(StartError::FolderOfAnotherCluster {
-            path: folder.path().to_owned(),
-            own,
-            peer: peer.to_owned(),
-            other,
-        });
+        strangers.insert(peer, other);
     }
-    verdict
+    let (Some(charter), Some((peer, other))) = (peers.charter(), strangers.first_key_value())
+    else {
+        return Ok(());
+    };
+    if !is_wrong_folder(own, &roster, &strangers) {
+        tracing::warn!(
+            "{peer} belongs to another cluster ({}) than this server's data folder ({}); this \
+             server keeps the folder, and waits for the other servers of its own cluster",
+            other.cluster,
+            charter.cluster
+        );
+        return Ok(());
+    }
+    Err(StartError::FolderOfAnotherCluster {
+        path: folder.path().to_owned(),
+        own: charter.cluster,
+        peer: peer.clone(),
+        other: other.cluster,
+    })
+}
+
+/// Whether the `strangers`, which have started in another cluster, show that the server at `own` is
+/// meant to be one of them. At least two must have it among their founders. And either their cluster
+/// could not have been founded without this server, or they are all that is on the folder's `roster`.
+fn is_wrong_folder(
+    own: &str,
+    roster: &[String],
+    strangers: &BTreeMap<String, ClusterIdentity>,
+) -> bool {
+    let place = |other: &ClusterIdentity| other.founders.iter().position(|it| it == own);
+    let places = Vec::from_iter(strangers.values().filter_map(place));
+    let is_deserted = roster.iter().all(|peer| peer == own || strangers.contains_key(peer));
+    places.len() >= 2 && (is_deserted || places.iter().all(|&place| place < SEATS))
 }
 
 impl Server {
@@ -64,23 +96,36 @@ impl Server {
         founders: &[String],
         list: &[String],
     ) -> Result<Receipt, StartError> {
+        let mut next_greeting = Instant::now();
         loop {
             let attempt = Instant::now() + ATTEMPT;
             if let Some(joined) = self.try_to_join(founders, attempt).await? {
                 return Ok(joined);
             }
             if Instant::now() >= attempt {
-                match self.member.group().status().role {
-                    shoal_replication::Role::Waiting(why) if why != Waiting::NoSeat => {
-                        tracing::warn!("waiting: {why}")
-                    }
-                    _ => tracing::warn!("waiting for a majority of the catalog's members"),
+                match self.member_waits() {
+                    Some(why) => tracing::warn!("waiting: {why}"),
+                    None => tracing::warn!("waiting for a majority of the catalog's members"),
                 }
-                if self.peers.charter().is_some() {
+                if self.peers.charter().is_some() && Instant::now() >= next_greeting {
                     greet(&self.peers, &self.folder, &self.address, list).await?;
+                    let servers = self.contacts.len() as u32;
+                    next_greeting = Instant::now() + GREETING_PAUSE_PER_SERVER * servers;
                 }
             }
         }
+    }
+
+    /// Why this server's member of the catalog takes no part, unless it is simply not needed.
+    pub(crate) fn member_waits(&self) -> Option<Waiting> {
+        let Role::Waiting(why) = self.member.group().status().role else { return None };
+        if why != Waiting::NoSeat {
+            return Some(why);
+        }
+        // A member without a log cannot know whether it had a seat, but the mirror may.
+        let had_seat = self.mirror.seats().borrow().members.contains(&self.address);
+        let has_log = self.member.group().last_entry().is_some();
+        (had_seat && !has_log && !self.proposer.has_majority()).then_some(Waiting::Reseating)
     }
 
     async fn try_to_join(

@@ -11,6 +11,7 @@
 //! | what is started for each of the cluster's graphs | `hosted` |
 //! | how a batch's calls are answered | [`reads`] |
 //! | Raft, the mirror, and what the leader does by itself | `catalog` |
+//! | how a server with an empty folder is kept from founding a second cluster | `claims` |
 //! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
 //! | who is let in | [`keys`], `routes`, `caller` |
 //! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring` |
@@ -21,6 +22,7 @@ mod allocator;
 mod ballast;
 mod caller;
 mod catalog;
+mod claims;
 mod config;
 mod disk_space;
 mod error;

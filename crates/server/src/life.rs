@@ -26,7 +26,7 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let port = listener::bind(&config.listen).await.map_err(no_port)?;
     let keys = config.load_keys(port.local_addr().map_err(no_port)?)?;
     let folder = DataFolder::open(&config.data)?;
-    let peers = Peers::new(keys.dialer(), config.cluster_name.clone());
+    let peers = Peers::new(keys.dialer(), &address, config.cluster_name.clone());
     peers.require_version(folder.version()?.unwrap_or_default());
     if let Some(charter) = folder.charter(&address)? {
         // The ballast is a file that reserves disk space. If the disk is full, this deletes it, since
@@ -106,16 +106,17 @@ impl Server {
         tasks: &mut JoinSet<()>,
     ) -> (Arc<Self>, Feeder) {
         let seats: Vec<String> = founders.iter().take(SEATS).cloned().collect();
-        // After a restore, the Raft group begins from the one server that was chosen for it. The
-        // cluster's first servers must not start a second, empty group.
-        let restored = peers.charter().is_some_and(|charter| !charter.predecessors.is_empty());
-        let first_members = if restored { Vec::new() } else { seats.clone() };
+        // A cluster is founded once. Its identity or its roster shows that this has happened, whatever
+        // has become of the catalog's files since.
+        let roster = folder.roster();
+        let is_founded = peers.charter().is_some() || !roster.is_empty();
+        let first_members = if is_founded { Vec::new() } else { seats.clone() };
         let group = shoal_replication::Config::new(&address, first_members);
         let (member, working) = Member::start(group, disk, config.retention, &peers);
         tasks.spawn(working);
 
         let mirror = Mirror::new(seats);
-        let contacts = [config.cluster.clone(), folder.roster()].concat();
+        let contacts = [config.cluster.clone(), roster].concat();
         let own = address.clone();
         let feeder = Feeder {
             mirror: mirror.clone(),
@@ -143,6 +144,7 @@ impl Server {
             restoring,
             serving,
         });
+        tasks.spawn(server.clone().call_the_roll());
         tasks.spawn(server.clone().remember_roster());
         tasks.spawn(server.clone().remember_version());
         tasks.spawn(server.clone().take_vitals());

@@ -27,8 +27,6 @@ use crate::server::Server;
 
 /// How long other servers have to answer while a restore is planned.
 const SURVEY: Duration = Duration::from_secs(2);
-/// How often a server that hears no majority asks the others whether there has been a restore.
-const LOOKOUT: Duration = Duration::from_secs(1);
 /// The delay before the process is replaced, so that the answer to `shoal restore` can be sent.
 const FAREWELL: Duration = Duration::from_millis(200);
 
@@ -123,11 +121,10 @@ impl Server {
                 sleep(FAREWELL).await;
                 return StartError::Restart("a new history begins from its copy of the catalog");
             }
-            charter = self.peers.successor() => (Some(charter), "the cluster has been restored"),
+            charter = self.peers.successor() => (Some(charter), "its cluster goes on from another catalog"),
             () = self.member.divergence() => {
                 (self.peers.charter().cloned(), "the other members have lost entries that it holds")
             }
-            never = self.look_out() => match never {},
         };
         let discard = async || match &charter {
             Some(charter) => self.folder.claim(&self.address, charter, Some(Pending::Discard)),
@@ -139,21 +136,11 @@ impl Server {
             .unwrap_or(StartError::Restart(reason))
     }
 
-    /// While no majority of the catalog answers, greets the other servers to learn whether there has
-    /// been a restore. While one does answer, this server's history is still in use.
-    async fn look_out(&self) -> std::convert::Infallible {
-        loop {
-            sleep(LOOKOUT).await;
-            if !self.proposer.has_majority() {
-                join_all(self.everyone().iter().map(|address| self.peers.greet(address))).await;
-            }
-        }
-    }
-
     /// The address of every server that this one knows of, with its own.
-    fn everyone(&self) -> BTreeSet<String> {
+    pub(crate) fn everyone(&self) -> BTreeSet<String> {
         let mut addresses = BTreeSet::from_iter(self.contacts.iter().cloned());
         addresses.extend(self.mirror.map().servers.values().cloned());
+        addresses.extend(self.peers.claimants());
         addresses.insert(self.address.clone());
         addresses
     }

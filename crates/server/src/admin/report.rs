@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_replication::{Role, Waiting};
+use shoal_replication::Role;
 use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, sleep};
 
@@ -39,10 +39,7 @@ pub(crate) struct Report {
 impl Server {
     pub(crate) fn report(&self) -> Report {
         let status = self.member.group().status();
-        let waiting = match &status.role {
-            Role::Waiting(why) if *why != Waiting::NoSeat => Some(why.to_string()),
-            _ => None,
-        };
+        let waiting = self.member_waits().map(|why| why.to_string());
         let seats = status
             .seats
             .into_iter()

@@ -75,6 +75,12 @@ impl Member {
 
     /// Answers another member's Raft message.
     pub async fn answer(&self, request: Envelope) -> Result<Envelope, Status> {
+        // A sender that names no cluster may be founding a second one. It must not get a member that
+        // belongs to the first, and is waiting to be seated there.
+        let is_waiting = self.fence.peers.charter().is_some() && self.group.last_entry().is_none();
+        if is_waiting && request.cluster.is_none() {
+            return Err(Status::failed_precondition("this server's cluster exists already"));
+        }
         let reply = self.group.handle(self.fence.unseal(request)?).await;
         Ok(self.fence.seal(reply))
     }

@@ -1,6 +1,6 @@
 //! Calls to other servers about the catalog. Each carries this cluster's identity.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::error::Error;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -21,16 +21,20 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use tonic::Status;
 
-use super::wire::{self, Feed, Greeting, Request};
+use super::wire::{self, Claim, Feed, Greeting, Request};
 use crate::folder::ClusterIdentity;
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
+/// How many of the servers that have claimed this one are remembered.
+const MAX_CLAIMANTS: usize = 16;
 
 /// This server's connections to others for calls about the catalog. Graph data travels on separate
 /// ones. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Peers {
     dialer: Dialer,
+    /// This server's address.
+    own: Arc<str>,
     /// The `--cluster-name`, which is empty if none was given.
     name: String,
     /// The format version that the cluster is known to use, or zero.
@@ -39,6 +43,8 @@ pub(crate) struct Peers {
     /// A restore may give the cluster a new identity. This is set to it when a server that has the new
     /// one answers this server's greeting.
     successor: watch::Sender<Option<ClusterIdentity>>,
+    /// Servers of this cluster that have claimed this one. With an empty folder, it may know no others.
+    claimants: Arc<Mutex<BTreeSet<String>>>,
     channels: Arc<Mutex<HashMap<String, Channel>>>,
 }
 
@@ -56,9 +62,10 @@ pub(crate) struct Unanswered {
 }
 
 impl Peers {
-    pub fn new(dialer: Dialer, name: String) -> Self {
-        let (version_in_use, charter, successor, channels) = Default::default();
-        Self { dialer, name, version_in_use, charter, successor, channels }
+    pub fn new(dialer: Dialer, own: &str, name: String) -> Self {
+        let (version_in_use, charter, successor, claimants, channels) = Default::default();
+        let own = own.into();
+        Self { dialer, own, name, version_in_use, charter, successor, claimants, channels }
     }
 
     /// A copy that uses separate connections to the same peers.
@@ -79,7 +86,38 @@ impl Peers {
     /// Asks a server which cluster it belongs to, and whether it has started. `None` if it does not
     /// answer in a second.
     pub async fn greet(&self, address: &str) -> Option<Greeting> {
-        let greeting = timeout(GREETING_TIMEOUT, self.ask::<Greeting>(address, &Request::Hello));
+        self.greet_with(Bytes::new(), address).await
+    }
+
+    /// As [`Peers::greet`], and tells the server that it is on this cluster's roster.
+    pub async fn claim(&self, address: &str) -> Option<Greeting> {
+        let claim = self.charter().map(|charter| {
+            wire::encode(&Claim { from: self.own.to_string(), charter: charter.clone() })
+        });
+        self.greet_with(claim.unwrap_or_default(), address).await
+    }
+
+    /// The claim that came with a request, unless its sender has another `--cluster-name`.
+    pub fn claim_in(&self, envelope: &Envelope) -> Option<Claim> {
+        wire::decode(&envelope.claim).ok().filter(|_| envelope.name == self.name)
+    }
+
+    /// Remembers a server of this cluster that has claimed this one.
+    pub fn note_claimant(&self, address: String) {
+        let mut claimants = self.claimants.lock();
+        if claimants.len() >= MAX_CLAIMANTS && !claimants.contains(&address) {
+            claimants.pop_first();
+        }
+        claimants.insert(address);
+    }
+
+    pub fn claimants(&self) -> BTreeSet<String> {
+        self.claimants.lock().clone()
+    }
+
+    async fn greet_with(&self, claim: Bytes, address: &str) -> Option<Greeting> {
+        let hello = Envelope { cluster: None, claim, ..self.seal(wire::encode(&Request::Hello)) };
+        let greeting = timeout(GREETING_TIMEOUT, self.call::<Greeting>(address, hello, true));
         let greeting = greeting.await.ok()?.inspect_err(|error| {
             if error.is_refusal {
                 tracing::warn!("{error}");
@@ -89,13 +127,18 @@ impl Peers {
         if let (Some(theirs), Some(own)) = (&greeting.charter, self.charter())
             && theirs.succeeds(own)
         {
-            self.successor.send_replace(Some(theirs.clone()));
+            self.leave_for(theirs.clone());
         }
         Some(greeting)
     }
 
-    /// Waits until another server's greeting shows that this cluster was restored, and returns the
-    /// cluster's new identity.
+    /// Has this server leave its cluster for another: see [`Peers::successor`].
+    pub fn leave_for(&self, charter: ClusterIdentity) {
+        self.successor.send_replace(Some(charter));
+    }
+
+    /// Waits until this server must leave its cluster for another, and returns the identity of that
+    /// one. Either its cluster was restored, or it was founded by mistake (see `claims`).
     pub async fn successor(&self) -> ClusterIdentity {
         let mut successors = self.successor.subscribe();
         let successor = successors.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
@@ -120,13 +163,18 @@ impl Peers {
         address: &str,
         request: &Request,
     ) -> Result<T, Unanswered> {
-        let mut envelope = Envelope { past, ..self.seal(wire::encode(request)) };
-        if matches!(request, Request::Hello) {
-            envelope.cluster = None;
-        }
+        self.call(address, Envelope { past, ..self.seal(wire::encode(request)) }, false).await
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        envelope: Envelope,
+        greeting: bool,
+    ) -> Result<T, Unanswered> {
         let answer = async {
             let reply = self.client(address)?.ask(envelope).await?.into_inner();
-            Ok(wire::decode(&self.unseal(reply, matches!(request, Request::Hello))?)?)
+            Ok(wire::decode(&self.unseal(reply, greeting)?)?)
         };
         answer.await.map_err(|status: Status| {
             let mut causes = std::iter::successors(status.source(), |&cause| cause.source());
@@ -174,6 +222,7 @@ impl Peers {
             body,
             name: self.name.clone(),
             past: Bytes::new(),
+            claim: Bytes::new(),
         }
     }
 

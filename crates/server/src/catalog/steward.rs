@@ -86,8 +86,9 @@ impl Steward {
 
     async fn found(&self) {
         if let Some(charter) = self.peers.charter() {
-            let remedy = "put back a copy of a member's folder and run `shoal restore`, or empty every folder and import again";
-            return tracing::error!(cluster = %charter.cluster, "the catalog of this cluster is lost; {remedy}");
+            // The cluster exists, and its catalog is not in this Raft group, whose log holds nothing.
+            tracing::warn!(cluster = %charter.cluster, "leaving a Raft group that was founded by mistake");
+            return self.peers.leave_for(charter.clone());
         }
         let addresses = self.founders.clone();
         self.decide(None, vec![Command::Found { cluster: ClusterId(rand::random()), addresses }])
@@ -97,7 +98,7 @@ impl Steward {
     /// Greets every server, and gives the commands that tell the catalog what has changed.
     async fn probe(&self, layout: &Layout, misses: &mut BTreeMap<ServerId, u32>) -> Vec<Command> {
         let greetings = layout.roster().map(async |(id, server)| {
-            let greeting = self.peers.greet(&server.address).await;
+            let greeting = self.peers.claim(&server.address).await;
             let ours = |greeting: Greeting| {
                 greeting.started
                     && greeting.charter.map(|charter| charter.cluster) == layout.cluster

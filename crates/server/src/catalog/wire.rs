@@ -83,6 +83,14 @@ pub(crate) struct Greeting {
     pub started: bool,
 }
 
+/// What a server adds to its greeting if the receiver is on its roster. The module `claims` says why.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// The sender's address.
+    pub from: String,
+    pub charter: ClusterIdentity,
+}
+
 /// The members, by address, as someone last knew them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Seats {

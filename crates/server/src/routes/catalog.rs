@@ -35,7 +35,12 @@ impl Catalog for Server {
         if let Some(past) = Past::if_foreign(request.get_ref(), &self.mirror.state()) {
             return Err(past.refusal());
         }
-        let reply = match wire::decode(&self.peers.unseal(request.into_inner(), false)?)? {
+        let claim = self.peers.claim_in(request.get_ref());
+        let request = self.peers.unseal(request.into_inner(), false)?;
+        if let Some(claim) = claim {
+            self.heed(claim);
+        }
+        let reply = match wire::decode(&request)? {
             Request::Hello => wire::encode(&Greeting {
                 charter: self.peers.charter().cloned(),
                 started: self.serving.get().is_some(),

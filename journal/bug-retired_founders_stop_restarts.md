@@ -1,0 +1,16 @@
+# Servers could not start once the founders were retired
+
+**Status:** fixed
+
+**How it showed.** After the founders were removed, a server with an empty folder never rejoined. When their machines went to another cluster, a
+server with data exited at an ordinary restart.
+
+**Cause.** Both looked for their cluster only on the `--cluster` list.
+
+**Fix.** A server with data also asks its saved roster. One with an empty folder asks the servers that claim it, and its own member of the catalog.
+
+**Test.** python/tests/regressions/test_founding.py::test_a_cluster_outlives_its_founders. Without the fix the wiped server never rejoins.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.

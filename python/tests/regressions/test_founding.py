@@ -1,0 +1,137 @@
+"""A cluster is founded once, whatever becomes of its founders' folders."""
+
+import shutil
+import time
+
+import numpy as np
+
+import shoal
+from cluster import eventually
+from servers import command
+
+NODE = 5000
+
+
+def grown(servers, founders, count, *options):
+    """A cluster with a graph and one write, most of whose servers joined after the founding."""
+    cluster = servers(count, *options, founders=founders)
+    cluster.up(*range(founders))
+    for server in range(founders, count):
+        cluster.start(server)
+        eventually(lambda count=server + 1: count_up(cluster) == count)
+    eventually(lambda: len(members(cluster)) == min(count, 5))
+    cluster.load().connect().write(ids=[NODE], x=np.ones((1, 4), "f4"))
+    return cluster
+
+
+def count_up(cluster):
+    return sum(it["state"] == "up" for it in (cluster.status() or {"servers": []})["servers"])
+
+
+def members(cluster):
+    status = cluster.status()
+    return status["catalog"]["members"] if status and status["catalog"]["majority"] else []
+
+
+def has_the_write(address):
+    try:
+        return shoal.connect(address, timeout=3).features([NODE]).x.all()
+    except shoal.Error:
+        return False
+
+
+def assert_whole(cluster, *running):
+    """Each of these servers leads a client to the one graph."""
+    for server in running or cluster.all:
+        eventually(lambda at=cluster.addresses[server]: has_the_write(at))
+    assert all(map(cluster.is_running, running or cluster.all))
+
+
+def replace_the_founder(cluster):
+    cluster.kill(0)
+    cluster.wipe(0)
+    cluster.must("server", "replace", 0)
+    eventually(lambda: 0 not in (members(cluster) or [0]))
+
+
+def test_a_lone_founder_that_was_replaced_returns_to_its_cluster(servers):
+    cluster = grown(servers, 1, 6)
+    replace_the_founder(cluster)
+    cluster.start(0)
+    assert_whole(cluster)
+    eventually(cluster.is_healthy)
+
+
+def test_a_lone_founder_with_a_second_address_starts_no_raft_group(servers):
+    cluster = grown(servers, 1, 6)
+    replace_the_founder(cluster)
+    before = len(cluster.log(0))
+    cluster.start(0, cluster=",".join(cluster.addresses[:2]))
+    assert_whole(cluster)
+    # A lone founder founds its group after a second and a half.
+    time.sleep(4)
+    assert "Leader" not in cluster.log(0)[before:]
+
+
+def test_a_founder_that_started_alone_gives_up_its_empty_cluster(servers):
+    cluster = grown(servers, 1, 4)
+    cluster.kill(*cluster.all)
+    cluster.wipe(0)
+    cluster.up(0)
+    cluster.start(1, 2, 3)
+    assert_whole(cluster)
+    eventually(cluster.is_healthy)
+
+
+def test_a_second_cluster_that_has_a_graph_keeps_it_and_so_does_the_first(servers):
+    cluster = grown(servers, 1, 4)
+    cluster.kill(*cluster.all)
+    cluster.wipe(0)
+    cluster.up(0).load(nodes=10)
+    cluster.start(1, 2, 3)
+    assert_whole(cluster, 1, 2, 3)
+    eventually(lambda: "in use too" in cluster.log(0))
+    assert shoal.connect(cluster.addresses[0]).num_nodes == 10
+
+
+def test_founders_that_all_lost_their_disks_wait_for_a_restore(servers):
+    cluster = grown(servers, 3, 5)
+    cluster.kill(*cluster.all)
+    cluster.wipe(0, 1, 2)
+    cluster.up(0, 1, 2)
+    cluster.start(3, 4)
+    eventually(lambda: all("waits for a leader to seat" in cluster.log(it) for it in (0, 1, 2)))
+    assert all(map(cluster.is_running, cluster.all))
+    assert not cluster.is_healthy()
+
+    plan = command("restore", "--cluster", cluster.founders)
+    assert any(survivor in plan.stdout for survivor in cluster.addresses[3:]), plan
+
+
+def test_founders_that_lost_only_the_catalog_start_no_raft_group(servers):
+    cluster = servers(3).up().load()
+    cluster.kill(*cluster.all)
+    for server in cluster.all:
+        shutil.rmtree(cluster.data(server) / "catalog")
+    cluster.start(*cluster.all)
+    eventually(lambda: all("waiting: this server lost" in cluster.log(it) for it in cluster.all))
+    assert not any((cluster.data(it) / "catalog/log").exists() for it in cluster.all)
+
+
+def test_a_cluster_outlives_its_founders(servers):
+    cluster = grown(servers, 1, 5, "--cluster-name", "production")
+    cluster.must("server", "remove", 0)
+    eventually(lambda: not cluster.is_running(0) and cluster.is_healthy())
+    cluster.kill(4)
+    cluster.wipe(4)
+    cluster.start(4)
+    assert_whole(cluster, 1, 2, 3, 4)
+
+    cluster.wipe(0)
+    own_options, cluster.options = cluster.options, ["--cluster-name", "staging"]
+    cluster.start(0)
+    eventually(lambda: command("status", "--cluster", cluster.founders).returncode == 0)
+    cluster.kill(1)
+    cluster.options = own_options
+    cluster.start(1)
+    assert_whole(cluster, 1, 2, 3, 4)
