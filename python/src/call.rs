@@ -62,6 +62,7 @@ pub fn exception(error: Error) -> PyErr {
             Unavailable::new_err((message, partitions))
         }
         Error::WriteInDoubt { key, .. } => WriteInDoubt::new_err((message, key)),
+        Error::ChangeInDoubt(_) => WriteInDoubt::new_err((message, "")),
         Error::UnknownNode { ids, .. } => UnknownNode::new_err((message, ids)),
         Error::EpochExpired(_) => EpochExpired::new_err(message),
         Error::TimeExpired(_) => TimeExpired::new_err(message),

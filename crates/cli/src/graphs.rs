@@ -27,6 +27,9 @@ pub struct DropArgs {
     cluster: Cluster,
     /// The graph to delete, with all its epochs and pins.
     name: String,
+    /// Drop it even if it has taken writes, since a renewal's swap, that the other graph lacks.
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(clap::Args)]
@@ -37,6 +40,9 @@ pub struct SwapArgs {
     first: String,
     /// The other graph.
     second: String,
+    /// Swap them even if one was imported from an export of the other, and may lack later writes.
+    #[arg(long)]
+    force: bool,
 }
 
 /// The graphs that a user is shown. Those whose names begin with a dot are hidden, since each only
@@ -48,6 +54,11 @@ pub fn listed(status: &ClusterStatus) -> impl Iterator<Item = &GraphStatus> {
 pub fn list(args: ListArgs) -> Result<()> {
     let status = admin(&args.cluster)?.status()?;
     let graphs = Vec::from_iter(listed(&status));
+    if !status.catalog.majority && !graphs.is_empty() {
+        eprintln!(
+            "warning: the catalog has no majority, so a recent swap or drop may not show yet"
+        );
+    }
     if args.json {
         println!("{}", serde_json::to_string(&graphs)?);
     } else if graphs.is_empty() {
@@ -77,14 +88,14 @@ fn cells(graph: &GraphStatus) -> [String; HEADINGS.len()] {
     ]
 }
 
-pub fn drop(DropArgs { cluster, name }: DropArgs) -> Result<()> {
-    admin(&cluster)?.drop_graph(&name)?;
+pub fn drop(DropArgs { cluster, name, force }: DropArgs) -> Result<()> {
+    admin(&cluster)?.drop_graph(&name, force)?;
     println!("Dropped {name}. The servers are deleting its files.");
     Ok(())
 }
 
-pub fn swap(SwapArgs { cluster, first, second }: SwapArgs) -> Result<()> {
-    admin(&cluster)?.swap_graphs(&first, &second)?;
+pub fn swap(SwapArgs { cluster, first, second, force }: SwapArgs) -> Result<()> {
+    admin(&cluster)?.swap_graphs(&first, &second, force)?;
     println!(
         "Swapped {first} and {second}. Clients that are connected stay with the graph they have."
     );

@@ -116,14 +116,16 @@ fn replace(admin: &Admin, server: &str) -> anyhow::Result<ServerId> {
 /// Retries a change for a while, since the cluster may refuse it only because it has not yet
 /// noticed that a server is down.
 fn insist(change: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
-    let deadline = Instant::now() + NOTICE;
+    let (deadline, mut doubt) = (Instant::now() + NOTICE, None);
     while Instant::now() < deadline {
         match change() {
-            Err(Error::InvalidArgument(_) | Error::Unavailable { .. }) => std::thread::sleep(POLL),
+            Err(Error::InvalidArgument(_) | Error::Unavailable { .. }) => {}
+            Err(error @ Error::ChangeInDoubt(_)) => doubt = Some(error),
             settled => return settled,
         }
+        std::thread::sleep(POLL);
     }
-    change()
+    change().map_err(|error| doubt.unwrap_or(error))
 }
 
 fn find<'a>(status: &'a ClusterStatus, name: &str) -> anyhow::Result<&'a ServerStatus> {

@@ -2,7 +2,10 @@
 //!
 //! They need only one server that answers, even if the cluster has no graph. Each is safe to repeat, so
 //! servers are asked one after another, without waiting long for any, until one gives a good answer.
+//! If a change gets none, and some server may have passed it on to the catalog, the error is
+//! [`Error::ChangeInDoubt`].
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use shoal_protocol::hedging::Hedged;
@@ -11,21 +14,26 @@ pub use shoal_protocol::proto::PlanRestoreReply as RestorePlan;
 use shoal_protocol::proto::admin_client::AdminClient;
 use shoal_protocol::proto::change_request::Change;
 use shoal_protocol::proto::{
-    ChangeRequest, DropRequest, PlanRestoreRequest, RestoreRequest, StatusRequest, SwapRequest,
-    UpgradeRequest,
+    ChangeRequest, Conditions, DropRequest, NoteCopyRequest, PlanRestoreRequest, RestoreRequest,
+    StatusRequest, SwapRequest, UpgradeRequest,
 };
 pub use shoal_protocol::status::*;
 use shoal_protocol::{Channel, Dialer, Error, ServerId};
+use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, timeout_at};
 use tonic::{Request, Status};
 
 use crate::channels::Channels;
-use crate::progress::never_connected;
+use crate::progress::{Failed, never_connected};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const NEXT_SERVER_AFTER: Duration = Duration::from_millis(500);
 /// After an answer that is not good enough, how long to wait for a better one from another server.
 const SECOND_OPINION: Duration = Duration::from_millis(1500);
+/// What to do about a change in doubt that does no harm if it is made twice.
+const REPEAT: &str = "It is safe to run the command again";
+/// How a server of an earlier release ends its error for a change that is in doubt.
+const OLD_DOUBT: &str = "; it is safe to try again";
 
 /// A connection for an operator. Its calls block.
 pub struct Admin {
@@ -84,23 +92,51 @@ impl Admin {
         self.change(&Change::Remove(server.0)).map(drop)
     }
 
-    /// Deletes a graph and its files. Its clients get [`Error::OtherHistory`].
-    pub fn drop_graph(&self, name: &str) -> Result<(), Error> {
-        let request = DropRequest { name: name.to_owned(), nonce: fastrand::u64(..) };
+    /// Deletes a graph and its files. Its clients get [`Error::OtherHistory`]. Without `force`, it is
+    /// refused if the graph was replaced by a renewed copy, and has since taken writes that the copy lacks.
+    pub fn drop_graph(&self, name: &str, force: bool) -> Result<(), Error> {
+        let conditions = Some(self.conditions(&[name], force)?);
+        let request = DropRequest { name: name.to_owned(), nonce: fastrand::u64(..), conditions };
         let ask = async |mut server: AdminClient<Channel>| {
             server.drop_graph(timed(request.clone())).await.map(drop)
         };
-        self.ask(ask, |()| true)
+        self.make(ask, "Once the catalog has a majority, `shoal graphs` shows whether it is gone")
     }
 
-    /// Exchanges the names of two graphs in one step. Clients stay with the graph that they have.
-    pub fn swap_graphs(&self, first: &str, second: &str) -> Result<(), Error> {
-        let (first, second) = (first.to_owned(), second.to_owned());
-        let request = SwapRequest { first, second, nonce: fastrand::u64(..) };
+    /// Exchanges the names of two graphs in one step. Clients stay with the graph that they have. Without
+    /// `force`, it is refused if one is a renewed copy of the other and lacks some of its writes.
+    pub fn swap_graphs(&self, first: &str, second: &str, force: bool) -> Result<(), Error> {
+        let conditions = self.conditions(&[first, second], force)?;
+        let history = conditions.histories.get(second).map_or("of the other", String::as_str);
+        let advice = format!(
+            "A second swap would undo the first, and a drop might delete the wrong graph. Wait until the \
+             catalog has a majority, and run `shoal graphs`: they were swapped if {first} has the history \
+             {history}"
+        );
+        let (first, second, conditions) = (first.to_owned(), second.to_owned(), Some(conditions));
+        let request = SwapRequest { first, second, nonce: fastrand::u64(..), conditions };
         let ask = async |mut server: AdminClient<Channel>| {
             server.swap_graphs(timed(request.clone())).await.map(drop)
         };
-        self.ask(ask, |()| true)
+        self.make(ask, &advice)
+    }
+
+    /// Binds a swap or a drop to the graphs that have these names now.
+    fn conditions(&self, names: &[&str], force: bool) -> Result<Conditions, Error> {
+        let graphs = self.status()?.graphs.into_iter();
+        let meant = graphs.filter(|graph| names.contains(&graph.name.as_str()));
+        let histories = meant.filter_map(|graph| Some((graph.name, graph.history?))).collect();
+        Ok(Conditions { histories, force })
+    }
+
+    /// Says that the graph `name` was imported from an export of this epoch of `original`.
+    pub fn note_copy(&self, name: &str, original: GraphId, epoch: Epoch) -> Result<(), Error> {
+        let request =
+            NoteCopyRequest { name: name.to_owned(), original: original.0, epoch: epoch.0 };
+        let ask = async |mut server: AdminClient<Channel>| {
+            server.note_copy(timed(request.clone())).await.map(drop)
+        };
+        self.make(ask, REPEAT)
     }
 
     /// Makes the cluster use the newest format version that every server supports.
@@ -108,7 +144,7 @@ impl Admin {
         let ask = async |mut server: AdminClient<Channel>| {
             server.upgrade(timed(UpgradeRequest {})).await.map(drop)
         };
-        self.ask(ask, |()| true)
+        self.make(ask, REPEAT)
     }
 
     /// Finds the server from which a restore should start. It changes nothing.
@@ -125,7 +161,7 @@ impl Admin {
         let ask = async |mut server: AdminClient<Channel>| {
             server.restore(timed(RestoreRequest { majority: plan.majority })).await.map(drop)
         };
-        Self::new(&plan.server, dialer)?.ask(ask, |()| true)
+        Self::new(&plan.server, dialer)?.make(ask, "See `shoal status` before you restore again")
     }
 
     fn change(&self, change: &Change) -> Result<ServerId, Error> {
@@ -134,18 +170,47 @@ impl Admin {
                 server.change(timed(ChangeRequest { change: Some(change.clone()) })).await?;
             Ok(ServerId(reply.into_inner().server))
         };
-        self.ask(ask, |_| true)
+        self.make(ask, REPEAT)
     }
 
-    /// Asks the servers in turn. Returns the first good answer, or else the first answer, or else the
-    /// most informative error.
+    /// Makes a change. `advice` says what to do if its outcome is not known.
+    fn make<T>(
+        &self,
+        ask: impl AsyncFn(AdminClient<Channel>) -> Result<T, Status>,
+        advice: &str,
+    ) -> Result<T, Error> {
+        self.call(ask, |_| true).map_err(|Failed { error, in_doubt }| match in_doubt {
+            true => Error::change_in_doubt(error.to_string().trim_end_matches(OLD_DOUBT), advice),
+            false => error,
+        })
+    }
+
+    /// Asks a question, which changes nothing.
     fn ask<T>(
         &self,
         ask: impl AsyncFn(AdminClient<Channel>) -> Result<T, Status>,
         good: fn(&T) -> bool,
     ) -> Result<T, Error> {
-        self.channels.runtime()?.block_on(async {
-            let call = async |at: usize| (at, ask(self.servers[at].1.clone()).await);
+        self.call(ask, good).map_err(|failed| failed.error)
+    }
+
+    /// Asks the servers in turn. Returns the first good answer, or else the first answer, or else the
+    /// most informative error.
+    fn call<T>(
+        &self,
+        ask: impl AsyncFn(AdminClient<Channel>) -> Result<T, Status>,
+        good: fn(&T) -> bool,
+    ) -> Result<T, Failed> {
+        let certain = |error| Failed { error, in_doubt: false };
+        self.channels.runtime().map_err(certain)?.block_on(async {
+            // The calls that were begun, apart from those that are known to have done nothing.
+            let open = Cell::new(0);
+            let call = async |at: usize| {
+                open.set(open.get() + 1);
+                let reply = ask(self.servers[at].1.clone()).await;
+                open.set(open.get() - usize::from(reply.as_ref().is_err_and(did_nothing)));
+                (at, reply)
+            };
             let ask_each = || (0..self.servers.len()).map(&call);
             let mut calls = Hedged::new(ask_each(), NEXT_SERVER_AFTER, TIMEOUT);
             // Each server is asked once, and once more if one hangs up, as it does when it restarts.
@@ -161,8 +226,11 @@ impl Admin {
                         answer.get_or_insert(reply);
                         deadline = deadline.min(Instant::now() + SECOND_OPINION);
                     }
-                    Err((Some(error @ Error::Unavailable { .. }), _)) => refusal = Some(error),
-                    Err((Some(error), _)) => return Err(error),
+                    Err((
+                        Some(error @ (Error::Unavailable { .. } | Error::ChangeInDoubt(_))),
+                        _,
+                    )) => refusal = Some(error),
+                    Err((Some(error), _)) => return Err(certain(error)),
                     Err((None, status)) => {
                         cause = format!("{address}: {}", status.message());
                         if !never_connected(&status) {
@@ -176,8 +244,20 @@ impl Admin {
                     "no server answers ({cause}); check the addresses, and that the servers run"
                 ))
             };
-            answer.ok_or_else(|| refusal.unwrap_or_else(silence))
+            answer.ok_or_else(|| Failed {
+                error: refusal.unwrap_or_else(silence),
+                in_doubt: open.get() > 0,
+            })
         })
+    }
+}
+
+/// Whether a call that failed in this way certainly had no effect.
+fn did_nothing(status: &Status) -> bool {
+    match Error::from_status(status) {
+        Some(Error::ChangeInDoubt(_)) => false,
+        Some(error) => !error.to_string().ends_with(OLD_DOUBT),
+        None => never_connected(status),
     }
 }
 

@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use shoal_protocol::hedging::Attempts;
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, GRAPH_HEADER, MARK_HEADER, PATIENCE_HEADER, ServerId, proto};
-use shoal_types::Epoch;
+use shoal_types::{Epoch, Time};
 use tonic::{Request, Response, Status};
 
 use crate::cluster::Cluster;
@@ -47,13 +47,17 @@ impl Plan {
     /// The plan for a write of this size. Another server is not tried until the first has been silent
     /// for at least `patience`.
     pub fn write(
-        has_times: bool,
+        is_conditional: bool,
         bytes: usize,
         patience: Duration,
         gateway: Option<ServerId>,
     ) -> Self {
         let hedge_delay = HEDGE_DELAY + Duration::from_millis(100) * (bytes >> 20) as u32;
-        Self { kind: Kind::Write { has_times }, hedge_delay: hedge_delay.max(patience), gateway }
+        Self {
+            kind: Kind::Write { is_conditional },
+            hedge_delay: hedge_delay.max(patience),
+            gateway,
+        }
     }
 
     fn small_call(kind: Kind, deadline: Deadline) -> Self {
@@ -88,11 +92,27 @@ impl Cluster {
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<(), Error> {
-        match self.call(deadline, Plan::small_call(Kind::Pin, deadline), request, send) {
+        match self.call(deadline, Plan::small_call(Kind::Change, deadline), request, send) {
             Ok(_) => Ok(()),
             Err(Failed { error: error @ Error::Unavailable { .. }, in_doubt: true }) => {
                 let cause = format!("it changes the pin of that name; {error}");
                 Err(Error::WriteInDoubt { key: name.to_owned(), cause })
+            }
+            Err(failed) => Err(failed.error),
+        }
+    }
+
+    /// Moves the graph's clock. If the outcome is not known, the error is [`Error::ChangeInDoubt`].
+    pub(crate) fn move_clock(&self, to: Time, deadline: Deadline) -> Result<Time, Error> {
+        let (plan, request) =
+            (Plan::small_call(Kind::Change, deadline), proto::MoveClockRequest { to });
+        match self.call(deadline, plan, request, async |mut graph, it| graph.move_clock(it).await) {
+            Ok((_, reply)) => Ok(reply.into_inner().clock),
+            Err(Failed { error: error @ Error::Unavailable { .. }, in_doubt: true }) => {
+                Err(Error::change_in_doubt(
+                    error,
+                    "It is safe to move the clock to the same time again",
+                ))
             }
             Err(failed) => Err(failed.error),
         }
@@ -212,7 +232,7 @@ mod tests {
 
     #[test]
     fn a_late_copy_of_a_write_has_as_long_to_be_refused_as_the_first() {
-        let (write, ms) = (Kind::Write { has_times: false }, Duration::from_millis);
+        let (write, ms) = (Kind::Write { is_conditional: false }, Duration::from_millis);
         for left in [2000, 1300, 600].map(ms) {
             assert_eq!(left - server_time(write, left, ms(2000)), ms(200));
         }

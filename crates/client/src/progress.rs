@@ -28,10 +28,11 @@ const WAIT_FOR_MEMORY: Duration = Duration::from_millis(1500);
 pub enum Kind {
     /// It changes nothing.
     Question,
-    /// It makes or removes a pin.
-    Pin,
-    /// It writes edges or rows.
-    Write { has_times: bool },
+    /// It makes or removes a pin, or moves the graph's clock.
+    Change,
+    /// It writes edges or rows. It is *conditional* if it can be invalid now and valid a moment later,
+    /// because that depends on a bookmark, on the graph's clock or on which nodes exist.
+    Write { is_conditional: bool },
 }
 
 impl Kind {
@@ -43,10 +44,10 @@ impl Kind {
     /// Whether this refusal of one copy proves that no other copy has any effect.
     fn is_settled_by(self, refusal: &Error) -> bool {
         match (self, refusal) {
-            // Another copy may yet succeed: the node may be created a moment later, and the graph's
-            // clock may catch up with times that were too far ahead of it.
+            // Another copy may yet succeed: the node may be created a moment later, and the write's
+            // condition may come to hold.
             (Self::Write { .. }, Error::UnknownNode { .. }) => false,
-            (Self::Write { has_times }, Error::InvalidArgument(_)) => !has_times,
+            (Self::Write { is_conditional }, Error::InvalidArgument(_)) => !is_conditional,
             _ => true,
         }
     }
@@ -137,7 +138,7 @@ impl Progress {
                 self.in_doubt |= had_copy && !never_connected(status);
                 self.transport = Some(format!("{address}: {}", status.message()));
             }
-            Some(Error::WriteInDoubt { cause, .. }) => {
+            Some(Error::WriteInDoubt { cause, .. } | Error::ChangeInDoubt(cause)) => {
                 self.in_doubt = true;
                 self.transport = Some(format!("{address}: {cause}"));
             }
@@ -181,7 +182,7 @@ mod tests {
 
     /// A write that the first server has been sent.
     fn write(began: Instant) -> Progress {
-        let mut progress = Progress::new(Kind::Write { has_times: false }, 3, began, HOUR);
+        let mut progress = Progress::new(Kind::Write { is_conditional: false }, 3, began, HOUR);
         progress.sent(FIRST);
         progress
     }

@@ -100,7 +100,7 @@ impl Client {
     }
 
     /// Writes and moves a bookmark atomically. If the bookmark does not hold what is expected, the
-    /// error is [`Error::InvalidArgument`].
+    /// error is [`Error::InvalidArgument`], or [`Error::WriteInDoubt`] if a silent server has the write too.
     pub fn write_and_move(
         &self,
         write: &Write,
@@ -135,12 +135,8 @@ impl Client {
 
     /// Moves the graph's clock forward to `to`, and says where it is. It needs an operator's rights.
     pub fn move_clock(&self, to: Time, call: &Call) -> Result<Time, Error> {
-        let request = proto::MoveClockRequest { to };
-        let reply =
-            self.cluster.ask(self.deadline(call), request, async |mut graph, request| {
-                graph.move_clock(request).await
-            })?;
-        self.catch_up(call).map(|()| reply.clock)
+        let clock = self.cluster.move_clock(to, self.deadline(call))?;
+        self.catch_up(call).map(|()| clock)
     }
 
     /// The error that names every end of a write's edges that does not exist.
@@ -181,6 +177,10 @@ impl Client {
         };
         let bytes = request.checked_size()?;
         let has_times = !(write.time.is_empty() && write.row_time.is_empty());
+        // A node that does not exist yet may need a string id, or a row of zeros that is one too many.
+        let needs_nodes =
+            write.create_missing || (self.schema().names.is_some() && !write.ids_have_names);
+        let is_conditional = has_times || request.bookmark.is_some() || needs_nodes;
         // The write may be sent through a second server while the first still has it. The key keeps it
         // from being committed twice.
         let (process, deadline, sent) =
@@ -190,18 +190,19 @@ impl Client {
             router.begin(&self.cluster.map.load());
             (router.gateway(bytes), router.overdue_after())
         };
-        let plan = Plan::write(has_times, bytes, overdue.min(deadline.timeout / 2), planned);
+        let plan = Plan::write(is_conditional, bytes, overdue.min(deadline.timeout / 2), planned);
         let (acknowledged_by, reply) = self
             .cluster
             .call(deadline, plan, request, async |mut graph, request| graph.write(request).await)
             .map_err(|Failed { error, in_doubt }| match error {
                 Error::WriteInDoubt { .. } | Error::Interrupted => error,
-                // Every server refuses an invalid write that has no times. After the other refusals
+                // Every server refuses an invalid write that has no condition. After the other refusals
                 // below, an attempt through another server that got no answer may yet be committed.
-                Error::InvalidArgument(_) if !has_times => error,
+                Error::InvalidArgument(_) if !is_conditional => error,
                 Error::Unavailable { .. }
                 | Error::UnknownNode { .. }
                 | Error::InvalidArgument(_)
+                | Error::Unauthorized(_)
                     if in_doubt =>
                 {
                     let cause = format!("one attempt got no answer, and another failed: {error}");

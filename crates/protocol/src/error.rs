@@ -32,6 +32,9 @@ pub enum Error {
         /// What happened.
         cause: String,
     },
+    /// An operator's change, such as a swap, may have been made or may yet be.
+    #[error("{0}")]
+    ChangeInDoubt(String),
     /// The epoch does not hold these nodes, or they did not exist yet at the requested time.
     #[error("{}", describe_unknown(ids, too_new.as_deref()))]
     UnknownNode {
@@ -105,6 +108,13 @@ impl Error {
         Self::Unavailable { partitions: Vec::new(), message: message.into() }
     }
 
+    /// An [`Error::ChangeInDoubt`], with what the operator should do next.
+    pub fn change_in_doubt(cause: impl std::fmt::Display, advice: &str) -> Self {
+        Self::ChangeInDoubt(format!(
+            "the outcome is not known: the change may have been made, or may yet be ({cause}). {advice}"
+        ))
+    }
+
     /// An [`Error::UnknownNode`] for nodes that the epoch does not hold.
     pub fn unknown(ids: Vec<i64>) -> Self {
         Self::UnknownNode { ids, too_new: None }
@@ -151,6 +161,7 @@ impl Error {
                 message,
             },
             Kind::WriteInDoubt => Self::WriteInDoubt { key, cause: message },
+            Kind::ChangeInDoubt => Self::ChangeInDoubt(message),
             Kind::UnknownNode => Self::unknown(ids),
             Kind::EpochExpired => Self::EpochExpired(message),
             Kind::TimeExpired => Self::TimeExpired(message),
@@ -177,6 +188,7 @@ impl From<Error> for Status {
                 failure.ids = ids.into_iter().take(ITEMS_SENT).collect();
                 (Code::NotFound, Kind::UnknownNode)
             }
+            Error::ChangeInDoubt(_) => (Code::Unknown, Kind::ChangeInDoubt),
             Error::EpochExpired(_) => (Code::OutOfRange, Kind::EpochExpired),
             Error::TimeExpired(_) => (Code::OutOfRange, Kind::TimeExpired),
             Error::InvalidArgument(_) => (Code::InvalidArgument, Kind::InvalidArgument),

@@ -180,6 +180,22 @@ pub enum Reply {
     Unauthorized(String),
     /// The rows written after the epoch in [`Read::changes_since`], as [`put_changes`] writes them.
     Changes(PartitionId),
+    /// Answers a [`Request::Map`] by name, if the catalog's majority did not confirm in time that the
+    /// server knows the graphs' present names.
+    Unconfirmed(UnconfirmedMap),
+}
+
+/// The map of the graph that had a name when a server last heard from the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnconfirmedMap {
+    /// The map, which has no schema if no graph had that name.
+    pub map: ClusterMap,
+    /// The server that answers.
+    pub server: ServerId,
+    /// How far its copy of the catalog has got. Of two answers, the higher revision is the newer.
+    pub revision: u64,
+    /// Whether it knows of no other graph, with which this one could have been swapped.
+    pub is_only_graph: bool,
 }
 
 /// Why a server did not finish a piece.

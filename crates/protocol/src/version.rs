@@ -23,7 +23,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 
 /// What this release supports. Builds from before versions were negotiated used the numbers below 8.
-const SUPPORTED: Versions = Versions { oldest: 8, newest: 9 };
+const SUPPORTED: Versions = Versions { oldest: 8, newest: 10 };
 
 /// From this version on, a write commits even if another write has meanwhile created one of its new
 /// nodes, or one of its nodes has been dropped as idle. In earlier versions the catalog refuses such a
@@ -47,6 +47,12 @@ pub const COMPARED_STATES: u8 = 9;
 /// From this version on, the catalog itself refuses a change that would leave a graph without the table
 /// of its string ids.
 pub const GUARDED_NAMES: u8 = 9;
+/// A client that supports this version can be told that the catalog did not confirm a graph's name. No
+/// file or catalog entry changes for that, so it need not wait until the cluster uses this version.
+pub const UNCONFIRMED_MAPS: u8 = 10;
+/// From this version on, the catalog knows which graphs were imported from exports of others, and
+/// refuses a swap or a drop that would lose writes or that was meant for other graphs.
+pub const GUARDED_SWAPS: u8 = 10;
 
 /// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
 /// claims to support those versions instead of its own.

@@ -14,9 +14,10 @@ use shoal_catalog::Receipt;
 use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::{WriteReply, WriteRequest};
-use shoal_protocol::reads::Refusal;
+use shoal_protocol::reads::{Refusal, Reply, UnconfirmedMap};
 use shoal_protocol::{ClusterMap, Error, ServerId};
 use shoal_types::{GraphId, Timed};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -31,6 +32,8 @@ use crate::replicas::{Budget, Disk, Peers, Ports, Replicas, Threads, folder};
 
 /// How soon a graph that could not be opened, or a folder that could not be deleted, is tried again.
 const RETRY: Duration = Duration::from_secs(1);
+/// How long a client that connects by a graph's name waits for the catalog to confirm the name.
+const CONFIRMATION: Duration = Duration::from_millis(300);
 
 /// What a server runs for one graph.
 pub(crate) struct Hosted {
@@ -48,6 +51,8 @@ pub(crate) struct Graphs {
     /// this process's incarnation.
     mirror: Mirror,
     proposer: Proposer,
+    /// The server's main runtime. Calls to the catalog run there, and not on the threads of reads.
+    runtime: Handle,
     peers: Arc<dyn Peers>,
     budget: Arc<Budget>,
     hosted: watch::Sender<BTreeMap<GraphId, Arc<Hosted>>>,
@@ -70,7 +75,9 @@ impl Graphs {
         peers: Arc<dyn Peers>,
     ) -> io::Result<(Arc<Self>, impl Future<Output = ()> + use<>)> {
         let (folder, (budget, hosted)) = (data.join("graphs"), Default::default());
-        let graphs = Arc::new(Self { me, folder, mirror, proposer, peers, budget, hosted });
+        let runtime = Handle::current();
+        let graphs =
+            Arc::new(Self { me, folder, mirror, proposer, runtime, peers, budget, hosted });
         let mut tasks = Tasks::default();
         graphs.open_new(&mut tasks).await?;
         Ok((graphs.clone(), graphs.run(tasks)))
@@ -176,22 +183,49 @@ fn folder_name(graph: GraphId) -> String {
     format!("{:016x}", graph.0)
 }
 
+impl Graphs {
+    /// The map of the graph with this history, or of its companion if `name` asks for that.
+    fn map_of_history(&self, name: &str, history: HistoryId) -> Option<Arc<ClusterMap>> {
+        // Both look-ups use one copy of the list of graphs, so that two graphs cannot swap names
+        // between them.
+        let graphs = self.mirror.graphs();
+        let owner = graphs.iter().find(|graph| graph.2.map().lineage.history() == history)?;
+        let found = match name {
+            COMPANION_PREFIX => graphs.iter().find(|it| it.0 == format!("{name}{}", owner.0))?,
+            _ => owner,
+        };
+        Some(found.2.map())
+    }
+
+    /// Whether the mirror is shown, within a moment, to have every swap and drop so far.
+    async fn confirm_names(&self) -> bool {
+        let (proposer, deadline) = (self.proposer.clone(), Instant::now() + CONFIRMATION);
+        let confirming = self.runtime.spawn(async move { proposer.newest_names(deadline).await });
+        matches!(confirming.await, Ok(Ok(_)))
+    }
+}
+
+#[tonic::async_trait]
 impl reads::Graphs for Graphs {
     fn server(&self) -> ServerId {
         self.me.server
     }
 
-    fn find_map(&self, name: &str, history: Option<HistoryId>) -> Arc<ClusterMap> {
-        // Both look-ups use one copy of the list of graphs, so that two graphs cannot swap names
-        // between them.
-        let graphs = self.mirror.graphs();
-        let named = |name: &str| graphs.iter().find(|graph| graph.0 == name);
-        let found = graphs.iter().find(|graph| Some(graph.2.map().lineage.history()) == history);
-        let found = match name {
-            COMPANION_PREFIX => found.and_then(|owner| named(&format!("{name}{}", owner.0))),
-            _ => found.or_else(|| named(name)),
-        };
-        found.map_or_else(|| self.mirror.map(), |graph| graph.2.map())
+    async fn find_map(&self, name: &str, history: Option<HistoryId>) -> Reply {
+        let of_history = || self.map_of_history(name, history?);
+        if let Some(map) = of_history() {
+            return Reply::Map((*map).clone());
+        }
+        let (is_confirmed, root) = (self.confirm_names().await, self.mirror.state());
+        let named = || Some(self.mirror.graph(*root.layout.names.get(name)?)?.map());
+        let map = (*of_history().or_else(named).unwrap_or_else(|| self.mirror.map())).clone();
+        if is_confirmed {
+            return Reply::Map(map);
+        }
+        let graphs = root.layout.names.keys().filter(|name| !name.starts_with(COMPANION_PREFIX));
+        let (server, revision, is_only_graph) =
+            (self.me.server, root.revision, graphs.count() == 1);
+        Reply::Unconfirmed(UnconfirmedMap { map, server, revision, is_only_graph })
     }
 
     fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal> {

@@ -95,7 +95,12 @@ impl Server {
     pub(crate) async fn restore(&self, majority: bool, deadline: Instant) -> Result<(), Error> {
         if majority {
             let restore = Command::Restore { nonce: rand::random(), cluster: None };
-            return Ok(self.proposer.propose(restore, deadline).await.map(drop)?);
+            return self
+                .proposer
+                .propose(restore, deadline)
+                .await
+                .map(drop)
+                .map_err(crate::catalog::ProposeError::of_change);
         }
         let Some(old) = self.peers.charter().filter(|_| self.log_end().is_some()) else {
             let problem = "has no copy of the catalog, or its folder has no `identity` file";

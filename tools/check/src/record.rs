@@ -383,7 +383,7 @@ impl From<shoal_protocol::Error> for Failure {
         let message = error.to_string();
         let kind = match error {
             Error::Unavailable { partitions, .. } => Kind::Unavailable(partitions),
-            Error::WriteInDoubt { .. } => Kind::WriteInDoubt,
+            Error::WriteInDoubt { .. } | Error::ChangeInDoubt(_) => Kind::WriteInDoubt,
             Error::UnknownNode { ids, .. } => Kind::UnknownNode(ids),
             Error::EpochExpired(_) => Kind::EpochExpired,
             Error::InvalidArgument(_) => Kind::InvalidArgument,

@@ -21,13 +21,14 @@ struct OneReplica(Replica);
 
 struct OneGraph(Arc<OneReplica>);
 
+#[async_trait::async_trait]
 impl shoal_server::reads::Graphs for OneGraph {
     fn server(&self) -> ServerId {
         ServerId(0)
     }
 
-    fn find_map(&self, _: &str, _: Option<shoal_protocol::history::HistoryId>) -> Arc<ClusterMap> {
-        self.0.map()
+    async fn find_map(&self, _: &str, _: Option<shoal_protocol::history::HistoryId>) -> Reply {
+        Reply::Map((*self.0.map()).clone())
     }
 
     fn holdings(&self, _: GraphId) -> Result<Arc<dyn Holdings>, Refusal> {

@@ -10,14 +10,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{MAX_GRAPHS, check_graph_name};
-use shoal_protocol::version::GUARDED_NAMES;
+use shoal_protocol::version::{GUARDED_NAMES, GUARDED_SWAPS};
 use shoal_types::names::NameTable;
-use shoal_types::{GraphId, Schema};
+use shoal_types::{Epoch, GraphId, Schema};
 
 use super::{Catalog, invalid};
 use crate::races::Arbiter;
+use crate::renewals::Renewals;
 use crate::{Command, Entry, Outcome, Refusal, States, Verdict};
 
 /// One request to a cluster's catalogs. Like a [`Command`], it is safe to repeat.
@@ -50,6 +52,43 @@ pub enum Order {
         /// once.
         nonce: u64,
     },
+    /// As [`Order::Drop`], on these conditions. From format version 10.
+    DropIf {
+        /// The graph's name.
+        name: String,
+        /// As in [`Order::Drop`].
+        nonce: u64,
+        /// When to refuse.
+        conditions: Conditions,
+    },
+    /// As [`Order::Swap`], on these conditions. From format version 10.
+    SwapIf {
+        /// Their names.
+        names: [String; 2],
+        /// As in [`Order::Swap`].
+        nonce: u64,
+        /// When to refuse.
+        conditions: Conditions,
+    },
+    /// Says that a graph was imported from an export of another. From format version 10.
+    NoteCopy {
+        /// The name of the imported graph.
+        name: String,
+        /// The graph that was exported. If the cluster does not hold it, nothing is noted.
+        original: GraphId,
+        /// The epoch that was exported.
+        epoch: Epoch,
+    },
+}
+
+/// When a swap or a drop is to be refused.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    /// The history that the operator saw under each name. If a name has another by now, the order is
+    /// refused. So an order that arrives late cannot undo the one that was given in its place.
+    pub histories: BTreeMap<String, HistoryId>,
+    /// Whether to go ahead although a graph has writes that its renewed copy lacks.
+    pub force: bool,
 }
 
 impl Order {
@@ -77,6 +116,9 @@ impl Order {
 pub struct Catalogs {
     root: Catalog,
     graphs: BTreeMap<GraphId, Catalog>,
+    /// There is none before format version 10, so a snapshot has it last, and only if there is one.
+    #[serde(skip)]
+    renewals: Option<Renewals>,
 }
 
 impl Catalogs {
@@ -94,8 +136,11 @@ impl Catalogs {
         let keys = Vec::from_iter(self.graphs.values_mut().flat_map(|graph| graph.keys.seal()));
         let mut rest = postcard::to_stdvec(self).expect("the catalog is plain data");
         let arbiters = Vec::from_iter(self.graphs.values().map(|graph| &graph.arbiter));
-        if arbiters.iter().any(|it| it.is_some()) {
+        if arbiters.iter().any(|it| it.is_some()) || self.renewals.is_some() {
             rest = postcard::to_extend(&arbiters, rest).expect("an arbiter is plain data");
+        }
+        if let Some(renewals) = &self.renewals {
+            rest = postcard::to_extend(renewals, rest).expect("renewals are plain data");
         }
         [rest.into()].into_iter().chain(keys).collect()
     }
@@ -105,8 +150,12 @@ impl Catalogs {
         let (rest, keys) = parts.split_first()?;
         let (mut all, arbiters) = postcard::take_from_bytes::<Self>(rest).ok()?;
         if !arbiters.is_empty() {
-            let arbiters: Vec<Option<Arbiter>> = postcard::from_bytes(arbiters).ok()?;
+            let (arbiters, renewals) =
+                postcard::take_from_bytes::<Vec<Option<Arbiter>>>(arbiters).ok()?;
             all.graphs.values_mut().zip(arbiters).for_each(|(graph, it)| graph.arbiter = it);
+            if !renewals.is_empty() {
+                all.renewals = Some(postcard::from_bytes(renewals).ok()?);
+            }
         }
         let mut keys = keys.iter().cloned();
         all.graphs.values_mut().try_for_each(|graph| graph.keys.attach(&mut keys))?;
@@ -148,9 +197,18 @@ impl Catalogs {
                 order => naming.push((at, order)),
             }
         }
+        if self.renewals.is_none() && self.root.state.layout.uses(GUARDED_SWAPS) {
+            let newest = self.graphs.iter().map(|(&id, graph)| (id, graph.state.newest()));
+            self.renewals = Some(Renewals::after(newest));
+        }
         for (id, graph) in &mut self.graphs {
             let (places, commands) = by_graph.remove(id).unwrap_or_default();
-            let answers = graph.apply(&Entry { elapsed, retention, leader, commands });
+            let entry = Entry { elapsed, retention, leader, commands };
+            let answers = graph.apply(&entry);
+            let plain = entry.commands.iter().zip(&answers).filter_map(epoch_of_plain_write).max();
+            if let (Some(renewals), Some(epoch)) = (&mut self.renewals, plain) {
+                renewals.note_plain_write(*id, epoch);
+            }
             places.into_iter().zip(answers).for_each(|(at, answer)| verdicts[at] = answer);
         }
         self.forget_aborted_imports();
@@ -179,7 +237,11 @@ impl Catalogs {
     fn change_names(&mut self, order: Order) -> Verdict {
         let nonce = match &order {
             Order::BeginImport { schema, .. } => schema.graph.0,
-            Order::Drop { nonce, .. } | Order::Swap { nonce, .. } => *nonce,
+            Order::Drop { nonce, .. } | Order::DropIf { nonce, .. } => *nonce,
+            Order::Swap { nonce, .. } | Order::SwapIf { nonce, .. } => *nonce,
+            Order::NoteCopy { name, original, epoch } => {
+                return self.note_copy(name, *original, *epoch);
+            }
             Order::Command(..) => unreachable!("commands change no names"),
         };
         if let Some(verdict) = self.root.decided.get(nonce) {
@@ -189,9 +251,11 @@ impl Catalogs {
             Order::BeginImport { name, schema, fingerprint } => {
                 self.begin_import(name, *schema, fingerprint)
             }
-            Order::Drop { name, .. } => self.drop_graph(&name),
-            Order::Swap { names, .. } => self.swap(&names),
-            Order::Command(..) => unreachable!("commands change no names"),
+            Order::Drop { name, .. } => self.drop_graph(&name, &Conditions::default()),
+            Order::DropIf { name, conditions, .. } => self.drop_graph(&name, &conditions),
+            Order::Swap { names, .. } => self.swap(&names, &Conditions::default()),
+            Order::SwapIf { names, conditions, .. } => self.swap(&names, &conditions),
+            Order::Command(..) | Order::NoteCopy { .. } => unreachable!("it has no nonce"),
         };
         self.root.decided.note(nonce, verdict)
     }
@@ -246,8 +310,52 @@ impl Catalogs {
         }
     }
 
-    fn drop_graph(&mut self, name: &str) -> Verdict {
-        self.named(name)?;
+    fn note_copy(&mut self, name: &str, original: GraphId, epoch: Epoch) -> Verdict {
+        let copy = self.id_of(name)?;
+        if let Some(renewals) = &mut self.renewals
+            && original != copy
+            && self.graphs.contains_key(&original)
+        {
+            renewals.note_copy(original, copy, epoch);
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// Refuses if a name is no longer that of the graph which the operator meant.
+    fn require_histories(&self, conditions: &Conditions) -> Result<(), Refusal> {
+        for (name, &meant) in &conditions.histories {
+            if self.named(name)?.state.layout.lineage.history() != meant {
+                return invalid(format!(
+                    "nothing was changed, since {name:?} has become the name of another graph or \
+                     history meanwhile: see `shoal graphs`"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses if the graph `original` has writes that its renewed `copy` will never get.
+    fn require_writes(&self, original: &str, copy: &str) -> Result<(), Refusal> {
+        let ids = (self.id_of(original)?, self.id_of(copy)?);
+        match self.renewals.as_ref().and_then(|it| it.missing(ids.0, ids.1)) {
+            None => Ok(()),
+            Some(epoch) => invalid(format!(
+                "nothing was changed, since writes would be lost: {original:?} took writes without a \
+                 bookmark after epoch {epoch}, and {copy:?} has a copy of it only up to that epoch. \
+                 Stop those writers. Then renew the graph again, or send the writes to {copy:?} too and \
+                 add --force"
+            )),
+        }
+    }
+
+    fn drop_graph(&mut self, name: &str, conditions: &Conditions) -> Verdict {
+        let id = self.id_of(name)?;
+        self.require_histories(conditions)?;
+        if let Some(renewals) = self.renewals.as_ref().filter(|_| !conditions.force) {
+            let names = self.root.state.layout.names.iter();
+            let mut copies = names.filter(|(_, other)| renewals.were_swapped(id, **other));
+            copies.try_for_each(|(copy, _)| self.require_writes(name, copy))?;
+        }
         if let Some(owner) = name.strip_prefix(COMPANION_PREFIX)
             && self.root.state.layout.uses(GUARDED_NAMES)
             && self.named(owner).is_ok_and(|graph| name_table(graph).is_some())
@@ -259,16 +367,25 @@ impl Catalogs {
         let names = &mut self.root.edit().names;
         for id in [name, &companion(name)].into_iter().filter_map(|name| names.remove(name)) {
             self.graphs.remove(&id);
+            self.renewals.iter_mut().for_each(|renewals| renewals.forget(id));
         }
         Ok(Outcome::Done)
     }
 
-    fn swap(&mut self, [first, second]: &[String; 2]) -> Verdict {
+    fn swap(&mut self, [first, second]: &[String; 2], conditions: &Conditions) -> Verdict {
         for name in [first, second] {
             if self.named(name)?.require_graph().is_err() {
                 return invalid(format!("the import of graph {name:?} has not finished"));
             }
         }
+        self.require_histories(conditions)?;
+        if !conditions.force {
+            self.require_writes(first, second)?;
+            self.require_writes(second, first)?;
+        }
+        let newest = |name| Ok((self.id_of(name)?, self.named(name)?.state.newest()));
+        let (one, other) = (newest(first)?, newest(second)?);
+        self.renewals.iter_mut().for_each(|renewals| renewals.note_swap(one, other));
         let names = &mut self.root.edit().names;
         for pair in [[first.clone(), second.clone()], [companion(first), companion(second)]] {
             let ids = [names.remove(&pair[1]), names.remove(&pair[0])];
@@ -277,10 +394,25 @@ impl Catalogs {
         Ok(Outcome::Done)
     }
 
-    fn named(&self, name: &str) -> Result<&Catalog, Refusal> {
-        let graph = self.root.state.layout.names.get(name).and_then(|id| self.graphs.get(id));
-        graph.ok_or_else(|| Refusal::Invalid(shoal_protocol::Error::no_graph(name).to_string()))
+    fn id_of(&self, name: &str) -> Result<GraphId, Refusal> {
+        self.root.state.layout.names.get(name).copied().ok_or_else(|| no_graph(name))
     }
+
+    fn named(&self, name: &str) -> Result<&Catalog, Refusal> {
+        self.graphs.get(&self.id_of(name)?).ok_or_else(|| no_graph(name))
+    }
+}
+
+fn no_graph(name: &str) -> Refusal {
+    Refusal::Invalid(shoal_protocol::Error::no_graph(name).to_string())
+}
+
+/// The epoch of a command's write, if it was committed, holds any data and moves no bookmark.
+fn epoch_of_plain_write((command, verdict): (&Command, &Verdict)) -> Option<Epoch> {
+    let (Some(commit), Ok(Outcome::Committed(ack))) = (command.commit(), verdict) else {
+        return None;
+    };
+    (commit.bookmark.is_none() && commit.partitions.iter().next().is_some()).then_some(ack.epoch)
 }
 
 fn name_table(graph: &Catalog) -> Option<NameTable> {

@@ -148,3 +148,36 @@ fn a_graph_keeps_its_string_ids_wherever_a_drop_of_them_falls_in_its_import() {
         }
     }
 }
+
+fn swap_if(nonce: u64, conditions: Conditions) -> Order {
+    Order::SwapIf { names: ["a".into(), "b".into()], nonce, conditions }
+}
+
+#[test]
+fn a_swap_that_arrives_late_does_not_undo_the_one_that_was_given_in_its_place() {
+    let mut cluster = Cluster::holding(&["a", "b"]);
+    let history = cluster.mirror.graphs[&GraphId(1)].mark().history;
+    let conditions = Conditions { histories: [("a".into(), history)].into(), force: false };
+    for _ in 0..2 {
+        assert_eq!(cluster.send(swap_if(101, conditions.clone())), Ok(Outcome::Done));
+    }
+    assert!(cluster.send(swap_if(100, conditions)).is_err());
+    assert_eq!(cluster.names(), [("a", 2), ("b", 1)]);
+}
+
+#[test]
+fn a_write_that_a_copy_lacks_stops_a_swap_in_either_direction_and_after_a_snapshot() {
+    let mut cluster = Cluster::holding(&["a", "b"]);
+    let copy = Order::NoteCopy { name: "b".into(), original: GraphId(1), epoch: Epoch::IMPORT };
+    cluster.send(copy).unwrap();
+    cluster.write(1).unwrap();
+    cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
+    assert!(cluster.send(Order::Swap { names: ["b".into(), "a".into()], nonce: 100 }).is_err());
+    assert!(cluster.send(swap_if(101, Conditions::default())).is_err());
+    cluster.send(swap_if(102, Conditions { force: true, ..Conditions::default() })).unwrap();
+
+    cluster.write(2).unwrap();
+    assert!(cluster.send(swap_if(103, Conditions::default())).is_err(), "the old graph lacks it");
+    cluster.send(Order::Drop { name: "b".into(), nonce: 104 }).unwrap();
+    assert_eq!(cluster.names(), [("a", 2)]);
+}

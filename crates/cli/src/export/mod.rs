@@ -212,7 +212,7 @@ fn write(snapshot: &Snapshot, bookmarks: Option<&Bookmarks>, out: &Path) -> Resu
         "version": 1, "epoch": snapshot.epoch(), "nodes": nodes, "edges": edges,
         "dim": schema.dim, "dtype": schema.dtype, "directed": schema.directed, "repeats": schema.repeats,
         "time": schema.timed, "edge_dim": schema.attr_dim, "edge_ids": schema.edge_ids,
-        "bookmarks": bookmarks,
+        "bookmarks": bookmarks, "graph": schema.graph.to_string(),
     });
     let description = out.join(DESCRIPTION);
     fs::write(&description, format!("{about:#}\n"))?;

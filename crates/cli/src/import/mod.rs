@@ -2,6 +2,7 @@
 
 mod bars;
 mod bookmarks;
+mod origin;
 mod settle;
 mod summary;
 mod time;
@@ -19,6 +20,7 @@ use shoal_types::{Dtype, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
 use self::bookmarks::Bookmarks;
+use self::origin::Origin;
 use crate::cluster::{Cluster, GraphName};
 use crate::columns;
 use crate::generator::WithTimes;
@@ -223,6 +225,7 @@ impl Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let bookmarks =
         args.bookmarks.as_deref().filter(|_| !args.empty).map(Bookmarks::read).transpose()?;
+    let origin = Origin::find(args.bookmarks.as_deref(), &args.edges)?;
     let bars = bars::Bars::new();
     let (source, options) = (args.source()?, args.options());
     let options = Options { dialer: shoal_protocol::Dialer::from_environment()?, ..options };
@@ -230,6 +233,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         shoal_import::import_with_progress(&args.cluster.addresses, &*source, &options, &bars);
     if imported.as_ref().is_ok_and(|imported| imported.committed) {
         settle::wait(&args.cluster.addresses, &options.graph)?;
+        if let Some(origin) = origin {
+            origin.record(&args.cluster.addresses, &options.graph)?;
+        }
         if let Some(bookmarks) = bookmarks {
             bookmarks.set(&args.cluster.addresses, &options.graph, options.patience)?;
         }

@@ -1,14 +1,20 @@
 //! The first contact with a cluster: asking the user's addresses for the *map*, which has the graph's
 //! schema, the servers and the placement of replicas.
+//!
+//! A client stays with the graph that it finds, so it must not take the word of a server that has missed
+//! a swap. A server therefore has the catalog's majority confirm the graphs' names before it answers. If
+//! it cannot, it says so, and the client asks the rest of the roster too. [`Hearsay`] decides when
+//! unconfirmed answers will do, so that clients can still connect while the catalog has no majority.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::hedging::Attempts;
 use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH, check_graph_name};
-use shoal_protocol::reads::{Reply, Request};
-use shoal_protocol::{ClusterMap, Dialer, Error};
+use shoal_protocol::reads::{Reply, Request, UnconfirmedMap};
+use shoal_protocol::{ClusterMap, Dialer, Error, ServerId};
 use shoal_types::Schema;
 
 use super::link::{self, Link};
@@ -20,6 +26,36 @@ const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(50);
 /// If a map may be that of another cluster, which has reused an address, how long to wait for a better
 /// one.
 const SECOND_OPINION: Duration = Duration::from_secs(1);
+
+const SILENT: &str = "did not answer";
+const UNCONFIRMED: &str = "cannot reach the catalog's majority, so it may have missed a swap";
+
+/// The answers of servers that could not have the graph's name confirmed.
+#[derive(Default)]
+struct Hearsay {
+    servers: BTreeSet<ServerId>,
+    newest: Option<UnconfirmedMap>,
+    since: Option<Instant>,
+}
+
+impl Hearsay {
+    fn add(&mut self, answer: UnconfirmedMap) {
+        self.since.get_or_insert_with(Instant::now);
+        self.servers.insert(answer.server);
+        if self.newest.as_ref().is_none_or(|newest| newest.revision < answer.revision) {
+            self.newest = Some(answer);
+        }
+    }
+
+    /// The newest answer, if it can be relied on. A majority of the servers has heard of every swap
+    /// that returned, so any half of them includes one that has. Fewer will do only if they know of no
+    /// second graph, and the others have had `patience` to answer.
+    fn verdict(&self, patience: Duration) -> Option<&ClusterMap> {
+        let UnconfirmedMap { map, is_only_graph, .. } = self.newest.as_ref()?;
+        let is_half = 2 * self.servers.len() >= map.servers.len();
+        (is_half || (*is_only_graph && self.since?.elapsed() >= patience)).then_some(map)
+    }
+}
 
 /// Asks one address after another, without waiting long for any, until one has a graph.
 ///
@@ -52,17 +88,39 @@ pub fn discover(
             (graph, options.mark.map(|mark| mark.history), problem)
         }
     };
-    let mut addresses = parse(addresses)?;
+    let given = parse(addresses)?;
+    let mut addresses = Vec::from_iter(given.iter().map(|&address| address.to_owned()));
     fastrand::shuffle(&mut addresses);
-    let mut problems = vec!["did not answer".to_owned(); addresses.len()];
+    let mut problems = vec![SILENT.to_owned(); addresses.len()];
     let mut asking: Vec<(usize, Link)> = Vec::new();
     let mut attempts = Attempts::among(addresses.len(), NEXT_ADDRESS_AFTER, Instant::now());
-    let patience = deadline.left() / 2;
+    let second_opinion = SECOND_OPINION.min(deadline.left() / 2);
     let mut doubtful: Option<(usize, Schema, ClusterMap)> = None;
+    let mut hearsay = Hearsay::default();
+    // The graph's schema if a map can be used, and otherwise why it cannot.
+    let judge = |map: &ClusterMap| match map.schema {
+        Some(_) if options.mark.is_some_and(|mark| map.lineage.is_short_of(mark)) => {
+            Err("lacks epochs that this client has seen: it lags, or was restored".to_owned())
+        }
+        Some(schema) if is_sound(&schema) => Ok(schema),
+        _ if map.version == 0 => Err("is still starting".to_owned()),
+        _ => Err(no_graph.clone()),
+    };
+    let known =
+        |map: &ClusterMap| map.servers.values().filter(|it| given.contains(&it.as_str())).count();
+    // If a map has none of the given addresses, the user must be calling the servers by other names, so
+    // that proves nothing.
+    let is_ours = |map: &ClusterMap| known(map) == 0 || 2 * known(map) > given.len();
     while !deadline.passed() {
         deadline.check_interrupted()?;
+        if let Some(map) = hearsay.verdict(second_opinion)
+            && let Ok(schema) = judge(map)
+            && is_ours(map)
+        {
+            return Ok((schema, map.clone()));
+        }
         if let Some(at) = attempts.next_in_turn(addresses.len(), Instant::now()) {
-            match connections.dial(addresses[at], dialer) {
+            match connections.dial(&addresses[at], dialer) {
                 Ok(mut link) => {
                     link.queue(&Request::Map(graph.to_owned(), history), |_| ());
                     asking.push((at, link));
@@ -81,30 +139,27 @@ pub fn discover(
             let (at, link) = &mut asking[place];
             problems[*at] = match reply(link) {
                 Ok(None) => continue,
-                Ok(Some(Reply::Map(map))) => match map.schema {
-                    Some(_) if options.mark.is_some_and(|mark| map.lineage.is_short_of(mark)) => {
-                        "lacks epochs that this client has seen: it lags, or was restored"
-                            .to_owned()
+                Ok(Some(Reply::Unconfirmed(answer))) => {
+                    for address in answer.map.servers.values() {
+                        if !addresses.contains(address) {
+                            addresses.push(address.clone());
+                            problems.push(SILENT.to_owned());
+                        }
                     }
-                    Some(schema) if is_sound(&schema) => {
-                        let known = map
-                            .servers
-                            .values()
-                            .filter(|it| addresses.contains(&it.as_str()))
-                            .count();
-                        // If the map has none of the given addresses, the user must be calling the
-                        // servers by other names, so that proves nothing.
-                        if known == 0 || 2 * known > addresses.len() {
-                            return Ok((schema, map));
+                    let problem = judge(&answer.map).err();
+                    hearsay.add(answer);
+                    problem.unwrap_or_else(|| UNCONFIRMED.to_owned())
+                }
+                Ok(Some(Reply::Map(map))) => match judge(&map) {
+                    Ok(schema) if is_ours(&map) => return Ok((schema, map)),
+                    Ok(schema) => {
+                        if doubtful.as_ref().is_none_or(|best| best.0 < known(&map)) {
+                            doubtful = Some((known(&map), schema, map));
                         }
-                        if doubtful.as_ref().is_none_or(|best| best.0 < known) {
-                            doubtful = Some((known, schema, map));
-                        }
-                        deadline = deadline.within(SECOND_OPINION.min(patience));
+                        deadline = deadline.within(second_opinion);
                         "may belong to another cluster".to_owned()
                     }
-                    _ if map.version == 0 => "is still starting".to_owned(),
-                    _ => no_graph.clone(),
+                    Err(problem) => problem,
                 },
                 Ok(Some(Reply::Rejected(why))) => return Err(Error::unavailable(why)),
                 Ok(Some(Reply::Unauthorized(why))) => return Err(Error::Unauthorized(why)),
@@ -116,6 +171,11 @@ pub fn discover(
     }
     if let Some((_, schema, map)) = doubtful {
         return Ok((schema, map));
+    }
+    if let Some(map) = hearsay.verdict(Duration::ZERO)
+        && let Ok(schema) = judge(map)
+    {
+        return Ok((schema, map.clone()));
     }
     if problems.iter().all(|problem| *problem == no_graph) {
         return Err(Error::unavailable(format!("the cluster {no_graph}")));

@@ -300,6 +300,9 @@ impl<'a> Session<'a> {
                         self.cluster.offer_map(map);
                         self.map = self.cluster.map.load_full();
                     }
+                    Reply::Unconfirmed(_) => {
+                        return Err(io::Error::other("a map that was not asked for"));
+                    }
                     Reply::Rejected(why) => return Err(io::Error::other(why)),
                     Reply::Unauthorized(why) => {
                         self.read.round().fail(Error::Unauthorized(why));

@@ -4,13 +4,15 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use shoal_catalog::{Layout, Order};
-use shoal_protocol::Error;
+use shoal_catalog::{Conditions, Layout, Order};
 use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH};
 use shoal_protocol::status::{ClusterStatus, GraphStatus};
+use shoal_protocol::version::GUARDED_SWAPS;
+use shoal_protocol::{Error, proto};
 use tokio::time::{Instant, timeout};
 
 use super::advice;
+use crate::catalog::ProposeError;
 use crate::catalog::wire::Request;
 use crate::server::Server;
 
@@ -54,12 +56,32 @@ impl Server {
         Ok(status)
     }
 
+    /// Whether the cluster's format version lets the catalog check swaps and drops.
+    pub(super) async fn guards_swaps(&self, deadline: Instant) -> Result<bool, Error> {
+        // Versions only rise, so the mirror can be believed if it says yes.
+        Ok(self.mirror.state().layout.uses(GUARDED_SWAPS)
+            || self.proposer.newest_state(deadline).await?.layout.uses(GUARDED_SWAPS))
+    }
+
+    /// The conditions of a swap or a drop, unless the catalog cannot check them yet.
+    pub(super) async fn conditions(
+        &self,
+        given: Option<proto::Conditions>,
+        deadline: Instant,
+    ) -> Result<Option<Conditions>, Error> {
+        let proto::Conditions { histories, force } = given.unwrap_or_default();
+        let parse = |(name, history): (String, String)| Ok((name, history.parse()?));
+        let histories = histories.into_iter().map(parse).collect::<Result<_, Error>>()?;
+        Ok(self.guards_swaps(deadline).await?.then_some(Conditions { histories, force }))
+    }
+
     /// Drops or swaps graphs. It returns once every server that answers has learned of the change, so
-    /// that a client which connects afterwards gets the new names from any of them.
+    /// that clients get the new names from them even if the catalog then loses its majority.
     pub(super) async fn change_names(&self, order: Order, deadline: Instant) -> Result<(), Error> {
         self.protect_string_ids(&order, deadline).await?;
-        self.proposer.order(order, deadline).await?;
-        let state = self.proposer.newest_state(deadline).await?;
+        self.proposer.order(order, deadline).await.map_err(ProposeError::of_change)?;
+        // The change has been made, so nothing that follows may be reported as a failure.
+        let Ok(state) = self.proposer.newest_state(deadline).await else { return Ok(()) };
         let request = Request::Reach(state.revision);
         let tell = |address| timeout(HEARING, self.peers.ask::<()>(address, &request));
         join_all(state.layout.roster().map(|(_, server)| tell(&server.address))).await;
@@ -72,14 +94,16 @@ impl Server {
     /// after this check.
     async fn protect_string_ids(&self, order: &Order, deadline: Instant) -> Result<(), Error> {
         let owner = match order {
-            Order::Swap { names, .. } => {
+            Order::Swap { names, .. } | Order::SwapIf { names, .. } => {
                 names.iter().find_map(|it| it.strip_prefix(COMPANION_PREFIX))
             }
-            Order::Drop { name, .. } => name.strip_prefix(COMPANION_PREFIX),
+            Order::Drop { name, .. } | Order::DropIf { name, .. } => {
+                name.strip_prefix(COMPANION_PREFIX)
+            }
             _ => None,
         };
         let Some(owner) = owner else { return Ok(()) };
-        if matches!(order, Order::Drop { .. }) {
+        if matches!(order, Order::Drop { .. } | Order::DropIf { .. }) {
             self.proposer.newest_state(deadline).await?;
             let schema = self.mirror.named(owner).and_then(|(_, it)| it.state().schema().copied());
             if schema.is_none_or(|schema| schema.names.is_none()) {

@@ -14,14 +14,17 @@ use shoal_catalog::{Command, Order, Outcome, Standing};
 use shoal_protocol::proto::admin_server::Admin;
 use shoal_protocol::proto::change_request::Change;
 use shoal_protocol::proto::{
-    ChangeReply, ChangeRequest, DropReply, DropRequest, PlanRestoreReply, PlanRestoreRequest,
-    RestoreReply, RestoreRequest, StatusReply, StatusRequest, SwapReply, SwapRequest, UpgradeReply,
-    UpgradeRequest,
+    ChangeReply, ChangeRequest, DropReply, DropRequest, NoteCopyReply, NoteCopyRequest,
+    PlanRestoreReply, PlanRestoreRequest, RestoreReply, RestoreRequest, StatusReply, StatusRequest,
+    SwapReply, SwapRequest, UpgradeReply, UpgradeRequest,
 };
+use shoal_protocol::version::GUARDED_SWAPS;
 use shoal_protocol::{Error, ServerId};
+use shoal_types::{Epoch, GraphId};
 use tokio::time::Instant;
 use tonic::{Request, Response, Status};
 
+use crate::catalog::ProposeError;
 use crate::config::port_of;
 use crate::routes::deadline;
 use crate::server::Server;
@@ -41,8 +44,13 @@ impl Admin for Server {
         &self,
         request: Request<DropRequest>,
     ) -> Result<Response<DropReply>, Status> {
-        let (deadline, DropRequest { name, nonce }) = (deadline(&request), request.into_inner());
-        self.change_names(Order::Drop { name, nonce }, deadline).await?;
+        let (deadline, DropRequest { name, nonce, conditions }) =
+            (deadline(&request), request.into_inner());
+        let order = match self.conditions(conditions, deadline).await? {
+            Some(conditions) => Order::DropIf { name, nonce, conditions },
+            None => Order::Drop { name, nonce },
+        };
+        self.change_names(order, deadline).await?;
         Ok(Response::new(DropReply {}))
     }
 
@@ -50,10 +58,30 @@ impl Admin for Server {
         &self,
         request: Request<SwapRequest>,
     ) -> Result<Response<SwapReply>, Status> {
-        let (deadline, SwapRequest { first, second, nonce }) =
+        let (deadline, SwapRequest { first, second, nonce, conditions }) =
             (deadline(&request), request.into_inner());
-        self.change_names(Order::Swap { names: [first, second], nonce }, deadline).await?;
+        let names = [first, second];
+        let order = match self.conditions(conditions, deadline).await? {
+            Some(conditions) => Order::SwapIf { names, nonce, conditions },
+            None => Order::Swap { names, nonce },
+        };
+        self.change_names(order, deadline).await?;
         Ok(Response::new(SwapReply {}))
+    }
+
+    async fn note_copy(
+        &self,
+        request: Request<NoteCopyRequest>,
+    ) -> Result<Response<NoteCopyReply>, Status> {
+        let (deadline, NoteCopyRequest { name, original, epoch }) =
+            (deadline(&request), request.into_inner());
+        if !self.guards_swaps(deadline).await? {
+            let problem = format!("this needs format version {GUARDED_SWAPS}: run `shoal upgrade`");
+            return Err(Error::InvalidArgument(problem).into());
+        }
+        let order = Order::NoteCopy { name, original: GraphId(original), epoch: Epoch(epoch) };
+        self.proposer.order(order, deadline).await.map_err(Error::from)?;
+        Ok(Response::new(NoteCopyReply {}))
     }
 
     async fn change(
@@ -81,7 +109,10 @@ impl Admin for Server {
         &self,
         request: Request<UpgradeRequest>,
     ) -> Result<Response<UpgradeReply>, Status> {
-        self.proposer.propose(Command::Upgrade, deadline(&request)).await.map_err(Error::from)?;
+        self.proposer
+            .propose(Command::Upgrade, deadline(&request))
+            .await
+            .map_err(ProposeError::of_change)?;
         Ok(Response::new(UpgradeReply {}))
     }
 
@@ -112,7 +143,12 @@ impl Server {
                 "{address:?} is not an address: write it as host:port"
             )));
         }
-        match self.proposer.propose(Command::Add { address }, deadline).await? {
+        match self
+            .proposer
+            .propose(Command::Add { address }, deadline)
+            .await
+            .map_err(ProposeError::of_change)?
+        {
             Outcome::Added(server) => Ok(server),
             other => Err(Error::unavailable(format!("the catalog answered {other:?}; try again"))),
         }
@@ -133,7 +169,10 @@ impl Server {
                 "server {server} is still a member of the catalog; drain it first"
             )));
         }
-        self.proposer.propose(Command::SetStanding { server, standing }, deadline).await?;
+        self.proposer
+            .propose(Command::SetStanding { server, standing }, deadline)
+            .await
+            .map_err(ProposeError::of_change)?;
         Ok(server)
     }
 }

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use shoal_catalog::{Command, Order, Outcome, Refusal, State, Verdict};
 use shoal_protocol::Error;
 use shoal_types::{Epoch, GraphId};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use super::peers::Unanswered;
@@ -34,6 +35,9 @@ pub(crate) struct Proposer {
     peers: Peers,
     /// This server's member and address, for when it leads.
     own: (Member, Arc<str>),
+    /// When [`Proposer::newest_names`] last asked the leader, and the revision that it was told. The
+    /// lock is held while the leader is asked.
+    names_confirmed: Arc<Mutex<Option<(Instant, u64)>>>,
 }
 
 /// Why a command gave no outcome.
@@ -52,7 +56,17 @@ pub enum ProposeError {
     InDoubt(String),
 }
 
-/// The error for a command other than a write, which a user can simply repeat.
+impl ProposeError {
+    /// The error for an operator's change, which must not be said to have failed while it is in doubt.
+    pub(crate) fn of_change(self) -> Error {
+        match self {
+            Self::InDoubt(_) => Error::ChangeInDoubt(self.to_string()),
+            certain => certain.into(),
+        }
+    }
+}
+
+/// The error for a question, or for a step that its caller repeats until it succeeds.
 impl From<ProposeError> for Error {
     fn from(error: ProposeError) -> Self {
         match error {
@@ -72,7 +86,8 @@ impl From<ProposeError> for Error {
 
 impl Proposer {
     pub fn new(mirror: Mirror, peers: Peers, member: Member, address: &str) -> Self {
-        Self { mirror, graph: None, peers, own: (member, address.into()) }
+        let (own, names_confirmed) = ((member, address.into()), Arc::default());
+        Self { mirror, graph: None, peers, own, names_confirmed }
     }
 
     /// A proposer for the catalog of one graph.
@@ -93,10 +108,10 @@ impl Proposer {
     pub async fn order(&self, order: Order, deadline: Instant) -> Result<Outcome, ProposeError> {
         let mut doubt = false;
         match self.ask_leader::<Verdict>(&Request::Propose(order), deadline, &mut doubt).await {
-            // The write's bookmark (its writer's position in its input) had the wrong value. But that
-            // value can change, so an earlier copy of the commit that is still on its way might be
-            // accepted.
-            Ok(Err(refusal @ Refusal::Bookmark(_))) if doubt => {
+            // The write's bookmark (its writer's position in its input) had the wrong value, or its
+            // times did not fit the graph's clock. But both can change, so an earlier copy of the commit
+            // that is still on its way might be accepted.
+            Ok(Err(refusal @ (Refusal::Bookmark(_) | Refusal::Time(_)))) if doubt => {
                 Err(ProposeError::InDoubt(refusal.to_string()))
             }
             Ok(verdict) => verdict.map_err(ProposeError::Refused),
@@ -114,14 +129,33 @@ impl Proposer {
 
     /// The mirror's state, once it shows everything that was decided before this call.
     pub async fn newest_state(&self, deadline: Instant) -> Result<Arc<State>, Error> {
-        let newest = self.confirm(deadline).await?;
-        let state =
-            timeout_at(deadline, self.mirror.wait_for(|state| state.revision >= newest.revision))
-                .await;
-        let root = state
-            .map_err(|_| Error::unavailable("this server is behind the catalog; try another"))?;
+        let root = self.reach(self.confirm(deadline).await?.revision, deadline).await?;
         let Some(graph) = self.graph else { return Ok(root) };
         self.mirror.graph(graph).map(|mirror| mirror.state()).ok_or_else(Error::other_history)
+    }
+
+    /// The root's state, once it shows every swap and drop that was decided before this call.
+    ///
+    /// Every call that names a graph waits for this. So the server asks the leader one question at a
+    /// time, and each answer serves all the calls that began before it was asked.
+    pub async fn newest_names(&self, deadline: Instant) -> Result<Arc<State>, Error> {
+        let began = Instant::now();
+        let no_turn = |_| ProposeError::Unavailable("it has no majority, or is slow".into());
+        let mut last = timeout_at(deadline, self.names_confirmed.lock()).await.map_err(no_turn)?;
+        let revision = match *last {
+            Some((asked, revision)) if asked > began => revision,
+            _ => last.insert((Instant::now(), self.confirm(deadline).await?.revision)).1,
+        };
+        drop(last);
+        self.reach(revision, deadline).await
+    }
+
+    /// The root's state, once the mirror has reached a revision.
+    async fn reach(&self, revision: u64, deadline: Instant) -> Result<Arc<State>, Error> {
+        let state = timeout_at(deadline, self.mirror.wait_for(|state| state.revision >= revision));
+        state
+            .await
+            .map_err(|_| Error::unavailable("this server is behind the catalog; try another"))
     }
 
     /// Whether a majority of the members say that they have had this state. They remember only their

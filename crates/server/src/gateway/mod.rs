@@ -20,7 +20,8 @@
 //! A gateway keeps nothing that correctness depends on, so losing one loses no data. Its errors are
 //! exact: `Unavailable` means that no commit of this call can ever be accepted, and `WriteInDoubt` that
 //! one was sent and not answered. Sending the write again is safe, because the catalog commits only one
-//! write with the key that the writer gave it.
+//! write with the key that the writer gave it. A write that it has committed is acknowledged again even
+//! if it could not be stored now ([`repeats`]).
 
 pub(crate) mod choice;
 mod fading;
@@ -28,6 +29,7 @@ mod listing;
 mod locate;
 mod newcomers;
 mod placing;
+mod repeats;
 pub(crate) mod request;
 mod resolve;
 mod resolved;
@@ -44,9 +46,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_catalog::{Ack, Births, Command, Commit, Outcome, Refusal, State, WriteId};
+use shoal_catalog::{Ack, Births, Commit, Outcome, Refusal, State, WriteId};
 use shoal_protocol::limits::MAX_WRITE_BYTES;
-use shoal_protocol::limits::MEMORY_FULL;
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::version::SETTLED_RACES;
 use shoal_protocol::{Error, ServerId};
@@ -125,9 +126,11 @@ impl Gateway {
         let _room = self.admit(bytes.max(SMALLEST_BYTES), deadline).await?;
         let _under_way = self.traffic.enter(request.urgent);
         let schema = self.schema(deadline).await?;
-        let write = self.compute(bytes, move || Write::check(request, &schema)).await?;
+        let check = move || Write::check(request, &schema).map(|write| (write.name(), write));
+        let (name, write) = self.compute(bytes, check).await?;
         let mut losses = Losses::default();
-        let outcome = self.carry(schema, write, bytes, &mut losses, deadline).await;
+        let carrying = self.carry(schema, write, bytes, &mut losses, deadline);
+        let outcome = self.unless_committed(&name, carrying, deadline).await;
         outcome.map_err(|error| losses.explain(error, deadline))
     }
 
@@ -143,16 +146,10 @@ impl Gateway {
         let mut is_retry = false;
         loop {
             let began = Instant::now();
-            let resolved = match self.resolve(&schema, &write, bytes, is_retry, deadline).await {
-                Err(refusal @ (Error::UnknownNode { .. } | Error::InvalidArgument(_))) => {
-                    return self.refuse(write, bytes, refusal, deadline).await;
-                }
-                resolved => resolved?,
-            };
+            let resolved = self.resolve(&schema, &write, bytes, is_retry, deadline).await?;
             if schema.names.is_some() && !write.ids_have_names && !resolved.created.is_empty() {
                 if std::mem::replace(&mut is_retry, true) {
-                    let nameless = Error::InvalidArgument(NEEDS_NAMES.into());
-                    return self.refuse(write, bytes, nameless, deadline).await;
+                    return Err(Error::InvalidArgument(NEEDS_NAMES.into()));
                 }
                 continue;
             }
@@ -164,9 +161,6 @@ impl Gateway {
                 Err(Error::InvalidArgument(_)) if !is_retry => {
                     is_retry = true;
                     continue;
-                }
-                Err(too_large @ Error::InvalidArgument(_)) => {
-                    return self.refuse(write, bytes, too_large, deadline).await;
                 }
                 room => room?,
             };
@@ -189,17 +183,8 @@ impl Gateway {
             let work = move || (Split::new(&schema, &placed, resolved, &homes, settles), placed);
             let split;
             (split, write) = self.compute(bytes + zeros, work).await;
-            match self.commit(schema.graph, &split, settles, name, deadline).await {
-                Ok(Some(ack)) => return Ok(ack),
-                Ok(None) => {}
-                // Memory is full. But if this write is a repeat of one that was committed, it needs
-                // none, and is acknowledged again.
-                Err(full @ Error::Unavailable { .. })
-                    if full.to_string().contains(MEMORY_FULL) && Instant::now() < deadline =>
-                {
-                    return self.refuse(write, bytes, full, deadline).await;
-                }
-                Err(error) => return Err(error),
+            if let Some(ack) = self.commit(schema.graph, &split, settles, name, deadline).await? {
+                return Ok(ack);
             }
             losses.note(began);
             if Instant::now() + RETRY >= deadline {
@@ -257,24 +242,6 @@ impl Gateway {
         }
         let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
         schema.copied().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
-    }
-
-    /// Refuses a write of `bytes` with `error`, unless it is a repeat of a write that was committed. A
-    /// repeat gets its first acknowledgement, even if the graph could not take it now, as when its
-    /// nodes have since been dropped as idle.
-    async fn refuse(
-        &self,
-        write: Write,
-        bytes: usize,
-        error: Error,
-        deadline: Instant,
-    ) -> Result<Ack, Error> {
-        let name = self.compute(bytes, move || write.name()).await;
-        let recall = Command::Recall { key: name.key_digest(), contents: name.contents };
-        match self.ports().catalog.propose(recall, deadline).await? {
-            Outcome::Committed(ack) => Ok(ack),
-            _ => Err(error),
-        }
     }
 
     /// Stores the parts and commits them. If the catalog refuses because they are too old or no longer

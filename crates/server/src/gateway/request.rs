@@ -1,6 +1,7 @@
 //! Validates a write before any other server is asked about it.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use shoal_catalog::{BookmarkMove, Digest, WriteTimes};
@@ -35,6 +36,8 @@ pub(crate) struct Write {
     /// nodes.
     pub keeps_rows: bool,
     pub ids_have_names: bool,
+    /// The digest of what the writer sent, once it has been computed.
+    contents: OnceLock<Digest>,
 }
 
 /// What the catalog is told of a write. It recognizes a write that is sent again by the key that the
@@ -121,6 +124,7 @@ impl Write {
             near: [src_near, dst_near, near],
             keeps_rows,
             ids_have_names,
+            contents: OnceLock::new(),
         })
     }
 
@@ -189,6 +193,15 @@ impl Write {
     }
 
     pub fn name(&self) -> Name {
+        Name {
+            key: self.key.clone(),
+            contents: *self.contents.get_or_init(|| self.digest()),
+            bookmark: self.bookmark.clone(),
+            times: self.times.summary(),
+        }
+    }
+
+    fn digest(&self) -> Digest {
         let mut hasher = Xxh3::new();
         hasher.update([self.edges as u64, self.ids.len() as u64].as_bytes());
         hasher.update(self.ids.as_bytes());
@@ -203,12 +216,7 @@ impl Write {
             hasher.update(field);
             hasher.update(&(field.len() as u64).to_le_bytes());
         }
-        Name {
-            key: self.key.clone(),
-            contents: hasher.digest128().into(),
-            bookmark: self.bookmark.clone(),
-            times: self.times.summary(),
-        }
+        hasher.digest128().into()
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use shoal_protocol::access::Right;
 use shoal_protocol::frames::{self, MAGIC, Malformed, PREFIX_BYTES, TLS_PREAMBLE};
 use shoal_protocol::reads::{MAX_REQUEST_BYTES, Reply, Request};
-use shoal_protocol::version::Versions;
+use shoal_protocol::version::{UNCONFIRMED_MAPS, Versions};
 
 use super::call::{Call, REQUEST_TIMEOUT};
 use super::shared::Shared;
@@ -25,7 +25,7 @@ const MAX_DISCARDED_BYTES: usize = 4 << 20;
 
 /// Serves a client until it leaves.
 pub async fn run(shared: &Shared, stream: Stream) -> io::Result<()> {
-    let mut stream = greet(shared, stream).await?;
+    let (mut stream, versions) = greet(shared, stream).await?;
     loop {
         let until = Instant::now() + REQUEST_TIMEOUT;
         let mut prefix = [0; PREFIX_BYTES];
@@ -37,12 +37,15 @@ pub async fn run(shared: &Shared, stream: Stream) -> io::Result<()> {
             Request::Read(read) => Call::new(shared, &mut stream, &read).answer(body_bytes).await?,
             Request::Map(..) if body_bytes > 0 => return Err(Malformed("a needless body").into()),
             Request::Map(name, history) => {
-                send(
-                    &mut stream,
-                    &Reply::Map((*shared.graphs.find_map(&name, history)).clone()),
-                    until,
-                )
-                .await?;
+                let reply = match shared.graphs.find_map(&name, history).await {
+                    // An older client takes the first map that it gets. This one is late, so the
+                    // client has had time to get a confirmed one from another server.
+                    Reply::Unconfirmed(it) if versions.newest < UNCONFIRMED_MAPS => {
+                        Reply::Map(it.map)
+                    }
+                    reply => reply,
+                };
+                send(&mut stream, &reply, until).await?;
             }
         }
         drop(head);
@@ -55,7 +58,7 @@ pub async fn run(shared: &Shared, stream: Stream) -> io::Result<()> {
 }
 
 /// Makes the TLS handshake if the client asks for one, and checks its version and its token.
-async fn greet(shared: &Shared, mut stream: Stream) -> io::Result<Stream> {
+async fn greet(shared: &Shared, mut stream: Stream) -> io::Result<(Stream, Versions)> {
     let mut is_private = stream.is_local();
     let until = Instant::now() + GREETING_TIMEOUT;
     let mut opening = [0; MAGIC.len() + 1];
@@ -80,7 +83,7 @@ async fn greet(shared: &Shared, mut stream: Stream) -> io::Result<Stream> {
         stream.read_exact(&mut token, until).await?;
         let shown = if is_private { Shown::Token(&token) } else { Shown::InTheClear };
         match shared.keys.admit(shown, Right::Read) {
-            Ok(()) => return Ok(stream),
+            Ok(()) => return Ok((stream, theirs)),
             Err(why) => Reply::Unauthorized(why.to_string()),
         }
     } else {

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use shoal_graph::View;
 use shoal_protocol::history::HistoryId;
-use shoal_protocol::reads::Refusal;
+use shoal_protocol::reads::{Refusal, Reply};
 use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::{Epoch, GraphId, PartitionId};
 
@@ -19,12 +19,14 @@ pub enum At {
 }
 
 /// A server's graphs, as reads see them.
+#[tonic::async_trait]
 pub trait Graphs: Send + Sync + 'static {
     /// This server.
     fn server(&self) -> ServerId;
     /// The newest map (schema, servers and placement) of the graph with this history, or else of the
-    /// one of this name. It has no schema if there is no such graph.
-    fn find_map(&self, name: &str, history: Option<HistoryId>) -> Arc<ClusterMap>;
+    /// one of this name. It has no schema if there is no such graph. The reply is [`Reply::Map`], or
+    /// [`Reply::Unconfirmed`] if the name may be another graph's by now.
+    async fn find_map(&self, name: &str, history: Option<HistoryId>) -> Reply;
     /// What the server holds of a graph, or why it cannot answer for it.
     fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal>;
 }

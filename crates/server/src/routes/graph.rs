@@ -30,8 +30,8 @@ const MIRROR_DELAY: Duration = Duration::from_millis(100);
 #[tonic::async_trait]
 impl Graph for Server {
     async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
-        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
-        let (began, deadline, write) = (Instant::now(), deadline(&request), request.into_inner());
+        let (graph, deadline) = self.target(&request).await?;
+        let (began, write) = (Instant::now(), request.into_inner());
         let edges = write.src.len();
         let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
         let answer = serving.write(write, deadline).await;
@@ -47,8 +47,8 @@ impl Graph for Server {
         &self,
         request: Request<ReadBookmarkRequest>,
     ) -> Result<Response<ReadBookmarkReply>, Status> {
-        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
-        let (deadline, name) = (deadline(&request), checked(request.into_inner().name)?);
+        let (graph, deadline) = self.target(&request).await?;
+        let name = checked(request.into_inner().name)?;
         let outcome =
             self.proposer.for_graph(graph).propose(Command::ReadBookmark(name), deadline).await;
         match outcome.map_err(Error::from)? {
@@ -63,9 +63,8 @@ impl Graph for Server {
         &self,
         request: Request<ListBookmarksRequest>,
     ) -> Result<Response<ListBookmarksReply>, Status> {
-        let deadline = deadline(&request);
-        let catalog =
-            self.proposer.for_graph(self.meant_graph(request.metadata(), deadline).await?);
+        let (graph, deadline) = self.target(&request).await?;
+        let catalog = self.proposer.for_graph(graph);
         if !catalog.newest_state(deadline).await?.layout.uses(LISTED_BOOKMARKS) {
             let problem = format!(
                 "listing bookmarks needs format version {LISTED_BOOKMARKS}: run `shoal upgrade`"
@@ -85,8 +84,8 @@ impl Graph for Server {
         &self,
         request: Request<MoveClockRequest>,
     ) -> Result<Response<MoveClockReply>, Status> {
-        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
-        let (deadline, MoveClockRequest { to }) = (deadline(&request), request.into_inner());
+        let (graph, deadline) = self.target(&request).await?;
+        let MoveClockRequest { to } = request.into_inner();
         if !shoal_types::Timed::is_valid(to) {
             return Err(Error::InvalidArgument(format!("{to} is not a time")).into());
         }
@@ -95,7 +94,7 @@ impl Graph for Server {
             .for_graph(graph)
             .propose(Command::MoveClock(to), deadline)
             .await
-            .map_err(Error::from)?
+            .map_err(ProposeError::of_change)?
         {
             Outcome::Clock(clock) => Ok(Response::new(MoveClockReply { clock })),
             other => unreachable!("a move of the clock was answered with {other:?}"),
@@ -103,9 +102,8 @@ impl Graph for Server {
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
-        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
-        let (deadline, PinRequest { name, epoch, nonce }) =
-            (deadline(&request), request.into_inner());
+        let (graph, deadline) = self.target(&request).await?;
+        let PinRequest { name, epoch, nonce } = request.into_inner();
         let nonce = nonce.unwrap_or_else(rand::random);
         let command = Command::Pin { name: checked(name.clone())?, epoch: Epoch(epoch), nonce };
         self.change_pin(graph, name, command, deadline).await?;
@@ -113,8 +111,8 @@ impl Graph for Server {
     }
 
     async fn unpin(&self, request: Request<UnpinRequest>) -> Result<Response<UnpinReply>, Status> {
-        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
-        let (deadline, UnpinRequest { name, nonce }) = (deadline(&request), request.into_inner());
+        let (graph, deadline) = self.target(&request).await?;
+        let UnpinRequest { name, nonce } = request.into_inner();
         let command = Command::Unpin {
             name: checked(name.clone())?,
             nonce: nonce.unwrap_or_else(rand::random),
@@ -127,8 +125,8 @@ impl Graph for Server {
         &self,
         request: Request<DescribeRequest>,
     ) -> Result<Response<DescribeReply>, Status> {
-        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
-        let state = self.proposer.for_graph(graph).newest_state(deadline(&request)).await?;
+        let (graph, deadline) = self.target(&request).await?;
+        let state = self.proposer.for_graph(graph).newest_state(deadline).await?;
         let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
         let schema = schema.ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))?;
         // The catalog counts all that was written. Only the replicas know how many repeated edges were
@@ -148,8 +146,8 @@ impl Graph for Server {
         &self,
         request: Request<ResolveRequest>,
     ) -> Result<Response<ResolveReply>, Status> {
-        let graph = self.meant_graph(request.metadata(), deadline(&request)).await?;
-        let (deadline, ResolveRequest { pin }) = (deadline(&request), request.into_inner());
+        let (graph, deadline) = self.target(&request).await?;
+        let ResolveRequest { pin } = request.into_inner();
         let epoch = match pin.map(checked).transpose()? {
             None => self.proposer.for_graph(graph).newest_epoch(deadline).await?,
             Some(name) => {
@@ -190,6 +188,12 @@ impl Server {
         }
     }
 
+    /// The graph that a call is about, and the call's deadline, which includes the time to find it.
+    async fn target<T>(&self, request: &Request<T>) -> Result<(GraphId, Instant), Error> {
+        let deadline = deadline(request);
+        Ok((self.meant_graph(request.metadata(), deadline).await?, deadline))
+    }
+
     /// The graph that a call is about. It refuses a client of another graph or history, such as one
     /// that was once served at this address.
     async fn meant_graph(
@@ -214,12 +218,16 @@ impl Server {
             };
             mark.is_none_or(agrees).then_some(id)
         };
-        // The mirror is often a moment behind the client, so ask the catalog before refusing.
-        let root =
+        let root = if id.is_none() {
+            // The name may have been given to another graph while this server was paused or cut off.
+            self.proposer.newest_names(deadline).await?
+        } else {
+            // The mirror is often a moment behind the client, so ask the catalog before refusing.
             match timeout(MIRROR_DELAY, self.mirror.wait_for(|root| find(root).is_some())).await {
                 Ok(root) => root,
                 Err(_) => self.proposer.newest_state(deadline).await?,
-            };
+            }
+        };
         find(&root).ok_or_else(|| match id.is_some() || mark.is_some() {
             true => Error::other_history(),
             false => Error::no_graph(name),

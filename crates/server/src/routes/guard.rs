@@ -24,7 +24,7 @@ fn needed(path: &str) -> Option<Right> {
         "/shoal.v1.Graph/Describe" => Right::Read,
         "/shoal.v1.Graph/ReadBookmark" | "/shoal.v1.Graph/ListBookmarks" => Right::Write,
         "/shoal.v1.Admin/Change" | "/shoal.v1.Graph/MoveClock" => Right::Admin,
-        "/shoal.v1.Admin/Upgrade" => Right::Admin,
+        "/shoal.v1.Admin/Upgrade" | "/shoal.v1.Admin/NoteCopy" => Right::Admin,
         "/shoal.v1.Admin/DropGraph" | "/shoal.v1.Admin/SwapGraphs" => Right::Admin,
         "/shoal.v1.Admin/PlanRestore" | "/shoal.v1.Admin/Restore" => Right::Admin,
         _ if path.starts_with("/shoal.v1.Import/") => Right::Admin,

@@ -1,0 +1,70 @@
+//! Notices the writes that a renewal would lose.
+//!
+//! A renewal exports a graph, imports the export as a *copy*, and swaps the two. A write that comes
+//! after the export reaches the copy only if it moves a bookmark, since its writer then goes on in the
+//! copy from the exported position. Nothing sends a *plain* write again, which is one without a bookmark.
+//!
+//! So the catalog keeps the last epoch in which each graph took a plain write, and the epoch from which
+//! each copy was made. A swap is refused if the first is later than the second. Writers stay with their
+//! graph after a swap, so the same is checked again when either graph is dropped or they are swapped back.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use shoal_types::{Epoch, GraphId};
+
+/// What the catalog knows of plain writes and of copies.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Renewals {
+    /// The last epoch of each graph that may hold a plain write.
+    last_plain: BTreeMap<GraphId, Epoch>,
+    /// For an original and its copy, the epoch of the original up to which the copy has its plain
+    /// writes, or the operator has chosen to do without them. Once the two have been swapped, each counts
+    /// as a copy of the other.
+    copied: BTreeMap<(GraphId, GraphId), Epoch>,
+}
+
+impl Renewals {
+    /// Begins to keep track of graphs that are at these epochs, any of which may hold a plain write.
+    pub fn after(newest: impl Iterator<Item = (GraphId, Epoch)>) -> Self {
+        Self { last_plain: newest.collect(), copied: BTreeMap::new() }
+    }
+
+    pub fn note_plain_write(&mut self, graph: GraphId, epoch: Epoch) {
+        let last = self.last_plain.entry(graph).or_default();
+        *last = epoch.max(*last);
+    }
+
+    /// Notes that `copy` was imported from an export of this epoch of `original`.
+    pub fn note_copy(&mut self, original: GraphId, copy: GraphId, epoch: Epoch) {
+        self.copied.entry((original, copy)).or_insert(epoch);
+    }
+
+    /// Notes a swap of two graphs, each with its newest epoch.
+    pub fn note_swap(
+        &mut self,
+        (one, one_at): (GraphId, Epoch),
+        (other, other_at): (GraphId, Epoch),
+    ) {
+        if self.copied.contains_key(&(one, other)) || self.copied.contains_key(&(other, one)) {
+            self.copied.extend([((one, other), one_at), ((other, one), other_at)]);
+        }
+    }
+
+    /// If `original` has plain writes that its `copy` lacks, the epoch after which they were committed.
+    pub fn missing(&self, original: GraphId, copy: GraphId) -> Option<Epoch> {
+        let copied = *self.copied.get(&(original, copy))?;
+        (*self.last_plain.get(&original)? > copied).then_some(copied)
+    }
+
+    /// Whether one graph is a copy of the other, and they have been swapped.
+    pub fn were_swapped(&self, one: GraphId, other: GraphId) -> bool {
+        self.copied.contains_key(&(one, other)) && self.copied.contains_key(&(other, one))
+    }
+
+    /// Forgets a graph that has been dropped.
+    pub fn forget(&mut self, graph: GraphId) {
+        self.last_plain.remove(&graph);
+        self.copied.retain(|&(original, copy), _| original != graph && copy != graph);
+    }
+}

@@ -1,0 +1,15 @@
+# A client that connected after a swap got the old graph
+
+**Status:** fixed
+
+**How it showed.** One of three servers was cut off from the others during a swap. A third of the new clients got the old graph, for their whole life and with no lag.
+
+**Cause.** A client took the first server's answer, which came from that server's mirror.
+
+**Fix.** A server has the catalog's majority confirm the names before it answers. After 0.3 s it answers `Reply::Unconfirmed`, and the client asks the whole roster. The client takes a confirmed answer, or else the newest of half of the servers. Fewer will do only after a second, and only if they know of no second graph. That exception keeps the promise that one live server is enough to connect. It leaves one case: a server missed both the import and the swap, and the client can reach no server that did not. Such a client gets the old graph, with a large lag for as long as it is cut off.
+
+**Test.** python/tests/regressions/test_outcomes.py::test_a_client_does_not_take_the_word_of_a_server_that_missed_a_swap. Without the fix the client got the old graph.
+
+**Cost.** Connecting by name takes a round trip to the catalog, and 0.3 to 1.3 s longer while it has no majority. With several graphs and more than half of the servers gone, it fails. The new reply goes only to clients of format version 10. An older client gets the late map as an ordinary one, so it is safe only if it was given several addresses.
+
+**Review.** Not yet reviewed.
