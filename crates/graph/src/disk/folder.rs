@@ -2,6 +2,10 @@
 //!
 //! A file is called `KIND.EPOCH.SERIAL`, is written once, and means nothing until a manifest names it.
 //! One that would be empty is left out.
+//!
+//! A file of rows is too large to be read whole at each start, so each row has a checksum of its own,
+//! which covers the file's name. Epoch numbers are used again after a restore, so the name must tell
+//! the files of two histories apart. [`next_serial`] sees to that.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -18,6 +22,19 @@ const PIECE_BYTES: usize = 256 << 10;
 
 /// A durable file is flushed this often, so that no other fsync on the disk waits behind all of it.
 const FLUSH_BYTES: u64 = 8 << 20;
+
+/// How many of a serial number's lowest bits are a hash. The others count.
+const SERIAL_HASH_BITS: u32 = 26;
+
+/// The serial number after `last`, for files of this epoch. `rows` is a digest of the rows that are
+/// saved for the first time in them.
+///
+/// Its hash covers the last one's, and so every row that the replica has saved. Replicas that save the
+/// same rows in the same steps still choose the same names, and can lend each other those files.
+pub(crate) fn next_serial(last: u64, epoch: Epoch, rows: u64) -> u64 {
+    let hash = mix(mix(last) ^ mix(epoch.0).wrapping_add(rows)) >> (64 - SERIAL_HASH_BITS);
+    ((last >> SERIAL_HASH_BITS) + 1) << SERIAL_HASH_BITS | hash
+}
 
 /// What a file holds. The module that reads a kind explains it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,12 +129,34 @@ impl FileEntry {
         self.read(dir, &mut |_| Ok(()))
     }
 
+    /// Like [`FileEntry::verify`], but reads the disk itself and not the kernel's cache of it. `pace` is
+    /// told each amount read, and may sleep.
+    pub fn verify_on_disk(&self, dir: &Path, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
+        drop_from_cache(&self.open(dir)?);
+        self.read(dir, &mut |piece| {
+            pace(piece.len() as u64);
+            Ok(())
+        })
+    }
+
+    /// The epoch in a file's name, if the name is one that a replica uses. The file holds no later write.
+    pub fn epoch_in(name: &str) -> Option<Epoch> {
+        parse(name).map(|(_, set)| set.epoch)
+    }
+
     pub(crate) fn is(&self, kind: Kind) -> bool {
         Kind::of(&self.name) == Some(kind)
     }
 
     pub(crate) fn set(&self) -> FileSetName {
         parse(&self.name).map(|(_, set)| set).unwrap_or_default()
+    }
+
+    /// Whether another file of the same replica may have had this name. Earlier releases only counted in
+    /// their serial numbers. The import's files are the same in every history.
+    pub(crate) fn has_ambiguous_name(&self) -> bool {
+        let FileSetName { epoch, serial } = self.set();
+        epoch > Epoch::IMPORT && serial >> SERIAL_HASH_BITS == 0
     }
 
     /// Opens the file, which must be there and of the right length.
@@ -157,6 +196,13 @@ impl FileEntry {
         }
         Ok(())
     }
+}
+
+/// Makes the kernel forget its copy of a file that has been synced, so that the next read is from the disk.
+pub(crate) fn drop_from_cache(file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+    let _ = file;
 }
 
 /// A value that is mixed into a file's checksums together with each one's position, so that intact

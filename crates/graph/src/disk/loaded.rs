@@ -8,7 +8,7 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::folder::FileEntry;
+use super::folder::{FileEntry, drop_from_cache};
 use crate::machine::{Mapping, prefetch};
 use crate::{Damage, StoreError};
 
@@ -41,8 +41,7 @@ impl Loaded {
             return Err(Damage::new(&path, "its checksum is wrong").into());
         }
         // The kernel's copy of the file would only double the memory.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        drop_from_cache(&file);
         Ok(Self { memory })
     }
 

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use super::folder::{FileEntry, Kind};
+use super::folder::{FileEntry, Kind, drop_from_cache};
 use super::layout::ListsLayout;
 use crate::envelope::Envelope;
 use crate::retention::Retention;
@@ -57,12 +57,13 @@ impl Manifest {
         if manifest.is_sound() { Ok(manifest) } else { Err(DecodeError::Malformed) }
     }
 
-    /// The manifest of the replica in `dir`.
+    /// The manifest of the replica in `dir`, as the disk has it.
     pub fn read(dir: &Path) -> Result<Self, StoreError> {
         let (path, mut bytes) = (dir.join(NAME), Vec::new());
         match File::open(&path) {
             Ok(file) => {
-                file.take(MAX_BYTES).read_to_end(&mut bytes).map_err(|e| Damage::new(&path, e))?
+                drop_from_cache(&file);
+                file.take(MAX_BYTES).read_to_end(&mut bytes).map_err(StoreError::at(&path))?
             }
             Err(e) if e.kind() == io::ErrorKind::NotFound => {
                 return Err(StoreError::Absent(dir.into()));

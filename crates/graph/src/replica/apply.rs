@@ -62,7 +62,7 @@ impl Replica {
         let reused = record.created.len() - (slot_count - state.totals.slots) as usize;
         let vacant = applier.vacant.len() - reused;
         applier.vacant.truncate(vacant);
-        self.rows.append(epoch, &rows);
+        let rows_digest = self.rows.append(epoch, &rows);
         let (mut nodes, mut totals) = (state.nodes.clone(), state.totals);
         let is_logged = !record.is_empty() || record.clock > nodes.timeline.last().clock;
         nodes.apply(&record);
@@ -86,6 +86,7 @@ impl Replica {
         self.publish(&mut applier, |state| {
             (state.applied, state.nodes, state.totals) = (epoch, nodes, totals);
             state.unsaved_bytes += unsaved_bytes;
+            state.unsaved_rows_digest ^= rows_digest;
             state.recent.push(&recent);
             let kept = (slot_count as usize).clamp(LEAST_RECENT_ROWS, MOST_RECENT_ROWS);
             if let Some(last_forgotten) = state.recent.len().checked_sub(kept + 1) {

@@ -36,7 +36,8 @@ impl Replica {
         if manifest.epoch == epoch && manifest.lists.kept == kept {
             return Ok(());
         }
-        let (set, saved_bytes) = (self.next_files(epoch), state.unsaved_bytes);
+        let (saved_bytes, saved_rows) = (state.unsaved_bytes, state.unsaved_rows_digest);
+        let set = self.next_files_with_rows(epoch, saved_rows);
         (manifest.epoch, manifest.lists.totals, manifest.lists.kept) =
             (epoch, state.totals, kept.clone());
         let readable = Arc::new(Readable::new(kept, &state.nodes.timeline, &self.schema));
@@ -51,6 +52,7 @@ impl Replica {
         applier.unsaved.drain(..unsaved.len());
         self.publish(&mut applier, |state| {
             state.unsaved_bytes -= saved_bytes;
+            state.unsaved_rows_digest ^= saved_rows;
             state.readable = readable;
         });
         Ok(())

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 
 use super::Replica;
 use super::schedule::Step;
-use crate::disk::folder::FileSet;
+use crate::disk::folder::{FileSet, next_serial};
 use crate::nodes::life::Readable;
 use crate::{Epoch, Manifest, StoreError};
 
@@ -115,7 +115,15 @@ impl Replica {
     }
 
     pub(super) fn next_files(&self, epoch: Epoch) -> FileSet {
-        let serial = self.serial.fetch_add(1, SeqCst) + 1;
+        self.next_files_with_rows(epoch, 0)
+    }
+
+    /// Names the files in which new rows are saved, whose digest is `rows`.
+    pub(super) fn next_files_with_rows(&self, epoch: Epoch, rows: u64) -> FileSet {
+        let next = |last| next_serial(last, epoch, rows);
+        let (Ok(last) | Err(last)) =
+            self.serial.fetch_update(SeqCst, SeqCst, |last| Some(next(last)));
+        let serial = next(last);
         FileSet { folder: self.folder.clone(), epoch, serial, durable: true }
     }
 

@@ -100,6 +100,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// The checkpoint in the folder of a replica that is not open. Its files have not been checked.
+    pub fn read(dir: &Path) -> Result<Self, StoreError> {
+        Ok(Self { manifest: Arc::new(Manifest::read(dir)?), dir: dir.to_owned() })
+    }
+
     /// What to copy, and then to [install](Manifest::install).
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
@@ -146,6 +151,7 @@ impl Replica {
             tail_bytes: appender.bytes(),
             vacant: vacant.len() as u32,
             unsaved_bytes: 0,
+            unsaved_rows_digest: 0,
             recent: Pile::default(),
             recent_since: epoch,
         };
@@ -263,18 +269,17 @@ impl Replica {
         Checkpoint { manifest: self.manifest.load_full(), dir: self.folder.dir.clone() }
     }
 
-    /// Reads every file to find damage that no read has met. `pace` is told each amount read, and may sleep.
+    /// Reads every file from the disk, to find damage that no read has met. `pace` is told each amount
+    /// read, and may sleep.
     pub fn scrub(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
         let (dir, checkpoint) = (&self.folder.dir, self.checkpoint());
         match Manifest::read(dir) {
             Err(StoreError::Absent(_)) => Err(Damage::new(dir, "its manifest is missing"))?,
+            Err(StoreError::Io { path, source }) if source.raw_os_error() == Some(libc::EIO) => {
+                Err(Damage::new(&path, source))?
+            }
             manifest => manifest?,
         };
-        checkpoint.manifest.files.iter().try_for_each(|file| {
-            file.read(dir, &mut |piece| {
-                pace(piece.len() as u64);
-                Ok(())
-            })
-        })
+        checkpoint.manifest.files.iter().try_for_each(|file| file.verify_on_disk(dir, pace))
     }
 }

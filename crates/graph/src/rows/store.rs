@@ -21,7 +21,7 @@ use super::version::{Stamp, Step, Version};
 use crate::disk::folder::{Folder, Kind};
 use crate::machine::{Frame, Vacant};
 use crate::retention::Retention;
-use crate::{Damage, Epoch, Manifest, NodeId, Schema, StoreError};
+use crate::{Damage, Epoch, Manifest, NodeId, Schema, StoreError, mix};
 
 pub(super) fn step_of(schema: &Schema) -> Option<Step> {
     schema.timed.map(|timed| Step(timed.row_step.max(1)))
@@ -91,6 +91,10 @@ impl RowStore {
             return Err(store.files.damage("its nodes and its rows do not agree").into());
         }
         for entry in manifest.files_of(Kind::Versions) {
+            // The rows' own checksums would pass in another file of the same name.
+            if entry.has_ambiguous_name() {
+                entry.verify(&folder.dir)?;
+            }
             store.add_file(&mut ledger, store.files.open(entry, store.shape)?, true)?;
         }
         store.sort_histories(&mut ledger);
@@ -173,10 +177,10 @@ impl RowStore {
         self.ledger.lock().versions
     }
 
-    /// Adds the rows of an epoch, in commit order.
-    pub fn append(&self, epoch: Epoch, rows: &[NewRow]) {
+    /// Adds the rows of an epoch, in commit order, and returns a digest of them.
+    pub fn append(&self, epoch: Epoch, rows: &[NewRow]) -> u64 {
         if rows.is_empty() {
-            return;
+            return 0;
         }
         let vacant = self.arena.frames.take(rows.len(), Frame::MAX);
         assert_eq!(vacant.len(), rows.len(), "checkpoints keep frames free for written rows");
@@ -185,7 +189,7 @@ impl RowStore {
         };
         let filled: Vec<_> = vacant.into_iter().zip(rows).map(fill).collect();
 
-        let ledger = &mut *self.ledger.lock();
+        let (ledger, mut all) = (&mut *self.ledger.lock(), epoch.0);
         for (at, (frame, digest)) in filled.into_iter().enumerate() {
             if at.is_multiple_of(GROUP) {
                 self.index.prefetch_histories(rows[at..].iter().take(GROUP).map(|row| row.slot));
@@ -198,6 +202,7 @@ impl RowStore {
             let stamp = previous.map_or(Stamp::new(epoch, 0), |it| it.stamp.next(epoch));
             let time = previous.map_or(time, |previous| previous.time.max(time));
             self.note_frame(frame, (slot, stamp), id, digest);
+            all = mix(mix(all ^ digest).wrapping_add(time as u64 ^ u64::from(slot) << 32));
             let version = Version { stamp, time, location: None, frame: Some(frame) };
             ledger.garbage.add_array(self.index.push(&mut ledger.heap, slot, version));
             ledger.unsaved.push_back(Key { slot, stamp, time });
@@ -206,6 +211,7 @@ impl RowStore {
             ledger.nodes = ledger.nodes.max(slot + 1);
         }
         ledger.versions += rows.len() as u64;
+        all
     }
 
     /// Drops all the rows of nodes that no lease can see any more. The rows must have been saved to

@@ -137,6 +137,29 @@ fn another_graphs_file_is_damage() {
     assert!(read_damaged(&ours, &ours.replica));
 }
 
+/// After a restore, the same epoch may be saved again with other rows.
+#[test]
+fn a_file_of_rows_from_another_history_is_damage() {
+    let import =
+        Pair::new(schema(3, Repeats::Keep), &[5; 9], 1).replica.checkpoint().manifest().clone();
+    let [ours, lost] = [1, 2].map(|byte| {
+        let pair = Pair::new(schema(3, Repeats::Keep), &[5; 9], 1);
+        assert_eq!(*pair.replica.checkpoint().manifest(), import);
+        let mut nodes = Vec::new();
+        pair.replica.view(Epoch::IMPORT).unwrap().scan(0, 1, &mut nodes).unwrap();
+        let rows = vec![byte; import.schema.row_bytes()];
+        pair.replica.apply(Epoch(2), [&Part { nodes, rows, ..Part::default() }]).unwrap();
+        pair.replica.compact(&mut |_| ()).unwrap();
+        pair
+    });
+    let versions = |pair: &Pair| {
+        let is_it = |path: &PathBuf| path.to_string_lossy().contains("/versions.");
+        files(pair.dir.path()).into_iter().find(is_it).unwrap()
+    };
+    fs::copy(versions(&lost), versions(&ours)).unwrap();
+    assert!(matches!(Replica::open(ours.dir.path()), Err(StoreError::Damaged(_))));
+}
+
 /// Compaction copies rows and small logs from file to file, and rewrites the rest from memory. Either way,
 /// a damaged file must end up replaced by a right one, or still be known as damaged.
 #[test]

@@ -245,12 +245,25 @@ fn a_crash_at_any_step_leaves_the_old_replica_or_the_new() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_full_disk_fails_a_compaction_and_nothing_else() {
-    let checkpoint = ["log.3.2", "versions.3.2", "manifest.new"].map(String::from);
-    for name in checkpoint.iter().cloned().chain(["versions.3.3".into()]) {
+    let before_checkpoint = || {
         let mut pair = Pair::new(schema(3, Repeats::Merge), &[60, 9, 9], 10);
         pair.write(2, 4, 60);
         pair.replica.compact(&mut |_| ()).unwrap();
         pair.write(2, 4, 60);
+        pair
+    };
+    // The same steps give the same names, so a trial run tells them.
+    let [checkpointed, rewritten] = [Replica::compact, Replica::compact_fully].map(|step| {
+        let pair = before_checkpoint();
+        step(&pair.replica, &mut |_| ()).unwrap();
+        listed(&pair.replica)
+    });
+    let made =
+        |prefix: &str| Vec::from_iter(checkpointed.iter().filter(|it| it.starts_with(prefix)));
+    let checkpoint = [made("log.3.")[0], made("versions.3.")[0], "manifest.new"].map(String::from);
+    let is_rewrite = |name: &&String| name.starts_with("versions.3.") && !checkpoint.contains(name);
+    for name in checkpoint.iter().chain([rewritten.iter().find(is_rewrite).unwrap()]).cloned() {
+        let mut pair = before_checkpoint();
         std::os::unix::fs::symlink("/dev/full", pair.dir.path().join(&name)).unwrap();
         match pair.replica.compact_fully(&mut |_| ()) {
             Err(StoreError::Io { source, .. }) => {
