@@ -1,55 +1,64 @@
-//! Gets a replica for a partition: from this server's disk if that is usable, or else by copying a
-//! peer's checkpoint.
+//! Gets a replica for a partition: from this server's disk as far as that is sound, and from its peers
+//! for the rest.
 //!
 //! An empty disk, an old one, a damaged file, a replica that is too far behind to follow the log, and
-//! one that is newly placed here are all handled in the same way. Whatever is copied is checked against
-//! its manifest, so it does not matter which peer sent it, or whether that peer is itself behind.
+//! one that is newly placed here are all handled in the same way. The server chooses a checkpoint, and
+//! gathers its files one by one from its own folders and from any peer that has them. Each is checked
+//! against the manifest, so it does not matter who sent it, or whether that peer is behind or damaged.
+//!
+//! The server first tries to *mend* its own checkpoint, which fetches only the files that are damaged or
+//! cannot be read. If no peer has those, it copies a peer's checkpoint, but only one that holds every
+//! write that its own held. Its own folders are deleted last, once the new replica is open. Until then
+//! it keeps trying both ways, and lends its sound files to the peers.
 
 use std::cmp::Reverse;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use shoal_catalog::Digest;
-use shoal_graph::{Manifest, Replica, StoreError};
+use shoal_catalog::{Digest, State};
+use shoal_graph::{Checkpoint, FileEntry, Manifest, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
-use super::Replicas;
 use super::follow::Follower;
+use super::generation::Generation;
 use super::headroom::{Claim, Margin, Need};
 use super::memory::WARM_UP;
-use super::messages::Lend;
+use super::offers::Wanted;
 use super::slot::Slot;
 use super::staging::Staging;
 use super::transfer::{Source, Transfer};
+use super::{Replicas, folder};
 
-/// How long peers have to offer a checkpoint. Once one has, the others get only [`LEND_GRACE`] more.
-const LEND_TIMEOUT: Duration = Duration::from_secs(3);
-const LEND_GRACE: Duration = Duration::from_millis(200);
-const RETRY: Duration = Duration::from_millis(250);
-/// If there is no peer to copy from, this server's own files are checked again after this many
-/// attempts.
-const ATTEMPTS_PER_RECHECK: u32 = 40;
+/// After a failed attempt the server rests for half as long as the attempt took, within these bounds.
+const LEAST_REST: Duration = Duration::from_millis(250);
+const LONGEST_REST: Duration = Duration::from_secs(10);
 
 /// Keeps a replica that follows the log in `slot`, which is this server's holder for one partition's
 /// replica. It runs for as long as it is polled.
 pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
-    let mut copier = Copier { replicas: &replicas, slot: &slot, failed: Vec::new() };
-    let home = slot.home.clone();
-    if let Some(dir) = replicas.ports.disk.run(move || home.newest()).await
-        && let Err(error) = copier.open(dir).await
+    let mut copier = Copier {
+        replicas: &replicas,
+        slot: &slot,
+        failed: Vec::new(),
+        was_mended: false,
+        unopened: None,
+    };
+    // Nothing has used the folders yet, so a sound one can be opened where it lies. If they cannot be
+    // listed, the first attempt to replace the replica reports that.
+    if let Ok(generations) = copier.generations().await
+        && let Some(latest) = generations.into_iter().next().filter(|it| it.limit.is_none())
+        && let Err(error) = copier.open(latest.dir).await
     {
         slot.note(Some(format!("cannot open the replica: {error}")));
         if matches!(error, StoreError::Incompatible { .. }) {
             return;
         }
     }
-    let mut attempts = 0;
     loop {
         let vacated = slot.vacated.notified();
         let at_least = match slot.replica() {
@@ -60,44 +69,74 @@ pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
                 epoch = Follower::new(&replicas, &slot, replica).run() => epoch,
             },
         };
-        let Err(problem) = copier.copy(at_least).await else {
-            attempts = 0;
-            continue;
-        };
-        slot.note(Some(format!("cannot copy the replica yet: {problem}")));
-        if attempts % ATTEMPTS_PER_RECHECK == 0 && slot.replica().is_none() {
-            copier.recheck().await;
+        let began = Instant::now();
+        if let Err(problem) = copier.replace(at_least).await {
+            slot.note(Some(format!("cannot copy the replica yet: {problem}")));
+            sleep((began.elapsed() / 2).clamp(LEAST_REST, LONGEST_REST)).await;
         }
-        attempts += 1;
-        sleep(RETRY).await;
+    }
+}
+
+/// Whether a manifest is of the slot's partition, and not of an upload that was never committed.
+fn is_committed(manifest: &Manifest, slot: &Slot, state: &State) -> bool {
+    let digests = state.layout.graph.as_ref().and_then(|graph| graph.manifests.as_ref());
+    let imported = digests.and_then(|digests| digests.get(slot.partition.index()));
+    (manifest.schema.graph, manifest.partition) == (slot.graph, slot.partition)
+        && (manifest.epoch > Epoch::IMPORT || Some(&Digest::of(&manifest.encode())) == imported)
+}
+
+/// A checkpoint that is being gathered.
+struct Staged {
+    staging: Arc<Staging>,
+    /// The files that must be fetched, each with how much of it is here.
+    lacking: Vec<(FileEntry, u64)>,
+}
+
+impl Staged {
+    /// A lacking file that none of these peers has.
+    fn unoffered(&self, sources: &[Source]) -> Option<&FileEntry> {
+        let mut files = self.lacking.iter().map(|(file, _)| file);
+        files.find(|file| !sources.iter().any(|source| source.has(file)))
     }
 }
 
 struct Copier<'a> {
     replicas: &'a Replicas,
     slot: &'a Arc<Slot>,
-    /// The peers whose copies broke off or proved damaged, latest last. They are tried in that order.
+    /// The peers whose checkpoints could not be copied, latest last. They are tried in that order.
     failed: Vec<ServerId>,
+    /// Whether the last replica was made by mending. If that one fails too, its fault may be one that
+    /// the files' checksums do not show, so a peer's checkpoint is tried first.
+    was_mended: bool,
+    /// The last copy, if it was finished but could not be opened.
+    unopened: Option<PathBuf>,
 }
 
 impl Copier<'_> {
-    /// Opens the replica in `dir`, puts it into service, and deletes the partition's earlier folders.
+    /// This server's folders of the partition, with the latest epoch first.
+    async fn generations(&self) -> io::Result<Vec<Generation>> {
+        let (home, ports) = (self.slot.home.clone(), &self.replicas.ports);
+        let history = ports.state().layout.lineage.history();
+        let job = move || {
+            let (lost, kept): (Vec<_>, _) =
+                home.generations()?.into_iter().partition(Generation::is_past_limit);
+            lost.iter().try_for_each(|lost| lost.set_aside(history)).map(|()| kept)
+        };
+        ports.disk.run(job).await
+    }
+
+    /// Opens the replica in `dir`, puts it into service, and deletes the partition's other folders. It
+    /// must hold every write that they hold.
     async fn open(&self, dir: PathBuf) -> Result<(), StoreError> {
         let (slot, ports) = (self.slot.clone(), &self.replicas.ports);
         let state = ports.state();
         let start_epoch = state.newest().max(self.replicas.start_epoch);
         let (horizon, pinned) = (state.horizon, state.pinned());
-        let manifests = state.layout.graph.as_ref().and_then(|graph| graph.manifests.as_ref());
-        let imported = manifests.and_then(|digests| digests.get(slot.partition.index())).copied();
         let headroom = self.replicas.headroom.clone();
         let earlier_claim = self.replicas.upload_claims.lock().remove(&slot.partition);
         let job = move || {
             let manifest = Manifest::read(&dir)?;
-            let is_committed =
-                manifest.epoch > Epoch::IMPORT || Some(Digest::of(&manifest.encode())) == imported;
-            let is_ours =
-                (manifest.schema.graph, manifest.partition) == (slot.graph, slot.partition);
-            if !(is_ours && is_committed) {
+            if !is_committed(&manifest, &slot, &state) {
                 return Err(StoreError::Absent(dir));
             }
             // Reserve the memory for this replica's neighbor lists, or the replicas that are open
@@ -121,94 +160,120 @@ impl Copier<'_> {
         Ok(())
     }
 
-    /// Makes one attempt to copy a checkpoint of at least this epoch.
-    async fn copy(&mut self, at_least: Epoch) -> Result<(), String> {
-        let mut sources = self.offers(at_least).await;
-        let first = sources.first().ok_or("no peer has one to copy")?;
-        let (peer, manifest) = (first.server, first.manifest.clone());
-        // After a failure one peer is used alone, so that a silent or damaged one can be told apart.
-        if !self.failed.is_empty() {
-            sources.truncate(1);
-        }
-        self.failed.retain(|&failed| failed != peer);
-        self.failed.push(peer);
-        let (partition, epoch, bytes) = (self.slot.partition, manifest.epoch, manifest.bytes());
-        let staging = self.stage(manifest).await?;
-        let claim = self.claim_room(&staging).await?;
-        tracing::info!(%partition, %peer, %epoch, bytes, "copying a replica");
-        let (replicas, slot) = (self.replicas, self.slot);
-        Transfer { replicas, slot, staging: &staging, sources: &sources, claim: &claim }
-            .run()
-            .await?;
-        let ports = &self.replicas.ports;
-        self.replicas.lineage.record(&ports.state(), &*ports.disk).await?;
-        drop(claim);
-        self.install(staging).await?;
-        self.failed.clear();
-        Ok(())
-    }
-
-    /// Tries to rebuild the replica from this server's own files, which succeeds if every file matches
-    /// its checksum.
-    async fn recheck(&self) -> Option<()> {
-        let home = self.slot.home.clone();
-        let newest = move || home.newest().and_then(|dir| Some((Manifest::read(&dir).ok()?, dir)));
-        let (manifest, dir) = self.replicas.ports.disk.run(newest).await?;
-        let bytes = manifest.bytes();
-        let whole =
-            move || manifest.files.iter().all(|file| file.verify(&dir).is_ok()).then_some(manifest);
-        let manifest = self.replicas.ports.disk.behind_reads(bytes, whole).await?;
-        self.install(self.stage(manifest).await.ok()?).await.ok()
-    }
-
-    /// The peers that offer a checkpoint of at least this epoch. Those that have not failed come first,
-    /// and among them the one with the newest checkpoint.
-    async fn offers(&self, at_least: Epoch) -> Vec<Source> {
-        let (graph, partition) = (self.slot.graph, self.slot.partition);
+    /// Makes one attempt to put a checkpoint of at least this epoch into service.
+    async fn replace(&mut self, at_least: Epoch) -> Result<(), String> {
+        let generations = self.generations().await;
+        let generations =
+            generations.map_err(|error| format!("cannot list its folders: {error}"))?;
         let state = self.replicas.ports.state();
-        let ask = |peer| async move {
-            let manifest = self.replicas.ask(graph, peer, Lend { partition }).await.ok()?;
-            Some((peer, Manifest::decode(&manifest).ok()?))
-        };
-        let peers = self.replicas.peers_of(&state, partition);
-        let mut answers: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
-        let (mut offers, mut deadline) = (Vec::new(), Instant::now() + LEND_TIMEOUT);
-        while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-            offers.extend(answer.filter(|(_, manifest)| {
-                // The peer's history is known to match only up to this server's newest epoch.
-                (at_least..=state.newest()).contains(&manifest.epoch)
-                    && state.log.covers(partition, manifest.epoch)
-            }));
-            if !offers.is_empty() {
-                deadline = deadline.min(Instant::now() + LEND_GRACE);
-            }
+        let wanted = Wanted { at_least, own: generations.first().map_or(Epoch(0), |it| it.epoch) };
+        let donors = Vec::from_iter(generations.iter().map(|it| it.dir.clone()));
+        let mut readable = generations.into_iter().filter_map(|it| it.checkpoint.ok());
+        let own = readable.find(|own| is_committed(own.manifest(), self.slot, &state));
+        // If the manifest on disk has been damaged, the one that was read earlier will do.
+        let own = own.or_else(|| self.slot.in_repair.lock().clone());
+        self.slot.in_repair.lock().clone_from(&own);
+
+        let mut problems = Vec::new();
+        let own = own.filter(|own| wanted.is_met_by(own.manifest(), &state));
+        for is_mending in [!self.was_mended, self.was_mended] {
+            let result = match (is_mending, &own) {
+                (true, None) => continue,
+                (true, Some(own)) => self.mend(own, &donors).await,
+                (false, _) => self.copy(wanted, &donors).await,
+            };
+            let Err(problem) = result else {
+                self.was_mended = is_mending;
+                self.failed.clear();
+                return Ok(());
+            };
+            problems.push(problem);
         }
-        offers.sort_by_key(|(peer, manifest)| {
-            (self.failed.iter().position(|failed| failed == peer), Reverse(manifest.epoch))
-        });
-        offers.into_iter().map(|(peer, manifest)| Source::new(peer, manifest)).collect()
+        Err(problems.join(", and "))
     }
 
-    async fn stage(&self, manifest: Manifest) -> Result<Arc<Staging>, String> {
-        let home = self.slot.home.clone();
-        let bytes = manifest.bytes();
-        let job = move || Staging::begin(home.copy(), manifest, home.newest().as_deref());
-        let staging = self.replicas.ports.disk.behind_reads(bytes, job).await;
-        staging.map(Arc::new).map_err(|error| error.to_string())
+    /// Rebuilds this server's own checkpoint, with the peers' copies of the files that are not sound.
+    async fn mend(&mut self, own: &Checkpoint, donors: &[PathBuf]) -> Result<(), String> {
+        let staged = self.stage(self.slot.home.mend(), own.manifest().clone(), donors).await?;
+        let are_enough =
+            |sources: &[Source]| self.failed.is_empty() && staged.unoffered(sources).is_none();
+        let sources = match staged.lacking[..] {
+            [] => Vec::new(),
+            _ => self.replicas.offers(self.slot, are_enough).await,
+        };
+        self.complete(staged, &sources, donors).await
+    }
+
+    /// Copies a peer's checkpoint. The peers that have not failed come first, and among them the one
+    /// with the newest checkpoint.
+    async fn copy(&mut self, wanted: Wanted, donors: &[PathBuf]) -> Result<(), String> {
+        let ports = &self.replicas.ports;
+        let is_usable = |source: &Source| wanted.is_met_by(&source.manifest, &ports.state());
+        let are_enough =
+            |sources: &[Source]| self.failed.is_empty() && sources.iter().any(is_usable);
+        let mut sources = self.replicas.offers(self.slot, are_enough).await;
+        sources.sort_by_key(|Source { server, manifest, .. }| {
+            (self.failed.iter().position(|failed| failed == server), Reverse(manifest.epoch))
+        });
+        let chosen = sources.iter().find(|source| is_usable(source)).ok_or(match sources[..] {
+            [] => "no peer has one to copy",
+            _ => "the peers' checkpoints are too old, so its own files are kept",
+        })?;
+        self.failed.retain(|&failed| failed != chosen.server);
+        self.failed.push(chosen.server);
+        let staged = self.stage(self.slot.home.copy(), chosen.manifest.clone(), donors).await?;
+        self.complete(staged, &sources, donors).await
+    }
+
+    async fn stage(
+        &self,
+        dir: PathBuf,
+        manifest: Manifest,
+        donors: &[PathBuf],
+    ) -> Result<Staged, String> {
+        let (bytes, donors) = (manifest.bytes(), donors.to_vec());
+        let job = move || {
+            let staging = Arc::new(Staging::begin(dir, manifest, &donors)?);
+            io::Result::Ok(Staged { lacking: staging.lacking()?, staging })
+        };
+        self.replicas.ports.disk.behind_reads(bytes, job).await.map_err(|error| error.to_string())
+    }
+
+    /// Fetches what a staged checkpoint lacks, and puts it into service.
+    async fn complete(
+        &mut self,
+        staged: Staged,
+        sources: &[Source],
+        donors: &[PathBuf],
+    ) -> Result<(), String> {
+        if let Some(file) = staged.unoffered(sources) {
+            return Err(format!("{} is damaged or cannot be read, and no peer has it", file.name));
+        }
+        let (replicas, slot, Staged { staging, lacking }) = (self.replicas, self.slot, staged);
+        let bytes = lacking.iter().map(|(file, held)| file.bytes - held).sum();
+        let claim = self.claim_room(&staging.manifest, bytes)?;
+        let (partition, epoch, files) = (slot.partition, staging.manifest.epoch, lacking.len());
+        tracing::info!(%partition, %epoch, files, bytes, "copying a replica");
+        let transfer =
+            Transfer { replicas, slot, staging: &staging, claim: &claim, sources, donors };
+        for (file, _) in &lacking {
+            transfer.run(file).await?;
+        }
+        replicas.lineage.record(&replicas.ports.state(), &*replicas.ports.disk).await?;
+        drop(claim);
+        self.install(staging).await
     }
 
     /// Reserves disk and memory for the copy. The server normally keeps a reserve of each free. A
     /// replica that belongs here already may use half of that, since it usually replaces an old copy.
     /// One that is being moved here must leave twice the reserve free, or the catalog moves it
     /// elsewhere.
-    async fn claim_room(&self, staging: &Arc<Staging>) -> Result<Arc<Claim>, String> {
+    fn claim_room(&self, manifest: &Manifest, disk: u64) -> Result<Arc<Claim>, String> {
         self.replicas.upload_claims.lock().remove(&self.slot.partition);
         // If an old copy is open, its memory will be freed for the new one.
         let freed = self.slot.replica().map_or(0, |old| old.fixed_bytes());
-        let memory = staging.manifest.fixed_bytes().saturating_sub(freed);
-        let (Replicas { ports, headroom, .. }, staging) = (self.replicas, staging.clone());
-        let job = move || staging.manifest.files.iter().map(|it| it.bytes - staging.held(it)).sum();
-        let need = Need { disk: ports.disk.run(job).await, memory };
+        let need = Need { disk, memory: manifest.fixed_bytes().saturating_sub(freed) };
+        let Replicas { ports, headroom, .. } = self.replicas;
         let moving = ports.state().placement(self.slot.partition).and_then(|placed| placed.moving);
         if moving.is_some_and(|moving| moving.to == ports.me.server) {
             headroom.claim(need, Margin::Wide).inspect_err(|_| headroom.note_misfit())
@@ -217,7 +282,7 @@ impl Copier<'_> {
         }
     }
 
-    async fn install(&self, staging: Arc<Staging>) -> Result<(), String> {
+    async fn install(&mut self, staging: Arc<Staging>) -> Result<(), String> {
         let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
         let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
         let bytes = staging.manifest.bytes();
@@ -229,6 +294,12 @@ impl Copier<'_> {
             .behind_reads(bytes, job)
             .await
             .map_err(|error| error.to_string())?;
-        self.open(dir).await.map_err(|error| error.to_string())
+        // This copy holds all that the last one held. Failed attempts would otherwise pile up.
+        if let Some(last) = self.unopened.replace(dir.clone()) {
+            self.replicas.ports.disk.run(move || folder::remove(&last)).await;
+        }
+        self.open(dir).await.map_err(|error| error.to_string())?;
+        self.unopened = None;
+        Ok(())
     }
 }

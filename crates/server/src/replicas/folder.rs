@@ -2,20 +2,27 @@
 //!
 //! ```text
 //! replicas/GRAPH-PARTITION/0/         the replica as it was uploaded
-//!                          N/         a later copy of it: the highest number is the one in use
+//!                          N/         a later copy of it, called a generation
+//!                          N.until-E/ a generation that is of a lost history if it is past epoch E
+//!                          N.lost-H/  a generation that is of a lost history
 //!                          upload/    an upload under way
-//!                          copy/      a copy under way
+//!                          copy/      a copy of a peer's checkpoint under way
+//!                          mend/      a repair of this server's own checkpoint under way
 //! ```
 //!
 //! A replica is never repaired in place. Its successor is built beside it and renamed to a number that
-//! was never used, so a compaction that is still running in the old folder can do no harm.
+//! was never used, so a compaction that is still running in the old folder can do no harm. If there
+//! are several generations, the one with the latest epoch counts.
 
+use std::cmp::Reverse;
 use std::fs::{self};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use shoal_replication::durable::sync_parent;
 use shoal_types::{GraphId, PartitionId};
+
+use super::generation::Generation;
 
 /// The folder of one partition. All its methods that touch the disk block.
 #[derive(Clone, PartialEq, Eq)]
@@ -39,6 +46,10 @@ impl Home {
         self.0.join("copy")
     }
 
+    pub fn mend(&self) -> PathBuf {
+        self.0.join("mend")
+    }
+
     pub fn uploaded(&self) -> PathBuf {
         self.generation(0)
     }
@@ -47,18 +58,26 @@ impl Home {
         self.0.join(number.to_string())
     }
 
-    /// The replica in use, if there is any.
-    pub fn newest(&self) -> Option<PathBuf> {
-        self.newest_first().next()
+    /// The generations that are here. The one with the latest epoch is first.
+    pub fn generations(&self) -> io::Result<Vec<Generation>> {
+        let entries = match fs::read_dir(&self.0) {
+            Err(error) if is_absence(&error) => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let mut found = Vec::new();
+        for entry in entries {
+            found.extend(Generation::read(entry?.path())?);
+        }
+        found.sort_by_key(|generation| Reverse((generation.epoch, generation.number)));
+        Ok(found)
     }
 
-    /// The replica in use, and then the earlier ones that have not been deleted yet.
-    pub fn newest_first(&self) -> impl Iterator<Item = PathBuf> {
-        numbered(&self.0).unwrap_or_default().into_iter().rev().map(|it| self.generation(it))
-    }
-
-    /// Deletes everything but `kept`.
+    /// Deletes everything but `kept`, once its name is durable. What a failure leaves is deleted the next
+    /// time.
     pub fn keep_only(&self, kept: &Path) {
+        if sync_parent(kept).is_err() {
+            return;
+        }
         let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
         entries
             .map(|entry| entry.path())
@@ -78,6 +97,11 @@ pub(crate) fn remove(dir: &Path) {
     {
         tracing::warn!(path = %dir.display(), %error, "cannot delete what is no longer needed");
     }
+}
+
+/// Whether an error proves that there is no such file or folder. Any other error proves nothing.
+pub(super) fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
 }
 
 /// The names in `dir` that are numbers, ascending.

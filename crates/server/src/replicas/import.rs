@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Command, Graph, ImportedPartition, Outcome, Receipt, Refusal};
-use shoal_graph::Manifest;
+use shoal_graph::{Manifest, StoreError};
 use shoal_protocol::proto::{
     BeginImportReply, ImportTargets, OfferReply, OfferRequest, UploadChunk,
 };
@@ -140,10 +140,13 @@ impl Replicas {
                 "partition {partition} was uploaded before with other contents: abort the import \
                  and begin it again"
             ))),
+            // The upload may be installed, and counted towards the import's commit.
+            Err(error @ StoreError::Io { .. }) => Err(disk_error(error.into())),
             Err(_) => {
                 home.keep_only(&home.upload());
-                let staging = Staging::begin(home.upload(), manifest, None).map_err(disk_error)?;
-                Ok(Some(staging.manifest.files.iter().map(|file| staging.held(file)).collect()))
+                let staging = Staging::begin(home.upload(), manifest, &[]).map_err(disk_error)?;
+                let held = staging.manifest.files.iter().map(|file| staging.held(file));
+                held.collect::<io::Result<_>>().map(Some).map_err(disk_error)
             }
         };
         let held: Option<Vec<u64>> = self.in_turn(partition, job).await?;
@@ -270,7 +273,7 @@ impl Replicas {
         }
         let home = self.home(graph, partition);
         let job = move || {
-            let staging = Staging::resume(home.upload());
+            let staging = Staging::resume(home.upload())?;
             job(staging.ok_or_else(|| io::Error::other("no upload was offered"))?, home)
         };
         self.in_turn(partition, job).await.map_err(disk_error)

@@ -6,19 +6,26 @@
 //! any epoch of a new branch. At the next start it compares that record with the catalog's lineage, and
 //! sets aside each replica whose checkpoint holds an epoch that the catalog has lost. Such a replica is
 //! copied again from a peer, and its files are deleted only after that has succeeded.
+//!
+//! A replica whose manifest cannot be read may be of either history. The record is about to be
+//! replaced, so the name of its folder is given the last epoch that the two histories share, and it is
+//! judged by that once it can be read.
+//!
+//! Without the record, no replica could be trusted after a restore. So it is kept in two files.
 
 use std::fs::{self};
 use std::io::{self};
 use std::path::{Path, PathBuf};
 
 use shoal_catalog::State;
-use shoal_graph::{Epoch, Manifest};
+use shoal_graph::{Epoch, StoreError};
 use shoal_protocol::history::{BranchId, Lineage};
-use shoal_replication::durable::{replace_file, sync_parent};
+use shoal_replication::durable::replace_file;
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::Home;
+use super::generation::Generation;
 use super::messages::{decode, encode};
 use super::{Disk, Ports};
 
@@ -34,21 +41,25 @@ impl LineageFile {
     /// it waits until a majority of the catalog's members confirm that.
     pub async fn open(path: PathBuf, root: &Path, ports: &Ports) -> io::Result<Self> {
         let file = path.clone();
-        let before = ports.disk.run(move || read(&file)).await?;
+        let (before, is_in_both) = ports.disk.run(move || read(&file)).await?;
         loop {
             let state = ports.state();
-            let (root, recorded, judge) = (root.to_owned(), before.clone(), state.clone());
-            let lost = ports.disk.run(move || lost_replicas(&root, recorded, &judge)).await?;
-            if lost.is_empty() || ports.catalog.is_agreed(&state).await {
+            let (root, shared) = (root.to_owned(), last_shared_epoch(before.as_ref(), &state));
+            let suspects = ports.disk.run(move || suspects(&root, shared)).await?;
+            if suspects.is_empty() || ports.catalog.is_agreed(&state).await {
                 let (now, history) = (&state.layout.lineage, state.layout.lineage.history());
-                let set_aside = move |dir: &PathBuf| {
-                    tracing::warn!(replica = %dir.display(), "this replica is of a lost history");
-                    fs::rename(dir, dir.with_extension(format!("lost-{history}")))?;
-                    sync_parent(dir)
+                let judge = move |suspect: &Generation| match suspect.checkpoint {
+                    Ok(_) => suspect.set_aside(history),
+                    Err(_) => suspect.limit_to(shared),
                 };
-                ports.disk.run(move || lost.iter().try_for_each(set_aside)).await?;
-                let recorded = before.filter(|before| before == now).map(|before| before.last());
-                return Ok(Self { path, recorded: Mutex::new(recorded) });
+                ports.disk.run(move || suspects.iter().try_for_each(judge)).await?;
+                let recorded = before.as_ref().filter(|before| is_in_both && *before == now);
+                let this = Self { path, recorded: Mutex::new(recorded.map(Lineage::last)) };
+                if before.as_ref() == Some(now) {
+                    // This mends a damaged file. If it fails, it is tried again before the next epoch.
+                    let _ = this.record(&state, &*ports.disk).await;
+                }
+                return Ok(this);
             }
             ports.catalog.state_after(state.revision).await;
         }
@@ -67,27 +78,59 @@ impl LineageFile {
     }
 }
 
-/// Finds the replicas under `root` that hold epochs which are not in the history of `state`. `before`
-/// is the lineage that those replicas followed.
-fn lost_replicas(root: &Path, before: Option<Lineage>, state: &State) -> io::Result<Vec<PathBuf>> {
+/// The last epoch that the history of `state` has in common with `before`, which is the lineage that
+/// this server's replicas followed.
+fn last_shared_epoch(before: Option<&Lineage>, state: &State) -> Epoch {
     let now = &state.layout.lineage;
-    let is_lost = |epoch| match &before {
-        _ if epoch > state.newest() => true,
+    let is_lost = |epoch| match before {
         Some(before) => {
             let mark = before.mark(epoch);
             now.has_lost(mark) || now.has_passed_by(mark, state.newest())
         }
         None => now.is_restored(),
     };
-    let holds_lost = |dir: &PathBuf| {
-        Manifest::read(dir).is_ok_and(|it| it.epoch > Epoch::IMPORT && is_lost(it.epoch))
-    };
-    let homes = Home::all(root)?;
-    Ok(homes.iter().flat_map(|home| home.newest_first().take_while(holds_lost)).collect())
+    // Every epoch after a lost one is lost too, so the last shared one can be found by bisection.
+    let (mut shared, mut lost) = (Epoch::IMPORT.0, state.newest().0 + 1);
+    while shared + 1 < lost {
+        let middle = shared.midpoint(lost);
+        if is_lost(Epoch(middle)) { lost = middle } else { shared = middle }
+    }
+    Epoch(shared)
 }
 
-/// What the file holds, unless it is missing or damaged.
-fn read(path: &Path) -> io::Result<Option<Lineage>> {
+/// Finds the replicas under `root` that hold an epoch after `shared`, or that may do so.
+fn suspects(root: &Path, shared: Epoch) -> io::Result<Vec<Generation>> {
+    let is_suspect = |generation: &Generation| match generation.checkpoint {
+        Ok(_) => generation.epoch > shared,
+        // A folder of another release is never opened, and must stay as that release left it.
+        Err(StoreError::Incompatible { .. }) => false,
+        Err(_) => true,
+    };
+    let mut suspects = Vec::new();
+    for home in Home::all(root)? {
+        suspects.extend(home.generations()?.into_iter().filter(is_suspect));
+    }
+    Ok(suspects)
+}
+
+fn spare_of(path: &Path) -> PathBuf {
+    path.with_extension("spare")
+}
+
+/// The record, unless both files are missing or damaged, and whether both hold it.
+fn read(path: &Path) -> io::Result<(Option<Lineage>, bool)> {
+    Ok(match (read_one(path), read_one(&spare_of(path))) {
+        (Ok(Some(first)), spare) => {
+            let is_in_both = spare.is_ok_and(|spare| spare.as_ref() == Some(&first));
+            (Some(first), is_in_both)
+        }
+        (_, Ok(Some(spare))) => (Some(spare), false),
+        (first, spare) => (first?.or(spare?), false),
+    })
+}
+
+/// What a file holds, unless it is missing or damaged.
+fn read_one(path: &Path) -> io::Result<Option<Lineage>> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         bytes => bytes?,
@@ -98,5 +141,7 @@ fn read(path: &Path) -> io::Result<Option<Lineage>> {
 }
 
 fn write(path: &Path, contents: &[u8]) -> io::Result<()> {
-    replace_file(path, &[contents, &xxh3_64(contents).to_le_bytes()].concat())
+    let sealed = [contents, &xxh3_64(contents).to_le_bytes()].concat();
+    replace_file(&spare_of(path), &sealed)?;
+    replace_file(path, &sealed)
 }

@@ -45,6 +45,8 @@ pub(super) struct Slot {
     /// Wakes the task that must find another replica.
     pub vacated: Notify,
     loans: Mutex<Vec<(Arc<Checkpoint>, Instant)>>,
+    /// While there is no replica, the checkpoint that is being repaired. Peers may need its sound files.
+    pub in_repair: Mutex<Option<Checkpoint>>,
     trouble: Mutex<Option<String>>,
     /// While a copy is under way, the share of its bytes that has arrived.
     pub copied: Mutex<Option<f64>>,
@@ -52,8 +54,19 @@ pub(super) struct Slot {
 
 impl Slot {
     pub fn new(graph: GraphId, partition: PartitionId, home: Home) -> Self {
-        let (tenant, advanced, vacated, loans, trouble, copied) = Default::default();
-        Self { graph, partition, home, tenant, advanced, vacated, loans, trouble, copied }
+        let (tenant, advanced, vacated, loans, in_repair, trouble, copied) = Default::default();
+        Self {
+            graph,
+            partition,
+            home,
+            tenant,
+            advanced,
+            vacated,
+            loans,
+            in_repair,
+            trouble,
+            copied,
+        }
     }
 
     /// The replica, however far behind. What it holds is right, so peers may copy it.
@@ -115,6 +128,8 @@ impl Slot {
 
     pub fn fill(&self, replica: Arc<Replica>, start_epoch: Epoch) {
         let former = self.tenant.lock().replace(Tenant { replica, start_epoch, halted: None });
+        *self.in_repair.lock() = None;
+        self.loans.lock().clear();
         self.wake_readers();
         self.note(None);
         *self.copied.lock() = None;
@@ -139,6 +154,7 @@ impl Slot {
         if self.tenant.lock().take_if(|tenant| Arc::ptr_eq(&tenant.replica, replica)).is_some() {
             tracing::error!(partition = %self.partition, %problem, "repairing a damaged replica");
             METERS.damaged_replicas.inc();
+            *self.in_repair.lock() = Some(replica.checkpoint());
             self.loans.lock().clear();
             self.vacated.notify_one();
             self.wake_readers();
@@ -165,8 +181,10 @@ impl Slot {
     }
 
     /// Returns the replica's checkpoint, and keeps its files for a while so that a peer can copy them.
+    /// It may be a damaged one, since the peer checks each file.
     pub fn lend(&self) -> Option<Arc<Checkpoint>> {
-        let checkpoint = Arc::new(self.replica()?.checkpoint());
+        let open = self.replica().map(|replica| replica.checkpoint());
+        let checkpoint = Arc::new(open.or_else(|| self.in_repair.lock().clone())?);
         let mut loans = self.loans.lock();
         loans.retain(|(lent, _)| lent.manifest() != checkpoint.manifest());
         if loans.len() >= MAX_LOANS {
@@ -175,6 +193,11 @@ impl Slot {
         }
         loans.push((checkpoint.clone(), Instant::now() + LOAN));
         Some(checkpoint)
+    }
+
+    /// Whether a peer has lately asked for a checkpoint or its files.
+    pub fn is_lending(&self) -> bool {
+        self.loans.lock().iter().any(|(_, until)| *until > Instant::now())
     }
 
     /// Finds a lent checkpoint that has this file, and extends the loan of every checkpoint that has

@@ -22,6 +22,7 @@ const TICK: Duration = Duration::from_millis(500);
 /// Parts that are no longer needed are deleted this often while there is room, and at every tick
 /// otherwise.
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
+const READ_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 fn reserve(space: Space, replica_bytes: u64) -> u64 {
     (LEAST_RESERVE + replica_bytes / 8).min(space.capacity / 4)
@@ -42,6 +43,21 @@ impl Replicas {
             }
             self.measure_disk().await;
             self.parts.limit_files_to(self.headroom.disk_reserve() / 4);
+        }
+    }
+
+    /// Reads again the stored parts that could not be read, for ever. It is a loop of its own because a
+    /// failing read can take seconds.
+    pub(super) async fn retry_parts(self: Arc<Self>) {
+        loop {
+            sleep(READ_AGAIN_EVERY).await;
+            if self.parts.has_unread() {
+                // No commit after `start_epoch` relies on what an earlier process stored, and the catalog
+                // removes an epoch from its log only once the replicas have it in their checkpoints.
+                let are_earlier_needless = self.ports.state().log.base() >= self.start_epoch;
+                let parts = self.parts.clone();
+                self.ports.disk.run(move || parts.read_again(are_earlier_needless)).await;
+            }
         }
     }
 

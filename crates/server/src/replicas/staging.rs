@@ -2,6 +2,9 @@
 //!
 //! The folder remembers which manifest it is being filled for, and each file's length says where to
 //! resume. Nothing in it is trusted until [`Staging::install`] has checked every byte.
+//!
+//! A file here may be a hard link to the only copy of a replica's file. So none is ever truncated or
+//! overwritten: bytes are only appended, and a wrong file is unlinked.
 
 use std::fs::{self, File};
 use std::io;
@@ -27,12 +30,11 @@ pub(super) struct Staging {
 
 impl Staging {
     /// Starts to fill `dir`. It keeps what an earlier attempt fetched of the same files, and hard-links
-    /// the files that are intact in the folder `donor`. So a repair fetches only the damaged file.
-    pub fn begin(dir: PathBuf, manifest: Manifest, donor: Option<&Path>) -> io::Result<Self> {
+    /// the files that are intact in one of the folders `donors`. So a repair fetches only the damaged file.
+    pub fn begin(dir: PathBuf, manifest: Manifest, donors: &[PathBuf]) -> io::Result<Self> {
         dir.parent().map_or(Ok(()), folder::create)?;
         folder::create(&dir)?;
-        let earlier =
-            Self::resume(dir.clone()).map_or(Vec::new(), |staging| staging.manifest.files);
+        let earlier = Self::resume(dir.clone())?.map_or(Vec::new(), |it| it.manifest.files);
         for entry in fs::read_dir(&dir)? {
             let entry = entry?;
             let same =
@@ -42,36 +44,62 @@ impl Staging {
             }
         }
         fs::write(dir.join(EXPECTED), manifest.encode())?;
-        for file in &manifest.files {
-            let path = dir.join(&file.name);
-            if let Some(donor) = donor
-                && !path.exists()
-                && file.verify(donor).is_ok()
-            {
-                // If the link fails, the file is fetched like any other.
-                let _ = fs::hard_link(donor.join(&file.name), &path);
-            }
-            if !path.exists() {
-                File::create(&path)?;
+        let this = Self { dir, manifest };
+        for (file, _) in this.lacking()? {
+            let is_intact = |donor: &&PathBuf| file.verify_on_disk(donor, &mut |_| ()).is_ok();
+            if let Some(donor) = donors.iter().find(is_intact) {
+                this.discard(&file)?;
+                // If the link fails, the file is lacking like any other, until the next attempt.
+                let _ = fs::hard_link(donor.join(&file.name), this.dir.join(&file.name));
             }
         }
-        Ok(Self { dir, manifest })
+        Ok(this)
     }
 
-    /// The attempt that was last begun in `dir`.
-    pub fn resume(dir: PathBuf) -> Option<Self> {
-        let manifest = Manifest::decode(&fs::read(dir.join(EXPECTED)).ok()?).ok()?;
-        Some(Self { dir, manifest })
+    /// The attempt that was last begun in `dir`, unless there was none or its manifest is damaged.
+    pub fn resume(dir: PathBuf) -> io::Result<Option<Self>> {
+        match fs::read(dir.join(EXPECTED)) {
+            Err(error) if folder::is_absence(&error) => Ok(None),
+            bytes => Ok(Manifest::decode(&bytes?).ok().map(|manifest| Self { dir, manifest })),
+        }
     }
 
     /// How much of a file is here.
-    pub fn held(&self, file: &FileEntry) -> u64 {
-        fs::metadata(self.dir.join(&file.name)).map_or(0, |found| found.len().min(file.bytes))
+    pub fn held(&self, file: &FileEntry) -> io::Result<u64> {
+        match fs::metadata(self.dir.join(&file.name)) {
+            Err(error) if folder::is_absence(&error) => Ok(0),
+            found => Ok(found?.len().min(file.bytes)),
+        }
+    }
+
+    /// The files that are not complete, each with how much of it is here.
+    pub fn lacking(&self) -> io::Result<Vec<(FileEntry, u64)>> {
+        let mut lacking = Vec::new();
+        for file in &self.manifest.files {
+            let held = self.held(file)?;
+            lacking.extend((held < file.bytes).then(|| (file.clone(), held)));
+        }
+        Ok(lacking)
+    }
+
+    /// Whether a complete file matches its checksum. If not, it is discarded.
+    pub fn check(&self, file: &FileEntry) -> io::Result<bool> {
+        match file.verify(&self.dir) {
+            Err(StoreError::Damaged(_)) => self.discard(file).map(|()| false),
+            verified => Ok(verified.map(|()| true)?),
+        }
+    }
+
+    fn discard(&self, file: &FileEntry) -> io::Result<()> {
+        match fs::remove_file(self.dir.join(&file.name)) {
+            Err(error) if folder::is_absence(&error) => Ok(()),
+            removed => removed,
+        }
     }
 
     /// Adds to a file. Bytes that are here already are skipped, so a piece may come twice.
     pub fn write(&self, file: &FileEntry, offset: u64, data: &[u8]) -> io::Result<()> {
-        let held = self.held(file);
+        let held = self.held(file)?;
         if offset > held || data.len() as u64 > file.bytes - offset {
             let (name, length) = (&file.name, data.len());
             let problem = format!("{length} bytes at {offset} do not follow the {held} of {name}");
@@ -80,7 +108,13 @@ impl Staging {
         match data.get((held - offset) as usize..) {
             None | Some([]) => Ok(()),
             Some(new) => {
-                File::options().write(true).open(self.dir.join(&file.name))?.write_all_at(new, held)
+                let path = self.dir.join(&file.name);
+                File::options()
+                    .write(true)
+                    .create(true)
+                    .truncate(false)
+                    .open(path)?
+                    .write_all_at(new, held)
             }
         }
     }
@@ -92,14 +126,16 @@ impl Staging {
             // After a failed sync, what the system shows of a file may not be what the disk holds.
             let unsynced = matches!(error, StoreError::Io { .. });
             for file in &self.manifest.files {
-                if self.held(file) == file.bytes && (unsynced || file.verify(&self.dir).is_err()) {
-                    let _ = fs::remove_file(self.dir.join(&file.name));
+                if self.held(file)? == file.bytes && (unsynced || file.verify(&self.dir).is_err()) {
+                    self.discard(file)?;
                 }
             }
             return Err(error.into());
         }
         fs::rename(&self.dir, to)?;
+        // A folder whose name may not be durable must not pass for an installed one.
+        sync_parent(to).inspect_err(|_| drop(fs::rename(to, &self.dir)))?;
         let _ = fs::remove_file(to.join(EXPECTED));
-        sync_parent(to)
+        Ok(())
     }
 }

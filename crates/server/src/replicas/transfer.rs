@@ -5,8 +5,18 @@
 //! shows how long a peer takes when nothing is in the way. A piece that takes longer has waited for a
 //! link, a disk or a core that others want, and is followed by a pause. So a copy is fast on an idle
 //! cluster, and backs off on a busy one.
+//!
+//! Any peer's copy of a file may be damaged, so each file is checked as soon as it is complete. If it is
+//! wrong, it is fetched from each peer alone. If all three replicas have it damaged, each bit is taken
+//! from the two that agree, which gives the right file unless two are damaged in the same place.
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,11 +47,17 @@ pub(super) struct Source {
     pub server: ServerId,
     pub manifest: Manifest,
     quickest: Mutex<Duration>,
+    /// Whether it has failed to send a piece. It is then asked only for what the others cannot give.
+    has_failed: AtomicBool,
 }
 
 impl Source {
     pub fn new(server: ServerId, manifest: Manifest) -> Self {
-        Self { server, manifest, quickest: Mutex::new(Duration::MAX) }
+        Self { server, manifest, quickest: Mutex::new(Duration::MAX), has_failed: false.into() }
+    }
+
+    pub fn has(&self, file: &FileEntry) -> bool {
+        self.manifest.files.contains(file)
     }
 
     /// How long to wait after a whole piece that took this long.
@@ -58,35 +74,94 @@ pub(super) struct Transfer<'a> {
     pub slot: &'a Slot,
     pub staging: &'a Arc<Staging>,
     pub claim: &'a Claim,
-    /// The first source has every file. The others help with the files that they have too.
     pub sources: &'a [Source],
+    /// This server's own folders of the partition.
+    pub donors: &'a [PathBuf],
+}
+
+/// Where the pieces of a file come from.
+enum Plan<'a> {
+    /// From these peers in turn.
+    Turns(Vec<&'a Source>),
+    /// From a vote among two peers and the damaged file at this path.
+    Vote([&'a Source; 2], PathBuf),
 }
 
 impl Transfer<'_> {
-    /// Fetches whatever the folder of the new copy still lacks.
-    pub async fn run(&self) -> Result<(), String> {
-        for file in &self.staging.manifest.files {
-            let (staging, entry) = (self.staging.clone(), file.clone());
-            let held = self.replicas.ports.disk.run(move || staging.held(&entry)).await;
-            let (sender, pieces) = mpsc::channel(self.sources.len());
-            futures::try_join!(self.fetch(file, held, sender), self.write(file, held, pieces))?;
+    /// Fetches a file, by one plan after another until it matches its checksum.
+    pub async fn run(&self, file: &FileEntry) -> Result<(), String> {
+        let mut failure = format!("no peer has {}", file.name);
+        for plan in self.plans(file) {
+            match self.follow(&plan, file).await {
+                Ok(()) => return Ok(()),
+                Err(problem) => failure = problem,
+            }
         }
-        Ok(())
+        Err(failure)
+    }
+
+    fn plans(&self, file: &FileEntry) -> Vec<Plan<'_>> {
+        let mut holders = Vec::from_iter(self.sources.iter().filter(|source| source.has(file)));
+        holders.sort_by_key(|source| source.has_failed.load(Relaxed));
+        let working =
+            Vec::from_iter(holders.iter().copied().filter(|it| !it.has_failed.load(Relaxed)));
+        let mut plans = Vec::from_iter((working.len() > 1).then_some(Plan::Turns(working)));
+        plans.extend(holders.iter().map(|&source| Plan::Turns(vec![source])));
+        if let (Some(&pair), Some(donor)) = (holders.first_chunk(), self.donors.first()) {
+            plans.push(Plan::Vote(pair, donor.join(&file.name)));
+        }
+        plans
+    }
+
+    /// Completes a file by one plan, and checks it.
+    async fn follow(&self, plan: &Plan<'_>, file: &FileEntry) -> Result<(), String> {
+        loop {
+            let held = self.with_staged(file, Staging::held).await?;
+            let (sender, pieces) = mpsc::channel(self.sources.len());
+            futures::try_join!(
+                self.fetch(plan, file, held, sender),
+                self.write(file, held, pieces)
+            )?;
+            if self.with_staged(file, Staging::check).await? {
+                return Ok(());
+            }
+            // If the file was begun by another plan, that one may be to blame. So begin it again.
+            if held == 0 {
+                return Err(format!("the peers' copies of {} are damaged", file.name));
+            }
+        }
+    }
+
+    async fn with_staged<T: Send + 'static>(
+        &self,
+        file: &FileEntry,
+        job: fn(&Staging, &FileEntry) -> io::Result<T>,
+    ) -> Result<T, String> {
+        let (staging, entry) = (self.staging.clone(), file.clone());
+        let done = self.replicas.ports.disk.behind_reads(file.bytes, move || job(&staging, &entry));
+        done.await.map_err(|error| format!("cannot read the copy of {}: {error}", file.name))
     }
 
     /// Hands over the pieces from `offset` on, in order, with one under way from each peer.
     async fn fetch(
         &self,
+        plan: &Plan<'_>,
         file: &FileEntry,
         offset: u64,
         pieces: mpsc::Sender<Bytes>,
     ) -> Result<(), String> {
-        let has_it = |source: &&Source| source.manifest.files.contains(file);
-        let sources: Vec<&Source> = self.sources.iter().filter(has_it).collect();
-        let offsets = (offset..file.bytes).step_by(PIECE_BYTES as usize);
-        let ask = |(turn, offset)| self.piece(sources[turn % sources.len()], file, offset);
-        let asked: Vec<_> = offsets.enumerate().collect();
-        let mut answers = stream::iter(asked).map(ask).buffered(sources.len());
+        let ask = |(turn, offset): (usize, u64)| async move {
+            match plan {
+                Plan::Turns(sources) => {
+                    self.piece(sources[turn % sources.len()], file, offset).await
+                }
+                Plan::Vote(peers, own) => self.vote(*peers, own.clone(), file, offset).await,
+            }
+        };
+        let at_once = if let Plan::Turns(sources) = plan { sources.len() } else { 1 };
+        let asked: Vec<_> =
+            (offset..file.bytes).step_by(PIECE_BYTES as usize).enumerate().collect();
+        let mut answers = stream::iter(asked).map(ask).buffered(at_once);
         while let Some(piece) = answers.try_next().await? {
             if pieces.send(piece).await.is_err() {
                 break;
@@ -95,7 +170,34 @@ impl Transfer<'_> {
         Ok(())
     }
 
+    /// The piece in which each bit is as most of three copies have it.
+    async fn vote(
+        &self,
+        [first, second]: [&Source; 2],
+        own: PathBuf,
+        file: &FileEntry,
+        offset: u64,
+    ) -> Result<Bytes, String> {
+        let (first, second) =
+            futures::try_join!(self.piece(first, file, offset), self.piece(second, file, offset))?;
+        let job = move || {
+            let mut piece = vec![0; first.len()];
+            File::open(own)?.read_exact_at(&mut piece, offset)?;
+            for ((own, first), second) in piece.iter_mut().zip(first).zip(second) {
+                *own = first & second | *own & (first | second);
+            }
+            io::Result::Ok(piece.into())
+        };
+        let voted = self.replicas.ports.disk.behind_reads(PIECE_BYTES, job).await;
+        voted
+            .map_err(|error| format!("no peer sent a sound {}, nor is it here: {error}", file.name))
+    }
+
     async fn piece(&self, source: &Source, file: &FileEntry, offset: u64) -> Result<Bytes, String> {
+        self.ask(source, file, offset).await.inspect_err(|_| source.has_failed.store(true, Relaxed))
+    }
+
+    async fn ask(&self, source: &Source, file: &FileEntry, offset: u64) -> Result<Bytes, String> {
         let (Slot { graph, partition, .. }, peer) = (self.slot, source.server);
         let question = ReadFile { partition: *partition, file: file.clone(), offset };
         let asked = Instant::now();

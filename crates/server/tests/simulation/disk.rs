@@ -13,6 +13,7 @@ use shoal_server::replicas::{Disk, Job};
 use tokio::time::sleep;
 use tonic::async_trait;
 
+use crate::calls::{self, Call, Rule};
 use crate::world::{Process, World};
 
 #[derive(Default)]
@@ -23,6 +24,8 @@ pub struct Drive {
     synced: BTreeMap<OsString, u64>,
     /// Syncs fail, and lose what they were to save.
     pub is_failing: bool,
+    /// Chooses single calls on files that fail.
+    rule: Option<Rule>,
     pub is_slow: bool,
     /// What is left of a disk of 1 GiB, whose reserve is 64 MiB. None is plenty.
     pub free_mib: Option<u64>,
@@ -96,6 +99,15 @@ impl World {
         }
     }
 
+    /// From now on, a server's calls on files fail if `rule` says so.
+    pub fn fail(&self, id: usize, rule: impl Fn(Call, &Path) -> bool + Send + Sync + 'static) {
+        self.machines[id].drive.lock().rule = Some(Arc::new(rule));
+    }
+
+    pub fn stop_failing(&self) {
+        self.machines.iter().for_each(|machine| machine.drive.lock().rule = None);
+    }
+
     pub fn wipe(&self, id: usize) {
         self.kill(id);
         self.note(format_args!("wipe {id}"));
@@ -138,6 +150,10 @@ impl World {
 }
 
 impl Process {
+    fn rule(&self) -> Option<Rule> {
+        self.world.machines[self.id].drive.lock().rule.clone()
+    }
+
     async fn wait_for_disk(&self, most_ms: usize) {
         let is_slow = self.world.machines[self.id].drive.lock().is_slow;
         let time = self.world.millis(0..most_ms * if is_slow { 100 } else { 1 });
@@ -164,7 +180,7 @@ impl Disk for Process {
             std::future::pending::<()>().await;
         }
         self.wait_for_disk(if bytes_per_s.is_some() { 200 } else { 2 }).await;
-        job(&mut |_| {});
+        calls::under(self.rule(), || job(&mut |_| {}));
         self.wait_for_disk(2).await;
     }
 
@@ -181,12 +197,12 @@ impl Disk for Process {
         bytes: Vec<u8>,
     ) -> io::Result<()> {
         self.wait_for_disk(2).await;
-        file.write_all_at(&bytes, offset)?;
+        calls::under(self.rule(), || file.write_all_at(&bytes, offset))?;
         self.wait_for_disk(2).await;
         let length = file.metadata()?.len();
         self.wait_for_disk(8).await;
         let mut drive = self.world.machines[self.id].drive.lock();
-        if drive.is_failing {
+        if drive.is_failing || drive.rule.as_ref().is_some_and(|fails| fails(Call::Sync, path)) {
             file.set_len(drive.synced_of(path).min(length))?;
             file.set_len(length)?;
             return Err(io::ErrorKind::StorageFull.into());

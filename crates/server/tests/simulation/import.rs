@@ -10,6 +10,7 @@ use shoal_protocol::proto::UploadChunk;
 use shoal_types::{Epoch, NodeId, PartitionId};
 use tokio::time::{Instant, sleep};
 
+use crate::calls::Call;
 use crate::checks::TIMEOUT;
 use crate::disk::files_under;
 use crate::model::imported;
@@ -141,6 +142,23 @@ fn only_the_file_that_arrived_damaged_is_sent_again() {
         world.upload(0, &built).await.unwrap();
         world.commit_import().await.unwrap();
     });
+}
+
+#[test]
+fn an_installed_upload_outlives_an_offer_that_cannot_read_it() {
+    for failing in [Call::Open, Call::Read] {
+        simulate(0, 1, schema(1), async |world| {
+            world.begin_import().await;
+            let built = world.build(FIRST);
+            world.upload(0, &built).await.unwrap();
+            world.fail(0, move |call, path| call == failing && path.ends_with("0/manifest"));
+            let replicas = world.started(0).unwrap().replicas;
+            let _ = replicas.accept_offer(built.manifest.clone()).await;
+            world.stop_failing();
+            world.commit_import().await.unwrap();
+            world.heal().await;
+        });
+    }
 }
 
 #[test]

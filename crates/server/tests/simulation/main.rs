@@ -4,13 +4,15 @@
 //! the real ones. Time, the network, `fsync` and the catalog's consensus are made up here, so a run
 //! takes milliseconds and repeats exactly. Raft has a simulation of its own.
 //!
-//! [`races`] scripts the known dangers. [`random`] looks for the unknown ones among faults, and
+//! [`races`] and [`repairs`] script the known dangers, and [`sweep`] fails each call on a file in turn.
+//! [`random`] looks for the unknown dangers among faults, and
 //! [`combinations`] among the options of graphs and writes. `SHOAL_SEEDS=17..18` replays one seed,
 //! and `SHOAL_TRACE=1` prints what happens in it.
 
 #![allow(clippy::unwrap_used)]
 
 mod births;
+mod calls;
 mod catalog;
 mod checks;
 mod combinations;
@@ -21,6 +23,8 @@ mod model;
 mod network;
 mod races;
 mod random;
+mod repairs;
 mod seeds;
 mod sharing;
+mod sweep;
 mod world;

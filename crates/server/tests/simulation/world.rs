@@ -262,8 +262,15 @@ impl Process {
         let me = Receipt { server, incarnation };
         let ports = Ports { me, catalog: self.clone(), peers: self.clone(), disk: self.clone() };
         let data = self.world.machines[self.id].drive.lock().mount();
-        let (replicas, working) =
-            Replicas::open(&data, start_epoch, ports, Arc::default()).await.unwrap();
+        // A real server also waits for a failing disk.
+        let (replicas, working) = loop {
+            match Replicas::open(&data, start_epoch, ports.clone(), Arc::default()).await {
+                Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                    sleep(Duration::from_secs(1)).await
+                }
+                opened => break opened.unwrap(),
+            }
+        };
         let gateway = Arc::new(Gateway::new(replicas.clone()));
         *self.started.lock() = Some(Started { replicas, gateway, start_epoch });
         working.await;

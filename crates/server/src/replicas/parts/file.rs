@@ -5,13 +5,15 @@
 //! record  begun u64, nonce u64, partition u32, length u32, part's checksum u64, checksum u64, part
 //! ```
 //!
-//! Numbers are little-endian, and each `checksum` is the XXH3 of the fields before it. A reader stops
-//! at the first record whose fields are wrong. Parts themselves are checked whenever they are read.
+//! Numbers are little-endian, and each `checksum` is the XXH3 of the fields before it. Parts themselves
+//! are checked whenever they are read. If a record's fields are wrong or cannot be read, its length is
+//! not known. A reader then searches the following bytes for the next record whose checksums are right,
+//! so that damage costs only the parts that it touches.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,13 +22,15 @@ use shoal_replication::durable::sync_parent;
 use shoal_types::PartitionId;
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, Unaligned};
+use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use super::{PartName, SealedPart};
 use crate::replicas::Disk;
 
 const MAGIC: [u8; 4] = *b"SHpl";
 const VERSION: u32 = 1;
+/// The search for a record reads this much at a time, so an unreadable sector hides little else.
+const SEARCH_BYTES: u64 = 4096;
 
 #[derive(FromBytes, IntoBytes, Immutable, Unaligned)]
 #[repr(C)]
@@ -59,10 +63,24 @@ impl<T: FromBytes + IntoBytes + Immutable + Unaligned> Checked<T> {
         Self { checksum: xxh3_64(fields.as_bytes()).into(), fields }
     }
 
-    fn read(file: &File, offset: u64) -> Option<T> {
-        let mut checked = Self::new_zeroed();
-        file.read_exact_at(checked.as_mut_bytes(), offset).ok()?;
+    /// The fields that these bytes hold, if their checksum is right.
+    fn decode(bytes: &[u8]) -> Option<T> {
+        let checked = Self::read_from_bytes(bytes).ok()?;
         (checked.checksum.get() == xxh3_64(checked.fields.as_bytes())).then_some(checked.fields)
+    }
+
+    /// The fields at an offset, or `None` if they are damaged or the file ends before they do.
+    fn read(file: &File, offset: u64) -> io::Result<Option<T>> {
+        Ok(read_at(file, offset, Self::BYTES)?.and_then(|bytes| Self::decode(&bytes)))
+    }
+}
+
+/// The bytes at an offset, or `None` if the file ends before they do.
+fn read_at(file: &File, offset: u64, length: u64) -> io::Result<Option<Vec<u8>>> {
+    let mut bytes = vec![0; length as usize];
+    match file.read_exact_at(&mut bytes, offset) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        read => read.map(|()| Some(bytes)),
     }
 }
 
@@ -70,26 +88,37 @@ impl<T: FromBytes + IntoBytes + Immutable + Unaligned> Checked<T> {
 #[derive(Clone)]
 pub(super) struct Place {
     file: Arc<File>,
+    path: Arc<Path>,
     offset: u64,
     length: u32,
     checksum: u64,
 }
 
 impl Place {
-    pub fn read(&self) -> Option<SealedPart> {
-        let mut bytes = vec![0; self.length as usize];
-        self.file.read_exact_at(&mut bytes, self.offset).ok()?;
-        Some(SealedPart { bytes: Bytes::from(bytes), checksum: self.checksum })
-            .filter(SealedPart::is_intact)
+    /// The part, or `None` if it is damaged. An error says nothing about the part.
+    pub fn read(&self) -> io::Result<Option<SealedPart>> {
+        let bytes = read_at(&self.file, self.offset, self.length.into())?;
+        let seal = |bytes| SealedPart { bytes: Bytes::from(bytes), checksum: self.checksum };
+        Ok(bytes.map(seal).filter(SealedPart::is_intact))
     }
 
-    pub fn is_in(&self, file: &PartFile) -> bool {
-        Arc::ptr_eq(&self.file, &file.file)
+    pub fn is_in(&self, path: &Path) -> bool {
+        *self.path == *path
+    }
+
+    fn end(&self) -> u64 {
+        self.offset + u64::from(self.length)
+    }
+}
+
+impl PartialEq for Place {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.path, self.offset) == (&other.path, other.offset)
     }
 }
 
 pub(super) struct PartFile {
-    pub path: PathBuf,
+    pub path: Arc<Path>,
     pub file: Arc<File>,
     /// The file's length, up to the end of the last whole record.
     pub bytes: u64,
@@ -107,34 +136,75 @@ impl PartFile {
             let _ = std::fs::remove_file(&path);
             return Err(error);
         }
-        Ok(Self { path, file: Arc::new(file), bytes: Checked::<Header>::BYTES, parts: Vec::new() })
+        Ok(Self::new(&path, file))
     }
 
-    /// Opens a file that an earlier process wrote, and gives `found` each record up to the first that
-    /// is incomplete or damaged.
-    pub fn open(path: PathBuf, mut found: impl FnMut(PartName, Place)) -> io::Result<Self> {
-        let file = Arc::new(File::open(&path)?);
-        let length = file.metadata()?.len();
-        let mut this = Self { path, file, bytes: Checked::<Header>::BYTES, parts: Vec::new() };
+    fn new(path: &Path, file: File) -> Self {
+        let (path, file) = (path.into(), Arc::new(file));
+        Self { path, file, bytes: Checked::<Header>::BYTES, parts: Vec::new() }
+    }
+
+    /// Opens a file that an earlier process wrote, and gives `found` each record that is sound.
+    ///
+    /// If some of the file cannot be read, the rest is still given to `found`, and the error is
+    /// returned at the end. The file may then hold other parts too. The error is of the kind
+    /// `Unsupported` if another release wrote the file.
+    pub fn open(path: &Path, mut found: impl FnMut(PartName, Place)) -> io::Result<Self> {
+        let mut this = Self::new(path, File::open(path)?);
+        let (length, mut failure) = (this.file.metadata()?.len(), None);
         match Checked::<Header>::read(&this.file, 0) {
-            Some(header) if header.magic != MAGIC || header.version.get() != VERSION => {
-                return Err(io::Error::other(format!(
-                    "{} is not of format version {VERSION}: run the release that wrote it",
-                    this.path.display()
-                )));
+            Ok(Some(header)) if header.magic != MAGIC || header.version.get() != VERSION => {
+                let path = path.display();
+                let problem = format!(
+                    "{path} is not of format version {VERSION}: run the release that wrote it"
+                );
+                return Err(io::Error::new(io::ErrorKind::Unsupported, problem));
             }
             // Each record has its own checksum, so the records can be used even if the header is
             // damaged.
-            _ => {}
+            Ok(_) => {}
+            Err(error) => failure = Some(error),
         }
-        while let Some(record) = Checked::<Record>::read(&this.file, this.bytes) {
-            if this.bytes + Checked::<Record>::BYTES + u64::from(record.length.get()) > length {
-                break;
+        let mut offset = this.bytes;
+        while offset + Checked::<Record>::BYTES <= length {
+            match this.record_near(offset, length) {
+                Ok(Some((start, record))) => {
+                    let (name, place) = this.admit(start, &record);
+                    offset = place.end();
+                    found(name, place);
+                }
+                result => {
+                    failure = failure.or(result.err());
+                    offset += SEARCH_BYTES;
+                }
             }
-            let (name, place) = this.admit(&record);
-            found(name, place);
         }
-        Ok(this)
+        failure.map_or(Ok(this), Err)
+    }
+
+    /// The first whole record that starts within [`SEARCH_BYTES`] of `offset`, and where it starts.
+    /// `length` is the file's.
+    fn record_near(&self, offset: u64, length: u64) -> io::Result<Option<(u64, Record)>> {
+        let fits = |start, record: &Record| self.place(start, record).end() <= length;
+        if offset == self.bytes
+            && let Some(record) = Checked::<Record>::read(&self.file, offset)?
+            && fits(offset, &record)
+        {
+            return Ok(Some((offset, record)));
+        }
+        let bytes = (SEARCH_BYTES + Checked::<Record>::BYTES - 1).min(length - offset);
+        let Some(bytes) = read_at(&self.file, offset, bytes)? else { return Ok(None) };
+        for (start, bytes) in (offset..).zip(bytes.windows(Checked::<Record>::BYTES as usize)) {
+            // The part is checked too, since a user's row could be made to look like a record that
+            // covers the real ones after it.
+            if let Some(record) = Checked::<Record>::decode(bytes)
+                && fits(start, &record)
+                && self.place(start, &record).read()?.is_some()
+            {
+                return Ok(Some((start, record)));
+            }
+        }
+        Ok(None)
     }
 
     /// Writes and syncs parts. After a failure, nothing more may be appended.
@@ -160,23 +230,33 @@ impl PartFile {
             records.push(record.fields);
         }
         disk.save(&self.path, self.file.clone(), self.bytes, buffer).await?;
-        Ok(records.iter().map(|record| self.admit(record)).collect())
+        Ok(records.iter().map(|record| self.admit(self.bytes, record)).collect())
     }
 
-    pub fn delete(self) {
-        if let Err(error) = std::fs::remove_file(&self.path) {
-            tracing::warn!(path = %self.path.display(), %error, "cannot delete a file of parts");
-        }
-    }
-
-    /// Adds the record at the end of the file to this file's list, and returns its part's name and
-    /// place.
-    fn admit(&mut self, record: &Record) -> (PartName, Place) {
+    /// Adds the record at `start` to the end of this file's list, and returns its part's name and place.
+    fn admit(&mut self, start: u64, record: &Record) -> (PartName, Place) {
         let write = WriteId { begun: Time(record.begun.get()), nonce: record.nonce.get() };
         let name = PartName { write, partition: PartitionId(record.partition.get()) };
-        let (offset, length) = (self.bytes + Checked::<Record>::BYTES, record.length.get());
-        self.bytes = offset + u64::from(length);
-        self.parts.push((name, length.into()));
-        (name, Place { file: self.file.clone(), offset, length, checksum: record.checksum.get() })
+        let place = self.place(start, record);
+        self.bytes = place.end();
+        self.parts.push((name, place.length.into()));
+        (name, place)
+    }
+
+    /// Where the part of the record at `start` is.
+    fn place(&self, start: u64, record: &Record) -> Place {
+        Place {
+            file: self.file.clone(),
+            path: self.path.clone(),
+            offset: start + Checked::<Record>::BYTES,
+            length: record.length.get(),
+            checksum: record.checksum.get(),
+        }
+    }
+}
+
+pub(super) fn delete(path: &Path) {
+    if let Err(error) = std::fs::remove_file(path) {
+        tracing::warn!(path = %path.display(), %error, "cannot delete a file of parts");
     }
 }

@@ -7,13 +7,15 @@
 //!
 //! A part can be read as soon as it is queued, since a replica applies it only once it is
 //! committed, and so durable elsewhere. A slow disk therefore delays receipts, but not epochs. A
-//! part that is torn or damaged counts as absent, and is fetched from a peer.
+//! part that is torn or damaged counts as absent, and is fetched from a peer. One that
+//! cannot be read is fetched too, but is also kept and [tried again](unread).
 
 mod file;
+mod unread;
 
 use std::collections::HashMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -29,6 +31,7 @@ use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::{PartFile, Place};
+use self::unread::Unread;
 use super::folder;
 use super::ports::Disk;
 
@@ -83,7 +86,7 @@ struct Put {
 
 /// A closed file that only a few parts keep from being deleted.
 pub struct SparseFile {
-    path: PathBuf,
+    path: Arc<Path>,
     needed: Vec<PartName>,
 }
 
@@ -95,6 +98,8 @@ pub struct PartStore {
     /// The parts that are waiting to be written. A part enters `index` before it leaves this map.
     queued: Mutex<HashMap<PartName, SealedPart>>,
     closed: Mutex<Vec<PartFile>>,
+    /// A thread that needs both locks takes `index` before this one.
+    unread: Mutex<Unread>,
     room: Arc<Semaphore>,
     /// Bounded by `room`.
     queue: mpsc::UnboundedSender<Put>,
@@ -118,30 +123,48 @@ impl PartStore {
     pub fn open(dir: PathBuf) -> io::Result<(Arc<Self>, Appender)> {
         folder::create(&dir)?;
         let numbers = folder::numbered(&dir)?;
-        let mut index = HashMap::new();
-        let open = |number: &u64| {
-            PartFile::open(dir.join(number.to_string()), |name, place| {
-                // A part may be stored twice. The later copy is used only if it is intact, since a
-                // crash may have come before it was synced.
-                if !index.contains_key(&name) || place.read().is_some() {
-                    index.insert(name, place);
-                }
-            })
-        };
-        let closed = numbers.iter().map(open).collect::<io::Result<_>>()?;
         let (sender, queue) = mpsc::unbounded_channel();
         let store = Arc::new(Self {
             dir,
-            index: Mutex::new(index),
+            index: Mutex::default(),
             queued: Mutex::default(),
-            closed: Mutex::new(closed),
+            closed: Mutex::default(),
+            unread: Mutex::default(),
             room: Arc::new(Semaphore::new(QUEUE_BYTES)),
             queue: sender,
             arrivals: Notify::new(),
             file_bytes: FILE_BYTES.into(),
         });
+        for number in &numbers {
+            let path = store.dir.join(number.to_string());
+            match store.load(&path) {
+                Ok(()) => {}
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+                Err(error) => {
+                    tracing::error!(path = %path.display(), %error, "cannot read a file of parts yet");
+                    store.unread.lock().files.push(path);
+                }
+            }
+        }
         let next_file = numbers.last().map_or(0, |last| last.saturating_add(1));
         Ok((store.clone(), Appender { store, queue, next_file, open: None, is_failing: false }))
+    }
+
+    /// Adds the parts in a file of an earlier process to the index. Only a file that was read to its end
+    /// without an error counts as closed, and so can be found needless.
+    fn load(&self, path: &Path) -> io::Result<()> {
+        let file = PartFile::open(path, |name, place| {
+            // A part may be stored twice. The later copy is used only if it is intact, since a crash
+            // may have come before it was synced.
+            let is_first = !self.index.lock().contains_key(&name);
+            match if is_first { Ok(true) } else { place.read().map(|part| part.is_some()) } {
+                Ok(true) => drop(self.index.lock().insert(name, place)),
+                Ok(false) => {}
+                Err(_) => self.unread.lock().add(name, place),
+            }
+        })?;
+        self.closed.lock().push(file);
+        Ok(())
     }
 
     /// Returns `Ok` only once every one of the parts has been synced.
@@ -169,18 +192,31 @@ impl PartStore {
         is_queued || self.index.lock().contains_key(&name)
     }
 
-    /// Reads a part and checks it. Blocks.
+    /// Reads a part and checks it. `None` means only that it cannot be had from here now. Blocks.
     pub fn get(&self, name: PartName) -> Option<SealedPart> {
         if let Some(part) = self.queued.lock().get(&name) {
             return Some(part.clone());
         }
         let place = self.index.lock().get(&name)?.clone();
-        let part = place.read();
-        if part.is_none() {
-            tracing::warn!(?name, "a stored part is damaged, and will be fetched if it is needed");
-            self.index.lock().remove(&name);
+        let failure = match place.read() {
+            Ok(Some(part)) => return Some(part),
+            read => read.err(),
+        };
+        let mut index = self.index.lock();
+        // The part may have been stored again meanwhile, or its file deleted.
+        if index.get(&name) == Some(&place) {
+            index.remove(&name);
+            if let Some(error) = failure {
+                tracing::warn!(?name, %error, "cannot read a stored part yet");
+                self.unread.lock().add(name, place);
+            } else {
+                tracing::warn!(
+                    ?name,
+                    "a stored part is damaged, and will be fetched if it is needed"
+                );
+            }
         }
-        part
+        None
     }
 
     /// Waits until `test` passes, trying it whenever parts have been added.
@@ -241,12 +277,13 @@ impl PartStore {
         for file in chosen {
             let mut index = self.index.lock();
             for (name, _) in &file.parts {
-                if index.get(name).is_some_and(|place| place.is_in(&file)) {
+                if index.get(name).is_some_and(|place| place.is_in(&file.path)) {
                     index.remove(name);
                 }
             }
+            self.unread.lock().forget_parts_in(&file.path);
             drop(index);
-            file.delete();
+            file::delete(&file.path);
         }
     }
 }
@@ -318,7 +355,7 @@ impl Appender {
                 // Delete an empty file, or a full disk would collect one for each write that it
                 // refuses.
                 if file.parts.is_empty() {
-                    disk.run(|| file.delete()).await;
+                    disk.run(move || file::delete(&file.path)).await;
                 } else {
                     self.store.closed.lock().push(file);
                 }

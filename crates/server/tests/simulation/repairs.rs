@@ -1,0 +1,254 @@
+//! Scripts in which disks are damaged or failing, and every write is still intact somewhere.
+//!
+//! There is one partition on three servers, which are called A, B and C.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use shoal_types::PartitionId;
+use tokio::time::{Instant, sleep};
+
+use crate::calls::Call;
+use crate::disk::files_under;
+use crate::world::{World, schema, simulate};
+
+pub const A: usize = 0;
+pub const B: usize = 1;
+pub const C: usize = 2;
+pub const ONLY: PartitionId = PartitionId(0);
+pub const SECOND: Duration = Duration::from_secs(1);
+
+/// Runs a script on an imported graph, and then demands that every replica has every write.
+fn scenario(servers: usize, script: impl AsyncFn(&Arc<World>)) {
+    for seed in 0..3 {
+        simulate(seed, servers, schema(1), async |world| {
+            world.import(None).await;
+            script(world).await;
+            world.heal().await;
+            world.ids().for_each(|id| world.cut_power(id));
+            world.heal().await;
+        });
+    }
+}
+
+fn is_of_kind(path: &Path, kind: &str) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().split('.').next() == Some(kind))
+}
+
+fn is_part_file(path: &Path) -> bool {
+    path.parent().is_some_and(|dir| dir.ends_with("parts"))
+}
+
+impl World {
+    async fn write_row(&self) {
+        self.write(A, &self.compose(&[(1, 2), (3, 4)], &[5])).await.unwrap();
+    }
+
+    /// Stops C, and makes two writes. The others then have the first only in their checkpoints, and the
+    /// second only as a part.
+    pub async fn write_scarce_copies(&self) {
+        self.ids().filter(|&id| id == C).for_each(|id| self.kill(id));
+        self.set_free_mib(Some(100));
+        self.write_row().await;
+        let is_bare = |id: usize| self.machines[id].drive.lock().part_files().is_empty();
+        self.until("the part is dropped", || self.ids().take(2).all(is_bare)).await;
+        self.set_free_mib(None);
+        sleep(SECOND).await;
+        self.write_row().await;
+    }
+
+    pub fn set_free_mib(&self, free_mib: Option<u64>) {
+        self.machines.iter().for_each(|machine| machine.drive.lock().free_mib = free_mib);
+    }
+
+    fn files(&self, id: usize, kind: &str) -> Vec<PathBuf> {
+        let mut files = files_under(&self.machines[id].drive.lock().data());
+        files.retain(|path| is_of_kind(path, kind));
+        files
+    }
+
+    /// Flips a bit at an offset in a server's one file of this kind.
+    pub fn flip(&self, id: usize, kind: &str, offset: usize) {
+        let [path] = &self.files(id, kind)[..] else { panic!("{id} must have one file of {kind}") };
+        self.flip_in(id, path, offset);
+    }
+
+    fn flip_in(&self, id: usize, path: &Path, offset: usize) {
+        let mut bytes = fs::read(path).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).unwrap();
+        self.machines[id].drive.lock().has_flipped_bits = true;
+    }
+
+    fn restart_all(self: &Arc<Self>) {
+        self.ids().for_each(|id| self.cut_power(id));
+        self.ids().for_each(|id| self.start(id));
+    }
+
+    /// Waits until every replica is up to date, and has only sound files.
+    async fn mended(&self) {
+        let is_sound = |id| self.serving(id, ONLY).is_some_and(|it| it.scrub(&mut |_| ()).is_ok());
+        self.until("every replica is sound", || self.ids().all(is_sound)).await;
+    }
+}
+
+#[test]
+fn parts_that_cannot_be_read_for_a_long_time_are_kept() {
+    for failing in [Call::Open, Call::Stat, Call::Read] {
+        scenario(3, async |world| {
+            world.write_scarce_copies().await;
+            for id in [A, B] {
+                world.fail(id, move |call, path| call == failing && is_part_file(path));
+            }
+            world.restart_all();
+            sleep(100 * SECOND).await;
+            world.stop_failing();
+        });
+    }
+}
+
+#[test]
+fn a_file_of_parts_that_can_never_be_read_stops_nothing_and_goes_once_it_is_needless() {
+    scenario(3, async |world| {
+        world.write_row().await;
+        world.catch_up().await;
+        world.fail(A, |call, path| call == Call::Read && path.ends_with("parts/0"));
+        world.restart_all();
+        world.catch_up().await;
+        world.settle().await;
+    });
+}
+
+#[test]
+fn a_damaged_record_hides_no_later_part() {
+    scenario(3, async |world| {
+        world.kill(C);
+        for _ in 0..5 {
+            world.write_row().await;
+        }
+        for (id, record) in [(A, 0), (B, 2)] {
+            world.cut_power(id);
+            let path = world.machines[id].drive.lock().part_files().remove(0);
+            let bytes = fs::read(&path).unwrap();
+            let length = |at: usize| u32::from_le_bytes(*bytes[at + 20..].first_chunk().unwrap());
+            let start = (0..record).fold(16, |at, _| at + 40 + length(at) as usize);
+            world.flip_in(id, &path, start + 3);
+        }
+    });
+}
+
+#[test]
+fn the_only_checkpoint_of_a_write_is_not_replaced_by_an_older_one() {
+    for kind in ["neighbors", "versions", "manifest"] {
+        scenario(3, async |world| {
+            world.write_scarce_copies().await;
+            for id in [A, B] {
+                world.fail(id, move |call, path| call == Call::Open && is_of_kind(path, kind));
+            }
+            world.restart_all();
+            sleep(100 * SECOND).await;
+            world.stop_failing();
+        });
+    }
+}
+
+#[test]
+fn the_only_checkpoint_of_a_write_is_mended_with_a_file_of_an_older_one() {
+    scenario(3, async |world| {
+        world.write_scarce_copies().await;
+        world.wipe(B);
+        world.flip(A, "rows", 0);
+        world.restart_all();
+        world.mended().await;
+    });
+}
+
+#[test]
+fn a_replica_that_cannot_be_mended_does_not_wait_long_for_a_peers_checkpoint() {
+    scenario(3, async |world| {
+        world.machines[A].drive.lock().free_mib = Some(100);
+        world.write_row().await;
+        world.until("A has saved it", || !world.files(A, "log").is_empty()).await;
+        world.flip(A, "log", 0);
+        world.restart(A).await;
+        let began = Instant::now();
+        world.catch_up().await;
+        assert!(began.elapsed() < 5 * SECOND, "it took {:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn three_replicas_with_different_damaged_files_make_a_whole_one() {
+    for kinds in [["rows", "neighbors", "directory"], ["versions", "log", "manifest"]] {
+        scenario(3, async |world| {
+            world.write_row().await;
+            world.settle().await;
+            world.ids().for_each(|id| world.cut_power(id));
+            world.ids().for_each(|id| world.flip(id, kinds[id], 0));
+            world.restart_all();
+            world.mended().await;
+        });
+    }
+}
+
+#[test]
+fn three_replicas_with_the_same_file_damaged_in_different_places_make_a_whole_one() {
+    scenario(3, async |world| {
+        world.write_scarce_copies().await;
+        world.ids().for_each(|id| world.flip(id, "rows", 8 * id));
+        world.restart_all();
+        world.mended().await;
+    });
+}
+
+#[test]
+fn a_manifest_that_is_damaged_while_in_use_is_written_again_without_a_peer() {
+    scenario(1, async |world| {
+        world.write_row().await;
+        world.settle().await;
+        world.flip(A, "manifest", 9);
+        world.mended().await;
+    });
+}
+
+#[test]
+fn a_copy_that_failed_to_open_does_not_replace_a_replica_that_went_on() {
+    scenario(3, async |world| {
+        world.write_scarce_copies().await;
+        world.heal().await;
+        // A finished copy has a higher number than the folder in use.
+        let manifest = world.files(A, "manifest").remove(0);
+        let copy = manifest.parent().unwrap().with_file_name(u64::MAX.to_string());
+        fs::create_dir(&copy).unwrap();
+        for file in files_under(manifest.parent().unwrap()) {
+            fs::copy(&file, copy.join(file.file_name().unwrap())).unwrap();
+        }
+        world.write_scarce_copies().await;
+        world.wipe(B);
+        world.restart_all();
+    });
+}
+
+#[test]
+fn copies_that_cannot_be_opened_do_not_pile_up() {
+    scenario(1, async |world| {
+        world.write_row().await;
+        let has_failed = Arc::new(AtomicBool::new(false));
+        let noted = has_failed.clone();
+        world.fail(A, move |call, path| {
+            let is_numbered = |dir: &Path| !dir.ends_with("mend") && !dir.ends_with("0");
+            let fails = call == Call::Open
+                && is_of_kind(path, "ids")
+                && path.parent().is_some_and(is_numbered);
+            noted.fetch_or(fails, Ordering::Relaxed);
+            fails
+        });
+        world.started(A).unwrap().replicas.condemn(ONLY, "a passing fault");
+        sleep(60 * SECOND).await;
+        assert!(has_failed.load(Ordering::Relaxed) && world.files(A, "manifest").len() <= 3);
+        world.stop_failing();
+    });
+}

@@ -1,0 +1,195 @@
+"""Real servers whose disks fail or are damaged lose no write, and serve none of a lost history.
+
+`crates/server/tests/simulation/sweep.rs` fails every single call of a replica in turn. The sweep
+here is coarser, but has real processes.
+"""
+
+import mmap
+import os
+import shutil
+import subprocess
+import time
+
+import numpy as np
+import pytest
+
+import shoal
+from cluster import eventually, run
+from hazards import IoErrors, flip_bit, small_disks
+
+NODES = np.arange(1000)
+
+
+def files(cluster, server, kind):
+    return sorted(cluster.data(server).glob(f"graphs/*/replicas/*/[0-9]*/{kind}.*"))
+
+
+def write_rows(cluster, value, ids=NODES):
+    """Sets rows in a write that is sent until it is acknowledged."""
+
+    def attempt():
+        try:
+            return cluster.connect().write(ids=ids, x=np.full((len(ids), 4), value, np.float32))
+        except (shoal.Unavailable, shoal.WriteInDoubt):
+            return None
+
+    return eventually(attempt)
+
+
+def values(cluster, ack, ids=NODES):
+    """The values in these rows, at the epoch of `ack` or later."""
+    graph = cluster.connect(cache_bytes=0, min_epoch=ack.epoch)
+    return set(np.unique(graph.features(ids).x).tolist())
+
+
+def restart_with(cluster, errors, faults):
+    """Restarts all servers. Each fault is a server, a call and a pattern, and lasts a second."""
+    cluster.kill(*cluster.all)
+    before = {server: len(errors.failed(server)) for server, *_ in faults}
+    for fault in faults:
+        errors.fail(*fault)
+    cluster.start(*cluster.all)
+    eventually(lambda: all(len(errors.failed(it)) > count for it, count in before.items()))
+    time.sleep(1)
+    errors.clear()
+    eventually(cluster.is_healthy)
+
+
+@pytest.mark.parametrize("victims", [[0], [0, 1, 2]], ids=["one", "all"])
+def test_any_kind_of_call_may_fail_while_replicas_are_opened_and_mended(servers, victims):
+    cluster = servers(3)
+    errors = IoErrors(cluster)
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+    for node, call in enumerate(IoErrors.CALLS):
+        cluster.kill(2)
+        ack = write_rows(cluster, 7, [node])
+        cluster.kill(0, 1)
+        for server in victims:
+            for path in files(cluster, server, ["ids", "directory", "starts"][server]):
+                flip_bit(path)
+        restart_with(cluster, errors, [(it, call, "*/graphs/*/*") for it in victims])
+        assert values(cluster, ack, NODES[: node + 1]) == {7}, call
+        eventually(lambda: all(len(files(cluster, it, "ids")) == 1 for it in cluster.all))
+
+
+def test_parts_that_could_not_be_read_at_a_start_are_not_lost(servers):
+    cluster = servers(3)
+    errors = IoErrors(cluster)
+    cluster.up().load(1000, 5000, 4, "--partitions", 1).kill(2)
+    ack = write_rows(cluster, 7)
+    restart_with(cluster, errors, [(server, "read", "*/parts/*") for server in [0, 1]])
+    assert values(cluster, ack) == {7}
+
+
+@pytest.mark.isolated
+def test_checkpoints_that_could_not_be_read_are_not_replaced_by_an_older_one(servers):
+    cluster = servers(3)
+    errors = IoErrors(cluster)
+    small_disks(cluster, 160)
+    cluster.up().load(1000, 5000, 4, "--partitions", 1).kill(2)
+    ack = write_rows(cluster, 8)
+    # Under twice its reserve of 40 MiB, a server deletes the parts that it has in a checkpoint.
+    for disk in map(cluster.data, cluster.all):
+        run("fallocate", "--length", shutil.disk_usage(disk).free - (70 << 20), disk / "other")
+    eventually(lambda: not any(any(cluster.data(it).glob("graphs/*/parts/*")) for it in [0, 1]))
+    restart_with(cluster, errors, [(server, "open", "*/neighbors.*") for server in [0, 1]])
+    assert values(cluster, ack) == {8}
+
+
+@pytest.mark.parametrize("call", ["stat", "link"])
+def test_a_second_failure_during_a_repair_spares_the_only_copy(servers, call):
+    cluster = servers(1)
+    errors = IoErrors(cluster)
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+    ack = write_rows(cluster, 7)
+    cluster.kill(0)
+    errors.fail(0, "open", "*/replicas/*/rows.*", once=True)
+    errors.fail(0, call, "*/replicas/*/[a-z][a-z][a-z][a-z]/rows.*", once=True)
+    cluster.up()
+    assert len(errors.failed(0)) == 2
+    assert values(cluster, ack) == {7}
+
+
+@pytest.mark.isolated
+def test_the_scrub_finds_and_mends_damage_that_the_page_cache_hides(servers):
+    cluster = servers(3)
+    image, disk = cluster.folder / "image", cluster.data(0)
+    disk.mkdir()
+    mount = f"truncate -s 400M {image} && mkfs.ext4 -q {image} && mount -o loop {image} {disk}"
+    if subprocess.run(mount, shell=True).returncode != 0:
+        pytest.skip("needs e2fsprogs and a loop device")
+    cluster.cleanup.callback(run, "umount", "--lazy", disk)
+    cluster.up().load(5000, 5000, 64, "--partitions", 1)
+    (damaged,) = files(cluster, 0, "rows")
+    sound = damaged.read_bytes()
+    with image.open("r+b") as file, mmap.mmap(file.fileno(), 0) as sectors:
+        sectors[sectors.find(sound[8192:12288]) + 100] ^= 1
+
+    eventually(lambda: not damaged.exists())
+    with files(cluster, 0, "rows")[0].open("rb") as mended:
+        os.posix_fadvise(mended.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        assert mended.read() == sound
+
+
+def restore(cluster):
+    eventually(lambda: cluster.command("restore", "--yes").returncode == 0)
+
+
+def checkpoint(cluster, value, servers):
+    """Sets every row, and waits until these servers have saved it. It needs a short retention."""
+    ack = write_rows(cluster, value)
+    cluster.connect().write(src=[1], dst=[2])
+    homes = [home for it in servers for home in cluster.data(it).glob("graphs/*/replicas/*")]
+    eventually(lambda: all(any(home.glob("*/versions.*")) for home in homes))
+    # The manifest follows the file that it names.
+    time.sleep(1)
+    return ack
+
+
+@pytest.mark.parametrize("lasts", [False, True], ids=["once", "until a restart"])
+def test_a_replica_of_a_lost_history_is_not_served_after_its_manifest_failed(servers, lasts):
+    cluster = servers(5, "--retention", "1s")
+    errors, others = IoErrors(cluster), range(4)
+    cluster.up().load().kill(*cluster.all)
+    for server in others:
+        shutil.copytree(cluster.data(server), cluster.folder / f"backup-{server}")
+    lost = checkpoint(cluster.up(), 111, [4])
+    cluster.kill(*cluster.all)
+    cluster.wipe(*others)
+    for server in others:
+        (cluster.folder / f"backup-{server}").rename(cluster.data(server))
+    cluster.start(*others)
+    restore(cluster)
+    ack = write_rows(cluster, 222)
+    while ack.epoch <= lost.epoch + 1:
+        ack = cluster.connect().write(src=[1], dst=[2])
+
+    record = next(cluster.data(4).glob("graphs/*/lineage"))
+    lost_lineage = record.read_bytes()
+    errors.fail(4, "open", "*/replicas/*/[0-9]*/manifest", once=not lasts)
+    cluster.start(4)
+    eventually(lambda: errors.failed(4))
+    if lasts:
+        eventually(lambda: record.read_bytes() != lost_lineage)
+        cluster.kill(4)
+        errors.clear()
+        cluster.start(4)
+    eventually(cluster.is_healthy)
+    assert all(values(cluster, ack) == {222} for _ in range(60))
+
+
+def test_a_damaged_record_of_the_lineage_sets_no_replica_aside(servers):
+    cluster = servers(3, "--retention", "1s")
+    cluster.up().load(1000, 5000, 4, "--partitions", 1).kill(*cluster.all)
+    for server in cluster.all:
+        backup = shutil.copytree(cluster.data(server), cluster.folder / "backup")
+        cluster.wipe(server)
+        backup.rename(cluster.data(server))
+    cluster.start(*cluster.all)
+    restore(cluster)
+    ack = checkpoint(cluster, 7, cluster.all)
+    cluster.kill(*cluster.all)
+    for server in cluster.all:
+        flip_bit(next(cluster.data(server).glob("graphs/*/lineage")))
+    assert values(cluster.up(), ack) == {7}
+    assert not any(cluster.folder.glob("data-*/graphs/*/replicas/*/*.lost-*"))
