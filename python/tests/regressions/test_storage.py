@@ -167,6 +167,9 @@ def test_a_replica_of_a_lost_history_is_not_served_after_its_manifest_failed(ser
     record = next(cluster.data(4).glob("graphs/*/lineage"))
     lost_lineage = record.read_bytes()
     errors.fail(4, "open", "*/replicas/*/[0-9]*/manifest", once=not lasts)
+    if lasts:
+        # No copy of a peer's replica can be put in place before the restart either.
+        errors.fail(4, "rename", "*/replicas/*/[1-9][0-9][0-9][0-9]*")
     cluster.start(4)
     eventually(lambda: errors.failed(4))
     if lasts:

@@ -83,7 +83,7 @@ fn sweep(everyone: &[Victims], script: impl AsyncFn(&Arc<World>) + Sync) {
         for number in 0..calls {
             let (case, faults) = ((victims, number, outage), Default::default());
             if catch_unwind(AssertUnwindSafe(|| play(case, &faults, &script))).is_err() {
-                let first = faults[A].lock().first.take().map(|(call, _)| call);
+                let first = faults[A].lock().first.clone().map(|(call, _)| call);
                 failures.lock().push(format!("{case:?}: {first:?}"));
             }
             assert!(faults.iter().any(|it| it.lock().first.is_some()), "{case:?} was not met");

@@ -1,0 +1,20 @@
+# A failed read deleted acknowledged writes
+
+**Status:** fixed
+
+**How it showed.** Two servers held a write as a part. At their start one read of the file of parts failed on each, and ten seconds later the file was deleted.
+If the read of the part itself failed, the partition waited until a restart.
+
+**Cause.** A failed read was taken for the end of the file, or for a damaged part. A file that seemed to hold no needed part was then swept.
+
+**Fix.** Reads in `replicas/parts/file.rs` have three outcomes. A file counts as closed, and so can be swept, only once it has been read to its end without an
+error. Files and parts that could not be read are listed in `parts/unread.rs` and tried again every second, while the server works on and fetches from its
+peers. A file that stays unreadable is deleted once the catalog's log has been cut past the epoch at which this process started.
+
+**Test.** `crates/server/tests/simulation/repairs.rs::parts_that_cannot_be_read_for_a_long_time_are_kept`,
+`python/tests/regressions/test_storage.py::test_parts_that_could_not_be_read_at_a_start_are_not_lost`, and the sweep in
+`crates/server/tests/simulation/sweep.rs`, which fails each call on a file in turn. Without the fix the replicas never get the write.
+
+**Cost.** An unreadable file of parts keeps its disk space for up to twenty minutes longer.
+
+**Review.** Not yet reviewed.

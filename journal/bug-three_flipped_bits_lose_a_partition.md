@@ -1,0 +1,19 @@
+# Three flipped bits in different files lost a partition
+
+**Status:** fixed
+
+**How it showed.** Every file was intact on two servers, but no replica opened, and the partition never served again.
+
+**Cause.** Only an open replica lent files, and a copy took them only from peers whose whole checkpoint was usable.
+
+**Fix.** A replica that is being repaired lends its files too, and a file is fetched from any peer whose manifest lists it. Each file is checked as it arrives,
+and fetched from each peer alone if it is wrong. If all three have the same file damaged, each bit is taken from the two that agree (`replicas/transfer.rs`). No
+message has changed. Replicas that have saved different epochs have different files, so a partition still stays down, with its files kept, if each replica has a
+damaged file that no other has.
+
+**Test.** `crates/server/tests/simulation/repairs.rs::three_replicas_with_different_damaged_files_make_a_whole_one` and
+`::three_replicas_with_the_same_file_damaged_in_different_places_make_a_whole_one`. Without the fix no replica opens.
+
+**Cost.** A fetched file is read once more to check it. A repair that falls back on a peer's checkpoint checks the server's own files twice.
+
+**Review.** Not yet reviewed.
