@@ -262,9 +262,9 @@ fn a_full_disk_fails_a_compaction_and_nothing_else() {
         |prefix: &str| Vec::from_iter(checkpointed.iter().filter(|it| it.starts_with(prefix)));
     let checkpoint = [made("log.3.")[0], made("versions.3.")[0], "manifest.new"].map(String::from);
     let is_rewrite = |name: &&String| name.starts_with("versions.3.") && !checkpoint.contains(name);
-    for name in checkpoint.iter().chain([rewritten.iter().find(is_rewrite).unwrap()]).cloned() {
+    for name in checkpoint.iter().chain([rewritten.iter().find(is_rewrite).unwrap()]) {
         let mut pair = before_checkpoint();
-        std::os::unix::fs::symlink("/dev/full", pair.dir.path().join(&name)).unwrap();
+        std::os::unix::fs::symlink("/dev/full", pair.dir.path().join(name)).unwrap();
         match pair.replica.compact_fully(&mut |_| ()) {
             Err(StoreError::Io { source, .. }) => {
                 assert_eq!(source.kind(), std::io::ErrorKind::StorageFull)
@@ -273,7 +273,7 @@ fn a_full_disk_fails_a_compaction_and_nothing_else() {
         }
         assert_eq!(
             pair.replica.checkpointed(),
-            Epoch(if checkpoint.contains(&name) { 2 } else { 3 })
+            Epoch(if checkpoint.contains(name) { 2 } else { 3 })
         );
         let _ = fs::remove_file(pair.dir.path().join("manifest.new"));
         assert_eq!(
