@@ -215,6 +215,23 @@ pub enum Command {
     },
     /// Changes nothing. Gives [`Outcome::Bookmarks`]. From format version 9.
     ListBookmarks,
+    /// Makes sure that a writer's call is never committed. It is refused if the key has been committed.
+    /// From format version 10.
+    Withdraw {
+        /// As [`Commit::key`].
+        key: Digest,
+        /// The random number that the writer gave the call.
+        call: u64,
+    },
+    /// Lets a write commit although another call with its key has been withdrawn. From format version 10.
+    Admit {
+        /// As [`Commit::key`].
+        key: Digest,
+        /// The random number that the writer gave the call, or zero.
+        call: u64,
+        /// As [`Commit::write`].
+        write: WriteId,
+    },
 }
 
 impl Command {

@@ -32,6 +32,7 @@ mod retention;
 mod spread;
 mod state;
 mod states;
+mod withdrawals;
 
 pub use births::Births;
 pub use bookmarks::BookmarkMove;

@@ -51,4 +51,8 @@ pub enum Refusal {
     /// The command makes no sense, or no longer does.
     #[error("{0}")]
     Invalid(String),
+    /// A call with this key has been withdrawn, and this attempt is not admitted as another call's. From
+    /// format version 10.
+    #[error("nothing was written: the writer has withdrawn a call with this key")]
+    Withdrawn,
 }

@@ -2,11 +2,12 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use shoal_protocol::limits::{GATEWAY_HEADER, MAX_MESSAGE_BYTES};
-use shoal_protocol::{Error, ServerId, proto};
+use shoal_protocol::proto::graph_client::GraphClient;
+use shoal_protocol::{Channel, Error, ServerId, proto};
 use shoal_types::{Epoch, Position, Time, Timed};
 
 use crate::control::Plan;
@@ -16,6 +17,9 @@ use crate::progress::Failed;
 use crate::snapshot::checked_name;
 use crate::write_router::Trip;
 use crate::{Call, Client, Mark};
+
+/// The longest that a refusal is held back while its call is withdrawn.
+const WITHDRAWAL: Duration = Duration::from_secs(2);
 
 thread_local! {
     /// If this thread writes again before this moment, it spends most of its time waiting for
@@ -100,7 +104,7 @@ impl Client {
     }
 
     /// Writes and moves a bookmark atomically. If the bookmark does not hold what is expected, the
-    /// error is [`Error::InvalidArgument`], or [`Error::WriteInDoubt`] if a silent server has the write too.
+    /// error is [`Error::InvalidArgument`].
     pub fn write_and_move(
         &self,
         write: &Write,
@@ -148,15 +152,28 @@ impl Client {
         self.owner(&ends, &call).err().filter(|error| matches!(error, Error::UnknownNode { .. }))
     }
 
+    /// Whether the catalog has promised that no copy of this call was or will be committed.
+    fn withdraw(&self, key: &str, call: u64, deadline: Deadline) -> bool {
+        let request = proto::WithdrawRequest { key: key.to_owned(), call };
+        let withdraw =
+            async |mut graph: GraphClient<Channel>, request| graph.withdraw(request).await;
+        self.cluster.ask(deadline.within(WITHDRAWAL), request, withdraw).is_ok()
+    }
+
     fn send(
         &self,
         write: &Write,
         bookmark: Option<proto::BookmarkMove>,
         call: &Call,
     ) -> Result<Ack, Error> {
-        let key = write.key.map_or_else(made_up_key, |key| checked_name("a key", key))?;
+        let random = random()?;
+        let key = write
+            .key
+            .map_or_else(|| Ok(format!("{random:032x}")), |key| checked_name("a key", key))?;
+        let number = random as u64 | 1;
         let request = proto::WriteRequest {
             key: key.clone(),
+            call: number,
             src: write.src.to_vec(),
             dst: write.dst.to_vec(),
             ids: write.ids.to_vec(),
@@ -197,13 +214,14 @@ impl Client {
             .map_err(|Failed { error, in_doubt }| match error {
                 Error::WriteInDoubt { .. } | Error::Interrupted => error,
                 // Every server refuses an invalid write that has no condition. After the other refusals
-                // below, an attempt through another server that got no answer may yet be committed.
+                // below, an attempt through another server that got no answer may yet be committed, unless
+                // it can be withdrawn.
                 Error::InvalidArgument(_) if !is_conditional => error,
                 Error::Unavailable { .. }
                 | Error::UnknownNode { .. }
                 | Error::InvalidArgument(_)
                 | Error::Unauthorized(_)
-                    if in_doubt =>
+                    if in_doubt && !self.withdraw(&key, number, deadline) =>
                 {
                     let cause = format!("one attempt got no answer, and another failed: {error}");
                     Error::WriteInDoubt { key, cause }
@@ -232,12 +250,11 @@ impl Client {
     }
 }
 
-/// A random key from the operating system. A generator in memory would give the same keys on both
+/// A random number from the operating system. A generator in memory would give the same numbers on both
 /// sides of a fork.
-fn made_up_key() -> Result<String, Error> {
+fn random() -> Result<u128, Error> {
     let mut bytes = [0; 16];
-    getrandom::fill(&mut bytes).map_err(|error| {
-        Error::unavailable(format!("no key could be generated ({error}): give the write one"))
-    })?;
-    Ok(format!("{:032x}", u128::from_le_bytes(bytes)))
+    getrandom::fill(&mut bytes)
+        .map_err(|error| Error::unavailable(format!("no random number could be drawn: {error}")))?;
+    Ok(u128::from_le_bytes(bytes))
 }

@@ -53,6 +53,8 @@ pub const UNCONFIRMED_MAPS: u8 = 10;
 /// From this version on, the catalog knows which graphs were imported from exports of others, and
 /// refuses a swap or a drop that would lose writes or that was meant for other graphs.
 pub const GUARDED_SWAPS: u8 = 10;
+/// From this version on, a writer can withdraw a call that a silent server may still hold.
+pub const WITHDRAWALS: u8 = 10;
 
 /// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
 /// claims to support those versions instead of its own.

@@ -5,13 +5,14 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from threading import Timer
 
 import grpc
 import numpy as np
 import pytest
 
 import shoal
-from cluster import PATIENCE
+from cluster import PATIENCE, eventually, run
 from hazards import Links
 from servers import command
 
@@ -209,3 +210,38 @@ def test_a_write_in_doubt_is_applied_once_when_the_majority_returns(servers):
         graph.write(**write, timeout=3)
     cluster.resume(*paused)
     assert graph.write(**write).epoch == graph.write(**write).epoch == 2
+
+
+def deafen(port):
+    """Drops what this process sends to a port, so that its server does not hear a call end."""
+    rule = f"meta skgid {os.getgid()} tcp dport {port} drop"
+    chain = f"chain out {{ type filter hook output priority 0; {rule}; }}"
+    run("nft", "-f", "-", input=f"table ip deaf {{\n{chain}\n}}\n")
+
+
+@pytest.mark.isolated
+def test_a_refused_write_is_not_committed_later_by_a_server_that_was_cut_off(servers):
+    cluster = servers(3)
+    links = Links(cluster)
+    graph = cluster.up().load().connect()
+    # One of these is the server to which a new client sends its first write.
+    for away in cluster.all:
+        writer, name = cluster.connect(), f"input {away}"
+        write = {"bookmark": (name, "1", "2"), "key": name}
+        links.cut([away], cluster.all)
+        # Once the server has missed the catalog for three seconds, it holds the write back.
+        time.sleep(3.5)
+        deafening = Timer(0.3, deafen, [cluster.ports[away]])
+        deafening.start()
+        with pytest.raises(shoal.InvalidArgument, match="bookmark"):
+            writer.write(**write)
+        deafening.join()
+        graph.write(bookmark=(name, "", "1"))
+        links.heal()
+        eventually(cluster.is_healthy)
+        time.sleep(1)
+        run("nft", "delete", "table", "ip", "deaf")
+        assert graph.bookmark(name) == b"1"
+        # The writer may use the key again.
+        writer.write(**write)
+        assert graph.bookmark(name) == b"2"

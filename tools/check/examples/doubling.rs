@@ -304,7 +304,7 @@ fn main() -> Result<()> {
             });
             acks.extend(last?);
             let renewed = renewed.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-            service.run("swap default next")?;
+            service.run("swap default next --force")?;
             service.measure("written without hints", "next", &acks)?;
             service.measure("renewed under load", "default", &renewed)?;
         }

@@ -4,10 +4,13 @@
 use shoal_protocol::version::SETTLED_RACES;
 use shoal_types::{Epoch, Owners, Schema, Settlement, Time, is_alive};
 
-use super::Catalog;
+use super::{Catalog, invalid};
 use crate::keys::Remembered;
 use crate::races::{Arbiter, Ruling};
-use crate::{Ack, Births, Commit, EpochRecord, Listing, Refusal, Unsettled, WriteRecord};
+use crate::{
+    Ack, Births, Commit, Digest, EpochRecord, Listing, Outcome, Refusal, Unsettled, Verdict,
+    WriteRecord,
+};
 
 impl Catalog {
     /// Commits one write. `listing` names its nodes that may or may not exist by now, because another
@@ -30,6 +33,7 @@ impl Catalog {
         if commit.write.begun < self.state.fence {
             return Err(Refusal::Fenced);
         }
+        self.withdrawals.check(commit.key, commit.write)?;
         self.register.check(&births, &schema)?;
         let Some(ruling) = self.rule(commit, &births, listing, &nodes, &schema, record) else {
             self.arbiter.iter_mut().for_each(|it| it.refuse(commit.write));
@@ -63,6 +67,14 @@ impl Catalog {
             self.advance_clock(times.latest, record);
         }
         Ok(ack)
+    }
+
+    pub(super) fn withdraw(&mut self, key: Digest, call: u64) -> Verdict {
+        // A key that was committed is either recalled or refused, whatever contents it is asked with.
+        if self.recall(key, key) != Ok(None) {
+            return invalid("a write with this key has been committed");
+        }
+        self.withdrawals.withdraw(key, call, self.state.now).map(|()| Outcome::Done)
     }
 
     /// The part of the catalog that decides which of a write's listed nodes exist. There is none before

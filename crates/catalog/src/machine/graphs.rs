@@ -140,7 +140,9 @@ impl Catalogs {
             rest = postcard::to_extend(&arbiters, rest).expect("an arbiter is plain data");
         }
         if let Some(renewals) = &self.renewals {
-            rest = postcard::to_extend(renewals, rest).expect("renewals are plain data");
+            let withdrawals = Vec::from_iter(self.graphs.values().map(|graph| &graph.withdrawals));
+            rest =
+                postcard::to_extend(&(renewals, withdrawals), rest).expect("these are plain data");
         }
         [rest.into()].into_iter().chain(keys).collect()
     }
@@ -150,11 +152,16 @@ impl Catalogs {
         let (rest, keys) = parts.split_first()?;
         let (mut all, arbiters) = postcard::take_from_bytes::<Self>(rest).ok()?;
         if !arbiters.is_empty() {
-            let (arbiters, renewals) =
+            let (arbiters, rest) =
                 postcard::take_from_bytes::<Vec<Option<Arbiter>>>(arbiters).ok()?;
             all.graphs.values_mut().zip(arbiters).for_each(|(graph, it)| graph.arbiter = it);
-            if !renewals.is_empty() {
-                all.renewals = Some(postcard::from_bytes(renewals).ok()?);
+            if !rest.is_empty() {
+                let (renewals, withdrawals): (_, Vec<_>) = postcard::from_bytes(rest).ok()?;
+                all.renewals = Some(renewals);
+                all.graphs
+                    .values_mut()
+                    .zip(withdrawals)
+                    .for_each(|(graph, it)| graph.withdrawals = it);
             }
         }
         let mut keys = keys.iter().cloned();

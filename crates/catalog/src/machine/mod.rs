@@ -27,6 +27,7 @@ use crate::bookmarks::Bookmarks;
 use crate::keys::{Keys, Remembered};
 use crate::races::Arbiter;
 use crate::retention::{Ages, Checkpoints};
+use crate::withdrawals::Withdrawals;
 use crate::{
     Ack, Command, Digest, Entry, EpochRecord, Layout, Listing, Outcome, Receipt, Refusal, State,
     Verdict,
@@ -57,6 +58,9 @@ pub struct Catalog {
     /// such field, so it is saved after the others, and only if there is one.
     #[serde(skip)]
     arbiter: Option<Arbiter>,
+    /// A snapshot has these at its end, and only from format version 10 on.
+    #[serde(skip)]
+    withdrawals: Withdrawals,
 }
 
 impl Catalog {
@@ -139,6 +143,11 @@ impl Catalog {
             Command::Recall { key, contents } => {
                 Ok(self.recall(*key, *contents)?.map_or(Outcome::Done, Outcome::Committed))
             }
+            Command::Withdraw { key, call } => self.withdraw(*key, *call),
+            Command::Admit { key, call, write } => self
+                .withdrawals
+                .admit(*key, *call, *write, self.state.fence)
+                .map(|()| Outcome::Done),
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
             // This entry's writes are committed later, so they are in neither the epoch nor the bookmarks.
             Command::ListBookmarks => {

@@ -125,3 +125,21 @@ fn a_partition_that_does_not_exist_is_refused() {
     let commit = rig.stored(&[5], &[0, 1, 2, 3, 4]);
     assert_eq!(rig.commit(&commit), Err(Refusal::NotDurable(vec![5])));
 }
+
+#[test]
+fn a_withdrawn_call_never_commits_and_a_later_call_with_its_key_does() {
+    let mut rig = Rig::imported(3, 3);
+    let late = rig.stored(&[0], &[0, 1]);
+    let (key, mut attempt) = (late.key, || Commit { key: late.key, ..rig.stored(&[0], &[0, 1]) });
+    let (second, third) = (attempt(), attempt());
+    let admit = |call, commit: &Commit| Command::Admit { key, call, write: commit.write };
+
+    rig.must(Command::Withdraw { key, call: 1 });
+    assert_eq!(rig.send(admit(1, &late)), Err(Refusal::Withdrawn));
+    rig.must(admit(2, &second));
+    rig.must(admit(3, &third));
+    rig.must(Command::Withdraw { key, call: 2 });
+    assert_eq!([&late, &second].map(|it| rig.commit(it)), [const { Err(Refusal::Withdrawn) }; 2]);
+    rig.commit(&third).unwrap();
+    assert!(rig.send(Command::Withdraw { key, call: 3 }).is_err(), "it is too late");
+}

@@ -181,3 +181,12 @@ fn a_write_that_a_copy_lacks_stops_a_swap_in_either_direction_and_after_a_snapsh
     cluster.send(Order::Drop { name: "b".into(), nonce: 104 }).unwrap();
     assert_eq!(cluster.names(), [("a", 2)]);
 }
+
+#[test]
+fn a_snapshot_carries_the_withdrawn_calls() {
+    let mut cluster = Cluster::holding(&["a", "b"]);
+    let key = Rig::imported(3, 3).stored(&[0], &[0, 1]).key;
+    cluster.command(2, Command::Withdraw { key, call: 1 }).unwrap();
+    cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
+    assert_eq!([1, 2].map(|graph| cluster.write(graph)), [Ok(Epoch(2)), Err(Refusal::Withdrawn)]);
+}

@@ -79,12 +79,12 @@ fn a_pin_that_may_yet_be_made_is_in_doubt() {
 }
 
 #[test]
-fn a_refused_write_waits_for_a_slow_gateway_but_not_for_a_silent_one() {
+fn a_refused_write_is_refused_for_certain_although_a_gateway_is_slow_or_silent() {
     // A silent connection breaks by itself after six seconds. The limit is below that, with room for an election.
     const LIMIT: Duration = Duration::from_secs(5);
     let mut service = Service::start(3);
     let write = shoal_client::Write { src: &[1], dst: &[2], ..Default::default() };
-    // A pause of `slow` for the whole write, or for a while. Gives the wait if the write was refused for certain.
+    // A pause of `slow` for the whole write, or for a while. Gives the wait.
     let mut write_during_pause = |slow, pause: Option<Duration>| {
         service.wait_until_healthy();
         let client = service.client();
@@ -99,15 +99,12 @@ fn a_refused_write_waits_for_a_slow_gateway_but_not_for_a_silent_one() {
         });
         service.cluster.resume(slow);
         assert!(took < LIMIT, "{outcome:?} after {took:?}");
-        match outcome {
-            Err(Error::UnknownNode { .. }) => Some(took),
-            Err(Error::WriteInDoubt { .. }) if took >= WAIT_FOR_CERTAINTY => None,
-            _ => panic!("{outcome:?} after {took:?}"),
-        }
+        assert!(matches!(outcome, Err(Error::UnknownNode { .. })), "{outcome:?} after {took:?}");
+        took
     };
     // A new client's first write always goes to the same server, and to a second after 0.7 s.
-    let gateway = (0..3).find(|&slow| write_during_pause(slow, None).is_none()).unwrap();
+    let gateway = (0..3).max_by_key(|&slow| write_during_pause(slow, None)).unwrap();
     let pause = Duration::from_millis(1200);
-    let mut waits = (0..5).filter_map(|_| write_during_pause(gateway, Some(pause)));
+    let mut waits = (0..5).map(|_| write_during_pause(gateway, Some(pause)));
     assert!(waits.any(|took| took > Duration::from_millis(700)), "no late refusal was heard");
 }

@@ -46,7 +46,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_catalog::{Ack, Births, Commit, Outcome, Refusal, State, WriteId};
+use shoal_catalog::{Ack, Births, Command, Commit, Outcome, Refusal, State, WriteId};
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::version::SETTLED_RACES;
@@ -254,9 +254,14 @@ impl Gateway {
         name: request::Name,
         deadline: Instant,
     ) -> Result<Option<Ack>, Error> {
+        let mut key_was_withdrawn = false;
         loop {
             let state = self.ports().state();
             let write = self.name(&state);
+            if key_was_withdrawn {
+                let admit = Command::Admit { key: name.key_digest(), call: name.call, write };
+                self.ports().catalog.propose(admit, deadline).await?;
+            }
             let receipts =
                 store::store(&self.stores, &self.full, &state, graph, write, split, deadline)
                     .await?;
@@ -301,6 +306,11 @@ impl Gateway {
                     return Err(Error::InvalidArgument(refusal.to_string()));
                 }
                 Refusal::NodesChanged => return Ok(None),
+                // The call that was withdrawn may be another one, so ask to have a new attempt admitted.
+                Refusal::Withdrawn => {
+                    key_was_withdrawn = true;
+                    Vec::new()
+                }
                 Refusal::Fenced => Vec::new(),
                 Refusal::NotDurable(weak) => weak.iter().copied().map(PartitionId).collect(),
                 _ => return Err(Error::unavailable(refusal.to_string())),

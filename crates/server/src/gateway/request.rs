@@ -18,6 +18,7 @@ use super::times::Times;
 /// A write that is well formed.
 pub(crate) struct Write {
     key: String,
+    call: u64,
     bookmark: Option<BookmarkMove>,
     /// The edges' `src`, then their `dst`, then the ids of the rows.
     ids: Vec<NodeId>,
@@ -44,6 +45,8 @@ pub(crate) struct Write {
 /// writer gave it, and by the digest of its contents.
 pub(crate) struct Name {
     pub key: String,
+    /// The number by which the writer may withdraw this call, or zero.
+    pub call: u64,
     pub contents: Digest,
     pub bookmark: Option<BookmarkMove>,
     pub times: Option<WriteTimes>,
@@ -75,6 +78,7 @@ impl Write {
             keep_rows: keeps_rows,
             ids_have_names,
             sequence,
+            call,
             ..
         } = request;
         let bookmark = bookmark.map(check_bookmark).transpose()?;
@@ -114,6 +118,7 @@ impl Write {
         let row_order = RowOrder::new(&ids, src.len(), &times.rows, sequence)?;
         Ok(Self {
             key,
+            call,
             bookmark,
             ids,
             edges: src.len(),
@@ -195,6 +200,7 @@ impl Write {
     pub fn name(&self) -> Name {
         Name {
             key: self.key.clone(),
+            call: self.call,
             contents: *self.contents.get_or_init(|| self.digest()),
             bookmark: self.bookmark.clone(),
             times: self.times.summary(),

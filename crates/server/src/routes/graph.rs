@@ -3,16 +3,17 @@
 
 use std::time::Duration;
 
-use shoal_catalog::{Command, Outcome, Refusal, State};
+use shoal_catalog::{Command, Digest, Outcome, Refusal, State};
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::{DEFAULT_GRAPH, GATEWAY_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
     DescribeReply, DescribeRequest, ListBookmarksReply, ListBookmarksRequest, MoveClockReply,
     MoveClockRequest, PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply,
-    ResolveRequest, UnpinReply, UnpinRequest, WriteReply, WriteRequest,
+    ResolveRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest, WriteReply,
+    WriteRequest,
 };
-use shoal_protocol::version::LISTED_BOOKMARKS;
+use shoal_protocol::version::{LISTED_BOOKMARKS, WITHDRAWALS};
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Repeats};
 use tokio::time::{Instant, timeout};
@@ -41,6 +42,22 @@ impl Graph for Server {
             reply.metadata_mut().insert(GATEWAY_HEADER, gateway.0.into());
         }
         Ok(reply)
+    }
+
+    async fn withdraw(
+        &self,
+        request: Request<WithdrawRequest>,
+    ) -> Result<Response<WithdrawReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        let WithdrawRequest { key, call } = request.into_inner();
+        if call == 0 || !self.mirror.state().layout.uses(WITHDRAWALS) {
+            let problem =
+                format!("a withdrawal needs a call's number, and format version {WITHDRAWALS}");
+            return Err(Error::InvalidArgument(problem).into());
+        }
+        let command = Command::Withdraw { key: Digest::of(checked(key)?.as_bytes()), call };
+        self.proposer.for_graph(graph).propose(command, deadline).await.map_err(Error::from)?;
+        Ok(Response::new(WithdrawReply {}))
     }
 
     async fn read_bookmark(

@@ -21,6 +21,7 @@ fn needed(path: &str) -> Option<Right> {
         "/status.json" => Right::Read,
         "/metrics" | "/shoal.v1.Graph/Resolve" | "/shoal.v1.Admin/Status" => Right::Read,
         "/shoal.v1.Graph/Write" | "/shoal.v1.Graph/Pin" | "/shoal.v1.Graph/Unpin" => Right::Write,
+        "/shoal.v1.Graph/Withdraw" => Right::Write,
         "/shoal.v1.Graph/Describe" => Right::Read,
         "/shoal.v1.Graph/ReadBookmark" | "/shoal.v1.Graph/ListBookmarks" => Right::Write,
         "/shoal.v1.Admin/Change" | "/shoal.v1.Graph/MoveClock" => Right::Admin,
