@@ -43,15 +43,17 @@ def leader_and_others(cluster):
     return leader, [server for server in cluster.all if server != leader]
 
 
+def cut_off(links, cluster, server):
+    """Cuts a server's links, and waits until the streams that it had opened have run dry."""
+    links.cut([server], cluster.all)
+    time.sleep(3.5)
+
+
 def freeze(cluster, *servers):
     """Pauses servers, and waits until all their threads have stopped."""
     cluster.pause(*servers)
     for server in servers:
         os.waitid(os.P_PID, cluster.processes[server].pid, os.WSTOPPED | os.WNOWAIT)
-
-
-def degree(graph, node):
-    return graph.snapshot().degree([node])[0]
 
 
 @pytest.mark.isolated
@@ -63,10 +65,10 @@ def test_a_write_by_name_through_a_server_that_missed_a_swap_is_in_the_new_graph
     leader, (away, _) = leader_and_others(two_graphs(cluster))
     write = grpc_writer(cluster.addresses[away])
     write(key="before the swap", src=[1], dst=[2])
-    old, new = cluster.connect(), cluster.connect(graph="next")
-    before = degree(old, 1), degree(new, 1)
+    new = cluster.connect(graph="next")
+    before = new.degree([1])[0]
 
-    links.cut([away], cluster.all)
+    cut_off(links, cluster, away)
     assert (
         command("swap", "--cluster", cluster.addresses[leader], "default", "next").returncode == 0
     )
@@ -74,8 +76,9 @@ def test_a_write_by_name_through_a_server_that_missed_a_swap_is_in_the_new_graph
         writing = pool.submit(write, key="after the swap", src=[1], dst=[2])
         time.sleep(0.5)
         links.heal()
-        writing.result()
-    assert (degree(old, 1), degree(new, 1)) == (before[0], before[1] + 1)
+        ack = writing.result()
+    assert ack.history == new.history
+    assert new.snapshot(ack.epoch).degree([1])[0] == before + 1
 
 
 @pytest.mark.isolated
@@ -83,7 +86,7 @@ def test_a_client_does_not_take_the_word_of_a_server_that_missed_a_swap(servers)
     cluster = servers(3)
     links = Links(cluster)
     leader, (away, other) = leader_and_others(two_graphs(cluster))
-    links.cut([away], cluster.all)
+    cut_off(links, cluster, away)
     assert (
         command("swap", "--cluster", cluster.addresses[leader], "default", "next").returncode == 0
     )
@@ -228,9 +231,7 @@ def test_a_refused_write_is_not_committed_later_by_a_server_that_was_cut_off(ser
     for away in cluster.all:
         writer, name = cluster.connect(), f"input {away}"
         write = {"bookmark": (name, "1", "2"), "key": name}
-        links.cut([away], cluster.all)
-        # Once the server has missed the catalog for three seconds, it holds the write back.
-        time.sleep(3.5)
+        cut_off(links, cluster, away)
         deafening = Timer(0.3, deafen, [cluster.ports[away]])
         deafening.start()
         with pytest.raises(shoal.InvalidArgument, match="bookmark"):
