@@ -28,7 +28,8 @@ pub enum Refusal {
     #[error("this key was already used for a write with other contents; use a new key")]
     KeyReused,
     /// The write's bookmark, which records how far its writer has read its input, does not have the
-    /// expected value or would be one too many.
+    /// expected value or would be one too many. A listing of bookmarks gets this if its entry has too
+    /// many others, and may be sent again.
     #[error("{0}")]
     Bookmark(String),
     /// The write's times do not fit the graph's clock.

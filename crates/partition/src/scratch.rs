@@ -5,9 +5,9 @@
 //! synced. Instead, each checkpoint has a checksum that also covers its format's version, and a step
 //! whose checkpoint does not match is run again.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -21,6 +21,8 @@ const VERSION: u64 = 2;
 const MAX_TWINS: usize = 256;
 /// The subfolder for files that are of no use to a later run.
 const PASSING: &str = "passing";
+/// The folder's mode. It holds the user's ids and features, so no other user may enter it.
+const PRIVATE: u32 = 0o700;
 
 /// A locked folder. It is deleted on drop, unless it is to be kept.
 pub(crate) struct Scratch {
@@ -39,7 +41,11 @@ impl Scratch {
     fn try_open(parent: &Path, key: Option<u64>) -> io::Result<Self> {
         fs::create_dir_all(parent)?;
         let Some(key) = key else {
-            let dir = tempfile::Builder::new().prefix("shoal-import-").tempdir_in(parent)?.keep();
+            let dir = tempfile::Builder::new()
+                .prefix("shoal-import-")
+                .permissions(Permissions::from_mode(PRIVATE))
+                .tempdir_in(parent)?
+                .keep();
             return Self::claim(dir)?.ok_or_else(|| io::Error::other("a new folder is in use"));
         };
         for twin in 0..MAX_TWINS {
@@ -55,7 +61,7 @@ impl Scratch {
     /// Takes a folder for this import. Returns `None` if it belongs to another user or to a running
     /// import.
     fn claim(dir: PathBuf) -> io::Result<Option<Self>> {
-        DirBuilder::new().mode(0o700).recursive(true).create(&dir)?;
+        DirBuilder::new().mode(PRIVATE).recursive(true).create(&dir)?;
         let Ok(lock) = File::open(&dir) else { return Ok(None) };
         if lock.try_lock().is_err() {
             return Ok(None);
@@ -68,6 +74,8 @@ impl Scratch {
         {
             return Ok(None);
         }
+        // A folder that was there already keeps its mode otherwise.
+        lock.set_permissions(Permissions::from_mode(PRIVATE))?;
         let passing = dir.join(PASSING);
         if passing.exists() {
             fs::remove_dir_all(&passing)?;
@@ -124,5 +132,23 @@ impl Drop for Scratch {
         // Files left in a temporary folder are not worth failing a finished import for.
         let _ =
             fs::remove_dir_all(if self.keep { self.dir.join(PASSING) } else { self.dir.clone() });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_other_user_can_enter_the_folder() -> io::Result<()> {
+        let parent = tempfile::tempdir()?;
+        let left_open = parent.path().join(format!("shoal-import-{:016x}-0", 2));
+        fs::create_dir(&left_open)?;
+        fs::set_permissions(&left_open, Permissions::from_mode(0o755))?;
+        for key in [None, Some(1), Some(2)] {
+            let scratch = Scratch::try_open(parent.path(), key)?;
+            assert_eq!(scratch.dir.metadata()?.mode() & 0o777, 0o700, "{key:?}");
+        }
+        Ok(())
     }
 }

@@ -94,7 +94,6 @@ impl Dialer {
         let reads =
             reads.with_safe_default_protocol_versions().map_err(|cause| unusable(&cause))?;
         let mut reads = reads.with_root_certificates(roots).with_no_client_auth();
-        reads.enable_secret_extraction = true;
         // Disable session resumption, because a forked child could find the lock of its store held
         // for ever.
         reads.resumption = Resumption::disabled();

@@ -12,6 +12,7 @@ pub mod handles;
 pub mod hedging;
 pub mod history;
 pub mod limits;
+mod local_socket;
 mod map;
 mod names;
 pub mod reads;

@@ -16,9 +16,12 @@ use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
 use crate::frames::{Malformed, take_array};
 use crate::history::{Claim, HistoryId};
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
+pub use crate::local_socket::LocalSocket;
 use crate::urgency::{Pace, Urgency, if_sent};
 use crate::{ClusterMap, ServerId, handles};
 
+/// The longest head of a request. It is enough for one that names every partition.
+pub const MAX_HEAD_BYTES: usize = 256 << 10;
 /// The longest body of a request. It has room for all of a batch's nodes, even if each has a position
 /// in the client's array and a *wide* handle, which is one that does not fit in 32 bits.
 pub const MAX_REQUEST_BYTES: usize = 16 * MAX_BATCH_NODES;
@@ -63,7 +66,8 @@ pub struct Read {
     pub per_node: PerNode,
     /// The type that rows are to be converted to. Without one they are sent as they are stored.
     pub dtype: Option<Dtype>,
-    /// A partition and a number of nodes. A piece of no nodes asks only whether the epoch is held.
+    /// A partition and a number of nodes. A piece of no nodes asks only whether the epoch is held. No
+    /// partition may be named twice.
     pub pieces: Vec<(PartitionId, u32)>,
     /// For the client's cache: the answer for each of these partitions begins with the
     /// [`Reply::Changes`] since the given epoch.
@@ -250,24 +254,6 @@ pub struct Report {
     /// last field, so that an older release can ignore it.
     #[serde(deserialize_with = "if_sent")]
     pub host_pace: Option<Pace>,
-}
-
-/// A server's abstract Unix socket. Only a client on the same host can connect to it, and that
-/// client must send the same greeting as over TCP.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LocalSocket {
-    /// Drawn at random each time that the server starts.
-    pub number: u64,
-    /// The user that the server runs as. A client refuses a socket of this name that another user
-    /// owns.
-    pub user: u32,
-}
-
-impl LocalSocket {
-    /// The socket's name.
-    pub fn name(self) -> String {
-        format!("shoal-reads-{:016x}", self.number)
-    }
 }
 
 /// Appends the nodes of a partition whose rows changed, or nothing at all if they are not known.

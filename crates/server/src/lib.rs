@@ -13,7 +13,7 @@
 //! | Raft, the mirror, and what the leader does by itself | `catalog` |
 //! | how a server with an empty folder is kept from founding a second cluster | `claims` |
 //! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
-//! | who is let in | [`keys`], `routes`, `caller` |
+//! | who is let in | [`keys`], `listener`, `caller`, `rooms`, `routes` |
 //! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring` |
 //! | the data folder, the settings, the cores and the heap | `folder`, `ballast`, `disk_space`, `config`, `priority`, `allocator` |
 
@@ -40,6 +40,7 @@ mod priority;
 pub mod reads;
 pub mod replicas;
 mod restore;
+mod rooms;
 mod routes;
 mod server;
 mod serving;

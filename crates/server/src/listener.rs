@@ -1,33 +1,31 @@
 //! A server's one port.
 //!
 //! The first byte of a connection tells a *reader*, which is a client that reads batches, from everyone
-//! else. A reader is passed to the read threads, which also make its TLS handshake. The rest speak
-//! HTTP, which carries gRPC and the pages for monitoring. A server that is configured for TLS still
-//! answers without it, but only to say whether it is healthy, to serve the status page's static files,
-//! or to say why it refuses.
+//! else. The rest speak HTTP, which carries gRPC and the pages for monitoring. A server that is
+//! configured for TLS still answers without it, but only to say whether it is healthy, to send a browser
+//! to HTTPS, or to say why it refuses.
+//!
+//! Until a connection has shown a token it is a *stranger*. One thread, the *door*, does all the work
+//! for strangers, including their TLS handshakes. So however much they send, they take no time from the
+//! threads that run Raft, writes or reads.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::net::sockopt::set_tcp_user_timeout;
-use shoal_protocol::UNDELIVERED;
+use shoal_graph::Memory;
 use shoal_protocol::frames::MAGIC;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{sleep, timeout_at};
-use tokio_rustls::TlsAcceptor;
+use tokio::runtime::{Builder, Handle};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::caller::{Caller, Probation};
+use crate::caller::Callers;
 use crate::keys::Keys;
-use crate::reads::max_descriptors;
+use crate::rooms::{Kind, Place, Room};
 use crate::server::Server;
 use crate::serving::Serving;
 
-/// How many connections may be waiting to be authorized, and for how long. Any more wait in the
-/// listen backlog.
-const MAX_ON_PROBATION: usize = 4_096;
-const PROBATION: Duration = Duration::from_secs(10);
 /// The first byte of a reader's connection and of a TLS handshake. No HTTP method that is served
 /// here begins with either.
 const READER: u8 = MAGIC[0];
@@ -49,39 +47,35 @@ pub(crate) async fn bind(address: &str) -> io::Result<TcpSocket> {
 
 /// Answers connections for ever.
 pub(crate) async fn serve(listener: TcpListener, server: Arc<Server>, keys: Keys) {
-    let (http, mut connections) = mpsc::channel::<io::Result<Caller>>(MAX_ON_PROBATION);
-    let answering = tonic::transport::Server::builder()
-        .accept_http1(true)
-        .initial_stream_window_size(8 << 20)
-        .initial_connection_window_size(32 << 20)
-        .max_concurrent_streams(4_096)
-        // A caller that gives up resets its HTTP/2 stream. A server that was paused finds many such
-        // resets at once, and must not take them for an attack.
-        .http2_max_pending_accept_reset_streams(Some(4_096))
-        .http2_keepalive_interval(Some(Duration::from_secs(30)))
-        .add_routes(crate::routes::of(&server, keys.clone()))
-        .serve_with_incoming(futures::stream::poll_fn(move |context| {
-            connections.poll_recv(context)
-        }));
-    tokio::select! {
-        ended = answering => tracing::error!(?ended, "cannot answer any more"),
-        () = accept(listener, server, keys, http) => {}
-    }
+    let answer = async {
+        let (memory_bytes, address) = (Memory::now().total_bytes, listener.local_addr()?);
+        let routes = crate::routes::of(&server, keys.clone(), address);
+        let callers = Arc::new(Callers::new(routes, keys, memory_bytes));
+        let strangers = Room::new(Kind::Strangers, memory_bytes);
+        let accepting = accept(listener.into_std()?, strangers, server, callers);
+        AbortOnDropHandle::new(start_door()?.spawn(accepting)).await?
+    };
+    let ended: io::Result<()> = answer.await;
+    tracing::error!(?ended, "cannot answer any more");
+}
+
+/// Starts the thread for strangers. It lasts as long as the process, since connections keep the timers
+/// that they got there.
+fn start_door() -> io::Result<Handle> {
+    let door: &_ = Box::leak(Box::new(Builder::new_current_thread().enable_all().build()?));
+    let run = || door.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name("shoal-door".into()).spawn(run)?;
+    Ok(door.handle().clone())
 }
 
 async fn accept(
-    listener: TcpListener,
+    listener: std::net::TcpListener,
+    strangers: Arc<Room>,
     server: Arc<Server>,
-    keys: Keys,
-    http: mpsc::Sender<io::Result<Caller>>,
-) {
-    let places = Arc::new(Semaphore::new(MAX_ON_PROBATION));
-    while let Ok(_place) = places.clone().acquire_owned().await {
-        // Unauthorized connections may have a quarter of the file descriptors, and readers a half.
-        // The rest are for files.
-        while (MAX_ON_PROBATION - places.available_permits()) as u64 > max_descriptors() / 4 {
-            sleep(Duration::from_millis(1)).await;
-        }
+    callers: Arc<Callers>,
+) -> io::Result<()> {
+    let listener = TcpListener::from_std(listener)?;
+    loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
             Err(error) => {
@@ -90,45 +84,31 @@ async fn accept(
                 continue;
             }
         };
-        let probation = Probation { ends: Box::pin(sleep(PROBATION)), _place };
-        let (server, keys, http) = (server.clone(), keys.clone(), http.clone());
+        let (place, server, callers) = (strangers.enter(), server.clone(), callers.clone());
         tokio::spawn(async move {
-            let ends = probation.ends.deadline();
-            match timeout_at(ends, sort(stream, &server, &keys, probation)).await {
-                Ok(Ok(Some(caller))) => drop(http.send(Ok(caller)).await),
-                Ok(Ok(None)) => {}
-                Ok(Err(error)) => tracing::debug!(%error, "dropped a connection"),
-                Err(_) => tracing::debug!("dropped a connection that sent no request"),
+            if let Err(error) = sort(stream, place, &server, callers).await {
+                tracing::debug!(%error, "dropped a connection");
             }
         });
+        // While there are too many strangers, further ones wait in the listen backlog.
+        strangers.make_space().await;
     }
 }
 
-/// Passes a connection that reads batches to the read threads. Any other connection is returned.
+/// Passes a stranger to the code for its protocol.
 async fn sort(
     stream: TcpStream,
+    place: Place,
     server: &Server,
-    keys: &Keys,
-    probation: Probation,
-) -> io::Result<Option<Caller>> {
+    callers: Arc<Callers>,
+) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut first = [0];
-    stream.peek(&mut first).await?;
+    place.on_probation(stream.peek(&mut first)).await??;
     if first[0] == READER {
         let not_started = || io::Error::other("this server has not started yet");
         let reads = server.serving.get().map(Serving::reads).ok_or_else(not_started)?;
-        return reads.serve(stream.into_std()?).await.map(|()| None);
+        return reads.admit(stream.into_std()?.into(), false, place).await;
     }
-    limit_silence(&stream)?;
-    if first[0] != TLS_HANDSHAKE {
-        return Ok(Some(Caller::new(stream, false, probation)));
-    }
-    let tls = keys.tls().ok_or_else(|| io::Error::other("TLS, but this server has no keys"))?;
-    Ok(Some(Caller::new(TlsAcceptor::from(tls).accept(stream).await?, true, probation)))
-}
-
-/// Sets the timeouts of an HTTP connection. Readers get none, since they may leave a long answer
-/// unread while they work on another.
-fn limit_silence(stream: &TcpStream) -> io::Result<()> {
-    Ok(set_tcp_user_timeout(stream, UNDELIVERED.as_millis() as u32)?)
+    callers.admit(stream.into_std()?, first[0] == TLS_HANDSHAKE, place).await
 }

@@ -72,7 +72,6 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
     let reads = Reads::start(Arc::new(OneGraph(holdings)), Default::default(), 1 << 30).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    futures::executor::block_on(reads.serve(listener.accept().unwrap().0)).unwrap();
     let (graph, epoch, patience) = (GraphId(0), Epoch(1), Duration::ZERO);
     let read = Read {
         claim: Default::default(),
@@ -90,6 +89,8 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
     let (mut bytes, mut inbox) = (frames::greeting(None), Inbox::new(0));
     frames::put(&mut bytes, &Request::Read(read), |_| ());
     stream.write_all(&bytes).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(reads.serve(listener.accept().unwrap().0)).unwrap();
     loop {
         inbox.fill(&mut stream).unwrap();
         if let Some((Reply::Done(report), _)) = inbox.take().unwrap() {

@@ -22,6 +22,11 @@ use crate::races::Arbiter;
 use crate::renewals::Renewals;
 use crate::{Command, Entry, Outcome, Refusal, States, Verdict};
 
+/// The most listings of bookmarks that one entry answers. Every member makes each answer, of up to some
+/// megabytes, whenever it applies the entry. Answers are no part of the state, so members of releases
+/// that have no such limit still agree with the others.
+const MAX_LISTINGS: usize = 4;
+
 /// One request to a cluster's catalogs. Like a [`Command`], it is safe to repeat.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
@@ -179,9 +184,15 @@ impl Catalogs {
 
         let mut verdicts = vec![Err(Refusal::NoGraph); orders.len()];
         let mut by_graph = BTreeMap::<GraphId, (Vec<usize>, Vec<Command>)>::new();
-        let mut naming = Vec::new();
+        let (mut naming, mut listings) = (Vec::new(), 0);
         for (at, order) in orders.into_iter().enumerate() {
+            let is_listing = matches!(order.command(), Some(Command::ListBookmarks));
+            listings += usize::from(is_listing);
             match order {
+                _ if is_listing && listings > MAX_LISTINGS => {
+                    let problem = "too many callers are listing bookmarks; try again";
+                    verdicts[at] = Err(Refusal::Bookmark(problem.into()));
+                }
                 Order::Command(_, command) if is_for_cluster(&command) => {
                     verdicts[at] = self.change_cluster(&command);
                 }

@@ -190,3 +190,16 @@ fn a_snapshot_carries_the_withdrawn_calls() {
     cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
     assert_eq!([1, 2].map(|graph| cluster.write(graph)), [Ok(Epoch(2)), Err(Refusal::Withdrawn)]);
 }
+
+#[test]
+fn an_entry_answers_only_a_few_listings_of_bookmarks() {
+    let mut cluster = Cluster::holding(&["a", "b"]);
+    let list =
+        |at: u64| Order::Command(Some(GraphId(1 + at % 2)), Box::new(Command::ListBookmarks));
+    let (elapsed, commands) = (Duration::ZERO, (0..2_000).map(list).collect());
+    let verdicts =
+        cluster.catalogs.apply(Entry { elapsed, retention: RETENTION, leader: 1, commands });
+    let (answered, refused) = verdicts.split_at(4);
+    assert!(answered.iter().all(|it| matches!(it, Ok(Outcome::Bookmarks(..)))));
+    assert!(refused.iter().all(|it| matches!(it, Err(Refusal::Bookmark(_)))));
+}

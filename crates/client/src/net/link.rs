@@ -10,6 +10,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use nix::sys::socket::{getsockopt, sockopt};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use shoal_protocol::Dialer;
@@ -62,16 +63,26 @@ impl Link {
         Ok(link)
     }
 
-    /// Connects to a server on this host.
-    pub fn open_local(local_socket: LocalSocket, dialer: &Dialer) -> io::Result<Self> {
+    /// Connects to a server if it is on this host, and says which process it is. Once the server has
+    /// ended, any process can take its socket's name, so later connections must name that `process`.
+    pub fn open_local(
+        local_socket: LocalSocket,
+        process: Option<i32>,
+        dialer: &Dialer,
+    ) -> io::Result<(Self, i32)> {
+        if process.is_none() && !local_socket.is_on_this_host()? {
+            return Err(ErrorKind::NotFound.into());
+        }
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
         socket.set_nonblocking(true)?;
         socket.set_send_buffer_size(LOCAL_SEND_BUFFER_BYTES)?;
         socket.connect(&SockAddr::unix(format!("\0{}", local_socket.name()))?)?;
-        if rustix::net::sockopt::socket_peercred(&socket)?.uid.as_raw() != local_socket.user {
+        // A process in another container has the number 0, which rustix cannot represent.
+        let peer = getsockopt(&socket, sockopt::PeerCredentials)?;
+        if peer.uid() != local_socket.user || process.is_some_and(|it| it != peer.pid()) {
             return Err(ErrorKind::PermissionDenied.into());
         }
-        Ok(Self::over(socket, true, dialer))
+        Ok((Self::over(socket, true, dialer), peer.pid()))
     }
 
     fn over(socket: Socket, local: bool, dialer: &Dialer) -> Self {
@@ -204,6 +215,10 @@ impl Read for Unsignalled {
 impl Write for Unsignalled {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         Ok(rustix::net::send(&self.0, bytes, SendFlags::NOSIGNAL)?)
+    }
+
+    fn write_vectored(&mut self, bytes: &[IoSlice]) -> io::Result<usize> {
+        Ok(rustix::net::sendmsg(&self.0, bytes, &mut Default::default(), SendFlags::NOSIGNAL)?)
     }
 
     fn flush(&mut self) -> io::Result<()> {

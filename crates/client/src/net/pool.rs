@@ -5,8 +5,8 @@
 //! however many batches are in flight: a call that finds them all in use waits, while its round sends
 //! others.
 //!
-//! Every reply ends with a *report*, which names the server's Unix socket. If that opens, the server is
-//! on this host, and all its later connections go there.
+//! Every reply ends with a *report*, which names the server's Unix socket. If that name shows that the
+//! server is on this host, all its later connections go there.
 
 use std::io::{self, ErrorKind};
 use std::sync::{Condvar, Mutex, PoisonError};
@@ -51,8 +51,8 @@ struct State {
 struct Server {
     idle: Vec<Link>,
     leased: usize,
-    /// The Unix socket that the server last named, and whether it opened.
-    local_socket: Option<(LocalSocket, bool)>,
+    /// The Unix socket that the server last named, and the server's process if it opened.
+    local_socket: Option<(LocalSocket, Option<i32>)>,
 }
 
 /// The right to one connection to a server. Dropping it closes the connection.
@@ -139,18 +139,23 @@ impl Connections {
         let Some(local_socket) = local_socket else { return Location::Remote };
         let known = lock(&self.state).servers.get(&server).and_then(|entry| entry.local_socket);
         let opens = match known {
-            Some((known, opens)) if known == local_socket => opens,
+            Some((known, process)) if known == local_socket => process.is_some(),
             _ => {
-                let link = match Link::open_local(local_socket, dialer) {
-                    Ok(link) => Some(link),
-                    Err(error) if is_elsewhere(&error) => None,
+                let (link, process) = match Link::open_local(local_socket, None, dialer) {
+                    Ok((mut link, process)) => {
+                        // Until it has sent its greeting, the link takes one of the server's few places
+                        // for strangers. A failure shows again when the link is used.
+                        link.flush().ok();
+                        (Some(link), Some(process))
+                    }
+                    Err(error) if is_elsewhere(&error) => (None, None),
                     // This process may be short of files just now. The next report tries again.
                     Err(_) => return Location::Unknown,
                 };
                 let (mut state, opens) = (lock(&self.state), link.is_some());
                 let State { servers, idle, .. } = &mut *state;
                 let entry = servers.entry(server).or_default();
-                entry.local_socket = Some((local_socket, opens));
+                entry.local_socket = Some((local_socket, process));
                 if let Some(link) = link {
                     *idle = *idle + 1 - entry.idle.len();
                     entry.idle = vec![link];
@@ -164,8 +169,8 @@ impl Connections {
     fn open(&self, server: ServerId, map: &ClusterMap, dialer: &Dialer) -> io::Result<Link> {
         let local_socket =
             lock(&self.state).servers.get(&server).and_then(|entry| entry.local_socket);
-        if let Some((local_socket, true)) = local_socket {
-            if let Ok(link) = Link::open_local(local_socket, dialer) {
+        if let Some((local_socket, Some(process))) = local_socket {
+            if let Ok((link, _)) = Link::open_local(local_socket, Some(process), dialer) {
                 return Ok(link);
             }
             // The server may have restarted. If so, its next report will name another socket.
@@ -221,7 +226,7 @@ impl Drop for Lease<'_> {
         let has_room = state.idle < self.connections.max_idle;
         let entry = state.servers.entry(self.server).or_default();
         entry.leased -= 1;
-        let is_local = entry.local_socket.is_some_and(|(_, opens)| opens);
+        let is_local = entry.local_socket.is_some_and(|(_, process)| process.is_some());
         let wanted = |link: &mut Link| {
             self.keep
                 && has_room

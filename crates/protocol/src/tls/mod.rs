@@ -1,91 +1,69 @@
-//! TLS 1.3 for the read protocol, at both ends.
+//! TLS 1.3 for the read protocol, at both ends. Rustls does all of it, and this module only moves
+//! bytes between rustls and a socket.
 //!
-//! Every byte of every batch passes through here, so it must cost little more than the cipher does.
-//! Rustls makes the handshake and derives all keys. It then hands over the traffic keys, as it would
-//! to the kernel's TLS, and [`records`] passes each record through a [`cipher`] between the
-//! caller's buffer and the socket's. Rustls's own record layer would copy each byte twice more.
-//!
-//! A client first sends [`TLS_PREAMBLE`] in the clear. That lets a server pass the connection to its
-//! read threads before the handshake, so a crowd of new trainers cannot delay its writes.
+//! A client first sends [`TLS_PREAMBLE`] in the clear, by which a server tells it from an HTTP client.
 
-mod cipher;
-mod records;
 #[cfg(test)]
 mod tests;
 
-use std::cell::RefCell;
 use std::io::{self, ErrorKind, Read, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
-use rustls::client::UnbufferedClientConnection;
-use rustls::server::UnbufferedServerConnection;
-use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
-use rustls::{ClientConfig, ServerConfig};
+use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 
-use self::records::{KeySchedule, MAX_RECORD_BYTES, Records, plaintext_room, record_bytes};
 use crate::access::SERVER_NAME;
-use crate::frames::TLS_PREAMBLE;
+use crate::frames::{Malformed, TLS_PREAMBLE};
 
 /// The most plaintext that one write takes. It is more than a chunk of rows.
 const WRITE_BYTES: usize = 128 << 10;
 /// The receive buffer starts at the first size, and grows to the second while reads keep filling it.
-const RECEIVE_BYTES: (usize, usize) = (2 << 10, 8 * MAX_RECORD_BYTES);
-
-thread_local! {
-    /// Records are encrypted into one buffer for each thread, which therefore stays in its cache.
-    static SEALED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
-}
+const RECEIVE_BYTES: (usize, usize) = (2 << 10, 128 << 10);
+/// A peer may send this much in a row that holds no data, which is more than a handshake and the
+/// largest record. Without a limit, it could keep one read from ever returning.
+const MAX_BYTES_WITHOUT_DATA: usize = 48 << 10;
 
 /// An encrypted stream over a socket, which may be blocking or not. The first reads and writes make
 /// the handshake.
 pub struct TlsStream<S> {
     socket: S,
-    state: State,
-    /// Encrypted bytes that the socket has not taken yet.
-    unsent: Vec<u8>,
-    /// `received[undecrypted]` has come from the socket and has not been decrypted.
+    tls: Connection,
+    /// What has yet to be sent of the preamble.
+    preamble: &'static [u8],
+    /// `received[undecrypted]` has come from the socket and has not been given to rustls.
     received: Vec<u8>,
     undecrypted: Range<usize>,
-    /// `plaintext[unread]` is the rest of a record that did not fit the caller's buffer.
-    plaintext: Vec<u8>,
-    unread: Range<usize>,
-}
-
-enum State {
-    Connecting(Box<UnbufferedClientConnection>),
-    Accepting(Box<UnbufferedServerConnection>),
-    Open(Box<Records>),
-    Failed,
-}
-
-/// What the handshake needs next.
-enum Need {
-    AnotherStep,
-    Input,
-    Nothing,
+    /// How many decrypted bytes rustls holds.
+    unread_bytes: usize,
+    bytes_without_data: usize,
 }
 
 impl<S: Read + Write> TlsStream<S> {
     /// The client's end.
     pub(crate) fn connect(socket: S, config: Arc<ClientConfig>) -> io::Result<Self> {
         let name = SERVER_NAME.try_into().expect("the name is a valid one");
-        let handshake = UnbufferedClientConnection::new(config, name).map_err(io::Error::other)?;
-        let mut stream = Self::new(socket, State::Connecting(Box::new(handshake)));
-        stream.unsent.extend(TLS_PREAMBLE);
-        stream.step()?;
-        Ok(stream)
+        let tls = ClientConnection::new(config, name).map_err(io::Error::other)?;
+        Ok(Self::new(socket, tls.into(), &TLS_PREAMBLE))
     }
 
-    /// The server's end, once it has read the preamble. `config` must allow secret extraction.
+    /// The server's end, once it has read the preamble.
     pub fn accept(socket: S, config: Arc<ServerConfig>) -> io::Result<Self> {
-        let handshake = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
-        Ok(Self::new(socket, State::Accepting(Box::new(handshake))))
+        let tls = ServerConnection::new(config).map_err(io::Error::other)?;
+        Ok(Self::new(socket, tls.into(), &[]))
     }
 
-    fn new(socket: S, state: State) -> Self {
-        let (unsent, received, plaintext) = Default::default();
-        Self { socket, state, unsent, received, undecrypted: 0..0, plaintext, unread: 0..0 }
+    fn new(socket: S, mut tls: Connection, preamble: &'static [u8]) -> Self {
+        tls.set_buffer_limit(Some(WRITE_BYTES));
+        let (received, undecrypted) = (Vec::new(), 0..0);
+        Self {
+            socket,
+            tls,
+            preamble,
+            received,
+            undecrypted,
+            unread_bytes: 0,
+            bytes_without_data: 0,
+        }
     }
 
     /// The socket underneath.
@@ -93,31 +71,34 @@ impl<S: Read + Write> TlsStream<S> {
         &self.socket
     }
 
-    /// Whether a read can return bytes that have already been taken from the socket. `poll` would not
-    /// report those.
+    /// The socket underneath. Reading or writing it breaks the stream.
+    pub fn socket_mut(&mut self) -> &mut S {
+        &mut self.socket
+    }
+
+    /// Whether a read has bytes to work on that have already been taken from the socket. `poll` would
+    /// not report those.
     pub fn has_more(&self) -> bool {
-        let is_open = matches!(self.state, State::Open(_));
-        !self.unread.is_empty()
-            || (is_open && record_bytes(&self.received[self.undecrypted.clone()]) != Ok(None))
+        self.unread_bytes > 0 || !self.undecrypted.is_empty()
     }
 
     /// Whether to wait for the socket to be writable, given whether the caller has bytes to send.
     pub fn wants_write(&self, is_sending: bool) -> bool {
-        !self.unsent.is_empty() || (is_sending && matches!(self.state, State::Open(_)))
+        self.tls.wants_write() || (is_sending && !self.tls.is_handshaking())
     }
 
-    /// Frees the buffers that hold nothing, for a connection that may now be idle for long.
+    /// Frees the receive buffer if it holds nothing, for a connection that may now be idle for long.
     pub fn shrink(&mut self) {
-        self.unsent.shrink_to_fit();
-        if self.undecrypted.is_empty() && self.unread.is_empty() {
-            (self.received, self.plaintext) = Default::default();
-            (self.undecrypted, self.unread) = (0..0, 0..0);
+        if self.undecrypted.is_empty() {
+            (self.received, self.undecrypted) = (Vec::new(), 0..0);
         }
     }
 
     /// Goes on with the handshake until it is done or the socket would block.
     fn finish_handshake(&mut self) -> io::Result<()> {
-        while !self.step()? {
+        while self.tls.is_handshaking() {
+            // Rustls repeats the error of a handshake that has failed.
+            self.tls.process_new_packets().map_err(io::Error::other)?;
             self.flush()?;
             self.receive().map_err(|error| match error.kind() {
                 ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => {
@@ -129,98 +110,60 @@ impl<S: Read + Write> TlsStream<S> {
         Ok(())
     }
 
-    /// Gives rustls what has come and queues its answer. Returns whether the handshake is done.
-    fn step(&mut self) -> io::Result<bool> {
-        loop {
-            let Self { state, unsent, received, undecrypted, plaintext, .. } = self;
-            let input = &mut received[undecrypted.clone()];
-            let (used, need) = match state {
-                State::Connecting(tls) => answer(tls.process_tls_records(input), unsent, plaintext),
-                State::Accepting(tls) => answer(tls.process_tls_records(input), unsent, plaintext),
-                State::Open(_) => return Ok(true),
-                State::Failed => return Err(io::Error::other("TLS has failed")),
-            };
-            undecrypted.start += used;
-            match need.inspect_err(|_| *state = State::Failed)? {
-                Need::AnotherStep => {}
-                Need::Input => return Ok(false),
-                Need::Nothing => self.take_keys().map_err(io::Error::other)?,
-            }
-        }
-    }
-
-    fn take_keys(&mut self) -> Result<(), rustls::Error> {
-        let (secrets, schedule) = match std::mem::replace(&mut self.state, State::Failed) {
-            State::Connecting(tls) => {
-                let (secrets, schedule) = tls.dangerous_into_kernel_connection()?;
-                (secrets, KeySchedule::Client(schedule))
-            }
-            State::Accepting(tls) => {
-                let (secrets, schedule) = tls.dangerous_into_kernel_connection()?;
-                (secrets, KeySchedule::Server(schedule))
-            }
-            State::Open(_) | State::Failed => return Err(rustls::Error::HandshakeNotComplete),
-        };
-        self.state = State::Open(Box::new(Records::new(secrets, schedule)?));
-        self.unread = 0..self.plaintext.len();
-        Ok(())
-    }
-
-    /// Reads once from the socket. The end of the stream is an error.
+    /// Gives rustls some more bytes, reading the socket once if none are waiting. The end of the stream
+    /// is an error.
     fn receive(&mut self) -> io::Result<()> {
-        let Self { socket, received, undecrypted, .. } = self;
-        if undecrypted.end == received.len() {
-            received.resize((4 * received.len()).clamp(RECEIVE_BYTES.0, RECEIVE_BYTES.1), 0);
+        let Self { socket, tls, received, undecrypted, .. } = self;
+        if undecrypted.start == undecrypted.end {
+            if undecrypted.end == received.len() {
+                received.resize((4 * received.len()).clamp(RECEIVE_BYTES.0, RECEIVE_BYTES.1), 0);
+            }
+            *undecrypted = 0..socket.read(received)?;
         }
-        received.copy_within(undecrypted.clone(), 0);
-        *undecrypted = 0..undecrypted.len();
-        match socket.read(&mut received[undecrypted.end..])? {
-            0 => return Err(ErrorKind::UnexpectedEof.into()),
-            bytes => undecrypted.end += bytes,
+        let bytes = tls.read_tls(&mut &received[undecrypted.clone()])?;
+        if bytes == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        undecrypted.start += bytes;
+        let state = tls.process_new_packets().map_err(io::Error::other)?;
+        self.unread_bytes = state.plaintext_bytes_to_read();
+        self.bytes_without_data =
+            if self.unread_bytes > 0 { 0 } else { self.bytes_without_data + bytes };
+        if self.bytes_without_data > MAX_BYTES_WITHOUT_DATA {
+            return Err(Malformed("too many TLS records without data").into());
         }
         Ok(())
     }
 
-    /// Fills `buffer` from the records that have come, without reading the socket.
-    fn decrypt(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Self { state, received, undecrypted, plaintext, unread, .. } = self;
-        let State::Open(records) = state else { return Ok(0) };
-        let mut filled = 0;
-        while filled < buffer.len() {
-            let room = &mut buffer[filled..];
-            if unread.start < unread.end {
-                let bytes = (&plaintext[unread.clone()]).read(room)?;
-                (unread.start, filled) = (unread.start + bytes, filled + bytes);
-                continue;
-            }
-            let waiting = &received[undecrypted.clone()];
-            let Some(bytes) = record_bytes(waiting)? else { break };
-            let record = &waiting[..bytes];
-            undecrypted.start += bytes;
-            if room.len() >= plaintext_room(record) {
-                filled += records.open(record, room)?;
-            } else {
-                plaintext.resize(plaintext.len().max(plaintext_room(record)), 0);
-                *unread = 0..records.open(record, plaintext)?;
-            }
-        }
-        Ok(filled)
+    /// Sends as much as the socket has room for.
+    fn send_what_fits(&mut self) -> io::Result<()> {
+        self.flush().or_else(|error| match error.kind() {
+            ErrorKind::WouldBlock | ErrorKind::Interrupted => Ok(()),
+            _ => Err(error),
+        })
     }
 }
 
 impl<S: Read + Write> Read for TlsStream<S> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.finish_handshake()?;
-        loop {
-            let filled = self.decrypt(buffer).inspect_err(|_| self.state = State::Failed)?;
-            if filled > 0 || buffer.is_empty() {
-                return Ok(filled);
+        let mut filled = 0;
+        while filled < buffer.len() && (filled == 0 || self.has_more()) {
+            if self.unread_bytes > 0 {
+                let bytes = self.tls.reader().read(&mut buffer[filled..])?;
+                (filled, self.unread_bytes) = (filled + bytes, self.unread_bytes - bytes);
+                continue;
             }
-            match self.flush() {
-                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
-                _ => self.receive()?,
+            if !self.has_more() {
+                self.send_what_fits()?;
+            }
+            match self.receive() {
+                // What came before the failure is delivered, and the next read meets the failure again.
+                Err(_) if filled > 0 => break,
+                received => received?,
             }
         }
+        Ok(filled)
     }
 }
 
@@ -230,65 +173,21 @@ impl<S: Read + Write> Write for TlsStream<S> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.finish_handshake()?;
         self.flush()?;
-        let State::Open(records) = &mut self.state else { return Ok(0) };
-        let taken = &bytes[..bytes.len().min(WRITE_BYTES)];
-        SEALED.with_borrow_mut(|buffer| {
-            let sealed = records.seal(taken, buffer).map_err(io::Error::other)?;
-            let sent = match self.socket.write(sealed) {
-                Err(error) if is_transient(&error) => 0,
-                sent => sent?,
-            };
-            self.unsent.extend_from_slice(&sealed[sent..]);
-            Ok(taken.len())
-        })
+        let taken = self.tls.writer().write(bytes)?;
+        self.send_what_fits().map(|()| taken)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        while !self.unsent.is_empty() {
-            match self.socket.write(&self.unsent)? {
-                0 => return Err(ErrorKind::WriteZero.into()),
-                sent => drop(self.unsent.drain(..sent)),
-            }
+        while !self.preamble.is_empty() {
+            self.preamble = &self.preamble[some(self.socket.write(self.preamble)?)?..];
+        }
+        while self.tls.wants_write() {
+            some(self.tls.write_tls(&mut self.socket)?)?;
         }
         Ok(())
     }
 }
 
-fn is_transient(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
-}
-
-/// Does what one step of the handshake asks. Returns how much input it used, and what comes next.
-fn answer<Side>(
-    UnbufferedStatus { discard, state }: UnbufferedStatus<Side>,
-    unsent: &mut Vec<u8>,
-    plaintext: &mut Vec<u8>,
-) -> (usize, io::Result<Need>) {
-    let need = || match state.map_err(io::Error::other)? {
-        ConnectionState::EncodeTlsData(mut message) => {
-            let start = unsent.len();
-            while let Err(error) = message.encode(&mut unsent[start..]) {
-                let EncodeError::InsufficientSize(short) = error else {
-                    return Err(io::Error::other(error));
-                };
-                unsent.resize(start + short.required_size, 0);
-            }
-            Ok(Need::AnotherStep)
-        }
-        ConnectionState::TransmitTlsData(messages) => {
-            messages.done();
-            Ok(Need::AnotherStep)
-        }
-        // The client's first data may have arrived together with its last handshake message.
-        ConnectionState::ReadTraffic(mut traffic) => {
-            while let Some(record) = traffic.next_record() {
-                plaintext.extend_from_slice(record.map_err(io::Error::other)?.payload);
-            }
-            Ok(Need::AnotherStep)
-        }
-        ConnectionState::BlockedHandshake => Ok(Need::Input),
-        ConnectionState::WriteTraffic(_) => Ok(Need::Nothing),
-        _ => Err(ErrorKind::UnexpectedEof.into()),
-    };
-    (discard, need())
+fn some(written_bytes: usize) -> io::Result<usize> {
+    if written_bytes == 0 { Err(ErrorKind::WriteZero.into()) } else { Ok(written_bytes) }
 }

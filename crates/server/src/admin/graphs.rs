@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shoal_catalog::{Conditions, Layout, Order};
-use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH};
+use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH, MAX_NAME_BYTES};
 use shoal_protocol::status::{ClusterStatus, GraphStatus};
 use shoal_protocol::version::GUARDED_SWAPS;
 use shoal_protocol::{Error, proto};
@@ -24,6 +24,9 @@ impl Server {
     /// name, they are those of the default graph, or of the first graph if there is no default. Its
     /// health, problems and figures for each server cover every graph.
     pub(crate) async fn status_of(&self, name: Option<&str>) -> Result<ClusterStatus, Error> {
+        if name.is_some_and(|name| name.len() > MAX_NAME_BYTES) {
+            return Err(Error::InvalidArgument("that is too long to be a graph's name".into()));
+        }
         let choose = |layout: &Layout| {
             let first =
                 || layout.names.iter().find(|(name, _)| !name.starts_with('.')).map(|it| it.1);

@@ -84,8 +84,7 @@ impl Keys {
             .and_then(|tls| tls.with_no_client_auth().with_single_cert(chain, key))
             .map_err(|e| unusable(CERTIFICATE, &e))?;
         tls.send_tls13_tickets = 0;
-        let mut reads_tls = tls.clone();
-        reads_tls.enable_secret_extraction = true;
+        let reads_tls = tls.clone();
         tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         Ok(Self(Some(Arc::new(Loaded {
             tls: tls.into(),
@@ -100,8 +99,7 @@ impl Keys {
         self.0.as_ref().map(|keys| keys.dialer.clone()).unwrap_or_default()
     }
 
-    /// TLS for the connections that read batches. The read threads take the session keys after the
-    /// handshake, and encrypt the TLS records themselves.
+    /// TLS for the connections that read batches.
     pub(crate) fn reads_tls(&self) -> Option<Arc<ServerConfig>> {
         Some(self.0.as_ref()?.reads_tls.clone())
     }
@@ -109,6 +107,18 @@ impl Keys {
     /// TLS for HTTP and gRPC.
     pub(crate) fn tls(&self) -> Option<Arc<ServerConfig>> {
         Some(self.0.as_ref()?.tls.clone())
+    }
+
+    /// Whether callers need TLS and a token.
+    pub(crate) fn are_needed(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// The right that a caller has, if any. Without keys, everybody has every right.
+    pub(crate) fn right_of(&self, shown: Shown) -> Option<Right> {
+        let Some(keys) = &self.0 else { return Some(Right::Server) };
+        let Shown::Token(token @ [_, ..]) = shown else { return None };
+        keys.rights.get(&fingerprint(token)).copied()
     }
 
     /// Lets a caller do what needs this right, or says why not.

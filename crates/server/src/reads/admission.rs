@@ -12,15 +12,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, getrlimit};
 use shoal_protocol::edge_data;
 use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::{Read, Refusal, Work};
 use shoal_types::{Handle, Schema};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
+use crate::rooms::max_descriptors;
+
 /// The bytes that any call may have waiting to be sent, apart from sampled neighbors.
-const REPLY_BYTES: usize = 192 << 10;
+pub const REPLY_BYTES: usize = 192 << 10;
 /// The most bytes that a sampled neighbor takes when it is encoded.
 const ENCODED_EDGE_BYTES: usize = 12;
 /// The memory that a sampled neighbor takes in all: its handle and its encoded form, each in a vector
@@ -37,6 +38,14 @@ const MAX_CALLS_BYTES: u64 = 1 << 30;
 /// One request may need at most the server's memory divided by this. So may all large samples together.
 const LARGE_SHARE: u64 = 4;
 const MAX_LARGE_BYTES: u64 = 4 << 30;
+/// The head of a request is read before the call's needs are known. Those longer than
+/// `SMALL_HEAD_BYTES` may together hold the server's memory divided by this.
+const HEADS_SHARE: u64 = 64;
+const SMALL_HEAD_BYTES: usize = 4 << 10;
+/// A connection needs some tens of kilobytes that no budget counts. So a server takes one for each
+/// `MEMORY_PER_CONNECTION` of its memory, and at least `MIN_CONNECTIONS`.
+const MEMORY_PER_CONNECTION: u64 = 512 << 10;
+const MIN_CONNECTIONS: u64 = 1024;
 
 /// How often a transfer that is waiting for its client checks whether it may go on waiting.
 const STALL: Duration = Duration::from_millis(500);
@@ -48,7 +57,9 @@ const MIN_RATE: (f64, f64) = (1e6, 1e4);
 pub struct Admission {
     calls: Budget,
     large_draws: Budget,
+    heads: Budget,
     connections: Gauge,
+    max_connections: u64,
     /// Asks the connection that has been idle for longest to close.
     crowded: Notify,
 }
@@ -88,9 +99,25 @@ impl Admission {
         Self {
             calls: Budget::new((memory_bytes / CALLS_SHARE).min(MAX_CALLS_BYTES)),
             large_draws: Budget::new((memory_bytes / LARGE_SHARE).min(MAX_LARGE_BYTES)),
+            heads: Budget::new((memory_bytes / HEADS_SHARE).min(MAX_CALLS_BYTES)),
             connections: Gauge::default(),
+            max_connections: (memory_bytes / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS),
             crowded: Notify::new(),
         }
+    }
+
+    /// Waits for room for a request's head, both as it is sent and as it is decoded.
+    pub async fn head(&self, bytes: usize, until: Instant) -> Result<Reservation<'_>, Refusal> {
+        self.heads.reserve(if bytes > SMALL_HEAD_BYTES { 4 * bytes } else { 0 }, until).await
+    }
+
+    /// Waits for room for a part of a reply that is too large for its call's own reservation.
+    pub async fn large_reply(
+        &self,
+        bytes: usize,
+        until: Instant,
+    ) -> Result<Reservation<'_>, Refusal> {
+        self.large_draws.reserve(bytes, until).await
     }
 
     /// Waits for a call's turn. One that needs more than the whole budget runs alone.
@@ -134,16 +161,11 @@ impl Admission {
         }
     }
 
-    /// Whether readers have used up their half of the descriptors. The other half is left for files and
-    /// writers.
+    /// Whether readers have used up their [share](crate::rooms) of the descriptors, or of the memory.
     pub fn is_crowded(&self) -> bool {
-        u64::from(self.connections.count()) >= max_descriptors() / 2
+        u64::from(self.connections.count())
+            >= (max_descriptors() / 16 * 7).min(self.max_connections)
     }
-}
-
-/// How many files and sockets this process may have open. An operator can change it at any time.
-pub fn max_descriptors() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// The memory that a call needs. One that only asks what the server holds never has to wait.

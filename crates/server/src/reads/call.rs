@@ -5,13 +5,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_graph::{ReadError, Subgraphs};
+use shoal_graph::{ReadError, Subgraphs, View};
 use shoal_memory::Destination;
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::handles;
 use shoal_protocol::reads::{Read, Refusal, Reply, Report, Work};
 use shoal_protocol::urgency::send_buffer_bytes;
-use shoal_types::{NodeId, PartitionId, Schema};
+use shoal_types::{Epoch, NodeId, PartitionId, Schema};
 
 use super::admission::{self, Transfer};
 use super::chunk::{Answer, Chunk, unknown};
@@ -29,7 +29,7 @@ const EPOCH_WAIT: Duration = Duration::from_millis(250);
 const FLUSH_BYTES: usize = 28 << 10;
 const FLUSH_IN_PLACE_BYTES: usize = 128 << 10;
 /// After working for this long, a call lets others have its thread.
-const TIME_SLICE: Duration = Duration::from_millis(1);
+pub const TIME_SLICE: Duration = Duration::from_millis(1);
 /// A call for the rows of more nodes than this lets other calls go first.
 const BULK_NODES: usize = 1024;
 /// The body of a request that has been admitted has this long to arrive, and longer if it is large.
@@ -59,6 +59,9 @@ impl<'a> Call<'a> {
         let (shared, read) = (self.shared, self.read);
         if read.pieces.len().max(read.changes_since.len()) > Schema::MAX_PARTITIONS as usize {
             return Err(Malformed("too many pieces").into());
+        }
+        if repeats_a_partition(read) {
+            return Err(Malformed("a partition with two pieces").into());
         }
         let counted = shared.calls.enter();
         let nodes: usize = read.pieces.iter().map(|piece| piece.1 as usize).sum();
@@ -131,6 +134,10 @@ impl<'a> Call<'a> {
                 METERS.refused(&refusal);
                 frames::put(&mut buffers.out, &Reply::Refused(partition, refusal), |_| ());
             }
+            // A piece without chunks can add to the reply too.
+            if buffers.out.len() >= FLUSH_IN_PLACE_BYTES {
+                self.flush(&mut buffers.out).await?;
+            }
         }
         let report = self.report(graph.as_ref().ok().map(|graph| &*graph.0), counted.others);
         // The report may name an epoch that a new leader of the catalog committed during this call. The
@@ -163,11 +170,13 @@ impl<'a> Call<'a> {
     async fn receive(&mut self, body: &mut Vec<u8>, bytes: usize, wanted: bool) -> io::Result<()> {
         /// The buffer grows only as bytes really arrive.
         const STEP_BYTES: usize = 256 << 10;
+        /// A body that is skipped has no reservation, so its buffer is small.
+        const SKIP_BYTES: usize = 16 << 10;
         let mut transfer = Transfer::new(&self.shared.admission, Instant::now() + REQUEST_TIMEOUT);
         let mut received = 0;
         while received < bytes {
-            let start = if wanted { received } else { 0 };
-            let end = start + (bytes - received).min(STEP_BYTES);
+            let (start, step) = if wanted { (received, STEP_BYTES) } else { (0, SKIP_BYTES) };
+            let end = start + (bytes - received).min(step);
             body.resize(body.len().max(end), 0);
             match self.stream.read(&mut body[start..end], transfer.next_check).await {
                 Ok(more) => received += more,
@@ -211,9 +220,10 @@ impl<'a> Call<'a> {
             return Err(Malformed("a place outside the array").into());
         }
         if let Some(&(_, since)) = self.read.changes_since.iter().find(|one| one.0 == partition) {
-            frames::put(out, &Reply::Changes(partition), |out| {
-                Answer::with(|answer| answer.put_changes(&view, since, out));
-            });
+            self.share_thread().await?;
+            if let Err(refusal) = self.changes(&view, partition, since, out).await? {
+                return Ok(Err(refusal));
+            }
         }
         let mut places = places.chunks(work.chunk_nodes(row_bytes));
         let flush_bytes =
@@ -279,6 +289,38 @@ impl<'a> Call<'a> {
         Ok(Ok(()))
     }
 
+    /// Answers which of a partition's rows have changed since an epoch.
+    async fn changes(
+        &mut self,
+        view: &View,
+        partition: PartitionId,
+        since: Epoch,
+        out: &mut Vec<u8>,
+    ) -> io::Result<Result<(), Refusal>> {
+        let put = |out: &mut Vec<u8>| {
+            frames::put(out, &Reply::Changes(partition), |out| {
+                Answer::with(|answer| answer.put_changes(view, since, out));
+            });
+        };
+        let before = out.len();
+        put(out);
+        if out.len() <= admission::REPLY_BYTES {
+            return Ok(Ok(()));
+        }
+        // A long list needs a reservation of its own, and is not held while the call waits for one.
+        let bytes = 2 * out.len();
+        out.truncate(before);
+        out.shrink_to(2 * FLUSH_BYTES);
+        let _reserved = match self.shared.admission.large_reply(bytes, self.wait_limit()).await {
+            Ok(reserved) => reserved,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        put(out);
+        self.flush(out).await?;
+        out.shrink_to(2 * FLUSH_BYTES);
+        Ok(Ok(()))
+    }
+
     /// Lets other calls run if this one has had its time slice, and ends it if it was cancelled.
     async fn share_thread(&mut self) -> io::Result<()> {
         if self.slice_began.elapsed() >= TIME_SLICE {
@@ -319,8 +361,15 @@ impl<'a> Call<'a> {
             held,
             start_epoch: holdings.map(Holdings::start_epoch).unwrap_or_default(),
             busy,
-            local_socket: self.shared.local_socket,
+            local_socket: *self.shared.local_socket.lock(),
             host_pace: self.shared.host_pace.lock().at(Instant::now()),
         }
     }
+}
+
+/// A reply tells pieces apart by their partitions, so no correct client names one twice.
+fn repeats_a_partition(read: &Read) -> bool {
+    let mut partitions = Vec::from_iter(read.pieces.iter().map(|piece| piece.0));
+    partitions.sort_unstable();
+    partitions.windows(2).any(|pair| pair[0] == pair[1])
 }

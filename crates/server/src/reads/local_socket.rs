@@ -14,21 +14,80 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::net::Shutdown;
+use rustix::net::sockopt::set_socket_send_buffer_size;
 use shoal_memory::Destination;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
 use shoal_protocol::reads::LocalSocket;
+use tokio::time::{sleep, timeout};
+
+use super::Reads;
+use super::shared::Shared;
 
 /// A mapping keeps its client's memory alive, so one that has not been used for this long is dropped.
-pub const KEPT_FOR: Duration = Duration::from_secs(10);
+const KEPT_FOR: Duration = Duration::from_secs(10);
 const MAX_KEPT: usize = 1024;
 
-/// Listens on a new name. Needs a tokio runtime.
-pub fn open() -> io::Result<(LocalSocket, tokio::net::UnixListener)> {
-    let local_socket =
-        LocalSocket { number: rand::random(), user: rustix::process::geteuid().as_raw() };
-    let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(local_socket.name())?)?;
-    listener.set_nonblocking(true)?;
-    Ok((local_socket, listener.try_into()?))
+/// The send buffer of a Unix socket. It holds a whole reply, so that the call seldom waits for its
+/// client.
+const SEND_BUFFER_BYTES: usize = 2 << 20;
+const AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(50);
+
+/// Listens on a new name, and offers it to clients. Needs a tokio runtime.
+pub fn open(shared: &Shared) -> Option<tokio::net::UnixListener> {
+    let open = || {
+        let local_socket = LocalSocket::new(rand::random(), rustix::process::geteuid().as_raw())?;
+        let address = SocketAddr::from_abstract_name(local_socket.name())?;
+        let listener = UnixListener::bind_addr(&address)?;
+        listener.set_nonblocking(true)?;
+        let listener = listener.try_into()?;
+        *shared.local_socket.lock() = Some(local_socket);
+        io::Result::Ok(listener)
+    };
+    open().inspect_err(|error| tracing::warn!(%error, "clients on this host must use TCP")).ok()
+}
+
+/// Accepts clients on this host for ever, and between them unmaps the arrays of those that have gone.
+///
+/// While too many earlier connections are [stuck in closing](super::socket), the socket is withdrawn,
+/// and clients use TCP.
+pub async fn serve(reads: Reads, mut listener: Option<tokio::net::UnixListener>) {
+    let shared = &reads.shared;
+    while let Some(listening) = listener {
+        while !shared.closer.is_jammed() {
+            if let Ok(Err(error)) = timeout(KEPT_FOR / 4, accept(&reads, &listening)).await {
+                tracing::debug!(%error, "cannot accept a client on this host");
+                sleep(AFTER_FAILED_ACCEPT).await;
+            }
+            shared.destinations.expire();
+        }
+        tracing::warn!(
+            "a process on this host sends sockets that do not close, so clients use TCP"
+        );
+        *shared.local_socket.lock() = None;
+        // This refuses new clients at once, though closing may have to wait its turn.
+        rustix::net::shutdown(&listening, Shutdown::Both).ok();
+        shared.closer.close(listening);
+        while !shared.closer.is_idle() {
+            shared.closer.add_thread();
+            sleep(KEPT_FOR / 4).await;
+            shared.destinations.expire();
+        }
+        listener = open(shared);
+    }
+}
+
+async fn accept(reads: &Reads, listener: &tokio::net::UnixListener) -> io::Result<()> {
+    reads.strangers.make_space().await;
+    let stream = listener.accept().await?.0.into_std()?;
+    let (reads, place) = (reads.clone(), reads.strangers.enter());
+    tokio::spawn(async move {
+        set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES).ok();
+        if let Err(error) = reads.admit(stream.into(), true, place).await {
+            tracing::debug!(%error, "dropped a connection from this host");
+        }
+    });
+    Ok(())
 }
 
 /// Clients' arrays, by device and inode. Clients use the same few again and again, and mapping one

@@ -30,6 +30,7 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd};
 use slab::Slab;
 
+use super::socket::Descriptor;
 use crate::priority;
 
 /// The pool starts with this many threads. While all are busy it adds up to one more for each core.
@@ -109,7 +110,7 @@ impl Pool {
     /// Runs `task` for a socket that does not block. A panic ends only that task.
     pub fn spawn<F>(
         self: &Arc<Self>,
-        socket: OwnedFd,
+        socket: Arc<Descriptor>,
         task: impl FnOnce(Watch) -> F,
     ) -> io::Result<()>
     where
@@ -117,13 +118,8 @@ impl Pool {
     {
         let (key, is_bulk) = (self.waiting.lock().insert(None), Arc::<AtomicBool>::default());
         self.queue.lock().connections += 1;
-        let watch = Watch {
-            pool: self.clone(),
-            socket: Arc::new(socket),
-            key,
-            is_bulk: is_bulk.clone(),
-            is_regular: false,
-        };
+        let watch =
+            Watch { pool: self.clone(), socket, key, is_bulk: is_bulk.clone(), is_regular: false };
         epoll::add(
             &self.epoll,
             &watch.socket,
@@ -237,14 +233,14 @@ impl Pool {
 /// A task's socket, and what the pool knows about the task.
 pub struct Watch {
     pool: Arc<Pool>,
-    socket: Arc<OwnedFd>,
+    socket: Arc<Descriptor>,
     key: usize,
     is_bulk: Arc<AtomicBool>,
     is_regular: bool,
 }
 
 impl Watch {
-    pub fn socket(&self) -> &Arc<OwnedFd> {
+    pub fn socket(&self) -> &Descriptor {
         &self.socket
     }
 

@@ -8,6 +8,7 @@ use shoal_protocol::urgency::HostPace;
 use shoal_types::Handle;
 
 use super::admission::{Admission, Gauge};
+use super::closer::Closer;
 use super::holdings::Graphs;
 use super::link::Link;
 use super::local_socket::Destinations;
@@ -25,7 +26,9 @@ pub struct Shared {
     pub calls: Gauge,
     pub link: Link,
     pub host_pace: Mutex<HostPace>,
-    pub local_socket: Option<LocalSocket>,
+    /// The Unix socket, while it is open.
+    pub local_socket: Mutex<Option<LocalSocket>>,
+    pub closer: Closer,
     pub destinations: Destinations,
     /// The most recently used buffers come last, since they are the likeliest to be in a CPU cache.
     pub idle_buffers: Mutex<Vec<Buffers>>,

@@ -3,53 +3,82 @@
 //! The socket never blocks: all waiting is left to the thread pool. Each wait for the client has a
 //! deadline.
 
-use std::io::{self, BufReader, ErrorKind, IoSliceMut, Read, Write};
-use std::mem::MaybeUninit;
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::time::Instant;
 
 use rustix::event::epoll::EventFlags;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::sockopt::set_socket_send_buffer_size;
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
 use shoal_protocol::tls::TlsStream;
 
+use super::call::TIME_SLICE;
 use super::pool::Watch;
-
-/// The size of the read buffer, which takes a small request in one system call. Larger reads bypass
-/// it.
-const BUFFER_BYTES: usize = 1024;
+use super::socket::Socket;
 
 pub struct Stream {
     pub watch: Watch,
     transport: Transport,
-    is_local: bool,
+    /// When the task last gave up its thread here.
+    slice_began: Instant,
 }
 
-enum Transport {
+/// A socket, with or without TLS.
+pub enum Transport {
     Plain(Socket),
     Tls(Box<TlsStream<Socket>>),
 }
 
-struct Socket(BufReader<Receiver>);
+impl Transport {
+    pub fn socket(&self) -> &Socket {
+        match self {
+            Self::Plain(socket) => socket,
+            Self::Tls(tls) => tls.socket(),
+        }
+    }
 
-struct Receiver {
-    socket: Arc<OwnedFd>,
-    /// The last file that the client sent.
-    file: Option<OwnedFd>,
+    pub fn socket_mut(&mut self) -> &mut Socket {
+        match self {
+            Self::Plain(socket) => socket,
+            Self::Tls(tls) => tls.socket_mut(),
+        }
+    }
+
+    /// Whether TLS has bytes of its own to send, so that even a read waits for room to write.
+    pub fn wants_write(&self) -> bool {
+        matches!(self, Self::Tls(tls) if tls.wants_write(false))
+    }
+
+    /// Reads at least one byte. The end of the stream is an error.
+    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = match self {
+            Self::Plain(socket) => socket.read(buffer)?,
+            Self::Tls(tls) => tls.read(buffer)?,
+        };
+        if bytes == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(bytes) }
+    }
+
+    /// Sends all of `bytes`, and leaves there what an error kept it from sending.
+    pub fn write_all(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
+        let stream: &mut dyn Write = match self {
+            Self::Plain(socket) => socket,
+            Self::Tls(tls) => tls,
+        };
+        while !bytes.is_empty() {
+            *bytes = &bytes[stream.write(bytes)?..];
+        }
+        stream.flush()
+    }
 }
 
 impl Stream {
-    pub fn new(watch: Watch, is_local: bool) -> Self {
-        let receiver = Receiver { socket: watch.socket().clone(), file: None };
-        let socket = Socket(BufReader::with_capacity(BUFFER_BYTES, receiver));
-        Self { watch, transport: Transport::Plain(socket), is_local }
+    pub fn new(watch: Watch, transport: Transport) -> Self {
+        Self { watch, transport, slice_began: Instant::now() }
     }
 
     /// Whether the client is on this host, so that no network carries what is sent.
     pub fn is_local(&self) -> bool {
-        self.is_local
+        self.transport.socket().is_local()
     }
 
     /// Limits the bytes that this connection has in flight on the network.
@@ -57,19 +86,9 @@ impl Stream {
         Ok(set_socket_send_buffer_size(self.watch.socket(), bytes)?)
     }
 
-    /// From here on the client speaks TLS.
-    pub fn into_tls(self, config: Arc<rustls::ServerConfig>) -> io::Result<Self> {
-        let Transport::Plain(socket) = self.transport else { return Ok(self) };
-        let transport = Transport::Tls(Box::new(TlsStream::accept(socket, config)?));
-        Ok(Self { transport, ..self })
-    }
-
     /// The file descriptor that came with the last request, if one did.
     pub fn take_file(&mut self) -> Option<OwnedFd> {
-        match &mut self.transport {
-            Transport::Plain(socket) => socket.0.get_mut().file.take(),
-            Transport::Tls(_) => None,
-        }
+        self.transport.socket_mut().take_file()
     }
 
     /// Whether the client has closed its end, which is how it cancels a call.
@@ -80,27 +99,19 @@ impl Stream {
 
     /// Waits until the client may have sent something, and holds no buffers meanwhile.
     pub async fn idle(&mut self) -> io::Result<()> {
-        let is_buffered = |socket: &Socket| !socket.0.buffer().is_empty();
         let has_more = match &mut self.transport {
-            Transport::Plain(socket) => is_buffered(socket),
+            Transport::Plain(socket) => socket.has_more(),
             Transport::Tls(tls) => {
                 tls.shrink();
-                tls.has_more() || is_buffered(tls.socket())
+                tls.has_more() || tls.socket().has_more()
             }
         };
-        if has_more { Ok(()) } else { self.watch.ready(EventFlags::IN).await }
+        if has_more { Ok(()) } else { self.ready(EventFlags::IN).await }
     }
 
     /// Reads at least one byte. The end of the stream is an error.
     pub async fn read(&mut self, buffer: &mut [u8], until: Instant) -> io::Result<usize> {
-        let read = |transport: &mut Transport| match transport {
-            Transport::Plain(socket) => socket.read(buffer),
-            Transport::Tls(tls) => tls.read(buffer),
-        };
-        match self.retry(EventFlags::IN, until, read).await? {
-            0 => Err(ErrorKind::UnexpectedEof.into()),
-            bytes => Ok(bytes),
-        }
+        self.retry(EventFlags::IN, until, |transport| transport.read(buffer)).await
     }
 
     pub async fn read_exact(&mut self, mut buffer: &mut [u8], until: Instant) -> io::Result<()> {
@@ -113,17 +124,7 @@ impl Stream {
 
     /// Sends all of `bytes`, and leaves there what a timeout kept it from sending.
     pub async fn write_all(&mut self, bytes: &mut &[u8], until: Instant) -> io::Result<()> {
-        let write = |transport: &mut Transport| {
-            let stream: &mut dyn Write = match transport {
-                Transport::Plain(socket) => socket,
-                Transport::Tls(tls) => tls,
-            };
-            while !bytes.is_empty() {
-                *bytes = &bytes[stream.write(bytes)?..];
-            }
-            stream.flush()
-        };
-        self.retry(EventFlags::OUT, until, write).await
+        self.retry(EventFlags::OUT, until, |transport| transport.write_all(bytes)).await
     }
 
     /// Repeats `attempt` whenever the socket is ready, until it no longer would block.
@@ -133,6 +134,11 @@ impl Stream {
         until: Instant,
         mut attempt: impl FnMut(&mut Transport) -> io::Result<T>,
     ) -> io::Result<T> {
+        // A client that never makes the task wait must not keep its thread.
+        if self.slice_began.elapsed() >= 4 * TIME_SLICE {
+            self.watch.share_thread().await;
+            self.slice_began = Instant::now();
+        }
         loop {
             match attempt(&mut self.transport) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
@@ -143,43 +149,15 @@ impl Stream {
             if Instant::now() >= until {
                 return Err(ErrorKind::TimedOut.into());
             }
-            let events = match &self.transport {
-                Transport::Tls(tls) if tls.wants_write(false) => events | EventFlags::OUT,
-                _ => events,
-            };
-            tokio::time::timeout_at(until.into(), self.watch.ready(events)).await??;
+            let events =
+                if self.transport.wants_write() { events | EventFlags::OUT } else { events };
+            tokio::time::timeout_at(until.into(), self.ready(events)).await??;
         }
     }
-}
 
-impl Read for Socket {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer)
-    }
-}
-
-impl Read for Receiver {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut beside = RecvAncillaryBuffer::new(&mut space);
-        let buffers = &mut [IoSliceMut::new(buffer)];
-        let received =
-            rustix::net::recvmsg(&self.socket, buffers, &mut beside, RecvFlags::CMSG_CLOEXEC)?;
-        for message in beside.drain() {
-            if let RecvAncillaryMessage::ScmRights(files) = message {
-                self.file = files.last();
-            }
-        }
-        Ok(received.bytes)
-    }
-}
-
-impl Write for Socket {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(rustix::net::send(&self.0.get_ref().socket, bytes, SendFlags::NOSIGNAL)?)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
+    async fn ready(&mut self, events: EventFlags) -> io::Result<()> {
+        self.watch.ready(events).await?;
+        self.slice_began = Instant::now();
         Ok(())
     }
 }

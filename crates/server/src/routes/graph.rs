@@ -88,7 +88,14 @@ impl Graph for Server {
             );
             return Err(Error::InvalidArgument(problem).into());
         }
-        match catalog.propose(Command::ListBookmarks, deadline).await.map_err(Error::from)? {
+        let listed = loop {
+            match catalog.propose(Command::ListBookmarks, deadline).await {
+                // Each entry of the catalog's log answers only a few listings.
+                Err(ProposeError::Refused(Refusal::Bookmark(_))) => {}
+                listed => break listed,
+            }
+        };
+        match listed.map_err(Error::from)? {
             Outcome::Bookmarks(epoch, all) => {
                 let bookmarks = all.into_iter().map(|(name, value)| (name, value.into())).collect();
                 Ok(Response::new(ListBookmarksReply { epoch: epoch.0, bookmarks }))

@@ -1,54 +1,234 @@
-//! Checks that the caller's token has the right (read, write, admin or server) that an HTTP call needs,
-//! before any of the call's body is read.
+//! The checks that every HTTP call passes before any of its body is read, and the limits on what it
+//! may then take. [`table`] has each route's right and size.
 
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
-use axum::http::header::AUTHORIZATION;
+use axum::http::header::{CONTENT_TYPE, HOST};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, Method, StatusCode, Version};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use shoal_protocol::Error;
 use shoal_protocol::access::Right;
+use tokio::sync::Semaphore;
+use tokio::time::{timeout, timeout_at};
 use tonic::Status;
 
-use crate::caller::ConnectionInfo;
-use crate::keys::{Keys, Shown};
+use super::table::{self, MAX_SMALL_BYTES, ROUTES, Route, Size};
+use super::{TIMEOUT_HEADER, deadline_of, status_page, timeout_in};
+use crate::caller::Caller;
+use crate::keys::Keys;
+use crate::rooms::{Charge, Place};
 
-/// The right that a call needs. A call that is not listed here is allowed only to other servers, so
-/// forgetting one does not leave it open.
-fn needed(path: &str) -> Option<Right> {
-    Some(match path {
-        "/health" | "/ready" => return None,
-        _ if super::status_page::is_file(path) => return None,
-        "/status.json" => Right::Read,
-        "/metrics" | "/shoal.v1.Graph/Resolve" | "/shoal.v1.Admin/Status" => Right::Read,
-        "/shoal.v1.Graph/Write" | "/shoal.v1.Graph/Pin" | "/shoal.v1.Graph/Unpin" => Right::Write,
-        "/shoal.v1.Graph/Withdraw" => Right::Write,
-        "/shoal.v1.Graph/Describe" => Right::Read,
-        "/shoal.v1.Graph/ReadBookmark" | "/shoal.v1.Graph/ListBookmarks" => Right::Write,
-        "/shoal.v1.Admin/Change" | "/shoal.v1.Graph/MoveClock" => Right::Admin,
-        "/shoal.v1.Admin/Upgrade" | "/shoal.v1.Admin/NoteCopy" => Right::Admin,
-        "/shoal.v1.Admin/DropGraph" | "/shoal.v1.Admin/SwapGraphs" => Right::Admin,
-        "/shoal.v1.Admin/PlanRestore" | "/shoal.v1.Admin/Restore" => Right::Admin,
-        _ if path.starts_with("/shoal.v1.Import/") => Right::Admin,
-        _ => Right::Server,
-    })
+/// The memory that a small call is reckoned to hold, and what each of its headers adds to its own bytes.
+const CALL_BYTES: usize = 12 << 10;
+const HEADER_BYTES: usize = 128;
+/// What gRPC puts before a message: a flag, and the message's length.
+const GRPC_PREFIX_BYTES: usize = 5;
+
+pub(super) struct Guard {
+    keys: Keys,
+    /// This server's host name, if nothing but listening on loopback keeps others out.
+    loopback_name: Option<String>,
+    /// For each costly route, the turns of the holders of each right.
+    turns: HashMap<&'static str, [Semaphore; Right::ALL.len()]>,
 }
 
-pub(super) async fn guard(State(keys): State<Keys>, request: Request, next: Next) -> Response {
-    let path = request.uri().path();
-    if let Some(needed) = needed(path) {
-        let info = request.extensions().get::<ConnectionInfo>();
-        let shown = if info.is_some_and(ConnectionInfo::is_encrypted) {
-            let header = request.headers().get(AUTHORIZATION);
-            let token = header.and_then(|header| header.as_bytes().strip_prefix(b"Bearer "));
-            Shown::Token(token.unwrap_or_default())
-        } else {
-            Shown::InTheClear
+pub(super) async fn guard(
+    State(guard): State<Arc<Guard>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_grpc = request.uri().path().starts_with("/shoal.");
+    let checked = guard.check(&caller, &request, is_grpc);
+    let Some((right, place)) = caller.admission() else {
+        // A stranger's limits are those of its connection.
+        return match checked {
+            Ok(_) => next.run(request).await,
+            Err(refusal) => *refusal,
         };
-        match keys.admit(shown, needed) {
-            Ok(()) => info.into_iter().for_each(ConnectionInfo::admit),
-            Err(error) if path.starts_with("/shoal.") => return Status::from(error).into_http(),
-            Err(error) => return (StatusCode::UNAUTHORIZED, format!("{error}\n")).into_response(),
+    };
+    let patience = timeout_in(request.headers(), TIMEOUT_HEADER);
+    let answer = async {
+        let answer = match checked {
+            Ok(route) if route.size == Size::Bulk => return next.run(request).await,
+            Ok(route) => {
+                let turns = guard.turns.get(route.path).map(|turns| &turns[*right as usize]);
+                answer_small(request, next, place, turns, is_grpc).await
+            }
+            Err(refusal) => counted(*refusal, place).await,
+        };
+        answer.unwrap_or_else(|error| match error {
+            _ if is_grpc => Status::from(error).into_http(),
+            Error::InvalidArgument(_) => StatusCode::PAYLOAD_TOO_LARGE.into_response(),
+            _ => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+        })
+    };
+    let Some(patience) = patience else { return answer.await };
+    let expired = |_| Status::cancelled("Timeout expired").into_http();
+    timeout(patience, answer).await.unwrap_or_else(expired)
+}
+
+impl Guard {
+    /// For a server that others know by `address`, and that listens on `bound`.
+    pub fn new(keys: Keys, address: &str, bound: SocketAddr) -> Self {
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        let loopback_name = (!keys.are_needed() && bound.ip().is_loopback()).then(|| host.into());
+        let turns = ROUTES.iter().filter_map(|route| match route.size {
+            Size::Costly(at_once) => {
+                Some((route.path, Right::ALL.map(|_| Semaphore::new(at_once))))
+            }
+            Size::Small | Size::Bulk => None,
+        });
+        Self { keys, loopback_name, turns: turns.collect() }
+    }
+
+    /// The route of a request that may be answered, or else the answer that refuses it.
+    fn check(
+        &self,
+        caller: &Caller,
+        request: &Request,
+        is_grpc: bool,
+    ) -> Result<&'static Route, Box<Response>> {
+        let refuse =
+            |code: StatusCode, why: &str| Box::new((code, format!("{why}\n")).into_response());
+        let (path, host) = (request.uri().path(), host_of(request));
+        if is_grpc && !speaks_grpc(request) {
+            let why = "gRPC needs a POST over HTTP/2, with the type application/grpc";
+            return Err(refuse(StatusCode::UNSUPPORTED_MEDIA_TYPE, why));
+        }
+        if status_page::is_file(path) && self.keys.are_needed() && !caller.is_encrypted() {
+            let host = host.ok_or_else(|| refuse(StatusCode::BAD_REQUEST, "use HTTPS"))?;
+            let rest = request.uri().path_and_query().map_or("/", |it| it.as_str());
+            return Err(Redirect::temporary(&format!("https://{host}{rest}"))
+                .into_response()
+                .into());
+        }
+        let route = table::find(path);
+        if let Some(needed) = route.map_or(Some(Right::Server), |route| route.right) {
+            match self.keys.admit(caller.shown(request.headers()), needed) {
+                Ok(()) => {}
+                Err(error) if is_grpc => return Err(Status::from(error).into_http().into()),
+                Err(error) => return Err(refuse(StatusCode::UNAUTHORIZED, &error.to_string())),
+            }
+            if !is_grpc && request.headers().contains_key(HOST) && self.may_be_a_web_site(host) {
+                let why =
+                    "a server without keys shows this only under its own address or localhost";
+                return Err(refuse(StatusCode::FORBIDDEN, why));
+            }
+        }
+        route.ok_or_else(|| match is_grpc {
+            true => Status::unimplemented("this server has no such method").into_http().into(),
+            false => refuse(StatusCode::NOT_FOUND, "there is no such page"),
+        })
+    }
+
+    /// A web site can make its own name lead to loopback, and a browser then lets it read the answers.
+    /// Such a request still names the site as its host.
+    fn may_be_a_web_site(&self, host: Option<Authority>) -> bool {
+        let Some(own) = &self.loopback_name else { return false };
+        let Some(host) = host.map(|it| it.host().to_ascii_lowercase()) else { return true };
+        let is_address = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+        let is_public = host.contains('.') && !host.ends_with(".localhost");
+        is_public && !is_address && !host.eq_ignore_ascii_case(own)
+    }
+}
+
+fn host_of(request: &Request) -> Option<Authority> {
+    request.headers().get(HOST)?.as_bytes().try_into().ok()
+}
+
+/// Any web page can make a browser send a POST to loopback, but not one like this.
+fn speaks_grpc(request: &Request) -> bool {
+    let kind = request.headers().get(CONTENT_TYPE).map_or(&[][..], |it| it.as_bytes());
+    request.version() == Version::HTTP_2
+        && request.method() == Method::POST
+        && matches!(kind.strip_prefix(b"application/grpc"), Some([] | [b'+' | b';', ..]))
+}
+
+/// Answers a call that is not bulk, within the memory of its caller's room.
+async fn answer_small(
+    request: Request,
+    next: Next,
+    place: &Arc<Place>,
+    turns: Option<&Semaphore>,
+    is_grpc: bool,
+) -> Result<Response, Error> {
+    let (head, body) = request.into_parts();
+    let _charge = place.charge(CALL_BYTES + memory_of(&head.headers)).ok_or_else(busy)?;
+    let ready = async {
+        let body = read_small(body, is_grpc).await?;
+        let Some(turns) = turns else { return Ok((body, None)) };
+        Ok::<_, Error>((body, turns.acquire().await.ok()))
+    };
+    let (body, _turn) =
+        timeout_at(deadline_of(&head.headers), ready).await.map_err(|_| busy())??;
+    counted(next.run(Request::from_parts(head, body.into())).await, place).await
+}
+
+async fn read_small(mut body: Body, is_grpc: bool) -> Result<Vec<u8>, Error> {
+    let too_large =
+        || Error::InvalidArgument(format!("this request may have {MAX_SMALL_BYTES} bytes at most"));
+    let mut bytes = Vec::new();
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|error| Error::unavailable(error.to_string()))?;
+        let data = frame.data_ref().map_or(&[][..], |data| data);
+        if bytes.len() + data.len() > GRPC_PREFIX_BYTES + MAX_SMALL_BYTES {
+            return Err(too_large());
+        }
+        bytes.extend(data);
+    }
+    // The decoder allocates whatever length a message claims to have.
+    match bytes.split_first_chunk::<GRPC_PREFIX_BYTES>() {
+        Some((&[_, length @ ..], rest))
+            if is_grpc && u32::from_be_bytes(length) as usize != rest.len() =>
+        {
+            Err(Error::InvalidArgument("the request is not one whole message".into()))
+        }
+        _ => Ok(bytes),
+    }
+}
+
+/// Makes a reply count against its caller until the last of it has been sent.
+async fn counted(reply: Response, place: &Arc<Place>) -> Result<Response, Error> {
+    struct Counted {
+        bytes: Bytes,
+        _charge: Charge,
+    }
+
+    impl AsRef<[u8]> for Counted {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
         }
     }
-    next.run(request).await
+
+    if reply.body().is_end_stream() {
+        return Ok(reply);
+    }
+    let (head, body) = reply.into_parts();
+    let body = body.collect().await.map_err(|error| Error::unavailable(error.to_string()))?;
+    let (trailers, bytes) = (body.trailers().cloned(), body.to_bytes());
+    let _charge = place.charge(CALL_BYTES + bytes.len()).ok_or_else(busy)?;
+    let body = Full::new(Bytes::from_owner(Counted { bytes, _charge }));
+    let body = match trailers {
+        Some(trailers) => Body::new(body.with_trailers(std::future::ready(Some(Ok(trailers))))),
+        None => Body::new(body),
+    };
+    Ok(Response::from_parts(head, body))
+}
+
+fn memory_of(headers: &HeaderMap) -> usize {
+    headers.iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len()).sum()
+}
+
+fn busy() -> Error {
+    Error::unavailable("this server has too many calls under way; try again")
 }

@@ -10,11 +10,15 @@ mod guard;
 mod import;
 mod pages;
 mod status_page;
+mod table;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::{Request, State};
+use axum::http::HeaderMap;
 use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use axum::routing::get;
@@ -37,11 +41,12 @@ use crate::serving::Serving;
 /// The timeout for a caller that gives no deadline, and the longest for one that does.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(10);
 const MAX_PATIENCE: Duration = Duration::from_secs(600);
+const TIMEOUT_HEADER: &str = "grpc-timeout";
 
-pub(crate) fn of(server: &Arc<Server>, keys: Keys) -> Routes {
+pub(crate) fn of(server: &Arc<Server>, keys: Keys, bound: SocketAddr) -> axum::Router {
     let pages = status_page::routes()
         .route("/health", get(pages::health))
-        .route("/ready", get(pages::ready))
+        .route("/ready", get(pages::ready).layer(Extension(pages::Readiness::default())))
         .route("/metrics", get(pages::metrics))
         .fallback(once_started)
         .with_state(server.clone());
@@ -54,7 +59,8 @@ pub(crate) fn of(server: &Arc<Server>, keys: Keys) -> Routes {
         )
         .add_service(ImportServer::from_arc(server.clone()))
         .add_service(AdminServer::from_arc(server.clone()));
-    routes.into_axum_router().layer(from_fn_with_state(keys, guard::guard)).into()
+    let guard = Arc::new(guard::Guard::new(keys, &server.address, bound));
+    routes.into_axum_router().layer(from_fn_with_state(guard, guard::guard))
 }
 
 async fn once_started(State(server): State<Arc<Server>>, request: Request) -> Response {
@@ -80,10 +86,18 @@ impl Server {
 
 /// When to give a call up: a little before its caller does, so that the reason still reaches it.
 pub(crate) fn deadline<T>(request: &tonic::Request<T>) -> Instant {
-    let timeout = |name| parse_timeout(request.metadata().get(name)?.to_str().ok()?);
-    let given = ["grpc-timeout", shoal_protocol::PATIENCE_HEADER].into_iter().filter_map(timeout);
+    deadline_of(request.metadata().as_ref())
+}
+
+fn deadline_of(headers: &HeaderMap) -> Instant {
+    let names = [TIMEOUT_HEADER, shoal_protocol::PATIENCE_HEADER];
+    let given = names.into_iter().filter_map(|name| timeout_in(headers, name));
     let patience = given.min().unwrap_or(DEFAULT_PATIENCE).min(MAX_PATIENCE);
     Instant::now() + patience - (patience / 10).min(Duration::from_millis(200))
+}
+
+fn timeout_in(headers: &HeaderMap, name: &str) -> Option<Duration> {
+    parse_timeout(headers.get(name)?.to_str().ok()?)
 }
 
 pub(crate) fn parse_timeout(header: &str) -> Option<Duration> {

@@ -1,12 +1,28 @@
 //! The pages that a supervisor, a load balancer or Prometheus reads.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
 
 use crate::server::Server;
+
+/// Anybody may ask for `/ready`, so its answer is worked out at most once in this time.
+const READINESS_LASTS: Duration = Duration::from_millis(50);
+
+/// The last answer to `/ready`.
+#[derive(Clone, Default)]
+pub(super) struct Readiness(Arc<Mutex<Option<Checked>>>);
+
+struct Checked {
+    at: Instant,
+    unreadiness: Option<String>,
+}
 
 /// The process is alive.
 pub(super) async fn health() -> &'static str {
@@ -15,8 +31,14 @@ pub(super) async fn health() -> &'static str {
 
 /// Succeeds if the server has started, its replicas and catalog member are serving, and its disk
 /// takes writes.
-pub(super) async fn ready(State(server): State<Arc<Server>>) -> (StatusCode, String) {
-    match server.unreadiness() {
+pub(super) async fn ready(
+    State(server): State<Arc<Server>>,
+    Extension(Readiness(last)): Extension<Readiness>,
+) -> (StatusCode, String) {
+    let mut last = last.lock();
+    last.take_if(|it| it.at.elapsed() >= READINESS_LASTS);
+    let check = || Checked { unreadiness: server.unreadiness(), at: Instant::now() };
+    match &last.get_or_insert_with(check).unreadiness {
         None => (StatusCode::OK, "ready\n".into()),
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }
@@ -24,5 +46,8 @@ pub(super) async fn ready(State(server): State<Arc<Server>>) -> (StatusCode, Str
 
 pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoResponse {
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(header::CONTENT_TYPE, kind)], server.metrics())
+    // The page reads /proc and visits every replica, which would delay Raft on this thread.
+    let page = spawn_blocking(move || server.metrics()).await;
+    page.map(|page| ([(header::CONTENT_TYPE, kind)], page))
+        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
 }

@@ -1,5 +1,6 @@
 //! The status page. Its three files hold no data and are open to all. The page then fetches
-//! `/status.json`, which needs the read token.
+//! `/status.json`, which needs the read token. With keys, the files are served only over HTTPS, so that
+//! no page asks for a token that it would send in the clear.
 
 use std::sync::Arc;
 

@@ -3,6 +3,8 @@
 
 const REFRESH_MS = 3000;
 const REPLICA_STATES = ["serving", "behind", "catching-up", "building", "down"];
+// A token is asked for, kept and sent only over HTTPS.
+const isEncrypted = location.protocol === "https:";
 let latest = null;
 let selected = null;
 let timer = null;
@@ -154,15 +156,15 @@ function showHealth(text, state) {
 }
 
 async function refresh() {
-  const [token, main] = [sessionStorage.getItem("token"), document.querySelector("main")];
+  const [token, main] = [isEncrypted && sessionStorage.getItem("token"), document.querySelector("main")];
   try {
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const reply = await fetch(`status.json${location.search}`, { headers, signal: AbortSignal.timeout(10000) });
-    byId("login").hidden = reply.status !== 401;
+    byId("login").hidden = reply.status !== 401 || !isEncrypted;
     if (reply.status === 401) {
       main.hidden = true;
       showHealth("locked", "");
-      byId("updated").textContent = token ? await reply.text() : "";
+      byId("updated").textContent = !isEncrypted ? "Open this page with https://." : token ? await reply.text() : "";
       return;
     }
     if (!reply.ok) throw new Error(await reply.text());
@@ -187,7 +189,7 @@ byId("login").onsubmit = (event) => {
 // A wall display can be given the token after "#token=", which a browser never sends anywhere.
 const given = new URLSearchParams(location.hash.slice(1)).get("token");
 if (given) {
-  sessionStorage.setItem("token", given);
+  if (isEncrypted) sessionStorage.setItem("token", given);
   history.replaceState(null, "", location.pathname + location.search);
 }
 refresh();

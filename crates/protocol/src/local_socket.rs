@@ -1,0 +1,55 @@
+//! The name of a server's Unix socket, which also says which host the server is on.
+//!
+//! Any process can listen under any free name, and a Unix socket has no TLS. So a client may trust a
+//! name only on the server's own host, where the server holds it. A client learns the name from a server
+//! whose certificate it has checked, and half of the name is a hash of that server's host.
+
+use std::{fs, io};
+
+use ring::digest::{Context, SHA256};
+use serde::{Deserialize, Serialize};
+
+/// A server's abstract Unix socket. Only a client on the same host can connect to it, and that
+/// client must send the same greeting as over TCP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocalSocket {
+    /// The high half is drawn at random each time that the socket is opened, and the low half is a hash
+    /// of that and the host. In releases before format version 10 it is all random, so clients reach
+    /// those over TCP.
+    pub number: u64,
+    /// The user that the server runs as. A client refuses a socket of this name that another user
+    /// owns.
+    pub user: u32,
+}
+
+impl LocalSocket {
+    /// A socket on the calling thread's host.
+    pub fn new(random: u32, user: u32) -> io::Result<Self> {
+        let mut hash = Context::new(&SHA256);
+        hash.update(&random.to_le_bytes());
+        // Names of sockets, and numbers of users, mean the same to two processes only if they share a
+        // running kernel and these namespaces of it.
+        hash.update(&fs::read("/proc/sys/kernel/random/boot_id")?);
+        for namespace in ["net", "user"] {
+            match fs::read_link(format!("/proc/thread-self/ns/{namespace}")) {
+                Ok(id) => hash.update(id.as_os_str().as_encoded_bytes()),
+                // A kernel may be built without a kind of namespace.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let host = *hash.finish().as_ref().first_chunk().expect("a hash has 32 bytes");
+        let number = u64::from(random) << u32::BITS | u64::from(u32::from_le_bytes(host));
+        Ok(Self { number, user })
+    }
+
+    /// Whether the socket's server is on the calling thread's host.
+    pub fn is_on_this_host(self) -> io::Result<bool> {
+        Ok(Self::new((self.number >> u32::BITS) as u32, self.user)? == self)
+    }
+
+    /// The socket's name.
+    pub fn name(self) -> String {
+        format!("shoal-reads-{:016x}", self.number)
+    }
+}

@@ -1,0 +1,254 @@
+//! Limits on how many connections each kind of caller may have, and on the memory that their calls hold.
+//!
+//! Each kind has a *room* of its own, so that it can crowd out only its own kind. A connection has a
+//! *place* in one. When a room has too many connections, the one that has been quiet for longest is
+//! asked to leave. When its calls hold too much memory, the connection that holds the most is closed.
+//!
+//! | kind | share of the file descriptors |
+//! | --- | --- |
+//! | *strangers*, which have not shown a token yet | 1/8, and 1/32 on the Unix socket |
+//! | connections that read batches, which have [their own limits](crate::reads) | 7/16 |
+//! | HTTP with a read token | 1/16 |
+//! | HTTP with a write token | 1/8 |
+//!
+//! The rest are left for files, other servers and operators.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use slab::Slab;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+/// How long a stranger has in which to show a token, and the most bytes that it may send until then.
+/// That is enough for a TLS handshake and the largest TLS record.
+const PROBATION: Duration = Duration::from_secs(10);
+pub(crate) const STRANGER_BYTES: usize = 32 << 10;
+/// A connection that has been quiet for less than this is never asked to leave.
+const GRACE: Duration = Duration::from_millis(500);
+/// How long a connection that has shown a token may stay after it has been asked to leave.
+const NOTICE: Duration = Duration::from_secs(2);
+/// How often a newcomer to a full room looks for a connection whose grace has ended.
+const RECHECK: Duration = Duration::from_millis(10);
+
+/// A room's connections may take the server's memory divided by this, and its calls as much again.
+const MEMORY_SHARE: u64 = 32;
+/// What one connection's buffers are reckoned to take.
+const CONNECTION_BYTES: u64 = 64 << 10;
+/// The least and the most memory for a room's connections, and for its calls.
+const ROOM_BYTES: (u64, u64) = (16 << 20, 256 << 20);
+
+/// Who a room is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    Strangers,
+    LocalStrangers,
+    Readers,
+    Writers,
+    /// Operators and other servers, whose connections are not counted.
+    Trusted,
+}
+
+/// How many files and sockets this process may have open. An operator can change it at any time.
+pub(crate) fn max_descriptors() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+pub(crate) struct Room {
+    kind: Kind,
+    max_bytes: u64,
+    state: Mutex<State>,
+    /// Newcomers to a full room wait in line, and the first waits for a connection to leave.
+    line: tokio::sync::Mutex<()>,
+    left: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    occupants: Slab<Occupant>,
+    /// The sum of the occupants' bytes.
+    bytes: usize,
+}
+
+struct Occupant {
+    /// When it came, or began its last call.
+    used: Instant,
+    /// What its calls hold. It is zero once the connection has been told to close.
+    bytes: usize,
+    order: watch::Sender<Order>,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Order {
+    Stay,
+    Leave,
+    Close,
+}
+
+impl Room {
+    /// A room in a server that has this much memory in all.
+    pub fn new(kind: Kind, memory_bytes: u64) -> Arc<Self> {
+        let max_bytes = (memory_bytes / MEMORY_SHARE).clamp(ROOM_BYTES.0, ROOM_BYTES.1);
+        let (state, line, left) = Default::default();
+        Arc::new(Self { kind, max_bytes, state, line, left })
+    }
+
+    /// Gives a connection a place even if the room is full. Follow it with [`Room::make_space`].
+    pub fn enter(self: &Arc<Self>) -> Place {
+        let ((order, orders), entered) = (watch::channel(Order::Stay), Instant::now());
+        let key = self.state.lock().occupants.insert(Occupant { used: entered, bytes: 0, order });
+        Place { room: self.clone(), key, entered, orders }
+    }
+
+    /// Returns once the room has no more connections than it may.
+    pub async fn make_space(&self) {
+        let _first = self.line.lock().await;
+        while self.thin_out() {
+            timeout(RECHECK, self.left.notified()).await.ok();
+        }
+    }
+
+    /// Asks the quietest connections to leave if there are too many, and says whether there are.
+    fn thin_out(&self) -> bool {
+        let (most, state) = (self.max_connections(), self.state.lock());
+        if state.occupants.len() <= most {
+            return false;
+        }
+        let occupants = state.occupants.iter().map(|(_, it)| it);
+        let mut staying = Vec::from_iter(occupants.filter(|it| *it.order.borrow() == Order::Stay));
+        if let Some(last) = staying.len().checked_sub(most + 1) {
+            staying.select_nth_unstable_by_key(last, |it| it.used);
+            for occupant in staying[..=last].iter().filter(|it| it.used.elapsed() >= GRACE) {
+                occupant.order.send_replace(Order::Leave);
+            }
+        }
+        true
+    }
+
+    fn max_connections(&self) -> usize {
+        let share = match self.kind {
+            Kind::Strangers | Kind::Writers => 8,
+            Kind::Readers => 16,
+            Kind::LocalStrangers => 32,
+            Kind::Trusted => return usize::MAX,
+        };
+        (max_descriptors() / share).clamp(1, self.max_bytes / CONNECTION_BYTES) as usize
+    }
+}
+
+/// A connection's place in a room, which it gives up when this is dropped.
+pub(crate) struct Place {
+    room: Arc<Room>,
+    key: usize,
+    entered: Instant,
+    orders: watch::Receiver<Order>,
+}
+
+impl Place {
+    pub fn room(&self) -> &Room {
+        &self.room
+    }
+
+    /// Runs a stranger's `work`, unless its time runs out or its place is needed.
+    pub async fn on_probation<T>(&self, work: impl Future<Output = T>) -> io::Result<T> {
+        tokio::select! {
+            biased;
+            done = timeout_at(self.entered + PROBATION, work) => Ok(done?),
+            () = self.asked_to_leave() => Err(io::Error::other("too many strangers are connected")),
+        }
+    }
+
+    /// Returns when the connection should finish its calls and close.
+    pub async fn asked_to_leave(&self) {
+        self.ordered(Order::Leave).await;
+    }
+
+    /// Returns when the connection must close, whatever it is doing.
+    pub async fn must_close(&self) {
+        self.asked_to_leave().await;
+        tokio::select! {
+            () = sleep(NOTICE) => {}
+            () = self.ordered(Order::Close) => {}
+        }
+    }
+
+    async fn ordered(&self, order: Order) {
+        self.orders.clone().wait_for(|given| *given >= order).await.ok();
+    }
+
+    /// Notes that the connection has begun a call.
+    pub fn touch(&self) {
+        self.room.state.lock().occupants[self.key].used = Instant::now();
+    }
+
+    /// Counts memory that a call holds. If the room has none left, the connection that holds the most
+    /// is closed. If that is this one, the call is refused instead.
+    pub fn charge(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
+        let State { occupants, bytes: total } = &mut *self.room.state.lock();
+        while *total as u64 >= self.room.max_bytes {
+            let own = occupants[self.key].bytes;
+            let largest = occupants.iter_mut().map(|(_, it)| it).max_by_key(|it| it.bytes);
+            let largest = largest.filter(|it| it.bytes > own)?;
+            *total -= std::mem::take(&mut largest.bytes);
+            largest.order.send_replace(Order::Close);
+        }
+        let own = Some(&mut occupants[self.key]).filter(|it| *it.order.borrow() != Order::Close)?;
+        (own.bytes, *total) = (own.bytes + bytes, *total + bytes);
+        Some(Charge { place: self.clone(), bytes })
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.room.state.lock().occupants.remove(self.key);
+        self.room.left.notify_one();
+    }
+}
+
+/// Memory that counts against a place until this is dropped.
+pub(crate) struct Charge {
+    place: Arc<Place>,
+    bytes: usize,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        let State { occupants, bytes: total } = &mut *self.place.room.state.lock();
+        let own = &mut occupants[self.place.key].bytes;
+        let freed = self.bytes.min(*own);
+        (*own, *total) = (*own - freed, *total - freed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_room_sends_away_its_quietest_connection() {
+        let room = Room::new(Kind::Readers, 0);
+        let mut places = Vec::from_iter((0..=room.max_connections()).map(|_| room.enter()));
+        let quiet = places.swap_remove(1);
+        sleep(GRACE / 2).await;
+        places.iter().for_each(Place::touch);
+        tokio::join!(room.make_space(), async move { quiet.asked_to_leave().await });
+        assert!(places.iter().all(|it| it.asked_to_leave().now_or_never().is_none()));
+    }
+
+    #[tokio::test]
+    async fn the_connection_that_holds_most_is_refused_and_is_closed_for_another() {
+        let room = Room::new(Kind::Readers, 0);
+        let (greedy, modest) = (Arc::new(room.enter()), Arc::new(room.enter()));
+        let held = greedy.charge(ROOM_BYTES.0 as usize);
+        assert!(held.is_some() && greedy.charge(1).is_none());
+        assert!(greedy.must_close().now_or_never().is_none());
+        assert!(modest.charge(1).is_some() && greedy.must_close().now_or_never().is_some());
+        drop(held);
+        assert_eq!(room.state.lock().bytes, 0);
+    }
+}

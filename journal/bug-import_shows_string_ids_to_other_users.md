@@ -1,0 +1,15 @@
+# An import's scratch folder was open to other users
+
+**Status:** fixed
+
+**How it showed.** During an import, any user could read the graph's string ids.
+
+**Cause.** A folder that no later run needs to find was made with the default mode, and the mode 700 applied only to folders that did not exist yet.
+
+**Fix.** Every scratch folder is made with mode 700, and one that exists already is set to it.
+
+**Test.** crates/partition/src/scratch.rs::no_other_user_can_enter_the_folder. Before, the mode was 755.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.

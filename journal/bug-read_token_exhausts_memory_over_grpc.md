@@ -1,0 +1,15 @@
+# A read token could exhaust memory over gRPC
+
+**Status:** fixed
+
+**How it showed.** Calls of `Resolve` with 200 MB each, or of `Status` with a name of 4 MB, got a server killed.
+
+**Cause.** Limits on messages were set for whole services, by their largest method, and nothing counted calls.
+
+**Fix.** `routes/table.rs` lists every route with its right and size. Most have at most 4 KiB, and count against the budget of the caller's right. `Status` does not quote a name that is too long.
+
+**Test.** python/tests/regressions/test_security.py::test_large_messages_for_small_calls_take_little_memory, where the large calls used to succeed, and test_every_route_keeps_to_its_right_and_size.
+
+**Cost.** A larger request is an invalid argument.
+
+**Review.** Not yet reviewed.

@@ -1,0 +1,15 @@
+# The status page sent its token in the clear
+
+**Status:** fixed
+
+**How it showed.** Over `http://`, the page of a cluster with keys asked for the token and sent it.
+
+**Cause.** The page's files were served without TLS, and its script did not look at the scheme.
+
+**Fix.** With keys, a request for the page without TLS is redirected to HTTPS. The script also asks for, keeps and sends a token only over HTTPS.
+
+**Test.** python/tests/regressions/test_security.py::test_with_keys_the_status_page_is_served_only_over_tls and test_the_status_page_sends_its_token_only_over_tls. Before, the page came with 200, and the script sent the token.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.

@@ -1,0 +1,15 @@
+# Strangers took the places of readers
+
+**Status:** fixed
+
+**How it showed.** With 420 strangers connected, a server closed connections that had shown their token.
+
+**Cause.** A connection counted as a reader from its first byte.
+
+**Fix.** It counts as one only after its greeting. Strangers have their own share of descriptors, and when that is full the oldest leaves after half a second.
+
+**Test.** python/tests/regressions/test_security.py::test_strangers_do_not_take_the_places_of_readers. Before, the reader's connection was closed.
+
+**Cost.** Connections for batches get 7/16 of the descriptors instead of half, and at most one for each 512 KiB of memory, or 1,024 if that is more.
+
+**Review.** Not yet reviewed.

@@ -1,0 +1,15 @@
+# A web page could drop the graph of a local cluster
+
+**Status:** fixed
+
+**How it showed.** A cross-site `text/plain` POST over HTTP/1.1, which any page can make a browser send, overwrote a row and dropped the graph.
+
+**Cause.** The gRPC services answered any HTTP version and content type, and no page looked at its `Host`.
+
+**Fix.** The guard demands a POST over HTTP/2 with gRPC's content type. On loopback without keys, the status and the metrics refuse a `Host` that a web site could own.
+
+**Test.** python/tests/regressions/test_security.py::test_a_web_page_can_neither_change_nor_read_a_cluster_without_keys. Before, the POST was answered with 200.
+
+**Cost.** A proxy that sends a public name to a loopback server without keys gets 403. Servers with `--insecure` on another address do not check the name.
+
+**Review.** Not yet reviewed.
