@@ -34,6 +34,8 @@ NUMPY_DTYPES = {
 
 def array(name: str, value: Any) -> NDArray[Any]:
     """`value` as an array, which may share its memory."""
+    if isinstance(value, np.ma.MaskedArray) and np.ma.is_masked(value):
+        raise InvalidArgument(f"{name} has masked values: replace them, as `filled()` does")
     try:
         return np.asarray(value.detach().cpu() if _is_tensor(value) else value)
     except (TypeError, ValueError, OverflowError) as error:

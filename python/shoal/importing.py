@@ -11,14 +11,11 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
 from . import _checks, _command
+from ._tables import write
 from .errors import Error, InvalidArgument, Unauthorized, Unavailable, warn
 from .graph import Graph, connect
 
-# Row groups are read in parallel, so a large table needs many.
-ROW_GROUP_BYTES = 16 << 20
 ERRORS: dict[str, type[Error]] = {"unavailable": Unavailable, "unauthorized": Unauthorized}
 
 log = logging.getLogger("shoal")
@@ -29,7 +26,7 @@ def import_graph(
     nodes: Any = None,
     edges: Any = None,
     *,
-    name: str = "default",
+    name: str | None = None,
     id: str = "id",
     features: str | Sequence[str] | None = None,
     src: str = "src",
@@ -50,7 +47,8 @@ def import_graph(
         addresses: Any of the cluster's servers, as for `connect`.
         nodes: The table of nodes. Without it, the nodes are the edges' ends, and have no features.
         edges: The table of edges.
-        name: The graph's name in the cluster, for `connect(graph=)`.
+        name: The graph's name in the cluster, for `connect(graph=)`. By default "default". It may
+            also be given as `graph=`.
         id, src, dst: The columns of the nodes' ids and of the edges' ends.
         features: The columns of numbers, or of lists of numbers, that make a node's row. A name
             that ends in `*` stands for all the columns with that prefix. By default `x`, if there
@@ -65,6 +63,12 @@ def import_graph(
     """
     if edges is None:
         raise InvalidArgument("edges is required: pass a table with the columns src and dst")
+    if "cluster" in options:
+        raise InvalidArgument("cluster is not an option: give the servers as the first argument")
+    graph = options.get("graph")
+    if None not in (name, graph) and name != graph:
+        raise InvalidArgument(f"name is {name!r} and graph is {graph!r}: pass only one of them")
+    name = next(it for it in (name, graph, "default") if it is not None)
     if isinstance(addresses, list | tuple):
         addresses = ",".join(addresses)
     options |= {"cluster": _checks.text("addresses", addresses), "json": True}
@@ -78,7 +82,7 @@ def import_graph(
     with tempfile.TemporaryDirectory(prefix="shoal-", dir=scratch) as folder:
         for table, given in [("nodes", nodes), ("edges", edges)]:
             is_path = given is None or isinstance(given, str | os.PathLike)
-            options[table] = given if is_path else _write(table, given, Path(folder, table))
+            options[table] = given if is_path else write(table, given, Path(folder, table))
         command = [_command.program(), "import", *_flags(options)]
         done = subprocess.run(command, capture_output=True, text=True, env=environment)
     said = _in_python_terms(done.stderr.replace(folder + os.sep, ""))
@@ -115,37 +119,3 @@ def _in_python_terms(message: str) -> str:
     message = re.sub(r"(?<= )--(round|directed)\b", r"\1=True", message)
     message = message.replace("--repeats merge", 'repeats="merge"')
     return re.sub(r"(?<=[ '])--([a-z][a-z-]*)", lambda it: it[1].replace("-", "_") + "=", message)
-
-
-def _write(name: str, table: Any, path: Path) -> Path:
-    try:
-        import pyarrow as pa
-        import pyarrow.parquet as pq
-    except ImportError:
-        raise ImportError("importing a table in memory needs Arrow: pip install pyarrow") from None
-    try:
-        if hasattr(table, "reset_index"):  # A pandas frame may keep its ids in a named index.
-            unnamed = all(level is None or level in table.columns for level in table.index.names)
-            table = pa.Table.from_pandas(table.reset_index(drop=unnamed), preserve_index=False)
-        elif isinstance(table, Mapping):
-            table = pa.table({key: _column(pa, value) for key, value in table.items()})
-        batches = pa.RecordBatchReader.from_stream(table)
-        with pq.ParquetWriter(path, batches.schema, compression="none") as writer:
-            for batch in batches:
-                rows = max(1, len(batch) * ROW_GROUP_BYTES // max(1, batch.nbytes))
-                writer.write_batch(batch, row_group_size=rows)
-    except (TypeError, ValueError, NotImplementedError) as error:
-        raise InvalidArgument(
-            f"{name} must be a path, a DataFrame, an Arrow table or a dict of arrays: {error}"
-        ) from None
-    return path
-
-
-def _column(pa: Any, value: Any) -> Any:
-    """An Arrow array, in which a matrix becomes a list for each row."""
-    if not hasattr(value, "ndim"):
-        return value
-    values = _checks.array("a column", value)
-    if values.ndim != 2:
-        return values
-    return pa.FixedSizeListArray.from_arrays(np.ravel(values), values.shape[1])

@@ -5,15 +5,14 @@
 //! the retention time needs its epoch pinned.
 
 use shoal_protocol::{Error, edge_data};
-use shoal_types::{Handle, PartitionId, Time};
+use shoal_types::{Handle, PartitionId, Schema, Time};
 
 use crate::read::Reader;
 use crate::{Call, Snapshot};
 
-/// The most rows, in bytes, and the most nodes and list entries that one page asks for.
+/// The most rows or list entries, in bytes, and the most nodes that one page asks for.
 const PAGE_BYTES: usize = 4 << 20;
 const PAGE_NODES: usize = 16 << 10;
-const PAGE_ENTRIES: usize = 1 << 20;
 
 /// Some of a partition's nodes.
 #[derive(Default)]
@@ -72,9 +71,15 @@ impl Snapshot {
     /// A partition's share of the edges, in at least one page. Every edge is in one partition's share.
     /// An undirected edge comes with its ends in either order. The first error is the last item.
     pub fn edges(&self, partition: PartitionId) -> impl Iterator<Item = Result<EdgePage, Error>> {
-        let mut scan = Scan::new(self, partition, PAGE_NODES);
+        let mut scan =
+            Scan::new(self, partition, page_entries(&self.client().schema()).min(PAGE_NODES));
         until_error(move || scan.next_edges())
     }
+}
+
+/// The most list entries that one page asks for. It is fewer if edges have more data.
+fn page_entries(schema: &Schema) -> usize {
+    PAGE_BYTES.div_ceil(size_of::<u32>() + edge_data::widths(schema).iter().sum::<usize>())
 }
 
 fn check_partition(snapshot: &Snapshot, partition: PartitionId) -> Result<(), Error> {
@@ -183,7 +188,7 @@ impl<'a> Scan<'a> {
     fn next_edges(&mut self) -> Result<Option<EdgePage>, Error> {
         let Some(nodes) = self.take_open()? else { return Ok(None) };
         let (epoch, schema) = (self.snapshot.epoch(), self.snapshot.client().schema());
-        let limit = (PAGE_ENTRIES / nodes.len().max(1)) as u32;
+        let limit = (page_entries(&schema) / nodes.len().max(1)) as u32;
         let entries = self.reader().lists(epoch, self.partition, &nodes, self.position, limit)?;
         self.position += u64::from(limit);
 

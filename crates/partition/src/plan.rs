@@ -66,8 +66,11 @@ impl<'a> Plan<'a> {
         let layout = Layout::new(&graph, &assignment, partitions)?;
 
         let first_clock = nodes.latest_time.max(graph.edge_data.latest_time);
+        let rows_ahead = rules.and_then(|rules| {
+            RowsAhead::of(&Timed { first_clock, ..rules }, graph.edge_data.latest_time)
+        });
+        let first_clock = source.clock().map_or(first_clock, |clock| clock.max(first_clock));
         let timed = rules.map(|rules| Timed { first_clock, ..rules });
-        let rows_ahead = timed.and_then(|it| RowsAhead::of(&it, graph.edge_data.latest_time));
         let mut plan = Self {
             source,
             options,

@@ -1,36 +1,51 @@
 //! `shoal export`: one epoch of a serving cluster, as the Parquet files that `shoal import` reads.
-//!
-//! The tables get their names only once every file is whole and synced, so an export that was cut
-//! short cannot be mistaken for a backup.
 
+mod collisions;
+mod folder;
 mod sort;
 mod table;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::admin::Admin;
-use shoal_client::{At, Call, Client, Epoch, Error, NodePage, Options, Snapshot, Source, Time};
+use shoal_client::{
+    At, Call, Client, Epoch, Error, NodePage, Options, Schema, Snapshot, Source, Time,
+};
+use shoal_import::source::DESCRIPTION;
 use shoal_protocol::Dialer;
 use shoal_protocol::status::halt_pin;
 
-use self::table::{Writer, sync};
+use self::collisions::Collisions;
+use self::folder::{EDGES, Folder, NODES};
+use self::table::Writer;
 use crate::cluster::{Cluster, GraphName};
+use crate::patience::patiently;
 use crate::tables;
 
-/// Where the tables are until they are complete.
-const UNFINISHED: &str = "unfinished";
-const TABLES: [&str; 2] = ["nodes", "edges"];
-const DESCRIPTION: &str = "export.json";
 const INTERRUPTED: i32 = 130;
 
-/// The value of each bookmark at the exported epoch, in hexadecimal, by its name. A bookmark is a value
-/// in the catalog that records how far a writer has read its input.
-type Bookmarks = BTreeMap<String, String>;
+/// What is known of the exported epoch's bookmarks. A bookmark is a value in the catalog that records
+/// how far a writer has read its input. The catalog keeps only the newest value of each.
+enum Bookmarks {
+    /// The value of each, in hexadecimal, by its name.
+    Exact(BTreeMap<String, String>),
+    /// An older epoch is exported, of a graph that has no bookmarks by now.
+    NoneAtAll,
+    Unknown,
+}
+
+impl Bookmarks {
+    fn of_older_epoch(client: &Client) -> Self {
+        match client.bookmarks(&briefly()) {
+            Ok((_, all)) if all.is_empty() => Self::NoneAtAll,
+            _ => Self::Unknown,
+        }
+    }
+}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -49,49 +64,49 @@ pub struct Args {
     /// does.
     #[arg(long, value_name = "N", default_value = "4")]
     jobs: std::num::NonZeroUsize,
-    /// How long to wait for a partition that does not answer.
+    /// How long to wait for the catalog, or for a partition, that does not answer.
     #[arg(long, value_name = "TIME", default_value = "60s")]
     patience: humantime::Duration,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    for table in TABLES.map(|table| args.out.join(table)) {
-        ensure!(!table.exists(), "{} exists: remove it, or choose another --out", table.display());
-    }
+    let out = Folder::take(&args.out)?;
     let options = Options {
         graph: args.graph.name(),
         timeout: *args.patience,
         cache_bytes: Some(0),
         ..Options::default()
     };
-    let client = Client::connect(&args.cluster.addresses, options)?;
-    let (snapshot, bookmarks) = match args.epoch {
-        Some(epoch) => (client.snapshot(At::Epoch(Epoch(epoch)), &Call::default())?, None),
-        None => newest_whole(&client, &args)?,
-    };
-    fs::create_dir_all(&args.out).with_context(|| format!("cannot make {}", args.out.display()))?;
-    let out = fs::canonicalize(&args.out)?;
+    let connect = || Client::connect(&args.cluster.addresses, options.clone());
+    let client = patiently(*args.patience, connect)?;
+    let (snapshot, bookmarks) = choose_epoch(&client, &args)?;
 
-    let pin = Pin::take(&snapshot, &out);
+    let pin = Pin::take(&snapshot, &out.path);
     let on_signal = pin.clone();
     ctrlc::set_handler(move || {
         on_signal.release_if_new();
         std::process::exit(INTERRUPTED);
     })?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.get()).build()?;
-    let written = pool.install(|| write(&snapshot, bookmarks.as_ref(), &out));
+    let written = pool.install(|| write(&snapshot, &bookmarks, &out));
     let [nodes, edges] = written.inspect_err(|_| pin.release_if_new())?;
     pin.release();
 
-    let (schema, [nodes_at, edges_at]) = (client.schema(), TABLES.map(|it| args.out.join(it)));
+    let (schema, [nodes_at, edges_at]) =
+        (client.schema(), [NODES, EDGES].map(|it| args.out.join(it)));
     println!(
         "Wrote {nodes} {} and {edges} edges of epoch {}. Import them with:",
         if schema.timed.is_some() { "versions of nodes" } else { "nodes" },
         snapshot.epoch()
     );
-    let bookmarks = bookmarks.filter(|all| !all.is_empty());
+    // If bookmarks are missing, the import stops at this option, and says what leaving it out means.
+    let is_needed = match bookmarks {
+        Bookmarks::Exact(all) => !all.is_empty(),
+        Bookmarks::NoneAtAll => false,
+        Bookmarks::Unknown => true,
+    };
     let bookmarks =
-        bookmarks.map(|_| format!(" --bookmarks {}", args.out.join(DESCRIPTION).display()));
+        is_needed.then(|| format!(" --bookmarks {}", args.out.join(DESCRIPTION).display()));
     println!(
         "shoal import --cluster ADDRS --nodes {} --edges {}{}{}",
         nodes_at.display(),
@@ -102,33 +117,37 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Takes a snapshot of the newest epoch. If a partition's replicas have halted before that epoch, it
-/// takes the last epoch that they applied instead. Bookmarks are returned only in the first case,
-/// because the catalog keeps only their newest values.
-fn newest_whole(client: &Client, args: &Args) -> Result<(Snapshot, Option<Bookmarks>)> {
-    let caught_up = client.catch_up(&briefly());
+/// Takes a snapshot of the epoch that was asked for, or else of the newest. If a partition's replicas
+/// have halted before the newest, it takes the last epoch that they applied.
+fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
+    let snapshot = |at| client.snapshot(at, &Call::default());
+    if let Some(epoch) = args.epoch {
+        let snapshot = snapshot(At::Epoch(Epoch(epoch)))?;
+        return Ok((snapshot, Bookmarks::of_older_epoch(client)));
+    }
+    let caught_up = patiently(*args.patience, || client.catch_up(&briefly()));
     if let Err(error) = &caught_up {
         eprintln!("warning: the export may lack the last writes: {error}");
     }
     let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
     let status = admin.status_of(args.graph.given.as_deref());
-    let Some(epoch) = status.ok().and_then(|status| status.halted_at()) else {
-        let (at, bookmarks) = match caught_up.and_then(|()| client.bookmarks(&briefly())) {
-            Ok((epoch, all)) => {
-                let all = all.into_iter().map(|(name, value)| (name, hex::encode(value)));
-                (At::Epoch(epoch), Some(all.collect()))
-            }
-            Err(error) => {
-                eprintln!("note: the export will not record the graph's bookmarks: {error}");
-                (At::Newest, None)
-            }
-        };
-        return Ok((client.snapshot(at, &Call::default())?, bookmarks));
-    };
-    eprintln!(
-        "warning: a partition has halted, so the export lacks every write after epoch {epoch}"
-    );
-    Ok((client.snapshot(At::Pin(&halt_pin(epoch)), &Call::default())?, None))
+    if let Some(epoch) = status.ok().and_then(|status| status.halted_at()) {
+        eprintln!(
+            "warning: a partition has halted, so the export lacks every write after epoch {epoch}"
+        );
+        let snapshot = client.snapshot(At::Pin(&halt_pin(epoch)), &Call::default())?;
+        return Ok((snapshot, Bookmarks::of_older_epoch(client)));
+    }
+    match caught_up.and_then(|()| patiently(*args.patience, || client.bookmarks(&briefly()))) {
+        Ok((epoch, all)) => {
+            let all = all.into_iter().map(|(name, value)| (name, hex::encode(value)));
+            Ok((snapshot(At::Epoch(epoch))?, Bookmarks::Exact(all.collect())))
+        }
+        Err(error) => {
+            eprintln!("warning: the export will not record the graph's bookmarks: {error}");
+            Ok((snapshot(At::Newest)?, Bookmarks::Unknown))
+        }
+    }
 }
 
 /// A short deadline for calls to the catalog. An export can go on if they fail.
@@ -185,18 +204,16 @@ impl Pin {
 }
 
 /// Writes the tables and their description, and returns how many rows each has.
-fn write(snapshot: &Snapshot, bookmarks: Option<&Bookmarks>, out: &Path) -> Result<[u64; 2]> {
-    let (schema, unfinished) = (snapshot.client().schema(), out.join(UNFINISHED));
-    let folders = TABLES.map(|table| unfinished.join(table));
-    for folder in &folders {
-        let _ = fs::remove_dir_all(folder);
-        tables::create_folder(folder)?;
-    }
+fn write(snapshot: &Snapshot, bookmarks: &Bookmarks, out: &Folder) -> Result<[u64; 2]> {
+    let (schema, folders) = (snapshot.client().schema(), out.begin()?);
     let style = ProgressStyle::with_template("{bar:40} {percent}%, {eta} left")?;
     let bar = ProgressBar::new(2 * Writer::steps(&schema)).with_style(style);
     let names =
         schema.names.map(|_| snapshot.client().connect_to_names(&Call::default())).transpose()?;
-    let (writer, earliest) = (Writer { schema, names, bar: &bar }, earliest_row_time(snapshot)?);
+    let writer = Writer { schema, names, collisions: Collisions::default(), bar: &bar };
+    let clock = || Source::Snapshot(snapshot.clone()).clock(&Call::default());
+    let clock = schema.timed.map(|_| clock()).transpose()?;
+    let earliest = earliest_row_time(&schema, clock);
     let not_too_early = |mut page: NodePage| {
         page.time.iter_mut().for_each(|time| *time = earliest.max(*time));
         page
@@ -208,22 +225,16 @@ fn write(snapshot: &Snapshot, bookmarks: Option<&Bookmarks>, out: &Path) -> Resu
     let (nodes, edges) = (nodes?, edges?);
     bar.finish_and_clear();
 
+    let colliding = writer.names.map(|names| writer.collisions.in_order(&names)).transpose()?;
+    let bookmarks = if let Bookmarks::Exact(all) = bookmarks { Some(all) } else { None };
     let about = serde_json::json!({
         "version": 1, "epoch": snapshot.epoch(), "nodes": nodes, "edges": edges,
         "dim": schema.dim, "dtype": schema.dtype, "directed": schema.directed, "repeats": schema.repeats,
-        "time": schema.timed, "edge_dim": schema.attr_dim, "edge_ids": schema.edge_ids,
-        "bookmarks": bookmarks, "graph": schema.graph.to_string(),
+        "time": schema.timed, "clock": clock, "edge_dim": schema.attr_dim, "edge_ids": schema.edge_ids,
+        "bookmarks": bookmarks, "colliding_ids": colliding.unwrap_or_default(),
+        "graph": schema.graph.to_string(),
     });
-    let description = out.join(DESCRIPTION);
-    fs::write(&description, format!("{about:#}\n"))?;
-    sync(&description)?;
-    for (folder, table) in folders.iter().zip(TABLES) {
-        sync(folder)?;
-        fs::rename(folder, out.join(table))?;
-    }
-    fs::remove_dir(unfinished)?;
-    sync(out)?;
-    out.parent().map_or(Ok(()), sync)?;
+    out.finish(&format!("{about:#}\n"))?;
     Ok([nodes, edges])
 }
 
@@ -233,10 +244,6 @@ fn write(snapshot: &Snapshot, bookmarks: Option<&Bookmarks>, out: &Path) -> Resu
 /// may have been kept alive by edges that have since left the window, and so are not exported. If that
 /// row were ingested with its true time, the node would be dropped as idle before its next edge
 /// arrived. Changing the time affects no read, since reads from before the horizon are refused.
-fn earliest_row_time(snapshot: &Snapshot) -> Result<Time> {
-    let schema = snapshot.client().schema();
-    if !schema.drops_idle() {
-        return Ok(Time::MIN);
-    }
-    Ok(schema.horizon(Source::Snapshot(snapshot.clone()).clock(&Call::default())?))
+fn earliest_row_time(schema: &Schema, clock: Option<Time>) -> Time {
+    clock.filter(|_| schema.drops_idle()).map_or(Time::MIN, |clock| schema.horizon(clock))
 }

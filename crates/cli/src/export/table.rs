@@ -14,6 +14,7 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use shoal_client::{EdgePage, Error, Names, NodePage, PartitionId, Schema, Time};
 
+use super::collisions::Collisions;
 use super::sort::{BUFFER_BYTES, Sorter};
 use crate::tables;
 
@@ -30,6 +31,7 @@ pub trait Page: Sized {
 pub struct Writer<'a> {
     pub schema: Schema,
     pub names: Option<Names>,
+    pub collisions: Collisions,
     pub bar: &'a ProgressBar,
 }
 
@@ -83,7 +85,8 @@ impl Writer<'_> {
             let batch = page?.into_batch(&self.schema)?;
             rows.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
             match &self.names {
-                Some(names) => tables::with_names(&batch, names),
+                Some(names) => tables::with_names(&batch, names)
+                    .inspect(|named| self.collisions.note(&batch, named)),
                 None => Ok(batch),
             }
         });

@@ -26,8 +26,10 @@ impl Bookmarks {
         let read = || -> Result<Self> {
             let Description { bookmarks } = serde_json::from_slice(&std::fs::read(path)?)?;
             let bookmarks = bookmarks.context(
-                "the export did not record them. Export again without --epoch, and with a token \
-                 that may write",
+                "the export did not record them. Export again without --epoch, with a token that \
+                 may write, while the catalog answers. Or leave out --bookmarks, and give the new \
+                 graph only records that the export lacks: a feed that is run again from its start \
+                 would write all of its edges a second time",
             )?;
             let decode = |(name, value)| Ok((name, hex::decode(value)?));
             bookmarks.into_iter().map(decode).collect::<Result<_>>().map(Self)

@@ -21,20 +21,20 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::admin::Admin;
 use shoal_client::{Ack, Bookmark, Call, Client, Error, Options, Schema, Source, Time, Write};
-use shoal_import::source::{Columns, Tables};
+use shoal_import::source::{Columns, Source as _, Tables};
 use shoal_protocol::{Dialer, version};
-use shoal_types::{Timed, format_time};
+use shoal_types::format_time;
 
 use self::batch::Rules;
 use self::names::Registrar;
 use self::progress::{Backlog, Progress};
 use crate::cluster::{Cluster, GraphName};
+use crate::patience::{is_passing, patiently};
 use crate::{columns, tables};
 
 /// About how many bytes of the input are read ahead. It is turned into a number of records by assuming
 /// that each is a row.
 const AHEAD_BYTES: usize = 16 << 20;
-const RETRY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(
@@ -107,11 +107,11 @@ pub fn run(args: Args) -> Result<()> {
         dst_near,
     } = args;
     let columns = Columns { near, ends_near: [src_near, dst_near], ..columns.columns() };
-    let client =
-        Client::connect(&cluster.addresses, Options { graph: graph.name(), ..Options::default() })?;
-    let patience = patience.into();
-    let names =
-        client.schema().names.map(|_| client.connect_to_names(&Call::default())).transpose()?;
+    let (patience, options) =
+        (patience.into(), Options { graph: graph.name(), ..Options::default() });
+    let client = patiently(patience, || Client::connect(&cluster.addresses, options.clone()))?;
+    let connect_to_names = || patiently(patience, || client.connect_to_names(&Call::default()));
+    let names = client.schema().names.map(|_| connect_to_names()).transpose()?;
     let registrar = names.map(|names| Arc::new(Registrar { names, patience }));
     let mut ingest =
         Ingest { client, name, patience, registrar: registrar.clone(), is_export: false };
@@ -130,6 +130,9 @@ pub fn run(args: Args) -> Result<()> {
     };
 
     ingest.is_export = files.as_ref().is_some_and(|(source, _)| source.is_timed_export());
+    // The graph of an export may have had a later clock than any of its records.
+    let is_whole = nodes.is_some() && edges.is_some() && ingest.client.schema().timed.is_some();
+    let last_clock = files.as_ref().filter(|_| is_whole).and_then(|(source, _)| source.clock());
     let order = files.as_ref().map(|(_, groups)| order::encode(groups));
 
     let schema = ingest.client.schema();
@@ -149,12 +152,17 @@ pub fn run(args: Args) -> Result<()> {
             Some((source, groups)) => input::read_files(&source, &groups, &schema, each),
         }
     });
-    let written = ingest.write_all(Backlog::new(arrivals, after), before, order, rules);
+    let mut backlog = Backlog::new(arrivals, after);
+    let written = ingest.write_all(&mut backlog, before, order, rules);
     // If reading the input failed, report that error rather than its consequences.
     if written.is_ok() || reader.is_finished() {
         reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
     }
     let all = written?.records;
+    let last = backlog.latest.unwrap_or(Time::MIN);
+    if let Some(clock) = last_clock.filter(|&clock| clock > last) {
+        ingest.move_clock(last, clock)?;
+    }
     println!(
         "{all} records of {:?} are in the graph, {} of them new.",
         ingest.name,
@@ -178,7 +186,7 @@ impl Ingest {
     /// during the previous one.
     fn write_all(
         &self,
-        mut backlog: Backlog,
+        backlog: &mut Backlog,
         mut progress: Progress,
         mut order: Option<Vec<u8>>,
         mut rules: Rules,
@@ -246,24 +254,29 @@ impl Ingest {
     /// mistaken times, but these are known to be good, since the exported graph held both records.
     /// Returns whether it moved the clock.
     fn cross_gap(&self, last: Option<Time>, next: Option<Time>) -> Result<bool> {
-        let Timed { max_jump, unit, .. } = self.client.schema().timed.unwrap_or_default();
-        let (true, Some(last), Some(next), Some(most)) = (self.is_export, last, next, max_jump)
-        else {
-            return Ok(false);
-        };
-        if next.saturating_sub(last) <= most {
-            return Ok(false);
+        let max_jump = self.client.schema().timed.and_then(|timed| timed.max_jump);
+        match (self.is_export, last, next, max_jump) {
+            (true, Some(last), Some(next), Some(most)) if next.saturating_sub(last) > most => {
+                self.move_clock(last, next)
+            }
+            _ => Ok(false),
         }
+    }
+
+    /// Moves the graph's clock from `last`, the time of the last record that was written, on to `next`.
+    /// Returns whether it did.
+    fn move_clock(&self, last: Time, next: Time) -> Result<bool> {
         // If the clock is not at `last`, another writer is using the graph. Leave the clock alone then,
         // since a jump could push that writer's edges out of the window.
         let call = Call::default();
-        self.client.catch_up(&call)?;
-        if Source::Live(self.client.clone()).clock(&call)? != last {
+        patiently(self.patience, || self.client.catch_up(&call))?;
+        if patiently(self.patience, || Source::Live(self.client.clone()).clock(&call))? != last {
             return Ok(false);
         }
+        let unit = self.client.schema().timed.and_then(|timed| timed.unit);
         let [from, to] = [last, next].map(|time| format_time(time, unit));
         let gap = || format!("cannot move the clock over the export's gap from {from} to {to}");
-        self.client.move_clock(next, &call).with_context(gap)?;
+        patiently(self.patience, || self.client.move_clock(next, &call)).with_context(gap)?;
         Ok(true)
     }
 
@@ -278,13 +291,7 @@ impl Ingest {
     }
 
     fn bookmark(&self, name: &str) -> Result<Vec<u8>, Error> {
-        let began = Instant::now();
-        loop {
-            match self.client.bookmark(name, &Call::default()) {
-                Err(error) if is_passing(&error, began, self.patience) => {}
-                bookmark => return bookmark,
-            }
-        }
+        patiently(self.patience, || self.client.bookmark(name, &Call::default()))
     }
 
     /// Opens the tables, and orders their files so that those which earlier runs have read come first.
@@ -346,25 +353,10 @@ impl Ingest {
 /// Whether every server of the cluster accepts a write that says in which order its edges and rows come
 /// (`edges_before`).
 fn has_sequences(addresses: &str, patience: Duration) -> Result<bool> {
-    let (admin, began) = (Admin::new(addresses, &Dialer::from_environment()?)?, Instant::now());
+    let admin = Admin::new(addresses, &Dialer::from_environment()?)?;
     let unknown = || Error::unavailable("the catalog has not said which format version it uses");
-    loop {
-        match admin.status().and_then(|status| status.format_version.ok_or_else(unknown)) {
-            Err(error) if is_passing(&error, began, patience) => {}
-            in_use => return Ok(in_use? >= version::SEQUENCES),
-        }
-    }
-}
-
-/// Whether the error is worth retrying. If it is, this function prints it and pauses before returning.
-fn is_passing(error: &Error, since: Instant, patience: Duration) -> bool {
-    let is_passing = matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. })
-        && since.elapsed() < patience;
-    if is_passing {
-        tracing::warn!(%error, "trying again");
-        std::thread::sleep(RETRY);
-    }
-    is_passing
+    let in_use = patiently(patience, || admin.status()?.format_version.ok_or_else(unknown))?;
+    Ok(in_use >= version::SEQUENCES)
 }
 
 /// Completes the user's choice of columns with what the graph needs.

@@ -1,10 +1,10 @@
 //! Turns an input's string ids into the integer ids that the graph uses internally.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use shoal_client::{Call, Error, Names};
 
-use super::is_passing;
+use crate::patience::patiently;
 
 /// Gives every string an integer id, retrying while the cluster is unavailable.
 ///
@@ -17,13 +17,7 @@ pub struct Registrar {
 
 impl Registrar {
     pub fn ids(&self, names: &[&str]) -> Result<Vec<i64>, Error> {
-        let began = Instant::now();
-        loop {
-            match self.names.register(names, &Call::default()) {
-                Err(error) if is_passing(&error, began, self.patience) => {}
-                ids => return ids,
-            }
-        }
+        patiently(self.patience, || self.names.register(names, &Call::default()))
     }
 
     /// The same error, with strings in place of the ids that it names.

@@ -19,7 +19,7 @@ use crate::Result;
 pub use memory::{Memory, MemoryWithData};
 pub use names::Names;
 pub(crate) use tables::Table;
-pub use tables::{Casts, Columns, FIRST_ROW, Tables, parse_timestamp, push_rounded};
+pub use tables::{Casts, Columns, DESCRIPTION, FIRST_ROW, Tables, parse_timestamp, push_rounded};
 
 /// Nodes and edges to import.
 pub trait Source: Sync {
@@ -28,6 +28,10 @@ pub trait Source: Sync {
     /// A fingerprint that changes whenever the data does, if one is cheap to compute. Without it, a
     /// killed import reads everything again.
     fn identity(&self) -> Option<u64>;
+    /// If this is an export of a graph with times, the clock that the graph had.
+    fn clock(&self) -> Option<Time> {
+        None
+    }
     /// The nodes' string ids, if they have any.
     fn names(&self) -> Option<&Names> {
         None

@@ -26,9 +26,15 @@ pub struct Names {
 }
 
 impl Names {
-    /// Gives distinct names their ids. The order in which they come does not matter.
-    pub(super) fn new(names: Vec<Box<str>>, width: Option<u32>) -> Result<Self> {
+    /// Gives distinct names their ids. The order in which they come does not matter. The names in
+    /// `first`, which need not be among the others, get theirs before all others, and in their order.
+    pub(super) fn new(
+        mut names: Vec<Box<str>>,
+        first: &[String],
+        width: Option<u32>,
+    ) -> Result<Self> {
         let longest = names.par_iter().map(|name| name.len()).max().unwrap_or(0);
+        let longest = first.iter().map(String::len).fold(longest, usize::max);
         let width = width.unwrap_or(
             longest.next_power_of_two().clamp(MIN_WIDTH as usize, MAX_WIDTH as usize) as u32,
         );
@@ -36,15 +42,24 @@ impl Names {
             let problem = format!("the longest has {longest} bytes, and the limit is {width}");
             return Err(Error::input("the string ids", problem, "Set --name-bytes, up to 4096"));
         }
+        let (mut taken, mut settled) = (HashSet::default(), HashMap::default());
+        for name in first {
+            let mut candidates = (0..).map(|attempt| candidate(name, attempt));
+            let free = || candidates.find(|&id| taken.insert(id)).expect("candidates never end");
+            settled.entry(name.as_str()).or_insert_with(free);
+        }
+        names.retain(|name| !settled.contains_key(&**name));
         let mut entries: Vec<_> =
             names.into_par_iter().map(|name| (candidate(&name, 0), name)).collect();
         entries.par_sort_unstable();
 
         // When several names hash to one id, the smallest name gets it and the others try their
         // next candidate.
-        let colliding: Vec<_> =
-            (1..entries.len()).filter(|&at| entries[at - 1].0 == entries[at].0).collect();
-        let (mut taken, mut moves) = (HashSet::default(), Vec::new());
+        let collides = |&at: &usize| {
+            taken.contains(&entries[at].0) || (at > 0 && entries[at - 1].0 == entries[at].0)
+        };
+        let (colliding, mut moves) =
+            (Vec::from_iter((0..entries.len()).filter(collides)), Vec::new());
         for at in colliding {
             let mut attempt = 1;
             let id = loop {
@@ -57,6 +72,7 @@ impl Names {
             moves.push((at, id));
         }
         moves.into_iter().for_each(|(at, id)| entries[at].0 = id);
+        entries.extend(settled.into_iter().map(|(name, id)| (id, name.into())));
         entries.par_sort_unstable();
 
         let digest =

@@ -32,7 +32,7 @@ pub struct Columns {
     /// The edges' times. If the nodes have this column too, it gives the time from which each row is
     /// valid.
     pub time: Option<String>,
-    /// The unit in which the graph stores timestamps. By default, that of the first file of edges.
+    /// The unit in which the graph stores timestamps. By default, the finest that a file of edges has.
     pub time_unit: Option<TimeUnit>,
     /// The columns of the edges' attributes. A name may end in `*`, as in `features`.
     pub edge_attr: Vec<String>,

@@ -10,18 +10,23 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
-use parquet::file::reader::ChunkReader;
+use parquet::file::reader::{ChunkReader, Length};
 
 use super::files::Reader;
 use super::format::{Batches, Format};
+use super::quotes::QuoteCheck;
 use crate::{Error, Result};
 
 const CHUNK_BYTES: u64 = 4 << 20;
 
 pub(super) struct Csv {
     delimiter: u8,
-    /// A column is of integers or of booleans if all of its values are, and otherwise of text.
+    /// A column is of integers or of booleans if all of its values are, and otherwise of text. One
+    /// without any value has the type `Null`.
     schema: SchemaRef,
+    /// The columns that cannot be read because of a stray quote, each with the reason.
+    flaws: Vec<(usize, String)>,
+    ends_in_mid_line: bool,
     /// Each chunk's bytes, and its number of rows.
     chunks: Vec<(Range<u64>, u64)>,
 }
@@ -41,6 +46,10 @@ impl Csv {
     }
 
     fn scan(reader: Reader, delimiter: u8) -> csv::Result<Self> {
+        let last_byte = reader.len().checked_sub(1).map(|at| reader.get_bytes(at, 1));
+        let last_byte = last_byte.transpose().map_err(std::io::Error::other)?;
+        let ends_in_mid_line = last_byte.is_some_and(|last| !matches!(last[0], b'\r' | b'\n'));
+        let reader = QuoteCheck::new(reader, delimiter);
         let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).from_reader(reader);
         let names = reader.headers()?.clone();
         let (mut integers, mut booleans) = (vec![true; names.len()], vec![true; names.len()]);
@@ -61,13 +70,16 @@ impl Csv {
         chunks.push((start..reader.position().byte(), rows));
         let fields = names.iter().enumerate().map(|(at, name)| {
             let kind = match (integers[at], booleans[at]) {
+                (true, true) => DataType::Null,
                 (true, _) => DataType::Int64,
                 (_, true) => DataType::Boolean,
                 _ => DataType::Utf8,
             };
             Field::new(name, kind, true)
         });
-        Ok(Self { delimiter, schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())), chunks })
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let flaws = reader.into_inner().into_flaws();
+        Ok(Self { delimiter, schema, flaws, ends_in_mid_line, chunks })
     }
 }
 
@@ -80,6 +92,10 @@ impl Format for Csv {
         self.chunks.iter().map(|&(_, rows)| rows).collect()
     }
 
+    fn may_be_cut_off(&self) -> bool {
+        self.ends_in_mid_line
+    }
+
     fn batches(
         &self,
         reader: Reader,
@@ -87,6 +103,9 @@ impl Format for Csv {
         columns: Vec<usize>,
         rows: usize,
     ) -> Result<Batches, String> {
+        if let Some((_, flaw)) = self.flaws.iter().find(|(column, _)| columns.contains(column)) {
+            return Err(flaw.clone());
+        }
         let Range { start, end } = self.chunks[chunk].0;
         let bytes =
             reader.get_bytes(start, (end - start) as usize).map_err(|cause| cause.to_string())?;

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use object_store::Error::{NotFound, PermissionDenied};
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use parquet::file::reader::{ChunkReader, Length};
@@ -50,6 +51,20 @@ struct Store {
     runtime: Runtime,
 }
 
+impl Store {
+    /// The store that a URL names, and the path within it.
+    fn of(url: &str) -> Result<(Self, object_store::path::Path), Box<dyn std::error::Error>> {
+        let settings = std::env::vars_os().filter_map(|(key, value)| {
+            let key = key.into_string().ok()?.to_ascii_lowercase();
+            let known = ["aws_", "azure_", "google_"].iter().any(|store| key.starts_with(store));
+            known.then_some((key, value.into_string().ok()?))
+        });
+        let (objects, path) = object_store::parse_url_opts(&Url::parse(url)?, settings)?;
+        let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+        Ok((Self { objects, runtime }, path))
+    }
+}
+
 /// The file at `location`, or those below it, in the order of their names. Numbers in the names are
 /// compared as numbers, so `month=9` comes before `month=10`.
 pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
@@ -69,9 +84,26 @@ pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
 
 /// Whether a file is one of the `_SUCCESS`, `_metadata` and `.crc` files that writers leave beside
 /// the data. Every other file is treated as data, whatever its extension, because skipping one
-/// would silently lose its rows.
-fn is_aside(name: &str) -> bool {
-    name.starts_with(['_', '.']) && !name.contains('=')
+/// would silently lose its rows. So is a folder such as `_day=1`, which a writer makes when it divides
+/// a table by a column called `_day`.
+fn is_aside(name: &str, is_folder: bool) -> bool {
+    name.starts_with('.') || (name.starts_with('_') && !(is_folder && name.contains('=')))
+}
+
+/// The contents of a small file, or `None` if there is no such file.
+pub(super) fn read_if_there(location: &str) -> Result<Option<Vec<u8>>> {
+    if !location.contains("://") {
+        return match fs::read(location) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => read.map(Some).map_err(|cause| Error::unreadable(location, cause)),
+        };
+    }
+    let (store, path) = Store::of(location).map_err(|cause| Error::unreadable(location, cause))?;
+    match store.runtime.block_on(async { store.objects.get(&path).await?.bytes().await }) {
+        // A store does not tell whether an object exists to someone who may read only other objects.
+        Err(NotFound { .. } | PermissionDenied { .. }) => Ok(None),
+        read => read.map(|it| Some(it.into())).map_err(|cause| Error::unreadable(location, cause)),
+    }
 }
 
 fn find_local(path: &Path, depth: usize, files: &mut Vec<InputFile>) -> Result<()> {
@@ -89,7 +121,8 @@ fn find_local(path: &Path, depth: usize, files: &mut Vec<InputFile>) -> Result<(
     }
     for entry in fs::read_dir(path).map_err(failed)? {
         let entry = entry.map_err(failed)?;
-        if !is_aside(&entry.file_name().to_string_lossy()) {
+        // What is not known to be a plain file counts as a folder, so that an error skips no data.
+        if !is_aside(&entry.file_name().to_string_lossy(), !entry.path().is_file()) {
             find_local(&entry.path(), depth + 1, files)?;
         }
     }
@@ -100,26 +133,20 @@ fn find_remote(
     location: &str,
     files: &mut Vec<InputFile>,
 ) -> Result<(), Box<dyn std::error::Error>> {
-    let settings = std::env::vars_os().filter_map(|(key, value)| {
-        let key = key.into_string().ok()?.to_ascii_lowercase();
-        let known = ["aws_", "azure_", "google_"].iter().any(|store| key.starts_with(store));
-        known.then_some((key, value.into_string().ok()?))
-    });
-    let (objects, root) = object_store::parse_url_opts(&Url::parse(location)?, settings)?;
-    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
-    let found = runtime.block_on(async {
-        match objects.head(&root).await {
+    let (store, root) = Store::of(location)?;
+    let found = store.runtime.block_on(async {
+        match store.objects.head(&root).await {
             Ok(object) if object.size > 0 => Ok(vec![object]),
-            _ => objects.list(Some(&root)).try_collect().await,
+            _ => store.objects.list(Some(&root)).try_collect().await,
         }
     })?;
-    let store = Arc::new(Store { objects, runtime });
+    let store = Arc::new(store);
     for object in found {
         let below = object.location.prefix_match(&root).into_iter().flatten();
         let below: Vec<String> = below.map(|part| part.as_ref().to_owned()).collect();
         // An empty object is how some tools mark a folder.
         let is_marker = object.size == 0 && object.location.extension().is_none();
-        if is_marker || below.iter().any(|part| is_aside(part)) {
+        if is_marker || (1..).zip(&below).any(|(depth, part)| is_aside(part, depth < below.len())) {
             continue;
         }
         let name = [&[location.trim_end_matches('/').to_owned()], &below[..]].concat().join("/");

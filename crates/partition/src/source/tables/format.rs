@@ -19,6 +19,10 @@ pub(super) trait Format: Send + Sync {
     }
     /// How many rows each chunk has.
     fn chunk_rows(&self) -> Vec<u64>;
+    /// Whether the file's last row may be only the beginning of a row.
+    fn may_be_cut_off(&self) -> bool {
+        false
+    }
     /// Decodes some columns of a chunk, in batches of `rows` rows.
     fn batches(
         &self,

@@ -91,5 +91,6 @@ fn refuse_nulls(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<()> {
 }
 
 pub(super) fn first_null(column: &dyn Array) -> Option<usize> {
-    column.nulls().filter(|nulls| nulls.null_count() > 0)?.iter().position(|valid| !valid)
+    // A column of the type `Null` has no bitmap of nulls. Only its logical nulls show them.
+    column.logical_nulls().filter(|nulls| nulls.null_count() > 0)?.iter().position(|valid| !valid)
 }

@@ -1,17 +1,20 @@
 //! Nodes and edges in Parquet or CSV files, here or on an object store.
 //!
-//! `files` finds and fetches the files, `parquet` and `csv` decode one each, and `table` reads a set
-//! of them as one table. `columns` says which columns mean what. `ids`, `numbers` and `times` take
-//! values out of the many forms in which writers leave them.
+//! `files` finds and fetches the files, `parquet` and `csv` (with `quotes`) decode one each, and `table`
+//! reads a set of them as one table. `columns` says which columns mean what. `ids`, `numbers` and
+//! `times` take values out of the many forms in which writers leave them. `description` reads what an
+//! export has left beside its tables.
 
 mod columns;
 mod csv;
+mod description;
 mod distinct;
 mod files;
 mod format;
 mod ids;
 mod numbers;
 mod parquet;
+mod quotes;
 mod table;
 mod times;
 
@@ -25,12 +28,14 @@ use shoal_graph::EdgeData;
 use shoal_types::{Dtype, Time, TimeUnit, mix};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::description::Description;
 use self::distinct::distinct;
 use self::numbers::Numbers;
 use super::{EdgeColumns, EdgeRun, EdgeSink, Names, NodeRun, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
 pub use columns::{Columns, FIRST_ROW};
+pub use description::DESCRIPTION;
 pub use numbers::{Casts, push_rounded};
 pub(crate) use table::Table;
 pub use times::parse_timestamp;
@@ -56,6 +61,8 @@ pub struct Tables {
     /// If no table of nodes was given, the distinct endpoints of the edges, in ascending order.
     implied_nodes: Vec<i64>,
     naming: Naming,
+    /// It is empty unless the tables are those of an export.
+    description: Description,
 }
 
 /// Looks up string ids in a graph that a cluster already holds. It returns the integer id of each, or
@@ -77,13 +84,32 @@ impl Tables {
     }
 
     /// Opens tables of records to add to an existing graph. A table that is left out is empty.
-    pub fn open_any(
-        nodes: Option<&str>,
-        edges: Option<&str>,
+    ///
+    /// Such files often arrive while they are being read, and a record cannot be taken back. So a text
+    /// file that ends in the middle of a line is refused.
+    pub fn open_any(nodes: Option<&str>, edges: Option<&str>, columns: Columns) -> Result<Self> {
+        let tables = Self::open_columns(nodes, edges, columns)?;
+        for table in [&tables.nodes, &tables.edges] {
+            if let Some(file) = table.file_that_may_be_cut_off() {
+                return Err(Error::input(
+                    file,
+                    "its last line has no line end, so the file may be cut off or still being copied",
+                    "Run this again when it is whole. If it is whole already, add a line end",
+                ));
+            }
+        }
+        Ok(tables)
+    }
+
+    fn open_columns(
+        nodes_at: Option<&str>,
+        edges_at: Option<&str>,
         mut columns: Columns,
     ) -> Result<Self> {
         let open = |at: Option<&str>| at.map_or_else(|| Ok(Table::default()), Table::open);
-        let (mut nodes, mut edges) = (open(nodes)?, open(edges)?);
+        let (mut nodes, mut edges) = (open(nodes_at)?, open(edges_at)?);
+        let description = Description::check(nodes_at, "nodes", &nodes)?
+            .or(Description::check(edges_at, "edges", &edges)?);
         let (mut rows_have_times, mut marks_first_rows) = (false, false);
 
         nodes.require(&columns.id, "Name the column of ids with --id")?;
@@ -100,7 +126,9 @@ impl Tables {
             if marks_first_rows {
                 nodes.require(FIRST_ROW, "Give all of the nodes' files that column, or none")?;
             }
-            columns.time_unit = columns.time_unit.or(time_unit(time, [&edges, &nodes])?);
+            if columns.time_unit.is_none() {
+                columns.time_unit = time_unit(time, &edges, &nodes)?;
+            }
         }
         if let Some(edge_id) = &columns.edge_id {
             edges.require(edge_id, "Check the name given to --edge-id")?;
@@ -143,6 +171,7 @@ impl Tables {
             attributes,
             implied_nodes: Vec::new(),
             naming: Naming::Integers,
+            description: description.unwrap_or_default(),
         })
     }
 
@@ -171,10 +200,11 @@ impl Tables {
                 "Give one with --nodes",
             ));
         }
-        let mut tables = Self::open_any(nodes, Some(edges), columns)?;
+        let mut tables = Self::open_columns(nodes, Some(edges), columns)?;
         if is_empty {
             tables.nodes.clear();
             tables.edges.clear();
+            tables.description.clock = None;
         }
         let Columns { id, src, dst, string_ids, name_bytes, .. } = &tables.columns;
         let (table, titles) = match nodes {
@@ -194,9 +224,14 @@ impl Tables {
                     .map(Box::from)
                     .collect())
             })?;
-            let names = Names::new(names, *name_bytes)?;
+            let colliding = &tables.description.colliding_ids;
+            // A colliding string keeps its id even if no edge names it, but does not become a node.
+            let is_named = |string: &&String| names.iter().any(|name| **name == **string);
+            let unnamed = Vec::from_iter(colliding.iter().filter(|it| !is_named(it)));
+            let names = Names::new(names, colliding, *name_bytes)?;
             if nodes.is_none() {
-                tables.implied_nodes = names.ids().collect();
+                let unnamed = Vec::from_iter(unnamed.iter().filter_map(|name| names.id_of(name)));
+                tables.implied_nodes = names.ids().filter(|id| !unnamed.contains(id)).collect();
             }
             tables.naming = Naming::Imported(names);
         } else if nodes.is_none() {
@@ -296,20 +331,25 @@ impl Tables {
     }
 }
 
-/// The unit of the time column `name`, or `None` if it holds plain integers. It is an error if one
-/// table has timestamps and the other integers.
-fn time_unit(name: &str, tables: [&Table; 2]) -> Result<Option<TimeUnit>> {
-    let types = tables.into_iter().filter_map(|table| table.types_of(name).next());
-    let units: Vec<_> = types.map(times::unit_for).collect();
-    if units.iter().any(|unit| unit.is_some() != units[0].is_some()) {
-        let problem = "one of the nodes and the edges has timestamps, and the other integers";
+/// The finest unit that the time column `name` has in any file of the edges, or `None` if it holds
+/// plain integers. It is an error if one file has timestamps and another integers, since nothing says
+/// what those integers count.
+fn time_unit(name: &str, edges: &Table, nodes: &Table) -> Result<Option<TimeUnit>> {
+    let (edges, nodes) = (edges.value_types_of(name), nodes.value_types_of(name));
+    let all = || edges.iter().chain(&nodes);
+    let timestamps = all().find(|(_, kind)| times::unit_for(kind).is_some());
+    let integers = all().find(|(_, kind)| kind.is_integer());
+    if let (Some((one, _)), Some((other, _))) = (timestamps, integers) {
+        let problem = format!("{one} has timestamps, and {other} integers");
         return Err(Error::input(
             format!("the column {name}"),
             problem,
             "Write both in the same way",
         ));
     }
-    Ok(units.first().copied().flatten())
+    let deciding = if edges.is_empty() { &nodes } else { &edges };
+    let units = deciding.iter().filter_map(|(_, kind)| times::unit_for(kind));
+    Ok(units.min_by_key(|unit| unit.nanos()))
 }
 
 impl Source for Tables {
@@ -333,7 +373,13 @@ impl Source for Tables {
 
     fn identity(&self) -> Option<u64> {
         let columns = xxh3_64(format!("{:?}", self.columns).as_bytes());
-        Some(mix(mix(self.nodes.identity()) ^ self.edges.identity()) ^ columns)
+        let colliding = self.description.colliding_ids.iter().map(|it| xxh3_64(it.as_bytes()));
+        let tables = mix(mix(self.nodes.identity()) ^ self.edges.identity());
+        Some(colliding.fold(tables ^ columns, |digest, name| mix(digest) ^ name))
+    }
+
+    fn clock(&self) -> Option<Time> {
+        self.description.clock
     }
 
     fn names(&self) -> Option<&Names> {

@@ -85,13 +85,17 @@ impl Numbers {
         width: usize,
         place: Place<'_>,
     ) -> Result<Bytes> {
-        let values = flatten(column, name, width, place)?;
+        let mut values = flatten(column, name, width, place)?;
         let own = own_dtype(column);
         if own == Some(self.dtype) && first_null(&values).is_none() {
             let (data, size) = (values.to_data(), self.dtype.bytes());
             return Ok(data.buffers()[0]
                 .slice_with_length(data.offset() * size, data.len() * size)
                 .into());
+        }
+        // A decimal may have more digits than a float64. As text, it shows whether any are lost.
+        if values.data_type().is_decimal() {
+            values = arrow_cast::cast(&values, &DataType::Utf8).expect("a decimal can be printed");
         }
         let kind = values.data_type();
         let is_readable = kind.is_numeric()
@@ -116,15 +120,16 @@ impl Numbers {
                     remedy,
                 ))
             };
+            let texts = values.as_string_opt::<i32>().filter(|texts| texts.is_valid(at));
+            let text = texts.map(|texts| texts.value(at));
             let value = match (value, self.casts.fill_nulls) {
                 (Some(bits), _) if own == Some(Dtype::Bfloat16) => {
                     bf16::from_bits(bits as u16).to_f64()
                 }
                 (Some(value), _) => value,
-                (None, _) if *kind == DataType::Utf8 && values.is_valid(at) => {
-                    let text = values.as_string::<i32>().value(at);
+                (None, _) if text.is_some() => {
                     return refuse(
-                        format!("{text:?}"),
+                        format!("{:?}", text.unwrap_or_default()),
                         "Encode it as numbers, or leave the column out",
                     );
                 }
@@ -135,23 +140,43 @@ impl Numbers {
             };
             let stored = push_rounded(value, self.dtype, &mut bytes);
             let dtype = || format!("{:?}", self.dtype).to_lowercase();
-            if stored.is_infinite() && value.is_finite() {
+            let digits = text.filter(|text| text.contains(|it: char| it.is_ascii_digit()));
+            if stored.is_infinite() && (value.is_finite() || digits.is_some()) {
+                let given = digits.filter(|_| value.is_infinite());
+                let given = given.map_or_else(|| format!("{value:e}"), str::to_owned);
                 return refuse(
-                    format!("{value:e}, which is too large for {}", dtype()),
+                    format!("{given}, which is too large for {}", dtype()),
                     "Scale or clip it",
                 );
             }
             let is_exact = (stored == value || value.is_nan())
-                && !(kind.is_integer() && value.abs() >= INEXACT_INTEGERS);
+                && !(kind.is_integer() && value.abs() >= INEXACT_INTEGERS)
+                && digits.is_none_or(|text| is_printed_as(value, text));
             if !is_exact && !self.casts.round {
+                let given = digits.map_or_else(|| value.to_string(), str::to_owned);
                 return refuse(
-                    format!("{value}, which {} cannot hold exactly", dtype()),
+                    format!("{given}, which {} cannot hold exactly", dtype()),
                     "Allow rounding with --round",
                 );
             }
         }
         Ok(bytes.into())
     }
+}
+
+/// Whether `text`, which was parsed as `value`, is what printing `value` gives at some precision. If it
+/// is not, then parsing has dropped digits, as it does from 9007199254740993 and from 1e-400.
+fn is_printed_as(value: f64, text: &str) -> bool {
+    fn digits(text: &str) -> impl Iterator<Item = u8> {
+        let mantissa = text.bytes().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
+        mantissa.filter(u8::is_ascii_digit).skip_while(|&digit| digit == b'0')
+    }
+    let count = digits(text).count();
+    if value == 0.0 || count <= f64::DIGITS as usize {
+        return value != 0.0 || count == 0;
+    }
+    let prints = [format!("{value:e}"), format!("{value:.*e}", count.min(u16::MAX.into()) - 1)];
+    prints.iter().any(|print| digits(print).eq(digits(text)))
 }
 
 /// Appends the value of `dtype` that is nearest to `value`, and returns it.

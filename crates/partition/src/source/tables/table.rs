@@ -79,6 +79,24 @@ impl Table {
         fields.map(|field| field.data_type())
     }
 
+    /// The type of a column in each file in which it has a value, with that file's name. If there is no
+    /// such file, it is the type that the first file declares.
+    pub fn value_types_of(&self, name: &str) -> Vec<(&str, &DataType)> {
+        let typed = self.files.iter().filter_map(|TableFile { file, format }| {
+            let kind = format.schema().field_with_name(name).ok()?.data_type();
+            let has_rows = format.chunk_rows().iter().any(|&rows| rows > 0);
+            (!kind.is_null()).then_some((has_rows, (file.name.as_str(), kind)))
+        });
+        let (with_rows, empty): (Vec<_>, Vec<_>) = typed.partition(|&(has_rows, _)| has_rows);
+        let declared = empty.into_iter().take(with_rows.is_empty().into());
+        with_rows.into_iter().chain(declared).map(|(_, typed)| typed).collect()
+    }
+
+    /// The name of a file whose last row may be only the beginning of a row.
+    pub fn file_that_may_be_cut_off(&self) -> Option<&str> {
+        self.files.iter().find(|it| it.format.may_be_cut_off()).map(|it| it.file.name.as_str())
+    }
+
     /// The names of the first file's columns.
     pub fn columns(&self) -> impl Iterator<Item = &str> {
         let fields = self.files.first().into_iter().flat_map(|file| file.format.schema().fields());

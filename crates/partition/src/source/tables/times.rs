@@ -53,6 +53,9 @@ pub(super) fn times(
     place: Place<'_>,
 ) -> Result<Vec<Time>> {
     let kind = column.data_type();
+    if kind.is_null() {
+        return Ok(vec![Time::MIN; column.len()]);
+    }
     let scale = match (nanos_per_tick(kind), unit) {
         (Some(nanos), Some(unit)) => Some((i128::from(nanos), unit)),
         (None, _) if kind.is_integer() => None,

@@ -1,0 +1,50 @@
+//! What an export says of itself, in a file beside its two tables.
+
+use serde::Deserialize;
+use shoal_types::Time;
+
+use super::files;
+use super::table::Table;
+use crate::{Error, Result};
+
+/// The name of the file that describes an export.
+pub const DESCRIPTION: &str = "export.json";
+
+/// The part of an export's description that is needed to load its tables.
+#[derive(Default, Deserialize)]
+pub(super) struct Description {
+    nodes: u64,
+    edges: u64,
+    /// The graph's clock. If it was moved over a gap, it is later than any time in the tables.
+    pub clock: Option<Time>,
+    /// The string ids whose hashes collide, in an order that gives each the integer id that it had.
+    #[serde(default)]
+    pub colliding_ids: Vec<String>,
+}
+
+impl Description {
+    /// If the table at `location` is the folder `name` of an export, checks that it has as many rows as
+    /// the export wrote, and returns the export's description.
+    pub fn check(location: Option<&str>, name: &str, table: &Table) -> Result<Option<Self>> {
+        let folder = location.and_then(|it| it.trim_end_matches('/').strip_suffix(name));
+        let Some(folder) = folder.filter(|it| it.is_empty() || it.ends_with('/')) else {
+            return Ok(None);
+        };
+        let place = format!("{folder}{DESCRIPTION}");
+        let Some(text) = files::read_if_there(&place)? else { return Ok(None) };
+        let description: Self = serde_json::from_slice(&text).map_err(|cause| {
+            let problem = format!("it is not an export's description ({cause})");
+            Error::input(&place, problem, "Copy it again, or remove it if the tables are no export")
+        })?;
+        let written = if name == "nodes" { description.nodes } else { description.edges };
+        if table.rows() != written {
+            return Err(Error::input(
+                format!("{folder}{name}"),
+                format!("its files have {} rows, and the export wrote {written}", table.rows()),
+                "Copy the export again. If you changed its tables on purpose, correct the counts in \
+                 export.json",
+            ));
+        }
+        Ok(Some(description))
+    }
+}

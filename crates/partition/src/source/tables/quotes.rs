@@ -1,0 +1,155 @@
+//! Checks the quotes of a CSV file while it is read.
+//!
+//! The decoder accepts any quoting. If a field opens a quote by mistake, it takes everything up to the
+//! next quote as that field's text, and the rows in between would be lost without a word.
+
+use std::io::{self, Read};
+
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+const ADVICE: &str = "put such a field in quotes, and double each quote within it";
+
+/// Passes on what `input` holds, and fails where a quote takes in lines that may be rows.
+pub(super) struct QuoteCheck<R> {
+    input: R,
+    delimiter: u8,
+    has_begun: bool,
+    state: State,
+    /// The current line, counted from 1, and the field's place in its row.
+    line: u64,
+    column: usize,
+    /// The line on which the current field's quote was opened.
+    opened_on: u64,
+    /// How many delimiters the header has, once it has ended.
+    header_delimiters: Option<usize>,
+    /// How many delimiters the current line has so far, in quotes or not.
+    line_delimiters: usize,
+    /// Whether each line of the current row so far would be a whole row if quotes meant nothing.
+    lines_look_like_rows: bool,
+    row_began_on: u64,
+    /// For each column in which a field goes on after its closing quote, what is wrong with the first
+    /// such field. That loses no row, so it matters only if the column is read.
+    flaws: Vec<(usize, String)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    FieldStart,
+    Plain,
+    Quoted,
+    /// After a quote in a quoted field. It either closes the field or is the first of a pair.
+    AfterQuote,
+}
+
+impl<R: Read> QuoteCheck<R> {
+    pub fn new(input: R, delimiter: u8) -> Self {
+        Self {
+            input,
+            delimiter,
+            has_begun: false,
+            state: State::FieldStart,
+            line: 1,
+            column: 0,
+            opened_on: 1,
+            header_delimiters: None,
+            line_delimiters: 0,
+            lines_look_like_rows: true,
+            row_began_on: 1,
+            flaws: Vec::new(),
+        }
+    }
+
+    /// The columns that must not be read, each with the reason.
+    pub fn into_flaws(self) -> Vec<(usize, String)> {
+        self.flaws
+    }
+
+    fn step(&mut self, byte: u8) -> Result<(), String> {
+        let (is_delimiter, is_line_end) = (byte == self.delimiter, matches!(byte, b'\r' | b'\n'));
+        self.line_delimiters += usize::from(is_delimiter);
+        self.state = match (self.state, byte) {
+            (State::Quoted, b'"') => State::AfterQuote,
+            (State::Quoted, _) | (State::AfterQuote, b'"') => State::Quoted,
+            (State::FieldStart, b'"') => {
+                self.opened_on = self.line;
+                State::Quoted
+            }
+            _ if is_delimiter => {
+                self.column += 1;
+                State::FieldStart
+            }
+            _ if is_line_end => {
+                self.end_row()?;
+                State::FieldStart
+            }
+            (State::AfterQuote, _) => {
+                self.text_follows_quote()?;
+                State::Plain
+            }
+            _ => State::Plain,
+        };
+        if byte == b'\n' {
+            if self.state == State::Quoted {
+                self.lines_look_like_rows &= Some(self.line_delimiters) == self.header_delimiters;
+            } else {
+                self.row_began_on = self.line + 1;
+            }
+            (self.line, self.line_delimiters) = (self.line + 1, 0);
+        }
+        Ok(())
+    }
+
+    fn text_follows_quote(&mut self) -> Result<(), String> {
+        let (line, column) = (self.opened_on, self.column);
+        let is_header = self.header_delimiters.is_none();
+        let flaw =
+            || format!("a field on line {line} goes on after the quote that closes it: {ADVICE}");
+        if line != self.line {
+            return Err(flaw());
+        }
+        if !is_header && !self.flaws.iter().any(|&(flawed, _)| flawed == column) {
+            self.flaws.push((column, flaw()));
+        }
+        Ok(())
+    }
+
+    /// Many programs write TSV without quoting, so a quote in it may be only text. If a row of several
+    /// lines could as well be several rows, nothing says which was meant.
+    fn end_row(&mut self) -> Result<(), String> {
+        let (first, last) = (self.row_began_on, self.line);
+        let could_be_rows = self.lines_look_like_rows
+            && Some(self.line_delimiters) == self.header_delimiters
+            && first != last;
+        if self.delimiter == b'\t' && could_be_rows {
+            return Err(format!(
+                "lines {first} to {last} are one row if their quotes enclose a field, and otherwise \
+                 several: write the table as CSV or Parquet"
+            ));
+        }
+        let is_blank = self.column == 0 && self.state == State::FieldStart;
+        self.header_delimiters = self.header_delimiters.or((!is_blank).then_some(self.column));
+        (self.column, self.row_began_on, self.lines_look_like_rows) = (0, last, true);
+        Ok(())
+    }
+
+    fn end_file(&mut self) -> Result<(), String> {
+        if self.state == State::Quoted {
+            return Err(format!("a quote on line {} is never closed: {ADVICE}", self.opened_on));
+        }
+        self.end_row()
+    }
+}
+
+impl<R: Read> Read for QuoteCheck<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.input.read(buffer)?;
+        let mut bytes = &buffer[..count];
+        if !std::mem::replace(&mut self.has_begun, true) {
+            bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
+        }
+        let checked = match count {
+            0 => self.end_file(),
+            _ => bytes.iter().try_for_each(|&byte| self.step(byte)),
+        };
+        checked.map(|()| count).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,218 @@
+"""A value is stored as it was given, or the command stops and says where it is."""
+
+import datetime
+import decimal
+import itertools
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import shoal
+from servers import Servers
+
+EDGE = {"src": [1], "dst": [2]}
+NAMES = (f"graph-{number}" for number in itertools.count())
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory):
+    with Servers(tmp_path_factory.mktemp("server"), 1) as server:
+        yield server.up()
+
+
+@pytest.fixture
+def load(server):
+    """Imports tables under a new name."""
+    return lambda *tables, **options: shoal.import_graph(
+        server.address, *tables, **{"name": next(NAMES), **options}
+    )
+
+
+@pytest.fixture
+def file(tmp_path):
+    def write(name, text):
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        (tmp_path / name).write_bytes(text.encode())
+        return tmp_path / name
+
+    return write
+
+
+def payments(delimiter, memos):
+    rows = [("src", "dst", "memo"), *((n, n + 1, memos.get(n, "rent")) for n in range(100))]
+    return "".join(delimiter.join(map(str, row)) + "\n" for row in rows)
+
+
+def time_of_edge_to(graph, node):
+    return graph.sample([node], [-1]).time.view(f"M8[{graph.time_unit}]")[0]
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("open.csv", payments(",", {10: '"Joe'})),
+        ("closed-by-chance.csv", payments(",", {10: '"Joe', 90: '12" pizza'})),
+        ("closed-by-chance.tsv", payments("\t", {10: '"Joe', 90: '12" pizza'})),
+        ("closed-at-the-end.tsv", payments("\t", {10: '"Joe', 90: 'pizza 12"'})),
+    ],
+    ids=lambda value: value[:22],
+)
+def test_a_stray_quote_that_would_take_in_rows_is_refused(load, file, name, text):
+    with pytest.raises(shoal.InvalidArgument, match=rf"{name}.*lines? 12 "):
+        load(None, file(name, text))
+
+
+def test_text_after_a_closing_quote_is_refused_in_a_column_that_is_read(load, file):
+    with pytest.raises(shoal.InvalidArgument, match="line 3 goes on after the quote"):
+        load(None, file("ids.csv", 'src,dst\na,b\n"a"b,c\n'))
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("inches.csv", payments(",", {10: '12" pizza', 20: '"Best" diner', 30: '""'})),
+        ("lines.csv", payments(",", {10: '"a\n1,2,""b"""', 99: '"c"'}).rstrip()),
+        ("windows.csv", "\ufeff" + payments(",", {10: '"a\nb"'}).replace("\n", "\r\n")),
+        ("lines.tsv", payments("\t", {10: '"a\nb"', 20: '12" pizza'})),
+    ],
+    ids=lambda value: value[:10],
+)
+def test_quotes_that_lose_no_row_are_accepted(load, file, name, text):
+    assert load(None, file(name, text)).num_edges == 100
+
+
+def test_an_ingest_refuses_a_file_that_ends_in_mid_line(server, load, file):
+    graph = load({"id": np.arange(20)}, EDGE, name="copying")
+    ingest = ["ingest", "--graph", "copying", "--name", "inbox", "--edges"]
+    refused = server.command(*ingest, file("inbox/1.csv", "src,dst\n15,16\n17,1").parent)
+    assert "1.csv: its last line has no line end" in refused.stderr
+    server.must(*ingest, file("inbox/1.csv", "src,dst\n15,16\n17,18\n").parent)
+    assert graph.num_edges == 3
+    assert graph.sample([17], [-1]).n_id.tolist() == [17, 18]
+
+
+def test_a_column_of_nothing_but_null_ids_is_refused(server, load, tmp_path):
+    pq.write_table(pa.table({"src": ["a"], "dst": ["b"]}), tmp_path / "1.parquet")
+    pq.write_table(pa.table({"src": ["a", "b"], "dst": [None, None]}), tmp_path / "2.parquet")
+    with pytest.raises(shoal.InvalidArgument, match=r"2\.parquet, row 0: dst is null"):
+        load(None, tmp_path)
+    load(None, tmp_path / "1.parquet", name="nulls")
+    refused = server.command("ingest", "--graph", "nulls", "--name", "all", "--edges", tmp_path)
+    assert "2.parquet, row 0: dst is null" in refused.stderr
+
+
+@pytest.mark.parametrize("kind", ["U", "O", "T"])
+def test_a_numpy_string_keeps_what_follows_a_nul(load, kind):
+    src = np.array(["bank\0alice", "bank\0bob"], kind)
+    graph = load(None, {"src": src, "dst": np.array(["shop", "shop"], kind)})
+    assert sorted(graph.names(np.concatenate(list(graph.ids())))) == [*src, "shop"]
+
+
+def test_hidden_files_are_ignored_whatever_their_names_hold(load, tmp_path):
+    for name in ["day=1", "_day=2/part", ".day=1.Xk29aB", "_day=1.tmp", ".day=3/part"]:
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        pq.write_table(pa.table(EDGE), tmp_path / name)
+    assert load(None, tmp_path).num_edges == 2
+
+
+def test_import_graph_takes_the_name_as_graph_too(server):
+    shoal.import_graph(server.address, None, EDGE, graph="next")
+    assert server.connect(graph="next").num_edges == 1
+    with pytest.raises(shoal.InvalidArgument, match="only one"):
+        shoal.import_graph(server.address, None, EDGE, graph="one", name="other")
+
+
+@pytest.mark.parametrize(
+    "x",
+    [
+        pd.Series([1, None], dtype="Int64"),
+        pd.array([1, None], dtype="Float32"),
+        np.ma.array([1.0, -999.0], mask=[0, 1]),
+        np.ma.array([[1.0], [-999.0]], mask=[[0], [1]]),
+    ],
+    ids=["Int64", "Float32", "mask", "matrix"],
+)
+def test_a_null_in_a_dict_of_arrays_is_a_null(load, x):
+    assert load({"id": [1, 2], "x": x}, EDGE, fill_nulls=7).features([2]).x.item() == 7
+    with pytest.raises(shoal.InvalidArgument, match="row 1: x is null"):
+        load({"id": [1, 2], "x": x}, EDGE)
+
+
+def test_a_write_refuses_masked_values(load):
+    graph = load({"id": [1, 2], "x": [1.0, 2.0]}, EDGE)
+    with pytest.raises(shoal.InvalidArgument, match="masked"):
+        graph.write(ids=[1], x=np.ma.array([[-999]], np.float32, mask=True))
+
+
+@pytest.mark.parametrize("text", ["9007199254740993", "1e-400", "0.50000000000000000001"])
+def test_text_with_more_digits_than_are_kept_needs_round(load, file, text):
+    nodes = file("nodes.csv", f"id,x\n1,0.5\n2,{text}\n")
+    with pytest.raises(shoal.InvalidArgument, match=f"row 1: x is {text}, which"):
+        load(nodes, EDGE)
+    assert load(nodes, EDGE, round=True).features([2]).x.item() == np.float32(text)
+
+
+def test_a_decimal_with_more_digits_than_are_kept_needs_round(load):
+    with pytest.raises(shoal.InvalidArgument, match="row 1: x is 9007199254740993"):
+        load({"id": [1, 2], "x": [decimal.Decimal("0.5"), decimal.Decimal(2**53 + 1)]}, EDGE)
+
+
+def test_text_that_would_become_infinite_is_always_refused(load, file):
+    with pytest.raises(shoal.InvalidArgument, match="1e400, which is too large"):
+        load(file("nodes.csv", "id,x\n1,0.5\n2,1e400\n"), EDGE, round=True)
+
+
+@pytest.mark.parametrize("form", ["{!r}", "{:.17g}", "{:.18e}", "{:.200f}"])
+def test_every_way_to_print_a_float32_in_full_is_exact(load, file, form):
+    x = np.random.default_rng(0).standard_normal(200).astype(np.float32)
+    x = np.concatenate([x, np.float32(2) ** np.arange(-100, 100, dtype="f4"), [0, np.inf]])
+    lines = "".join(f"{node},{form.format(value)}\n" for node, value in enumerate(x.tolist()))
+    graph = load(file("nodes.csv", "id,x\n" + lines), EDGE)
+    assert graph.features(np.arange(len(x))).x.ravel().tolist() == x.tolist()
+
+
+def test_files_of_dates_and_of_integers_are_not_mixed(load, file):
+    file("edges/1.csv", "src,dst,t\n1,2,2025-03-01\n")
+    edges = file("edges/2.csv", "src,dst,t\n1,3,1740873600\n").parent
+    with pytest.raises(shoal.InvalidArgument, match=r"1\.csv has timestamps, and .*2\.csv int"):
+        load(None, edges, time="t")
+
+
+def test_a_file_without_rows_has_no_say_in_the_type_of_the_times(load, file):
+    file("edges/1.csv", "src,dst,t\n")
+    graph = load(None, file("edges/2.csv", "src,dst,t\n1,3,2025-03-02\n").parent, time="t")
+    assert time_of_edge_to(graph, 3) == np.datetime64("2025-03-02")
+
+
+def test_the_finest_file_decides_the_unit_of_the_times(load, tmp_path):
+    for node, unit in [(2, "ms"), (3, "ns")]:
+        edge = {"src": [1], "dst": [node], "t": np.array([5], f"M8[{unit}]")}
+        pq.write_table(pa.table(edge), tmp_path / f"{node}.parquet")
+    assert time_of_edge_to(load(None, tmp_path, time="t"), 3) == np.datetime64(5, "ns")
+
+
+DAY, AFTERNOON = datetime.date(2025, 1, 1), datetime.datetime(2025, 1, 1, 15)
+
+
+@pytest.mark.parametrize("table", [dict, pd.DataFrame])
+@pytest.mark.parametrize(
+    ("times", "last"),
+    [
+        ([DAY, AFTERNOON], "2025-01-01T15"),
+        (np.array([DAY, AFTERNOON]), "2025-01-01T15"),
+        ([DAY, pd.Timestamp("2025-01-01T15:00:00.000000001")], "2025-01-01T15:00:00.000000001"),
+        ([DAY, pd.Timestamp("2025-01-02T00:00+09:00")], "2025-01-01T15"),
+    ],
+)
+def test_a_time_of_day_after_a_date_is_kept(load, table, times, last):
+    graph = load(None, table({"src": [1, 1], "dst": [2, 3], "t": times}), time="t")
+    assert time_of_edge_to(graph, 3) == np.datetime64(last)
+
+
+@pytest.mark.parametrize("unit", ["10s", "D", "M", "5us"])
+def test_a_numpy_time_keeps_its_meaning_in_any_unit(load, unit):
+    times = np.array(["2025-01-01"], f"M8[{unit}]")
+    assert time_of_edge_to(load(None, EDGE | {"t": times}, time="t"), 2) == times[0]
