@@ -9,6 +9,8 @@
 **Fix.** It waits for `--patience`. If it still cannot record them, or exports an older epoch of a graph that has some, the printed command keeps `--bookmarks`.
 The import then stops, and says what leaving the option out means.
 
+A cluster at format version 8 cannot list bookmarks and cannot be renewed. Its export warns, and prints the command as before.
+
 **Test.** `python/tests/regressions/test_backups.py`: `test_an_export_waits_for_the_catalog_to_list_the_bookmarks` and
 `test_the_printed_import_stops_if_bookmarks_were_not_recorded`. Without the fix the graph has 99 edges too many, and the import succeeds.
 

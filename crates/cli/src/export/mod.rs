@@ -16,8 +16,8 @@ use shoal_client::{
     At, Call, Client, Epoch, Error, NodePage, Options, Schema, Snapshot, Source, Time,
 };
 use shoal_import::source::DESCRIPTION;
-use shoal_protocol::Dialer;
 use shoal_protocol::status::halt_pin;
+use shoal_protocol::{Dialer, version};
 
 use self::collisions::Collisions;
 use self::folder::{EDGES, Folder, NODES};
@@ -33,7 +33,8 @@ const INTERRUPTED: i32 = 130;
 enum Bookmarks {
     /// The value of each, in hexadecimal, by its name.
     Exact(BTreeMap<String, String>),
-    /// An older epoch is exported, of a graph that has no bookmarks by now.
+    /// There are none to carry over. Either an older epoch is exported, of a graph that has no bookmarks
+    /// by now, or the cluster's format version is from before exports had them.
     NoneAtAll,
     Unknown,
 }
@@ -77,8 +78,7 @@ pub fn run(args: Args) -> Result<()> {
         cache_bytes: Some(0),
         ..Options::default()
     };
-    let connect = || Client::connect(&args.cluster.addresses, options.clone());
-    let client = patiently(*args.patience, connect)?;
+    let client = Client::connect(&args.cluster.addresses, options)?;
     let (snapshot, bookmarks) = choose_epoch(&client, &args)?;
 
     let pin = Pin::take(&snapshot, &out.path);
@@ -130,8 +130,8 @@ fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
         eprintln!("warning: the export may lack the last writes: {error}");
     }
     let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
-    let status = admin.status_of(args.graph.given.as_deref());
-    if let Some(epoch) = status.ok().and_then(|status| status.halted_at()) {
+    let status = admin.status_of(args.graph.given.as_deref()).ok();
+    if let Some(epoch) = status.as_ref().and_then(|status| status.halted_at()) {
         eprintln!(
             "warning: a partition has halted, so the export lacks every write after epoch {epoch}"
         );
@@ -145,7 +145,10 @@ fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
         }
         Err(error) => {
             eprintln!("warning: the export will not record the graph's bookmarks: {error}");
-            Ok((snapshot(At::Newest)?, Bookmarks::Unknown))
+            let in_use = status.and_then(|status| status.format_version);
+            let is_too_old = in_use.is_some_and(|in_use| in_use < version::LISTED_BOOKMARKS);
+            let bookmarks = if is_too_old { Bookmarks::NoneAtAll } else { Bookmarks::Unknown };
+            Ok((snapshot(At::Newest)?, bookmarks))
         }
     }
 }
